@@ -1,0 +1,110 @@
+// Package kv is the ordered key space that a replicated state machine reads and writes. Each Raft
+// group has its own key space.
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// Reader reads a key space.
+type Reader interface {
+	// Get returns the value of key, which the caller may keep but must not modify.
+	Get(key []byte) (value []byte, found bool, err error)
+	// NewIterator returns an unpositioned iterator over [lower, upper). A nil upper is unbounded.
+	// The iterator does not observe later writes.
+	NewIterator(lower, upper []byte) (Iterator, error)
+}
+
+// Iterator visits keys in byte order. Key and Value are valid until it moves.
+type Iterator interface {
+	First() bool
+	Last() bool
+	SeekGE(key []byte) bool
+	Next() bool
+	Key() []byte
+	Value() []byte
+	// Close returns the error, if any, that ended the iteration.
+	Close() error
+}
+
+// Writer is a transaction that reads its own writes. It copies its arguments.
+type Writer interface {
+	Reader
+	Set(key, value []byte) error
+	Delete(key []byte) error
+	DeleteRange(lower, upper []byte) error
+}
+
+// LogEntry is a committed command.
+type LogEntry struct {
+	Index uint64
+	// TimeNanos is the proposing leader's Unix time. It never decreases within a group.
+	TimeNanos int64
+	Command   []byte
+}
+
+// ApplyFunc is a deterministic state machine whose whole state is in tx. An *errcode.Error rejects
+// the command and is returned to the proposer; the function must not have written in that case.
+// Any other error is a storage failure.
+type ApplyFunc func(tx Writer, entry LogEntry) (result []byte, err error)
+
+// GetPrefixEnd returns the least key above every key with prefix, or nil if there is none.
+func GetPrefixEnd(prefix []byte) []byte {
+	end := bytes.Clone(prefix)
+	for i := len(end) - 1; i >= 0; i-- {
+		if end[i]++; end[i] != 0 {
+			return end[:i+1]
+		}
+	}
+	return nil
+}
+
+// GetMessage decodes the value of key into message and reports whether key exists.
+func GetMessage(reader Reader, key []byte, message proto.Message) (bool, error) {
+	value, found, err := reader.Get(key)
+	if err != nil || !found {
+		return false, err
+	}
+	if err := proto.Unmarshal(value, message); err != nil {
+		return false, fmt.Errorf("decode value of key %q: %w", key, err)
+	}
+	return true, nil
+}
+
+// SetMessage stores the deterministic encoding of message, so that replicas stay identical.
+func SetMessage(writer Writer, key []byte, message proto.Message) error {
+	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	if err != nil {
+		return fmt.Errorf("encode value of key %q: %w", key, err)
+	}
+	return writer.Set(key, value)
+}
+
+// ErrStopScan, returned by a visit function, ends a scan without an error.
+var ErrStopScan = errors.New("scan stopped")
+
+// ScanRange calls visit for each key in [lower, upper). Its arguments are valid during the call.
+func ScanRange(reader Reader, lower, upper []byte, visit func(key, value []byte) error) error {
+	iterator, err := reader.NewIterator(lower, upper)
+	if err != nil {
+		return err
+	}
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		if err = visit(iterator.Key(), iterator.Value()); err != nil {
+			break
+		}
+	}
+	if closeErr := iterator.Close(); err == nil || errors.Is(err, ErrStopScan) {
+		return closeErr
+	}
+	return err
+}
+
+// ScanPrefix calls visit for each key that starts with prefix.
+func ScanPrefix(reader Reader, prefix []byte, visit func(key, value []byte) error) error {
+	return ScanRange(reader, prefix, GetPrefixEnd(prefix), visit)
+}
