@@ -1,0 +1,61 @@
+// Package cli assembles the command tree and maps errors to exit codes.
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/errcode"
+)
+
+// Run executes one command line and returns its exit code.
+func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+	environment := &command.Environment{Stdout: stdout, Stderr: stderr}
+	root := &cobra.Command{
+		Use:           "fedstore",
+		Short:         "Publish research data in place, share it, and keep durable copies at partner sites",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	flags := root.PersistentFlags()
+	flags.StringVar(&environment.ProfileDirectory, "profile", os.Getenv("FEDSTORE_PROFILE"), "profile directory (or FEDSTORE_PROFILE)")
+	flags.BoolVar(&environment.JSON, "json", false, "print results as JSON")
+	flags.DurationVar(&environment.Timeout, "timeout", time.Minute, "longest time without progress")
+
+	// Every error before a command starts is a usage error.
+	started := false
+	root.PersistentPreRunE = func(subcommand *cobra.Command, _ []string) error {
+		if err := subcommand.ValidateRequiredFlags(); err != nil {
+			return err
+		}
+		if err := subcommand.ValidateFlagGroups(); err != nil {
+			return err
+		}
+		if environment.Timeout <= 0 {
+			return errcode.New(errcode.Invalid, "--timeout must be positive, not %s", environment.Timeout)
+		}
+		started = true
+		return nil
+	}
+	for _, addCommands := range commandSets {
+		addCommands(root, environment)
+	}
+
+	root.SetArgs(arguments)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	subcommand, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	if !started {
+		err = errcode.New(errcode.Invalid, "%w; see '%s --help'", err, subcommand.CommandPath())
+	}
+	environment.PrintMessage("fedstore: %v", err)
+	return errcode.GetExitCode(err)
+}
