@@ -98,7 +98,7 @@ func (x *DiskReport) GetFailed() bool {
 	return false
 }
 
-// ReportStoreRequest registers the calling store and is its heartbeat.
+// ReportStoreRequest registers the calling store and is its heartbeat, sent every 2 seconds.
 type ReportStoreRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -160,7 +160,9 @@ func (x *ReportStoreRequest) GetDisks() []*DiskReport {
 }
 
 type ReportStoreResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// ListDeletions has entries for the store.
+	HasDeletions  bool `protobuf:"varint,1,opt,name=has_deletions,json=hasDeletions,proto3" json:"has_deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +197,153 @@ func (*ReportStoreResponse) Descriptor() ([]byte, []int) {
 	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *ReportStoreResponse) GetHasDeletions() bool {
+	if x != nil {
+		return x.HasDeletions
+	}
+	return false
+}
+
+// FragmentDeletion names a fragment that is neither reserved nor referenced.
+type FragmentDeletion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DiskId        uint64                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	StripeId      uint64                 `protobuf:"varint,2,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	GroupIndex    uint32                 `protobuf:"varint,4,opt,name=group_index,json=groupIndex,proto3" json:"group_index,omitempty"`
+	FragmentIndex uint32                 `protobuf:"varint,5,opt,name=fragment_index,json=fragmentIndex,proto3" json:"fragment_index,omitempty"`
+	// Log index of the entry that retired the fragment.
+	LogIndex      uint64 `protobuf:"varint,6,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FragmentDeletion) Reset() {
+	*x = FragmentDeletion{}
+	mi := &file_fedstore_v1_durability_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FragmentDeletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FragmentDeletion) ProtoMessage() {}
+
+func (x *FragmentDeletion) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FragmentDeletion.ProtoReflect.Descriptor instead.
+func (*FragmentDeletion) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FragmentDeletion) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *FragmentDeletion) GetStripeId() uint64 {
+	if x != nil {
+		return x.StripeId
+	}
+	return 0
+}
+
+func (x *FragmentDeletion) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *FragmentDeletion) GetGroupIndex() uint32 {
+	if x != nil {
+		return x.GroupIndex
+	}
+	return 0
+}
+
+func (x *FragmentDeletion) GetFragmentIndex() uint32 {
+	if x != nil {
+		return x.FragmentIndex
+	}
+	return 0
+}
+
+func (x *FragmentDeletion) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+type FragmentDeletions struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Deletions []*FragmentDeletion    `protobuf:"bytes,1,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	// In a reply: a linearizable position. A store that passes it as min_log_index from then on never
+	// sees a deleted fragment as reserved.
+	LogIndex      uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FragmentDeletions) Reset() {
+	*x = FragmentDeletions{}
+	mi := &file_fedstore_v1_durability_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FragmentDeletions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FragmentDeletions) ProtoMessage() {}
+
+func (x *FragmentDeletions) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FragmentDeletions.ProtoReflect.Descriptor instead.
+func (*FragmentDeletions) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FragmentDeletions) GetDeletions() []*FragmentDeletion {
+	if x != nil {
+		return x.Deletions
+	}
+	return nil
+}
+
+func (x *FragmentDeletions) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
 type ReserveStripesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random and nonzero. The first reservation opens the session.
@@ -214,7 +363,7 @@ type ReserveStripesRequest struct {
 
 func (x *ReserveStripesRequest) Reset() {
 	*x = ReserveStripesRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[3]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +375,7 @@ func (x *ReserveStripesRequest) String() string {
 func (*ReserveStripesRequest) ProtoMessage() {}
 
 func (x *ReserveStripesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[3]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +388,7 @@ func (x *ReserveStripesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveStripesRequest.ProtoReflect.Descriptor instead.
 func (*ReserveStripesRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReserveStripesRequest) GetSessionId() uint64 {
@@ -303,7 +452,7 @@ type ReserveStripesResponse struct {
 
 func (x *ReserveStripesResponse) Reset() {
 	*x = ReserveStripesResponse{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[4]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +464,7 @@ func (x *ReserveStripesResponse) String() string {
 func (*ReserveStripesResponse) ProtoMessage() {}
 
 func (x *ReserveStripesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[4]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +477,7 @@ func (x *ReserveStripesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveStripesResponse.ProtoReflect.Descriptor instead.
 func (*ReserveStripesResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReserveStripesResponse) GetStripes() []*Stripe {
@@ -365,7 +514,7 @@ type ReassignGroupsRequest struct {
 
 func (x *ReassignGroupsRequest) Reset() {
 	*x = ReassignGroupsRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[5]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +526,7 @@ func (x *ReassignGroupsRequest) String() string {
 func (*ReassignGroupsRequest) ProtoMessage() {}
 
 func (x *ReassignGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[5]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +539,7 @@ func (x *ReassignGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassignGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ReassignGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReassignGroupsRequest) GetSessionId() uint64 {
@@ -444,7 +593,7 @@ type CommitStripeRequest struct {
 
 func (x *CommitStripeRequest) Reset() {
 	*x = CommitStripeRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[6]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +605,7 @@ func (x *CommitStripeRequest) String() string {
 func (*CommitStripeRequest) ProtoMessage() {}
 
 func (x *CommitStripeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[6]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +618,7 @@ func (x *CommitStripeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitStripeRequest.ProtoReflect.Descriptor instead.
 func (*CommitStripeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitStripeRequest) GetSessionId() uint64 {
@@ -526,7 +675,7 @@ type CommitStripeResponse struct {
 
 func (x *CommitStripeResponse) Reset() {
 	*x = CommitStripeResponse{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[7]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +687,7 @@ func (x *CommitStripeResponse) String() string {
 func (*CommitStripeResponse) ProtoMessage() {}
 
 func (x *CommitStripeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[7]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +700,7 @@ func (x *CommitStripeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitStripeResponse.ProtoReflect.Descriptor instead.
 func (*CommitStripeResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitStripeResponse) GetLogIndex() uint64 {
@@ -577,7 +726,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[8]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +738,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[8]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +751,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SessionRequest) GetSessionId() uint64 {
@@ -622,7 +771,7 @@ type AbortStripeRequest struct {
 
 func (x *AbortStripeRequest) Reset() {
 	*x = AbortStripeRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[9]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +783,7 @@ func (x *AbortStripeRequest) String() string {
 func (*AbortStripeRequest) ProtoMessage() {}
 
 func (x *AbortStripeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[9]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +796,7 @@ func (x *AbortStripeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortStripeRequest.ProtoReflect.Descriptor instead.
 func (*AbortStripeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AbortStripeRequest) GetSessionId() uint64 {
@@ -676,7 +825,7 @@ type GetStripeRequest struct {
 
 func (x *GetStripeRequest) Reset() {
 	*x = GetStripeRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[10]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +837,7 @@ func (x *GetStripeRequest) String() string {
 func (*GetStripeRequest) ProtoMessage() {}
 
 func (x *GetStripeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[10]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +850,7 @@ func (x *GetStripeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStripeRequest.ProtoReflect.Descriptor instead.
 func (*GetStripeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetStripeRequest) GetStripeId() uint64 {
@@ -737,7 +886,7 @@ type GetStripeResponse struct {
 
 func (x *GetStripeResponse) Reset() {
 	*x = GetStripeResponse{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +898,7 @@ func (x *GetStripeResponse) String() string {
 func (*GetStripeResponse) ProtoMessage() {}
 
 func (x *GetStripeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +911,7 @@ func (x *GetStripeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStripeResponse.ProtoReflect.Descriptor instead.
 func (*GetStripeResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStripeResponse) GetStripe() *Stripe {
@@ -786,11 +935,393 @@ func (x *GetStripeResponse) GetItems() []*PackItem {
 	return nil
 }
 
+type ListStripesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Resumes after this stripe ID.
+	StartAfter    uint64 `protobuf:"varint,1,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStripesRequest) Reset() {
+	*x = ListStripesRequest{}
+	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStripesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStripesRequest) ProtoMessage() {}
+
+func (x *ListStripesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStripesRequest.ProtoReflect.Descriptor instead.
+func (*ListStripesRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListStripesRequest) GetStartAfter() uint64 {
+	if x != nil {
+		return x.StartAfter
+	}
+	return 0
+}
+
+type StripePage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stripes       []*Stripe              `protobuf:"bytes,1,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StripePage) Reset() {
+	*x = StripePage{}
+	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StripePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StripePage) ProtoMessage() {}
+
+func (x *StripePage) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StripePage.ProtoReflect.Descriptor instead.
+func (*StripePage) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StripePage) GetStripes() []*Stripe {
+	if x != nil {
+		return x.Stripes
+	}
+	return nil
+}
+
+// StripeCounts classifies stripes. All counts but reserved cover committed stripes only.
+type StripeCounts struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Total    uint64                 `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
+	Reserved uint64                 `protobuf:"varint,2,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	// Readable, with at least one fragment unavailable.
+	Degraded   uint64 `protobuf:"varint,3,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	Unreadable uint64 `protobuf:"varint,4,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// Readable stripes, indexed by the number of further site losses that they survive: 0, 1 or 2.
+	ByMargin      []uint64 `protobuf:"varint,5,rep,packed,name=by_margin,json=byMargin,proto3" json:"by_margin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StripeCounts) Reset() {
+	*x = StripeCounts{}
+	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StripeCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StripeCounts) ProtoMessage() {}
+
+func (x *StripeCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StripeCounts.ProtoReflect.Descriptor instead.
+func (*StripeCounts) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StripeCounts) GetTotal() uint64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *StripeCounts) GetReserved() uint64 {
+	if x != nil {
+		return x.Reserved
+	}
+	return 0
+}
+
+func (x *StripeCounts) GetDegraded() uint64 {
+	if x != nil {
+		return x.Degraded
+	}
+	return 0
+}
+
+func (x *StripeCounts) GetUnreadable() uint64 {
+	if x != nil {
+		return x.Unreadable
+	}
+	return 0
+}
+
+func (x *StripeCounts) GetByMargin() []uint64 {
+	if x != nil {
+		return x.ByMargin
+	}
+	return nil
+}
+
+type SiteStatus struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	State        SiteState              `protobuf:"varint,2,opt,name=state,proto3,enum=fedstore.v1.SiteState" json:"state,omitempty"`
+	Regions      []string               `protobuf:"bytes,3,rep,name=regions,proto3" json:"regions,omitempty"`
+	PledgedBytes uint64                 `protobuf:"varint,4,opt,name=pledged_bytes,json=pledgedBytes,proto3" json:"pledged_bytes,omitempty"`
+	UsedBytes    uint64                 `protobuf:"varint,5,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	// Working fragment disks of running stores.
+	DiskCount       uint32 `protobuf:"varint,6,opt,name=disk_count,json=diskCount,proto3" json:"disk_count,omitempty"`
+	FailedDiskCount uint32 `protobuf:"varint,7,opt,name=failed_disk_count,json=failedDiskCount,proto3" json:"failed_disk_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SiteStatus) Reset() {
+	*x = SiteStatus{}
+	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteStatus) ProtoMessage() {}
+
+func (x *SiteStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
+func (*SiteStatus) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SiteStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SiteStatus) GetState() SiteState {
+	if x != nil {
+		return x.State
+	}
+	return SiteState_SITE_STATE_UP
+}
+
+func (x *SiteStatus) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetPledgedBytes() uint64 {
+	if x != nil {
+		return x.PledgedBytes
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetUsedBytes() uint64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetDiskCount() uint32 {
+	if x != nil {
+		return x.DiskCount
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetFailedDiskCount() uint32 {
+	if x != nil {
+		return x.FailedDiskCount
+	}
+	return 0
+}
+
+type FederationStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Site of the core that answered.
+	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// False if the core could not confirm its state with a majority.
+	Current bool          `protobuf:"varint,2,opt,name=current,proto3" json:"current,omitempty"`
+	Stripes *StripeCounts `protobuf:"bytes,3,opt,name=stripes,proto3" json:"stripes,omitempty"`
+	Sites   []*SiteStatus `protobuf:"bytes,4,rep,name=sites,proto3" json:"sites,omitempty"`
+	// Sites that vote in every group.
+	Voters []string `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`
+	// Number of groups that each site leads.
+	Leaders      map[string]uint32 `protobuf:"bytes,6,rep,name=leaders,proto3" json:"leaders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	KeyEpoch     uint64            `protobuf:"varint,7,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	KeyThreshold uint32            `protobuf:"varint,8,opt,name=key_threshold,json=keyThreshold,proto3" json:"key_threshold,omitempty"`
+	KeyHolders   []string          `protobuf:"bytes,9,rep,name=key_holders,json=keyHolders,proto3" json:"key_holders,omitempty"`
+	// Why a durable write in the default region of the caller's site would be refused; empty if it would not.
+	DurableWriteRefusal string `protobuf:"bytes,10,opt,name=durable_write_refusal,json=durableWriteRefusal,proto3" json:"durable_write_refusal,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *FederationStatus) Reset() {
+	*x = FederationStatus{}
+	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FederationStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FederationStatus) ProtoMessage() {}
+
+func (x *FederationStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FederationStatus.ProtoReflect.Descriptor instead.
+func (*FederationStatus) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FederationStatus) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *FederationStatus) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
+func (x *FederationStatus) GetStripes() *StripeCounts {
+	if x != nil {
+		return x.Stripes
+	}
+	return nil
+}
+
+func (x *FederationStatus) GetSites() []*SiteStatus {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *FederationStatus) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *FederationStatus) GetLeaders() map[string]uint32 {
+	if x != nil {
+		return x.Leaders
+	}
+	return nil
+}
+
+func (x *FederationStatus) GetKeyEpoch() uint64 {
+	if x != nil {
+		return x.KeyEpoch
+	}
+	return 0
+}
+
+func (x *FederationStatus) GetKeyThreshold() uint32 {
+	if x != nil {
+		return x.KeyThreshold
+	}
+	return 0
+}
+
+func (x *FederationStatus) GetKeyHolders() []string {
+	if x != nil {
+		return x.KeyHolders
+	}
+	return nil
+}
+
+func (x *FederationStatus) GetDurableWriteRefusal() string {
+	if x != nil {
+		return x.DurableWriteRefusal
+	}
+	return ""
+}
+
 var File_fedstore_v1_durability_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1afedstore/v1/manifest.proto\"\x8e\x01\n" +
+	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/manifest.proto\"\x8e\x01\n" +
 	"\n" +
 	"DiskReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -803,8 +1334,22 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12-\n" +
-	"\x05disks\x18\x03 \x03(\v2\x17.fedstore.v1.DiskReportR\x05disks\"\x15\n" +
-	"\x13ReportStoreResponse\"\x80\x02\n" +
+	"\x05disks\x18\x03 \x03(\v2\x17.fedstore.v1.DiskReportR\x05disks\":\n" +
+	"\x13ReportStoreResponse\x12#\n" +
+	"\rhas_deletions\x18\x01 \x01(\bR\fhasDeletions\"\xcd\x01\n" +
+	"\x10FragmentDeletion\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x1b\n" +
+	"\tstripe_id\x18\x02 \x01(\x04R\bstripeId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x1f\n" +
+	"\vgroup_index\x18\x04 \x01(\rR\n" +
+	"groupIndex\x12%\n" +
+	"\x0efragment_index\x18\x05 \x01(\rR\rfragmentIndex\x12\x1b\n" +
+	"\tlog_index\x18\x06 \x01(\x04R\blogIndex\"m\n" +
+	"\x11FragmentDeletions\x12;\n" +
+	"\tdeletions\x18\x01 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\x80\x02\n" +
 	"\x15ReserveStripesRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1d\n" +
@@ -854,10 +1399,53 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x11GetStripeResponse\x12+\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x13.fedstore.v1.StripeR\x06stripe\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12+\n" +
-	"\x05items\x18\x03 \x03(\v2\x15.fedstore.v1.PackItemR\x05items2\xf7\x04\n" +
+	"\x05items\x18\x03 \x03(\v2\x15.fedstore.v1.PackItemR\x05items\"5\n" +
+	"\x12ListStripesRequest\x12\x1f\n" +
+	"\vstart_after\x18\x01 \x01(\x04R\n" +
+	"startAfter\";\n" +
+	"\n" +
+	"StripePage\x12-\n" +
+	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\"\x99\x01\n" +
+	"\fStripeCounts\x12\x14\n" +
+	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x1a\n" +
+	"\breserved\x18\x02 \x01(\x04R\breserved\x12\x1a\n" +
+	"\bdegraded\x18\x03 \x01(\x04R\bdegraded\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\x04 \x01(\x04R\n" +
+	"unreadable\x12\x1b\n" +
+	"\tby_margin\x18\x05 \x03(\x04R\bbyMargin\"\xf7\x01\n" +
+	"\n" +
+	"SiteStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x16.fedstore.v1.SiteStateR\x05state\x12\x18\n" +
+	"\aregions\x18\x03 \x03(\tR\aregions\x12#\n" +
+	"\rpledged_bytes\x18\x04 \x01(\x04R\fpledgedBytes\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x05 \x01(\x04R\tusedBytes\x12\x1d\n" +
+	"\n" +
+	"disk_count\x18\x06 \x01(\rR\tdiskCount\x12*\n" +
+	"\x11failed_disk_count\x18\a \x01(\rR\x0ffailedDiskCount\"\xd5\x03\n" +
+	"\x10FederationStatus\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
+	"\acurrent\x18\x02 \x01(\bR\acurrent\x123\n" +
+	"\astripes\x18\x03 \x01(\v2\x19.fedstore.v1.StripeCountsR\astripes\x12-\n" +
+	"\x05sites\x18\x04 \x03(\v2\x17.fedstore.v1.SiteStatusR\x05sites\x12\x16\n" +
+	"\x06voters\x18\x05 \x03(\tR\x06voters\x12D\n" +
+	"\aleaders\x18\x06 \x03(\v2*.fedstore.v1.FederationStatus.LeadersEntryR\aleaders\x12\x1b\n" +
+	"\tkey_epoch\x18\a \x01(\x04R\bkeyEpoch\x12#\n" +
+	"\rkey_threshold\x18\b \x01(\rR\fkeyThreshold\x12\x1f\n" +
+	"\vkey_holders\x18\t \x03(\tR\n" +
+	"keyHolders\x122\n" +
+	"\x15durable_write_refusal\x18\n" +
+	" \x01(\tR\x13durableWriteRefusal\x1a:\n" +
+	"\fLeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\x99\a\n" +
 	"\n" +
 	"Durability\x12P\n" +
-	"\vReportStore\x12\x1f.fedstore.v1.ReportStoreRequest\x1a .fedstore.v1.ReportStoreResponse\x12Y\n" +
+	"\vReportStore\x12\x1f.fedstore.v1.ReportStoreRequest\x1a .fedstore.v1.ReportStoreResponse\x12C\n" +
+	"\rListDeletions\x12\x12.fedstore.v1.Empty\x1a\x1e.fedstore.v1.FragmentDeletions\x12F\n" +
+	"\x10ConfirmDeletions\x12\x1e.fedstore.v1.FragmentDeletions\x1a\x12.fedstore.v1.Empty\x12Y\n" +
 	"\x0eReserveStripes\x12\".fedstore.v1.ReserveStripesRequest\x1a#.fedstore.v1.ReserveStripesResponse\x12T\n" +
 	"\x0eReassignGroups\x12\".fedstore.v1.ReassignGroupsRequest\x1a\x1e.fedstore.v1.GetStripeResponse\x12S\n" +
 	"\fCommitStripe\x12 .fedstore.v1.CommitStripeRequest\x1a!.fedstore.v1.CommitStripeResponse\x12B\n" +
@@ -865,7 +1453,9 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\fRenewSession\x12\x1b.fedstore.v1.SessionRequest\x1a\x12.fedstore.v1.Empty\x12@\n" +
 	"\n" +
 	"EndSession\x12\x1b.fedstore.v1.SessionRequest\x1a\x15.fedstore.v1.Position\x12J\n" +
-	"\tGetStripe\x12\x1d.fedstore.v1.GetStripeRequest\x1a\x1e.fedstore.v1.GetStripeResponseB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
+	"\tGetStripe\x12\x1d.fedstore.v1.GetStripeRequest\x1a\x1e.fedstore.v1.GetStripeResponse\x12I\n" +
+	"\vListStripes\x12\x1f.fedstore.v1.ListStripesRequest\x1a\x17.fedstore.v1.StripePage0\x01\x12H\n" +
+	"\x13GetFederationStatus\x12\x12.fedstore.v1.Empty\x1a\x1d.fedstore.v1.FederationStatusB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_durability_proto_rawDescOnce sync.Once
@@ -879,54 +1469,77 @@ func file_fedstore_v1_durability_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_durability_proto_rawDescData
 }
 
-var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*DiskReport)(nil),             // 0: fedstore.v1.DiskReport
 	(*ReportStoreRequest)(nil),     // 1: fedstore.v1.ReportStoreRequest
 	(*ReportStoreResponse)(nil),    // 2: fedstore.v1.ReportStoreResponse
-	(*ReserveStripesRequest)(nil),  // 3: fedstore.v1.ReserveStripesRequest
-	(*ReserveStripesResponse)(nil), // 4: fedstore.v1.ReserveStripesResponse
-	(*ReassignGroupsRequest)(nil),  // 5: fedstore.v1.ReassignGroupsRequest
-	(*CommitStripeRequest)(nil),    // 6: fedstore.v1.CommitStripeRequest
-	(*CommitStripeResponse)(nil),   // 7: fedstore.v1.CommitStripeResponse
-	(*SessionRequest)(nil),         // 8: fedstore.v1.SessionRequest
-	(*AbortStripeRequest)(nil),     // 9: fedstore.v1.AbortStripeRequest
-	(*GetStripeRequest)(nil),       // 10: fedstore.v1.GetStripeRequest
-	(*GetStripeResponse)(nil),      // 11: fedstore.v1.GetStripeResponse
-	(*Stripe)(nil),                 // 12: fedstore.v1.Stripe
-	(*PackItem)(nil),               // 13: fedstore.v1.PackItem
-	(*GroupAcknowledgement)(nil),   // 14: fedstore.v1.GroupAcknowledgement
-	(*Empty)(nil),                  // 15: fedstore.v1.Empty
-	(*Position)(nil),               // 16: fedstore.v1.Position
+	(*FragmentDeletion)(nil),       // 3: fedstore.v1.FragmentDeletion
+	(*FragmentDeletions)(nil),      // 4: fedstore.v1.FragmentDeletions
+	(*ReserveStripesRequest)(nil),  // 5: fedstore.v1.ReserveStripesRequest
+	(*ReserveStripesResponse)(nil), // 6: fedstore.v1.ReserveStripesResponse
+	(*ReassignGroupsRequest)(nil),  // 7: fedstore.v1.ReassignGroupsRequest
+	(*CommitStripeRequest)(nil),    // 8: fedstore.v1.CommitStripeRequest
+	(*CommitStripeResponse)(nil),   // 9: fedstore.v1.CommitStripeResponse
+	(*SessionRequest)(nil),         // 10: fedstore.v1.SessionRequest
+	(*AbortStripeRequest)(nil),     // 11: fedstore.v1.AbortStripeRequest
+	(*GetStripeRequest)(nil),       // 12: fedstore.v1.GetStripeRequest
+	(*GetStripeResponse)(nil),      // 13: fedstore.v1.GetStripeResponse
+	(*ListStripesRequest)(nil),     // 14: fedstore.v1.ListStripesRequest
+	(*StripePage)(nil),             // 15: fedstore.v1.StripePage
+	(*StripeCounts)(nil),           // 16: fedstore.v1.StripeCounts
+	(*SiteStatus)(nil),             // 17: fedstore.v1.SiteStatus
+	(*FederationStatus)(nil),       // 18: fedstore.v1.FederationStatus
+	nil,                            // 19: fedstore.v1.FederationStatus.LeadersEntry
+	(*Stripe)(nil),                 // 20: fedstore.v1.Stripe
+	(*PackItem)(nil),               // 21: fedstore.v1.PackItem
+	(*GroupAcknowledgement)(nil),   // 22: fedstore.v1.GroupAcknowledgement
+	(SiteState)(0),                 // 23: fedstore.v1.SiteState
+	(*Empty)(nil),                  // 24: fedstore.v1.Empty
+	(*Position)(nil),               // 25: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
-	12, // 1: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
-	13, // 2: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
-	14, // 3: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	12, // 4: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
-	13, // 5: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	1,  // 6: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	3,  // 7: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	5,  // 8: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	6,  // 9: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	9,  // 10: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	8,  // 11: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	8,  // 12: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	10, // 13: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	2,  // 14: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 15: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	11, // 16: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	7,  // 17: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	15, // 18: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	15, // 19: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	16, // 20: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	11, // 21: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	14, // [14:22] is the sub-list for method output_type
-	6,  // [6:14] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	3,  // 1: fedstore.v1.FragmentDeletions.deletions:type_name -> fedstore.v1.FragmentDeletion
+	20, // 2: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
+	21, // 3: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
+	22, // 4: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	20, // 5: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
+	21, // 6: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
+	20, // 7: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	23, // 8: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	16, // 9: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	17, // 10: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	19, // 11: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	1,  // 12: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	24, // 13: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 14: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 15: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 16: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 17: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 18: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 19: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 20: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 21: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	14, // 22: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	24, // 23: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 24: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 25: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	24, // 26: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 27: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	13, // 28: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 29: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	24, // 30: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	24, // 31: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	25, // 32: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	13, // 33: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	15, // 34: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	18, // 35: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	24, // [24:36] is the sub-list for method output_type
+	12, // [12:24] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }
@@ -935,6 +1548,7 @@ func file_fedstore_v1_durability_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -942,7 +1556,7 @@ func file_fedstore_v1_durability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_proto_rawDesc), len(file_fedstore_v1_durability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

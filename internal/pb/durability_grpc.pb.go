@@ -19,14 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Durability_ReportStore_FullMethodName    = "/fedstore.v1.Durability/ReportStore"
-	Durability_ReserveStripes_FullMethodName = "/fedstore.v1.Durability/ReserveStripes"
-	Durability_ReassignGroups_FullMethodName = "/fedstore.v1.Durability/ReassignGroups"
-	Durability_CommitStripe_FullMethodName   = "/fedstore.v1.Durability/CommitStripe"
-	Durability_AbortStripe_FullMethodName    = "/fedstore.v1.Durability/AbortStripe"
-	Durability_RenewSession_FullMethodName   = "/fedstore.v1.Durability/RenewSession"
-	Durability_EndSession_FullMethodName     = "/fedstore.v1.Durability/EndSession"
-	Durability_GetStripe_FullMethodName      = "/fedstore.v1.Durability/GetStripe"
+	Durability_ReportStore_FullMethodName         = "/fedstore.v1.Durability/ReportStore"
+	Durability_ListDeletions_FullMethodName       = "/fedstore.v1.Durability/ListDeletions"
+	Durability_ConfirmDeletions_FullMethodName    = "/fedstore.v1.Durability/ConfirmDeletions"
+	Durability_ReserveStripes_FullMethodName      = "/fedstore.v1.Durability/ReserveStripes"
+	Durability_ReassignGroups_FullMethodName      = "/fedstore.v1.Durability/ReassignGroups"
+	Durability_CommitStripe_FullMethodName        = "/fedstore.v1.Durability/CommitStripe"
+	Durability_AbortStripe_FullMethodName         = "/fedstore.v1.Durability/AbortStripe"
+	Durability_RenewSession_FullMethodName        = "/fedstore.v1.Durability/RenewSession"
+	Durability_EndSession_FullMethodName          = "/fedstore.v1.Durability/EndSession"
+	Durability_GetStripe_FullMethodName           = "/fedstore.v1.Durability/GetStripe"
+	Durability_ListStripes_FullMethodName         = "/fedstore.v1.Durability/ListStripes"
+	Durability_GetFederationStatus_FullMethodName = "/fedstore.v1.Durability/GetFederationStatus"
 )
 
 // DurabilityClient is the client API for Durability service.
@@ -36,6 +40,10 @@ const (
 // Durability is served by every core.
 type DurabilityClient interface {
 	ReportStore(ctx context.Context, in *ReportStoreRequest, opts ...grpc.CallOption) (*ReportStoreResponse, error)
+	// ListDeletions returns some of the fragments that the calling store must delete from its working disks.
+	ListDeletions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*FragmentDeletions, error)
+	// ConfirmDeletions states that the listed fragments are absent, durably, and cannot be written late.
+	ConfirmDeletions(ctx context.Context, in *FragmentDeletions, opts ...grpc.CallOption) (*Empty, error)
 	ReserveStripes(ctx context.Context, in *ReserveStripesRequest, opts ...grpc.CallOption) (*ReserveStripesResponse, error)
 	ReassignGroups(ctx context.Context, in *ReassignGroupsRequest, opts ...grpc.CallOption) (*GetStripeResponse, error)
 	CommitStripe(ctx context.Context, in *CommitStripeRequest, opts ...grpc.CallOption) (*CommitStripeResponse, error)
@@ -45,6 +53,9 @@ type DurabilityClient interface {
 	// EndSession aborts open reservations and releases stripes that no saved file uses.
 	EndSession(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (*Position, error)
 	GetStripe(ctx context.Context, in *GetStripeRequest, opts ...grpc.CallOption) (*GetStripeResponse, error)
+	// The next two calls are for administrators.
+	ListStripes(ctx context.Context, in *ListStripesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StripePage], error)
+	GetFederationStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*FederationStatus, error)
 }
 
 type durabilityClient struct {
@@ -59,6 +70,26 @@ func (c *durabilityClient) ReportStore(ctx context.Context, in *ReportStoreReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReportStoreResponse)
 	err := c.cc.Invoke(ctx, Durability_ReportStore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *durabilityClient) ListDeletions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*FragmentDeletions, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FragmentDeletions)
+	err := c.cc.Invoke(ctx, Durability_ListDeletions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *durabilityClient) ConfirmDeletions(ctx context.Context, in *FragmentDeletions, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Durability_ConfirmDeletions_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -135,6 +166,35 @@ func (c *durabilityClient) GetStripe(ctx context.Context, in *GetStripeRequest, 
 	return out, nil
 }
 
+func (c *durabilityClient) ListStripes(ctx context.Context, in *ListStripesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StripePage], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Durability_ServiceDesc.Streams[0], Durability_ListStripes_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ListStripesRequest, StripePage]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Durability_ListStripesClient = grpc.ServerStreamingClient[StripePage]
+
+func (c *durabilityClient) GetFederationStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*FederationStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FederationStatus)
+	err := c.cc.Invoke(ctx, Durability_GetFederationStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // DurabilityServer is the server API for Durability service.
 // All implementations must embed UnimplementedDurabilityServer
 // for forward compatibility.
@@ -142,6 +202,10 @@ func (c *durabilityClient) GetStripe(ctx context.Context, in *GetStripeRequest, 
 // Durability is served by every core.
 type DurabilityServer interface {
 	ReportStore(context.Context, *ReportStoreRequest) (*ReportStoreResponse, error)
+	// ListDeletions returns some of the fragments that the calling store must delete from its working disks.
+	ListDeletions(context.Context, *Empty) (*FragmentDeletions, error)
+	// ConfirmDeletions states that the listed fragments are absent, durably, and cannot be written late.
+	ConfirmDeletions(context.Context, *FragmentDeletions) (*Empty, error)
 	ReserveStripes(context.Context, *ReserveStripesRequest) (*ReserveStripesResponse, error)
 	ReassignGroups(context.Context, *ReassignGroupsRequest) (*GetStripeResponse, error)
 	CommitStripe(context.Context, *CommitStripeRequest) (*CommitStripeResponse, error)
@@ -151,6 +215,9 @@ type DurabilityServer interface {
 	// EndSession aborts open reservations and releases stripes that no saved file uses.
 	EndSession(context.Context, *SessionRequest) (*Position, error)
 	GetStripe(context.Context, *GetStripeRequest) (*GetStripeResponse, error)
+	// The next two calls are for administrators.
+	ListStripes(*ListStripesRequest, grpc.ServerStreamingServer[StripePage]) error
+	GetFederationStatus(context.Context, *Empty) (*FederationStatus, error)
 	mustEmbedUnimplementedDurabilityServer()
 }
 
@@ -163,6 +230,12 @@ type UnimplementedDurabilityServer struct{}
 
 func (UnimplementedDurabilityServer) ReportStore(context.Context, *ReportStoreRequest) (*ReportStoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportStore not implemented")
+}
+func (UnimplementedDurabilityServer) ListDeletions(context.Context, *Empty) (*FragmentDeletions, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListDeletions not implemented")
+}
+func (UnimplementedDurabilityServer) ConfirmDeletions(context.Context, *FragmentDeletions) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmDeletions not implemented")
 }
 func (UnimplementedDurabilityServer) ReserveStripes(context.Context, *ReserveStripesRequest) (*ReserveStripesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReserveStripes not implemented")
@@ -184,6 +257,12 @@ func (UnimplementedDurabilityServer) EndSession(context.Context, *SessionRequest
 }
 func (UnimplementedDurabilityServer) GetStripe(context.Context, *GetStripeRequest) (*GetStripeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStripe not implemented")
+}
+func (UnimplementedDurabilityServer) ListStripes(*ListStripesRequest, grpc.ServerStreamingServer[StripePage]) error {
+	return status.Error(codes.Unimplemented, "method ListStripes not implemented")
+}
+func (UnimplementedDurabilityServer) GetFederationStatus(context.Context, *Empty) (*FederationStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetFederationStatus not implemented")
 }
 func (UnimplementedDurabilityServer) mustEmbedUnimplementedDurabilityServer() {}
 func (UnimplementedDurabilityServer) testEmbeddedByValue()                    {}
@@ -220,6 +299,42 @@ func _Durability_ReportStore_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(DurabilityServer).ReportStore(ctx, req.(*ReportStoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Durability_ListDeletions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DurabilityServer).ListDeletions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Durability_ListDeletions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DurabilityServer).ListDeletions(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Durability_ConfirmDeletions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FragmentDeletions)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DurabilityServer).ConfirmDeletions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Durability_ConfirmDeletions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DurabilityServer).ConfirmDeletions(ctx, req.(*FragmentDeletions))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -350,6 +465,35 @@ func _Durability_GetStripe_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Durability_ListStripes_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ListStripesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(DurabilityServer).ListStripes(m, &grpc.GenericServerStream[ListStripesRequest, StripePage]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Durability_ListStripesServer = grpc.ServerStreamingServer[StripePage]
+
+func _Durability_GetFederationStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DurabilityServer).GetFederationStatus(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Durability_GetFederationStatus_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DurabilityServer).GetFederationStatus(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Durability_ServiceDesc is the grpc.ServiceDesc for Durability service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -360,6 +504,14 @@ var Durability_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportStore",
 			Handler:    _Durability_ReportStore_Handler,
+		},
+		{
+			MethodName: "ListDeletions",
+			Handler:    _Durability_ListDeletions_Handler,
+		},
+		{
+			MethodName: "ConfirmDeletions",
+			Handler:    _Durability_ConfirmDeletions_Handler,
 		},
 		{
 			MethodName: "ReserveStripes",
@@ -389,7 +541,17 @@ var Durability_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "GetStripe",
 			Handler:    _Durability_GetStripe_Handler,
 		},
+		{
+			MethodName: "GetFederationStatus",
+			Handler:    _Durability_GetFederationStatus_Handler,
+		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ListStripes",
+			Handler:       _Durability_ListStripes_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "fedstore/v1/durability.proto",
 }

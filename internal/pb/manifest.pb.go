@@ -186,7 +186,9 @@ type Group struct {
 	// The next two fields are set in replies and are not stored.
 	StoreAddress string `protobuf:"bytes,5,opt,name=store_address,json=storeAddress,proto3" json:"store_address,omitempty"`
 	// The site or store is believed to be down.
-	Unavailable   bool `protobuf:"varint,6,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	Unavailable bool `protobuf:"varint,6,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	// The store reported that it cannot read the group.
+	Damaged       bool `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +265,13 @@ func (x *Group) GetUnavailable() bool {
 	return false
 }
 
+func (x *Group) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
 // Stripe is a reservation or a manifest.
 type Stripe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -277,7 +286,16 @@ type Stripe struct {
 	Groups      []*Group `protobuf:"bytes,8,rep,name=groups,proto3" json:"groups,omitempty"`
 	PackCapsule []byte   `protobuf:"bytes,9,opt,name=pack_capsule,json=packCapsule,proto3" json:"pack_capsule,omitempty"`
 	// Publisher that holds the reservation.
-	PublisherId   uint64 `protobuf:"varint,10,opt,name=publisher_id,json=publisherId,proto3" json:"publisher_id,omitempty"`
+	PublisherId uint64 `protobuf:"varint,10,opt,name=publisher_id,json=publisherId,proto3" json:"publisher_id,omitempty"`
+	SessionId   uint64 `protobuf:"varint,11,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// The collection's region, when region narrows it. A legal site is in both.
+	CollectionRegion string `protobuf:"bytes,12,opt,name=collection_region,json=collectionRegion,proto3" json:"collection_region,omitempty"`
+	// Number of extents in this stripe that belong to a durable copy or to an open session.
+	ReferenceCount uint64 `protobuf:"varint,13,opt,name=reference_count,json=referenceCount,proto3" json:"reference_count,omitempty"`
+	// Superseded placements whose deletion is not confirmed. A confirmed fragment has disk_id 0.
+	RetiredGroups []*GroupPlacement `protobuf:"bytes,14,rep,name=retired_groups,json=retiredGroups,proto3" json:"retired_groups,omitempty"`
+	// Reserved targets of repairs, at most one per group.
+	PendingGroups []*GroupPlacement `protobuf:"bytes,15,rep,name=pending_groups,json=pendingGroups,proto3" json:"pending_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +400,103 @@ func (x *Stripe) GetPublisherId() uint64 {
 	return 0
 }
 
+func (x *Stripe) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *Stripe) GetCollectionRegion() string {
+	if x != nil {
+		return x.CollectionRegion
+	}
+	return ""
+}
+
+func (x *Stripe) GetReferenceCount() uint64 {
+	if x != nil {
+		return x.ReferenceCount
+	}
+	return 0
+}
+
+func (x *Stripe) GetRetiredGroups() []*GroupPlacement {
+	if x != nil {
+		return x.RetiredGroups
+	}
+	return nil
+}
+
+func (x *Stripe) GetPendingGroups() []*GroupPlacement {
+	if x != nil {
+		return x.PendingGroups
+	}
+	return nil
+}
+
+// GroupPlacement is a former or future placement of one group of a stripe.
+type GroupPlacement struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	GroupIndex uint32                 `protobuf:"varint,1,opt,name=group_index,json=groupIndex,proto3" json:"group_index,omitempty"`
+	Group      *Group                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	// Log index of the entry that retired or reserved it.
+	LogIndex      uint64 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupPlacement) Reset() {
+	*x = GroupPlacement{}
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupPlacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupPlacement) ProtoMessage() {}
+
+func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
+func (*GroupPlacement) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GroupPlacement) GetGroupIndex() uint32 {
+	if x != nil {
+		return x.GroupIndex
+	}
+	return 0
+}
+
+func (x *GroupPlacement) GetGroup() *Group {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *GroupPlacement) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
 // Extent locates the record that holds a run of a file's blocks.
 type Extent struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -396,7 +511,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[4]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +523,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[4]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +536,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Extent) GetStripeId() uint64 {
@@ -466,7 +581,7 @@ type PackItem struct {
 
 func (x *PackItem) Reset() {
 	*x = PackItem{}
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[5]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +593,7 @@ func (x *PackItem) String() string {
 func (*PackItem) ProtoMessage() {}
 
 func (x *PackItem) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[5]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +606,7 @@ func (x *PackItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackItem.ProtoReflect.Descriptor instead.
 func (*PackItem) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PackItem) GetFile() *FileVersion {
@@ -532,7 +647,7 @@ type DurableCopy struct {
 
 func (x *DurableCopy) Reset() {
 	*x = DurableCopy{}
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[6]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +659,7 @@ func (x *DurableCopy) String() string {
 func (*DurableCopy) ProtoMessage() {}
 
 func (x *DurableCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[6]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +672,7 @@ func (x *DurableCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurableCopy.ProtoReflect.Descriptor instead.
 func (*DurableCopy) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DurableCopy) GetFile() *FileVersion {
@@ -617,7 +732,7 @@ type GroupAcknowledgement struct {
 
 func (x *GroupAcknowledgement) Reset() {
 	*x = GroupAcknowledgement{}
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[7]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +744,7 @@ func (x *GroupAcknowledgement) String() string {
 func (*GroupAcknowledgement) ProtoMessage() {}
 
 func (x *GroupAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[7]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +757,7 @@ func (x *GroupAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAcknowledgement.ProtoReflect.Descriptor instead.
 func (*GroupAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupAcknowledgement) GetStripeId() uint64 {
@@ -690,7 +805,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x13data_fragment_count\x18\x02 \x01(\rR\x11dataFragmentCount\"7\n" +
 	"\bFragment\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xcd\x01\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xe7\x01\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\tR\x05store\x12\x1e\n" +
@@ -699,7 +814,8 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"generation\x123\n" +
 	"\tfragments\x18\x04 \x03(\v2\x15.fedstore.v1.FragmentR\tfragments\x12#\n" +
 	"\rstore_address\x18\x05 \x01(\tR\fstoreAddress\x12 \n" +
-	"\vunavailable\x18\x06 \x01(\bR\vunavailable\"\xee\x02\n" +
+	"\vunavailable\x18\x06 \x01(\bR\vunavailable\x12\x18\n" +
+	"\adamaged\x18\a \x01(\bR\adamaged\"\xeb\x04\n" +
 	"\x06Stripe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x12.\n" +
@@ -711,7 +827,18 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x06groups\x18\b \x03(\v2\x12.fedstore.v1.GroupR\x06groups\x12!\n" +
 	"\fpack_capsule\x18\t \x01(\fR\vpackCapsule\x12!\n" +
 	"\fpublisher_id\x18\n" +
-	" \x01(\x04R\vpublisherId\"\x7f\n" +
+	" \x01(\x04R\vpublisherId\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\v \x01(\x04R\tsessionId\x12+\n" +
+	"\x11collection_region\x18\f \x01(\tR\x10collectionRegion\x12'\n" +
+	"\x0freference_count\x18\r \x01(\x04R\x0ereferenceCount\x12B\n" +
+	"\x0eretired_groups\x18\x0e \x03(\v2\x1b.fedstore.v1.GroupPlacementR\rretiredGroups\x12B\n" +
+	"\x0epending_groups\x18\x0f \x03(\v2\x1b.fedstore.v1.GroupPlacementR\rpendingGroups\"x\n" +
+	"\x0eGroupPlacement\x12\x1f\n" +
+	"\vgroup_index\x18\x01 \x01(\rR\n" +
+	"groupIndex\x12(\n" +
+	"\x05group\x18\x02 \x01(\v2\x12.fedstore.v1.GroupR\x05group\x12\x1b\n" +
+	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\"\x7f\n" +
 	"\x06Extent\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1f\n" +
@@ -756,34 +883,38 @@ func file_fedstore_v1_manifest_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_manifest_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fedstore_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fedstore_v1_manifest_proto_goTypes = []any{
 	(StripeState)(0),             // 0: fedstore.v1.StripeState
 	(*Layout)(nil),               // 1: fedstore.v1.Layout
 	(*Fragment)(nil),             // 2: fedstore.v1.Fragment
 	(*Group)(nil),                // 3: fedstore.v1.Group
 	(*Stripe)(nil),               // 4: fedstore.v1.Stripe
-	(*Extent)(nil),               // 5: fedstore.v1.Extent
-	(*PackItem)(nil),             // 6: fedstore.v1.PackItem
-	(*DurableCopy)(nil),          // 7: fedstore.v1.DurableCopy
-	(*GroupAcknowledgement)(nil), // 8: fedstore.v1.GroupAcknowledgement
-	(*FileVersion)(nil),          // 9: fedstore.v1.FileVersion
+	(*GroupPlacement)(nil),       // 5: fedstore.v1.GroupPlacement
+	(*Extent)(nil),               // 6: fedstore.v1.Extent
+	(*PackItem)(nil),             // 7: fedstore.v1.PackItem
+	(*DurableCopy)(nil),          // 8: fedstore.v1.DurableCopy
+	(*GroupAcknowledgement)(nil), // 9: fedstore.v1.GroupAcknowledgement
+	(*FileVersion)(nil),          // 10: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_manifest_proto_depIdxs = []int32{
-	2, // 0: fedstore.v1.Group.fragments:type_name -> fedstore.v1.Fragment
-	0, // 1: fedstore.v1.Stripe.state:type_name -> fedstore.v1.StripeState
-	1, // 2: fedstore.v1.Stripe.layout:type_name -> fedstore.v1.Layout
-	3, // 3: fedstore.v1.Stripe.groups:type_name -> fedstore.v1.Group
-	9, // 4: fedstore.v1.PackItem.file:type_name -> fedstore.v1.FileVersion
-	5, // 5: fedstore.v1.PackItem.extent:type_name -> fedstore.v1.Extent
-	9, // 6: fedstore.v1.DurableCopy.file:type_name -> fedstore.v1.FileVersion
-	5, // 7: fedstore.v1.DurableCopy.extents:type_name -> fedstore.v1.Extent
-	2, // 8: fedstore.v1.GroupAcknowledgement.fragments:type_name -> fedstore.v1.Fragment
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: fedstore.v1.Group.fragments:type_name -> fedstore.v1.Fragment
+	0,  // 1: fedstore.v1.Stripe.state:type_name -> fedstore.v1.StripeState
+	1,  // 2: fedstore.v1.Stripe.layout:type_name -> fedstore.v1.Layout
+	3,  // 3: fedstore.v1.Stripe.groups:type_name -> fedstore.v1.Group
+	5,  // 4: fedstore.v1.Stripe.retired_groups:type_name -> fedstore.v1.GroupPlacement
+	5,  // 5: fedstore.v1.Stripe.pending_groups:type_name -> fedstore.v1.GroupPlacement
+	3,  // 6: fedstore.v1.GroupPlacement.group:type_name -> fedstore.v1.Group
+	10, // 7: fedstore.v1.PackItem.file:type_name -> fedstore.v1.FileVersion
+	6,  // 8: fedstore.v1.PackItem.extent:type_name -> fedstore.v1.Extent
+	10, // 9: fedstore.v1.DurableCopy.file:type_name -> fedstore.v1.FileVersion
+	6,  // 10: fedstore.v1.DurableCopy.extents:type_name -> fedstore.v1.Extent
+	2,  // 11: fedstore.v1.GroupAcknowledgement.fragments:type_name -> fedstore.v1.Fragment
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_manifest_proto_init() }
@@ -798,7 +929,7 @@ func file_fedstore_v1_manifest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_manifest_proto_rawDesc), len(file_fedstore_v1_manifest_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

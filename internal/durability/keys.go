@@ -1,0 +1,48 @@
+package durability
+
+import "encoding/binary"
+
+// The first byte of each key. Integers are big-endian, and a version is COLLECTION PATH 0 HASH, which
+// sorts by path and then by hash because no path contains a zero byte.
+const (
+	prefixHeader        = 'h' // → DurabilityHeader
+	prefixSite          = 's' // SITE → StorageSite
+	prefixStripe        = 'm' // STRIPE → Stripe
+	prefixItems         = 'i' // STRIPE → output of EncodeItems
+	prefixCopy          = 'c' // version → DurableCopy without the fields of the key
+	prefixStoreGroup    = 'g' // STORE STRIPE → group index and disk IDs, for committed stripes
+	prefixDeletion      = 'x' // STORE DISK STRIPE GENERATION → FragmentDeletion without the fields of the key
+	prefixSession       = 'e' // SESSION → ProtectSession
+	prefixEndedSession  = 'z' // SESSION → empty
+	prefixSessionStripe = 'b' // SESSION STRIPE → empty, for stripes that are reserved or have no reference
+	prefixRequest       = 'n' // SESSION REQUEST_ID → first stripe ID and stripe count
+	prefixPartialFile   = 'p' // SESSION version → number of committed blocks
+	prefixPartialExtent = 'q' // SESSION version FIRST_BLOCK STRIPE OFFSET → Extent
+)
+
+const hashSize = 32
+
+func encodeKey(prefix byte, numbers ...uint64) []byte {
+	return appendNumbers(append(make([]byte, 0, 1+8*len(numbers)), prefix), numbers...)
+}
+
+func appendNumbers(key []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+// decodeNumber returns the integer at numberIndex in a key from encodeKey.
+func decodeNumber(key []byte, numberIndex int) uint64 {
+	return binary.BigEndian.Uint64(key[1+8*numberIndex:])
+}
+
+func appendVersion(key []byte, collectionID uint64, path, hash []byte) []byte {
+	return append(append(append(appendNumbers(key, collectionID), path...), 0), hash...)
+}
+
+func encodeCopyKey(collectionID uint64, path, hash []byte) []byte {
+	key := append(make([]byte, 0, 10+len(path)+len(hash)), prefixCopy)
+	return appendVersion(key, collectionID, path, hash)
+}
