@@ -1,0 +1,76 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"runtime"
+)
+
+const (
+	directoryMode = 0o700
+	fileMode      = 0o600
+)
+
+// fileSystem is all that a running store does to its disks. Tests wrap it to inject faults.
+type fileSystem interface {
+	// Create opens a new file for writing, and fails if path exists.
+	Create(path string) (file, error)
+	// Open opens a file for reading.
+	Open(path string) (file, error)
+	Remove(path string) error
+	Stat(path string) (fs.FileInfo, error)
+	// MakeDirectory creates one directory, never its parents.
+	MakeDirectory(path string) error
+	SyncDirectory(path string) error
+	GetUsage(path string) (deviceUsage, error)
+}
+
+type file interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// StartWriteback starts writing a range to the device, so that Sync has little left to do.
+	StartWriteback(offset, size int64)
+	Sync() error
+}
+
+// deviceUsage describes the file system that holds a path.
+type deviceUsage struct {
+	deviceID      uint64
+	capacityBytes uint64
+	freeBytes     uint64
+}
+
+type osFileSystem struct{}
+
+type osFile struct{ *os.File }
+
+func openFile(path string, flags int) (file, error) {
+	opened, err := os.OpenFile(path, flags, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{opened}, nil
+}
+
+func (osFileSystem) Create(path string) (file, error) {
+	return openFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+}
+
+func (osFileSystem) Open(path string) (file, error)        { return openFile(path, os.O_RDONLY) }
+func (osFileSystem) Remove(path string) error              { return os.Remove(path) }
+func (osFileSystem) Stat(path string) (fs.FileInfo, error) { return os.Stat(path) }
+func (osFileSystem) MakeDirectory(path string) error       { return os.Mkdir(path, directoryMode) }
+
+func (osFileSystem) SyncDirectory(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil // NTFS journals directory changes and refuses to sync a directory
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

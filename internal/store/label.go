@@ -1,0 +1,100 @@
+package store
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+)
+
+const (
+	labelFileName         = "fedstore-disk.json"
+	fragmentDirectoryName = "fragments"
+	labelFormatVersion    = 1
+	maxLabelSize          = 4096
+	// diskIDBitCount keeps a disk ID exact in the JSON numbers of every language.
+	diskIDBitCount = 53
+)
+
+// diskLabel identifies a disk, wherever it is mounted.
+type diskLabel struct {
+	FormatVersion int    `json:"format_version"`
+	ID            uint64 `json:"id"`
+	Site          string `json:"site"`
+}
+
+// LabelDisk makes the directory at path, which it creates if necessary, a fragment disk of site,
+// and returns the disk's ID. A disk that site has already labelled keeps its ID. A disk of another
+// site, or one with fragments and no label, is refused.
+func LabelDisk(path, site string) (uint64, error) {
+	files := osFileSystem{}
+	label, err := readLabel(files, path, site)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return label.ID, err
+	}
+	fragmentDirectory := filepath.Join(path, fragmentDirectoryName)
+	if entries, _ := os.ReadDir(fragmentDirectory); len(entries) > 0 {
+		return 0, errcode.New(errcode.Invalid, "disk %q has no label, but %q is not empty: restore the label or erase the disk", path, fragmentDirectory)
+	}
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // never fails
+	label = diskLabel{labelFormatVersion, max(1, binary.BigEndian.Uint64(random[:])>>(64-diskIDBitCount)), site}
+	if err := writeLabel(files, path, label); err != nil {
+		return 0, fmt.Errorf("label disk %q: %w", path, err)
+	}
+	return label.ID, nil
+}
+
+func writeLabel(files fileSystem, path string, label diskLabel) error {
+	if err := os.MkdirAll(filepath.Join(path, fragmentDirectoryName), directoryMode); err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(label)
+	if err != nil {
+		return err
+	}
+	temporary, err := os.CreateTemp(path, labelFileName+".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(temporary.Name())
+	_, err = temporary.Write(append(encoded, '\n'))
+	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(temporary.Name(), filepath.Join(path, labelFileName)); err != nil {
+		return err
+	}
+	return errors.Join(files.SyncDirectory(path), files.SyncDirectory(filepath.Dir(filepath.Clean(path))))
+}
+
+// readLabel returns the label of the disk at path. The error wraps fs.ErrNotExist if it has none.
+func readLabel(files fileSystem, path, site string) (diskLabel, error) {
+	file, err := files.Open(filepath.Join(path, labelFileName))
+	if err != nil {
+		return diskLabel{}, fmt.Errorf("read label of disk %q: %w", path, err)
+	}
+	defer file.Close()
+	encoded, err := io.ReadAll(io.NewSectionReader(file, 0, maxLabelSize))
+	if err != nil {
+		return diskLabel{}, fmt.Errorf("read label of disk %q: %w", path, err)
+	}
+	var label diskLabel
+	switch err := json.Unmarshal(encoded, &label); {
+	case label.FormatVersion > labelFormatVersion:
+		return diskLabel{}, errcode.New(errcode.Invalid, "disk %q has format version %d, but this program supports up to %d: upgrade it",
+			path, label.FormatVersion, labelFormatVersion)
+	case err != nil || label.ID == 0 || label.FormatVersion < 1:
+		return diskLabel{}, errcode.New(errcode.Corrupt, "label %q of disk %q is malformed", labelFileName, path)
+	case label.Site != site:
+		return diskLabel{}, errcode.New(errcode.Invalid, "disk %q belongs to site %q, not to %q", path, label.Site, site)
+	}
+	return label, nil
+}

@@ -1,0 +1,8 @@
+package store
+
+import "golang.org/x/sys/unix"
+
+func (f osFile) StartWriteback(offset, size int64) {
+	// Without a wait flag the call does not consume a write error, so Sync still reports it.
+	_ = unix.SyncFileRange(int(f.Fd()), offset, size, unix.SYNC_FILE_RANGE_WRITE)
+}
