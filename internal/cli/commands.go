@@ -4,7 +4,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/cli/simulator"
 )
 
 // commandSets add the subcommands.
-var commandSets = []func(*cobra.Command, *command.Environment){}
+var commandSets = []func(*cobra.Command, *command.Environment){
+	simulator.AddCommands,
+}

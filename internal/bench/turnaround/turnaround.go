@@ -1,0 +1,163 @@
+// Package turnaround runs the main job through the command line on a simulated federation: publish,
+// grant, protect, fetch from the origin, lose two sites and a disk at every other site, and restore.
+// It compares every byte of both fetches with the source.
+package turnaround
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/bench/dataset"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/sim"
+)
+
+const (
+	collectionName = "dataset"
+	projectName    = "study"
+	minSiteCount   = 5
+)
+
+// Job is one run. The first site of the topology is the origin and the last the collaborator.
+type Job struct {
+	Federation *sim.Federation
+	// DataDirectory is under the federation's publish root.
+	DataDirectory string
+	// OutputDirectory receives the fetched files, and must not exist.
+	OutputDirectory string
+	// Seed selects the disks that are wiped.
+	Seed uint64
+	// ReportPhase and ReportEvent are called as the job proceeds.
+	ReportPhase func(Phase)
+	ReportEvent func(string)
+
+	result Result
+}
+
+// Run executes the job on the running federation, of which it destroys two sites.
+func (j *Job) Run(ctx context.Context) (Result, error) {
+	topology, err := j.Federation.GetTopology()
+	if err != nil {
+		return Result{}, err
+	}
+	if len(topology.Sites) < minSiteCount {
+		return Result{}, errcode.New(errcode.Invalid, "the main job needs %d sites; the topology has %d", minSiteCount, len(topology.Sites))
+	}
+	collaboratorIndex := len(topology.Sites) - 1
+	origin, collaborator := topology.Sites[0].Name, topology.Sites[collaboratorIndex].Name
+	owner := j.Federation.GetUserProfile(origin)
+
+	var published, protected struct {
+		FileCount   uint64 `json:"file_count"`
+		TotalBytes  uint64 `json:"total_bytes"`
+		StripeCount uint64 `json:"stripe_count"`
+		StoredBytes uint64 `json:"stored_bytes"`
+	}
+	if err := j.runPhase(ctx, "publish", owner, &published, []string{"publish", j.DataDirectory, "--name", collectionName}); err != nil {
+		return j.result, err
+	}
+	if err := j.runPhase(ctx, "grant", owner, &struct{}{},
+		[]string{"project", "create", projectName},
+		[]string{"project", "add", projectName, collectionName + ":"},
+		[]string{"grant", projectName, sim.GetUser(collaborator)}); err != nil {
+		return j.result, err
+	}
+	if err := j.runPhase(ctx, "protect", owner, &protected, []string{"protect", collectionName + ":"}); err != nil {
+		return j.result, err
+	}
+	if err := j.fetchAndCompare(ctx, "fetch", collaborator, "origin"); err != nil {
+		return j.result, err
+	}
+	if err := j.destroySitesAndDisks(ctx, origin, collaborator); err != nil {
+		return j.result, err
+	}
+	if err := j.fetchAndCompare(ctx, "restore", collaborator, "auto"); err != nil {
+		return j.result, err
+	}
+	j.result.FileCount, j.result.TotalBytes = published.FileCount, published.TotalBytes
+	j.result.StripeCount, j.result.StoredBytes = protected.StripeCount, protected.StoredBytes
+	j.result.summarize(topology.GetBytesPerSecond(0), topology.GetBytesPerSecond(collaboratorIndex))
+	return j.result, nil
+}
+
+// runPhase times commands, and decodes the output of each into output.
+func (j *Job) runPhase(ctx context.Context, name, profile string, output any, commands ...[]string) error {
+	before, err := j.Federation.GetStatus()
+	if err != nil {
+		return err
+	}
+	phase := Phase{Name: name, CPUSecondsByRole: map[string]float64{}}
+	start := time.Now()
+	for _, arguments := range commands {
+		result, err := j.Federation.RunCommand(ctx, profile, append(arguments, "--json")...)
+		if err == nil {
+			err = result.DecodeJSON(output)
+		}
+		if err != nil {
+			return fmt.Errorf("phase %s: %w", name, err)
+		}
+		phase.CPUSecondsByRole["client"] += result.CPUTime.Seconds()
+	}
+	phase.Seconds = time.Since(start).Seconds()
+	after, err := j.Federation.GetStatus()
+	if err != nil {
+		return err
+	}
+	phase.addUsage(before, after)
+	j.result.Phases = append(j.result.Phases, phase)
+	j.ReportPhase(phase)
+	return nil
+}
+
+func (j *Job) fetchAndCompare(ctx context.Context, phaseName, site, source string) error {
+	output := filepath.Join(j.OutputDirectory, phaseName)
+	arguments := []string{"fetch", projectName + ":", output, "--source", source}
+	if err := j.runPhase(ctx, phaseName, j.Federation.GetUserProfile(site), &struct{}{}, arguments); err != nil {
+		return err
+	}
+	if err := dataset.CompareTrees(j.DataDirectory, filepath.Join(output, collectionName)); err != nil {
+		return errcode.New(errcode.Corrupt, "phase %s returned wrong data: %w", phaseName, err)
+	}
+	j.ReportEvent("every byte matches the source")
+	if phaseName == "restore" {
+		return nil
+	}
+	return os.RemoveAll(output)
+}
+
+// destroySitesAndDisks destroys the origin and the other voter that leads the most groups, and
+// wipes one fragment disk at every other site.
+func (j *Job) destroySitesAndDisks(ctx context.Context, origin, collaborator string) error {
+	health, err := j.Federation.GetHealth(ctx, collaborator)
+	if err != nil {
+		return err
+	}
+	voters := slices.DeleteFunc(health.Voters, func(site string) bool { return site == origin || site == collaborator })
+	if len(voters) == 0 {
+		return fmt.Errorf("no site besides %s and %s is a voter", origin, collaborator)
+	}
+	voter := slices.MaxFunc(voters, func(a, b string) int { return health.Leaders[a] - health.Leaders[b] })
+	status, err := j.Federation.GetStatus()
+	if err != nil {
+		return err
+	}
+	random := rand.New(rand.NewPCG(j.Seed, 1))
+	for _, site := range status.Sites {
+		if site.Name == origin || site.Name == voter {
+			err = j.Federation.DestroyTarget(ctx, site.Name)
+		} else {
+			disks := slices.DeleteFunc(site.Disks, func(disk sim.Disk) bool { return disk.Holds != sim.HoldsFragments })
+			err = j.Federation.WipeDisk(site.Name, disks[random.IntN(len(disks))].ID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	j.ReportEvent(fmt.Sprintf("destroyed %s (the origin) and %s (a voter), and wiped a disk at every other site", origin, voter))
+	return nil
+}

@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"strings"
+	"time"
+)
+
+// CommandResult is the outcome of one fedstore command.
+type CommandResult struct {
+	Stdout, Stderr []byte
+	ExitCode       int
+	CPUTime        time.Duration
+}
+
+// NewCommand returns an unstarted fedstore command that acts as profile.
+func (f *Federation) NewCommand(ctx context.Context, profile string, arguments ...string) *exec.Cmd {
+	return exec.CommandContext(ctx, f.Executable, append([]string{"--profile", profile}, arguments...)...)
+}
+
+// RunCommand runs fedstore as profile. The result is set also when the exit code is not 0, which
+// is an error.
+func (f *Federation) RunCommand(ctx context.Context, profile string, arguments ...string) (CommandResult, error) {
+	var stdout, stderr bytes.Buffer
+	process := f.NewCommand(ctx, profile, arguments...)
+	process.Stdout, process.Stderr = &stdout, &stderr
+	err := process.Run()
+	result := CommandResult{Stdout: stdout.Bytes(), Stderr: stderr.Bytes(), ExitCode: process.ProcessState.ExitCode()}
+	if process.ProcessState != nil {
+		result.CPUTime = process.ProcessState.UserTime() + process.ProcessState.SystemTime()
+	}
+	if err != nil {
+		return result, fmt.Errorf("'fedstore %s': %w: %.2000s", strings.Join(arguments, " "), err, bytes.TrimSpace(result.Stderr))
+	}
+	return result, nil
+}
+
+// RunJSON runs fedstore with --json as profile, and decodes the one object that it prints.
+func (f *Federation) RunJSON(ctx context.Context, profile string, output any, arguments ...string) error {
+	result, err := f.RunCommand(ctx, profile, append([]string{"--json"}, arguments...)...)
+	if err != nil {
+		return err
+	}
+	return result.DecodeJSON(output)
+}
+
+// DecodeJSON decodes the one object on standard output.
+func (r CommandResult) DecodeJSON(output any) error {
+	if err := json.Unmarshal(r.Stdout, output); err != nil {
+		return fmt.Errorf("decode output %.200q: %w", r.Stdout, err)
+	}
+	return nil
+}

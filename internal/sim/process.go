@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+const (
+	pollInterval = 20 * time.Millisecond
+	// networkProcess runs the proxies of all sites.
+	networkProcess = "network"
+)
+
+// nodeRoles are the processes of each site, in start order.
+var nodeRoles = []string{"core", "gateway", "store", "agent"}
+
+// processInfo is what the kernel reports about a live process.
+type processInfo struct {
+	// startTime tells the process from a later one with the same ID.
+	startTime uint64
+	cpuTime   time.Duration
+}
+
+func getProcessName(site, role string) string { return site + "-" + role }
+
+// findProcess returns the ID of the process called name, or 0 if it is not running.
+func (f *Federation) findProcess(name string) (int, processInfo) {
+	var pid int
+	var startTime uint64
+	text, _ := os.ReadFile(f.getPath("run", name+".pid"))
+	if _, err := fmt.Sscan(string(text), &pid, &startTime); err != nil {
+		return 0, processInfo{}
+	}
+	if info, running := getProcessInfo(pid); running && info.startTime == startTime {
+		return pid, info
+	}
+	return 0, processInfo{}
+}
+
+// startProcess runs the executable in the background unless name is already running.
+func (f *Federation) startProcess(name string, arguments ...string) error {
+	if pid, _ := f.findProcess(name); pid != 0 {
+		return nil
+	}
+	log, err := os.OpenFile(f.getPath("logs", name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	process := exec.Command(f.Executable, arguments...)
+	process.Dir, process.Stdout, process.Stderr = f.Directory, log, log
+	process.SysProcAttr = f.getProcessAttributes()
+	if err := process.Start(); err != nil {
+		return fmt.Errorf("start %s: %w", name, err)
+	}
+	info, _ := getProcessInfo(process.Process.Pid)
+	go func() { _ = process.Wait() }()
+	return os.WriteFile(f.getPath("run", name+".pid"), fmt.Appendln(nil, process.Process.Pid, info.startTime), 0o600)
+}
+
+func (f *Federation) getConfigPath(site, role string) string {
+	return f.getPath("sites", site, "config", role+".toml")
+}
+
+func (f *Federation) startNode(site, role string) error {
+	return f.startProcess(getProcessName(site, role), "serve", role, "--config", f.getConfigPath(site, role))
+}
+
+func (f *Federation) signalProcesses(signal os.Signal, names []string) {
+	for _, name := range names {
+		if pid, _ := f.findProcess(name); pid != 0 {
+			if process, err := os.FindProcess(pid); err == nil {
+				_ = process.Signal(signal) // It may have ended since findProcess.
+				_ = process.Release()
+			}
+		}
+	}
+}
+
+// killProcesses ends the processes as a crash would, and waits until they are gone.
+func (f *Federation) killProcesses(ctx context.Context, names []string) error {
+	f.signalProcesses(os.Kill, names)
+	for _, name := range names {
+		err := RetryUntilSuccess(ctx, func() error {
+			if pid, _ := f.findProcess(name); pid != 0 {
+				return fmt.Errorf("process %s (ID %d) is still running", name, pid)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Stop ends every process of the simulation and keeps its disks.
+func (f *Federation) Stop(ctx context.Context) error {
+	if _, err := f.loadState(); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(f.getPath("run"))
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, entry := range entries {
+		names = append(names, strings.TrimSuffix(entry.Name(), filepath.Ext(entry.Name())))
+	}
+	return f.killProcesses(ctx, names)
+}
+
+// RetryUntilSuccess returns nil once attempt does, or its last error when ctx ends.
+func RetryUntilSuccess(ctx context.Context, attempt func() error) error {
+	for interval := pollInterval; ; interval = min(2*interval, 10*pollInterval) {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", context.Cause(ctx), err)
+		case <-time.After(interval):
+		}
+	}
+}

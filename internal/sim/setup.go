@@ -1,0 +1,214 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/sim/wan"
+	"github.com/fedstore/fedstore/internal/store"
+)
+
+const userName = "researcher"
+
+// memberList holds the admitted sites, whose administrators approve the next ones.
+type memberList struct {
+	mutex sync.Mutex
+	sites []string
+}
+
+func (m *memberList) getSites() []string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Clone(m.sites)
+}
+
+func (m *memberList) addSite(site string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.sites = append(m.sites, site)
+}
+
+// admission is the output of 'site join' and 'site approve'.
+type admission struct {
+	RequestID string `json:"request_id"`
+	Admitted  bool   `json:"admitted"`
+}
+
+func (s *state) getProxyFlags(site string) []string {
+	host := s.getHost(site)
+	return []string{"--proxy", "http://" + net.JoinHostPort(host, wan.ProxyPort), "--no-proxy", host}
+}
+
+// prepareSite creates site's disks and returns the flags that 'init' and 'site join' share.
+func (f *Federation) prepareSite(current *state, site string) ([]string, error) {
+	topology := current.Topology.Sites[current.Topology.findSite(site)]
+	flags := append(current.getProxyFlags(site), "--config-dir", f.getPath("sites", site, "config"),
+		"--host", current.getHost(site), "--pledge", topology.getPledge(), "--allow-shared-device")
+	for _, region := range topology.getRegions() {
+		flags = append(flags, "--region", region)
+	}
+	for _, disk := range f.getDisks(current, site) {
+		if err := os.MkdirAll(disk.Path, 0o700); err != nil {
+			return nil, err
+		}
+		if disk.Holds == HoldsMetadata {
+			flags = append(flags, "--metadata-disk", disk.Path)
+		} else {
+			flags = append(flags, "--disk", disk.Path)
+		}
+	}
+	return flags, nil
+}
+
+// startSiteServers records the IDs of site's new disks and starts its core, gateway and store.
+func (f *Federation) startSiteServers(site string) error {
+	_, err := f.updateState(func(current *state) (err error) {
+		for _, disk := range f.getDisks(current, site) {
+			if disk.Holds == HoldsFragments && err == nil {
+				var id uint64
+				id, err = store.LabelDisk(disk.Path, site) // Returns the ID in the existing label.
+				current.DiskIDs[disk.Path] = strconv.FormatUint(id, 10)
+			}
+		}
+		return err
+	})
+	for _, role := range nodeRoles {
+		if err == nil && role != "agent" {
+			err = f.startNode(site, role)
+		}
+	}
+	return err
+}
+
+func (f *Federation) initializeSite(ctx context.Context, current *state, site string) error {
+	flags, err := f.prepareSite(current, site)
+	if err != nil {
+		return err
+	}
+	if period := current.Topology.RepairGracePeriod; period != "" {
+		flags = append(flags, "--repair-grace-period", period)
+	}
+	if _, err := f.RunCommand(ctx, f.GetAdminProfile(site), append([]string{"init", "--site", site}, flags...)...); err != nil {
+		return err
+	}
+	return f.startSiteServers(site)
+}
+
+// createTokenFile runs a command that prints a token, and saves the token beside profile.
+func (f *Federation) createTokenFile(ctx context.Context, issuerSite, profile string, arguments ...string) (string, error) {
+	var output struct {
+		Token string `json:"token"`
+	}
+	if err := f.RunJSON(ctx, f.GetAdminProfile(issuerSite), &output, arguments...); err != nil {
+		return "", err
+	}
+	return profile + ".token", os.WriteFile(profile+".token", []byte(output.Token), 0o600)
+}
+
+func (f *Federation) joinSite(ctx context.Context, current *state, site string, members *memberList) error {
+	flags, err := f.prepareSite(current, site)
+	if err != nil {
+		return err
+	}
+	profile, inviter := f.GetAdminProfile(site), members.getSites()[0]
+	tokenFile, err := f.createTokenFile(ctx, inviter, profile, "site", "invite", site)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(tokenFile)
+	var request admission
+	if err := f.RunJSON(ctx, profile, &request, append([]string{"site", "join", "--token-file", tokenFile}, flags...)...); err != nil {
+		return err
+	}
+	if err := f.startSiteServers(site); err != nil {
+		return err
+	}
+	for approverIndex := 1; !request.Admitted; approverIndex++ {
+		var approvers []string
+		err := RetryUntilSuccess(ctx, func() error {
+			if approvers = members.getSites(); approverIndex >= len(approvers) {
+				return fmt.Errorf("site %s is not admitted after the approval of %v", site, approvers)
+			}
+			return nil
+		})
+		if err == nil {
+			err = f.RunJSON(ctx, f.GetAdminProfile(approvers[approverIndex]), &request, "site", "approve", request.RequestID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	members.addSite(site)
+	return f.enrollUserAndAgent(ctx, current, site)
+}
+
+// AddUser creates the user name at site and returns the directory of its profile.
+func (f *Federation) AddUser(ctx context.Context, site, name string) (string, error) {
+	current, err := f.loadState()
+	if err != nil {
+		return "", err
+	}
+	profile := f.getPath("profiles", site+"-user-"+name)
+	return profile, f.enrollUser(ctx, current, site, name, profile)
+}
+
+func (f *Federation) enrollUser(ctx context.Context, current *state, site, name, profile string) error {
+	tokenFile, err := f.createTokenFile(ctx, site, profile, "user", "add", name)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(tokenFile)
+	_, err = f.RunCommand(ctx, profile, append([]string{"login", "--token-file", tokenFile}, current.getProxyFlags(site)...)...)
+	return err
+}
+
+func (f *Federation) enrollUserAndAgent(ctx context.Context, current *state, site string) error {
+	profile := f.GetUserProfile(site)
+	if err := f.enrollUser(ctx, current, site, userName, profile); err != nil {
+		return err
+	}
+	arguments := []string{"agent", "enroll", "--publish-root", current.PublishRoot, "--config", f.getConfigPath(site, "agent")}
+	for _, disk := range f.getDisks(current, site) {
+		if disk.Holds == HoldsMetadata {
+			arguments = append(arguments, "--state-dir", filepath.Join(disk.Path, "agent"))
+		}
+	}
+	if _, err := f.RunCommand(ctx, profile, arguments...); err != nil {
+		return err
+	}
+	return f.startNode(site, "agent")
+}
+
+// AddSite joins a new site to the running federation, with the approval of the sites whose cores
+// are running.
+func (f *Federation) AddSite(ctx context.Context, site SiteTopology) error {
+	var current *state
+	members := &memberList{}
+	err := f.updateNetwork(func(stored *state) error {
+		for _, name := range stored.getLiveSites() {
+			if pid, _ := f.findProcess(getProcessName(name, "core")); pid != 0 {
+				members.addSite(name)
+			}
+		}
+		if len(members.sites) == 0 {
+			return errcode.New(errcode.Unavailable, "no site of the simulation is running")
+		}
+		current = stored
+		stored.Topology.Sites = append(stored.Topology.Sites, site)
+		if err := stored.Topology.validate(); err != nil {
+			return errcode.New(errcode.Invalid, "%w", err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return f.joinSite(ctx, current, site.Name, members)
+}
