@@ -21,54 +21,72 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// KeyCommand advances key generation or resharing.
-type KeyCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
+type KeyPhase int32
 
-func (x *KeyCommand) Reset() {
-	*x = KeyCommand{}
-	mi := &file_fedstore_v1_keys_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
+const (
+	// Sites publish a session key.
+	KeyPhase_KEY_PHASE_JOIN KeyPhase = 0
+	// The participants are fixed, and dealers publish their bundles.
+	KeyPhase_KEY_PHASE_DEAL KeyPhase = 1
+	// Participants store their new shares and confirm the commitments.
+	KeyPhase_KEY_PHASE_CONFIRM KeyPhase = 2
+)
 
-func (x *KeyCommand) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeyCommand) ProtoMessage() {}
-
-func (x *KeyCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_keys_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+// Enum value maps for KeyPhase.
+var (
+	KeyPhase_name = map[int32]string{
+		0: "KEY_PHASE_JOIN",
+		1: "KEY_PHASE_DEAL",
+		2: "KEY_PHASE_CONFIRM",
 	}
-	return mi.MessageOf(x)
+	KeyPhase_value = map[string]int32{
+		"KEY_PHASE_JOIN":    0,
+		"KEY_PHASE_DEAL":    1,
+		"KEY_PHASE_CONFIRM": 2,
+	}
+)
+
+func (x KeyPhase) Enum() *KeyPhase {
+	p := new(KeyPhase)
+	*p = x
+	return p
 }
 
-// Deprecated: Use KeyCommand.ProtoReflect.Descriptor instead.
-func (*KeyCommand) Descriptor() ([]byte, []int) {
+func (x KeyPhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (KeyPhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_fedstore_v1_keys_proto_enumTypes[0].Descriptor()
+}
+
+func (KeyPhase) Type() protoreflect.EnumType {
+	return &file_fedstore_v1_keys_proto_enumTypes[0]
+}
+
+func (x KeyPhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use KeyPhase.Descriptor instead.
+func (KeyPhase) EnumDescriptor() ([]byte, []int) {
 	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{0}
 }
 
 type KeyHolderInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	ShareIndex    uint32                 `protobuf:"varint,2,opt,name=share_index,json=shareIndex,proto3" json:"share_index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// Equal to the holder's index in KeyEpoch.holders.
+	ShareIndex uint32 `protobuf:"varint,2,opt,name=share_index,json=shareIndex,proto3" json:"share_index,omitempty"`
+	// The site has reported that it no longer has its share.
+	ShareMissing  bool `protobuf:"varint,3,opt,name=share_missing,json=shareMissing,proto3" json:"share_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyHolderInfo) Reset() {
 	*x = KeyHolderInfo{}
-	mi := &file_fedstore_v1_keys_proto_msgTypes[1]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -80,7 +98,7 @@ func (x *KeyHolderInfo) String() string {
 func (*KeyHolderInfo) ProtoMessage() {}
 
 func (x *KeyHolderInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_keys_proto_msgTypes[1]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -93,7 +111,7 @@ func (x *KeyHolderInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolderInfo.ProtoReflect.Descriptor instead.
 func (*KeyHolderInfo) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *KeyHolderInfo) GetSite() string {
@@ -110,21 +128,32 @@ func (x *KeyHolderInfo) GetShareIndex() uint32 {
 	return 0
 }
 
+func (x *KeyHolderInfo) GetShareMissing() bool {
+	if x != nil {
+		return x.ShareMissing
+	}
+	return false
+}
+
 // KeyEpoch is the public state of one sharing of the federation key.
 type KeyEpoch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 until the key has been generated.
-	Epoch         uint64           `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	PublicKey     []byte           `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	Threshold     uint32           `protobuf:"varint,3,opt,name=threshold,proto3" json:"threshold,omitempty"`
-	Holders       []*KeyHolderInfo `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
+	// 0 until the key has been generated. Abandoned attempts leave gaps.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The same in every epoch.
+	PublicKey []byte           `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Threshold uint32           `protobuf:"varint,3,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	Holders   []*KeyHolderInfo `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
+	// Feldman commitments to the sharing polynomial. The first is public_key.
+	Commitments   [][]byte `protobuf:"bytes,5,rep,name=commitments,proto3" json:"commitments,omitempty"`
+	ActivatedNs   int64    `protobuf:"varint,6,opt,name=activated_ns,json=activatedNs,proto3" json:"activated_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyEpoch) Reset() {
 	*x = KeyEpoch{}
-	mi := &file_fedstore_v1_keys_proto_msgTypes[2]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -136,7 +165,7 @@ func (x *KeyEpoch) String() string {
 func (*KeyEpoch) ProtoMessage() {}
 
 func (x *KeyEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_keys_proto_msgTypes[2]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -149,7 +178,7 @@ func (x *KeyEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyEpoch.ProtoReflect.Descriptor instead.
 func (*KeyEpoch) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *KeyEpoch) GetEpoch() uint64 {
@@ -180,25 +209,1107 @@ func (x *KeyEpoch) GetHolders() []*KeyHolderInfo {
 	return nil
 }
 
+func (x *KeyEpoch) GetCommitments() [][]byte {
+	if x != nil {
+		return x.Commitments
+	}
+	return nil
+}
+
+func (x *KeyEpoch) GetActivatedNs() int64 {
+	if x != nil {
+		return x.ActivatedNs
+	}
+	return 0
+}
+
+// KeyDealBundle is one dealer's polynomial: commitments, and a share encrypted to each other participant.
+type KeyDealBundle struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Commitments [][]byte               `protobuf:"bytes,1,rep,name=commitments,proto3" json:"commitments,omitempty"`
+	// By participant index; empty for the dealer itself.
+	EncryptedShares [][]byte `protobuf:"bytes,2,rep,name=encrypted_shares,json=encryptedShares,proto3" json:"encrypted_shares,omitempty"`
+	Signature       []byte   `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *KeyDealBundle) Reset() {
+	*x = KeyDealBundle{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyDealBundle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyDealBundle) ProtoMessage() {}
+
+func (x *KeyDealBundle) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyDealBundle.ProtoReflect.Descriptor instead.
+func (*KeyDealBundle) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *KeyDealBundle) GetCommitments() [][]byte {
+	if x != nil {
+		return x.Commitments
+	}
+	return nil
+}
+
+func (x *KeyDealBundle) GetEncryptedShares() [][]byte {
+	if x != nil {
+		return x.EncryptedShares
+	}
+	return nil
+}
+
+func (x *KeyDealBundle) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+type KeyParticipant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// Public half of a key pair that exists in memory, for this attempt only.
+	SessionKey []byte `protobuf:"bytes,2,opt,name=session_key,json=sessionKey,proto3" json:"session_key,omitempty"`
+	// In a resharing, only sites with a share of the current epoch deal.
+	Dealer        bool           `protobuf:"varint,3,opt,name=dealer,proto3" json:"dealer,omitempty"`
+	Bundle        *KeyDealBundle `protobuf:"bytes,4,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Confirmed     bool           `protobuf:"varint,5,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyParticipant) Reset() {
+	*x = KeyParticipant{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyParticipant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyParticipant) ProtoMessage() {}
+
+func (x *KeyParticipant) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyParticipant.ProtoReflect.Descriptor instead.
+func (*KeyParticipant) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeyParticipant) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *KeyParticipant) GetSessionKey() []byte {
+	if x != nil {
+		return x.SessionKey
+	}
+	return nil
+}
+
+func (x *KeyParticipant) GetDealer() bool {
+	if x != nil {
+		return x.Dealer
+	}
+	return false
+}
+
+func (x *KeyParticipant) GetBundle() *KeyDealBundle {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
+func (x *KeyParticipant) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+// KeyAttempt is a key generation or resharing in progress.
+type KeyAttempt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch that it creates.
+	Epoch uint64   `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Phase KeyPhase `protobuf:"varint,2,opt,name=phase,proto3,enum=fedstore.v1.KeyPhase" json:"phase,omitempty"`
+	// Time of the last change.
+	UpdatedNs int64 `protobuf:"varint,3,opt,name=updated_ns,json=updatedNs,proto3" json:"updated_ns,omitempty"`
+	// Sorted by site. From KEY_PHASE_DEAL on, a participant's index is its new share index.
+	Participants []*KeyParticipant `protobuf:"bytes,4,rep,name=participants,proto3" json:"participants,omitempty"`
+	// Set from KEY_PHASE_DEAL on.
+	Threshold uint32 `protobuf:"varint,5,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	// Set by the first confirmation.
+	Commitments   [][]byte `protobuf:"bytes,6,rep,name=commitments,proto3" json:"commitments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyAttempt) Reset() {
+	*x = KeyAttempt{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyAttempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyAttempt) ProtoMessage() {}
+
+func (x *KeyAttempt) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyAttempt.ProtoReflect.Descriptor instead.
+func (*KeyAttempt) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KeyAttempt) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *KeyAttempt) GetPhase() KeyPhase {
+	if x != nil {
+		return x.Phase
+	}
+	return KeyPhase_KEY_PHASE_JOIN
+}
+
+func (x *KeyAttempt) GetUpdatedNs() int64 {
+	if x != nil {
+		return x.UpdatedNs
+	}
+	return 0
+}
+
+func (x *KeyAttempt) GetParticipants() []*KeyParticipant {
+	if x != nil {
+		return x.Participants
+	}
+	return nil
+}
+
+func (x *KeyAttempt) GetThreshold() uint32 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
+}
+
+func (x *KeyAttempt) GetCommitments() [][]byte {
+	if x != nil {
+		return x.Commitments
+	}
+	return nil
+}
+
+// KeyState is everything that the access group holds about the federation key.
+type KeyState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Index of the access entry that last changed it.
+	Version uint64      `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Current *KeyEpoch   `protobuf:"bytes,2,opt,name=current,proto3" json:"current,omitempty"`
+	Attempt *KeyAttempt `protobuf:"bytes,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Epoch of the last attempt that was opened.
+	LastEpoch     uint64 `protobuf:"varint,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyState) Reset() {
+	*x = KeyState{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyState) ProtoMessage() {}
+
+func (x *KeyState) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyState.ProtoReflect.Descriptor instead.
+func (*KeyState) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *KeyState) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *KeyState) GetCurrent() *KeyEpoch {
+	if x != nil {
+		return x.Current
+	}
+	return nil
+}
+
+func (x *KeyState) GetAttempt() *KeyAttempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *KeyState) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
+}
+
+type KeyJoin struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SessionKey []byte                 `protobuf:"bytes,1,opt,name=session_key,json=sessionKey,proto3" json:"session_key,omitempty"`
+	// Epoch of the share that the site can deal from, or 0.
+	ShareEpoch    uint64 `protobuf:"varint,2,opt,name=share_epoch,json=shareEpoch,proto3" json:"share_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyJoin) Reset() {
+	*x = KeyJoin{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyJoin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyJoin) ProtoMessage() {}
+
+func (x *KeyJoin) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyJoin.ProtoReflect.Descriptor instead.
+func (*KeyJoin) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *KeyJoin) GetSessionKey() []byte {
+	if x != nil {
+		return x.SessionKey
+	}
+	return nil
+}
+
+func (x *KeyJoin) GetShareEpoch() uint64 {
+	if x != nil {
+		return x.ShareEpoch
+	}
+	return 0
+}
+
+type KeyConfirmation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commitments   [][]byte               `protobuf:"bytes,1,rep,name=commitments,proto3" json:"commitments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyConfirmation) Reset() {
+	*x = KeyConfirmation{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyConfirmation) ProtoMessage() {}
+
+func (x *KeyConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyConfirmation.ProtoReflect.Descriptor instead.
+func (*KeyConfirmation) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KeyConfirmation) GetCommitments() [][]byte {
+	if x != nil {
+		return x.Commitments
+	}
+	return nil
+}
+
+// KeyCommand advances key generation or resharing. Every step is idempotent.
+type KeyCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Epoch of the attempt; for report_missing_share, the current epoch.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Set by the core that authenticated the key holder; empty in the coordinator's commands.
+	Site string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	// Types that are valid to be assigned to Step:
+	//
+	//	*KeyCommand_Open
+	//	*KeyCommand_Join
+	//	*KeyCommand_StartDealing
+	//	*KeyCommand_Deal
+	//	*KeyCommand_Confirm
+	//	*KeyCommand_Abandon
+	//	*KeyCommand_ReportMissingShare
+	Step          isKeyCommand_Step `protobuf_oneof:"step"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyCommand) Reset() {
+	*x = KeyCommand{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyCommand) ProtoMessage() {}
+
+func (x *KeyCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyCommand.ProtoReflect.Descriptor instead.
+func (*KeyCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *KeyCommand) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *KeyCommand) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *KeyCommand) GetStep() isKeyCommand_Step {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *KeyCommand) GetOpen() *Empty {
+	if x != nil {
+		if x, ok := x.Step.(*KeyCommand_Open); ok {
+			return x.Open
+		}
+	}
+	return nil
+}
+
+func (x *KeyCommand) GetJoin() *KeyJoin {
+	if x != nil {
+		if x, ok := x.Step.(*KeyCommand_Join); ok {
+			return x.Join
+		}
+	}
+	return nil
+}
+
+func (x *KeyCommand) GetStartDealing() *Empty {
+	if x != nil {
+		if x, ok := x.Step.(*KeyCommand_StartDealing); ok {
+			return x.StartDealing
+		}
+	}
+	return nil
+}
+
+func (x *KeyCommand) GetDeal() *KeyDealBundle {
+	if x != nil {
+		if x, ok := x.Step.(*KeyCommand_Deal); ok {
+			return x.Deal
+		}
+	}
+	return nil
+}
+
+func (x *KeyCommand) GetConfirm() *KeyConfirmation {
+	if x != nil {
+		if x, ok := x.Step.(*KeyCommand_Confirm); ok {
+			return x.Confirm
+		}
+	}
+	return nil
+}
+
+func (x *KeyCommand) GetAbandon() *Empty {
+	if x != nil {
+		if x, ok := x.Step.(*KeyCommand_Abandon); ok {
+			return x.Abandon
+		}
+	}
+	return nil
+}
+
+func (x *KeyCommand) GetReportMissingShare() *Empty {
+	if x != nil {
+		if x, ok := x.Step.(*KeyCommand_ReportMissingShare); ok {
+			return x.ReportMissingShare
+		}
+	}
+	return nil
+}
+
+type isKeyCommand_Step interface {
+	isKeyCommand_Step()
+}
+
+type KeyCommand_Open struct {
+	Open *Empty `protobuf:"bytes,3,opt,name=open,proto3,oneof"`
+}
+
+type KeyCommand_Join struct {
+	Join *KeyJoin `protobuf:"bytes,4,opt,name=join,proto3,oneof"`
+}
+
+type KeyCommand_StartDealing struct {
+	StartDealing *Empty `protobuf:"bytes,5,opt,name=start_dealing,json=startDealing,proto3,oneof"`
+}
+
+type KeyCommand_Deal struct {
+	Deal *KeyDealBundle `protobuf:"bytes,6,opt,name=deal,proto3,oneof"`
+}
+
+type KeyCommand_Confirm struct {
+	Confirm *KeyConfirmation `protobuf:"bytes,7,opt,name=confirm,proto3,oneof"`
+}
+
+type KeyCommand_Abandon struct {
+	Abandon *Empty `protobuf:"bytes,8,opt,name=abandon,proto3,oneof"`
+}
+
+type KeyCommand_ReportMissingShare struct {
+	ReportMissingShare *Empty `protobuf:"bytes,9,opt,name=report_missing_share,json=reportMissingShare,proto3,oneof"`
+}
+
+func (*KeyCommand_Open) isKeyCommand_Step() {}
+
+func (*KeyCommand_Join) isKeyCommand_Step() {}
+
+func (*KeyCommand_StartDealing) isKeyCommand_Step() {}
+
+func (*KeyCommand_Deal) isKeyCommand_Step() {}
+
+func (*KeyCommand_Confirm) isKeyCommand_Step() {}
+
+func (*KeyCommand_Abandon) isKeyCommand_Step() {}
+
+func (*KeyCommand_ReportMissingShare) isKeyCommand_Step() {}
+
+// StoredKeyShare is one site's secret share of one epoch.
+type StoredKeyShare struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         *KeyEpoch              `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ShareIndex    uint32                 `protobuf:"varint,2,opt,name=share_index,json=shareIndex,proto3" json:"share_index,omitempty"`
+	Scalar        []byte                 `protobuf:"bytes,3,opt,name=scalar,proto3" json:"scalar,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredKeyShare) Reset() {
+	*x = StoredKeyShare{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredKeyShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredKeyShare) ProtoMessage() {}
+
+func (x *StoredKeyShare) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredKeyShare.ProtoReflect.Descriptor instead.
+func (*StoredKeyShare) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StoredKeyShare) GetEpoch() *KeyEpoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return nil
+}
+
+func (x *StoredKeyShare) GetShareIndex() uint32 {
+	if x != nil {
+		return x.ShareIndex
+	}
+	return 0
+}
+
+func (x *StoredKeyShare) GetScalar() []byte {
+	if x != nil {
+		return x.Scalar
+	}
+	return nil
+}
+
+// StoredKeyShares is a key holder's state file.
+type StoredKeyShares struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Shares        []*StoredKeyShare      `protobuf:"bytes,2,rep,name=shares,proto3" json:"shares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredKeyShares) Reset() {
+	*x = StoredKeyShares{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredKeyShares) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredKeyShares) ProtoMessage() {}
+
+func (x *StoredKeyShares) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredKeyShares.ProtoReflect.Descriptor instead.
+func (*StoredKeyShares) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StoredKeyShares) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *StoredKeyShares) GetShares() []*StoredKeyShare {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+// FileCapsuleRequest is a file capsule with the fields of its label.
+type FileCapsuleRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	StripeId      uint64                 `protobuf:"varint,4,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
+	FirstBlock    uint64                 `protobuf:"varint,5,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
+	Capsule       []byte                 `protobuf:"bytes,6,opt,name=capsule,proto3" json:"capsule,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileCapsuleRequest) Reset() {
+	*x = FileCapsuleRequest{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileCapsuleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileCapsuleRequest) ProtoMessage() {}
+
+func (x *FileCapsuleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileCapsuleRequest.ProtoReflect.Descriptor instead.
+func (*FileCapsuleRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FileCapsuleRequest) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *FileCapsuleRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *FileCapsuleRequest) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *FileCapsuleRequest) GetStripeId() uint64 {
+	if x != nil {
+		return x.StripeId
+	}
+	return 0
+}
+
+func (x *FileCapsuleRequest) GetFirstBlock() uint64 {
+	if x != nil {
+		return x.FirstBlock
+	}
+	return 0
+}
+
+func (x *FileCapsuleRequest) GetCapsule() []byte {
+	if x != nil {
+		return x.Capsule
+	}
+	return nil
+}
+
+// PartialsRequest has either files or stripe_ids.
+type PartialsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Project or collection through which the caller reads.
+	Name  string                `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Files []*FileCapsuleRequest `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	// Stripes whose pack seed is requested.
+	StripeIds []uint64 `protobuf:"varint,4,rep,packed,name=stripe_ids,json=stripeIds,proto3" json:"stripe_ids,omitempty"`
+	// Adds a proof of correctness to each partial.
+	Prove         bool `protobuf:"varint,5,opt,name=prove,proto3" json:"prove,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartialsRequest) Reset() {
+	*x = PartialsRequest{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartialsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartialsRequest) ProtoMessage() {}
+
+func (x *PartialsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartialsRequest.ProtoReflect.Descriptor instead.
+func (*PartialsRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PartialsRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PartialsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PartialsRequest) GetFiles() []*FileCapsuleRequest {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *PartialsRequest) GetStripeIds() []uint64 {
+	if x != nil {
+		return x.StripeIds
+	}
+	return nil
+}
+
+func (x *PartialsRequest) GetProve() bool {
+	if x != nil {
+		return x.Prove
+	}
+	return false
+}
+
+// PartialResult is a failure, or one holder's partial decryption of one capsule.
+type PartialResult struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Failure *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	Partial []byte                 `protobuf:"bytes,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	Proof   []byte                 `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	// For a stripe, the capsule in its manifest.
+	PackCapsule   []byte `protobuf:"bytes,4,opt,name=pack_capsule,json=packCapsule,proto3" json:"pack_capsule,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartialResult) Reset() {
+	*x = PartialResult{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartialResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartialResult) ProtoMessage() {}
+
+func (x *PartialResult) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartialResult.ProtoReflect.Descriptor instead.
+func (*PartialResult) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PartialResult) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+func (x *PartialResult) GetPartial() []byte {
+	if x != nil {
+		return x.Partial
+	}
+	return nil
+}
+
+func (x *PartialResult) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *PartialResult) GetPackCapsule() []byte {
+	if x != nil {
+		return x.PackCapsule
+	}
+	return nil
+}
+
+type PartialsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the request.
+	Results []*PartialResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// Set instead of results when the requested epoch has been erased.
+	NewerEpoch    *KeyEpoch `protobuf:"bytes,2,opt,name=newer_epoch,json=newerEpoch,proto3" json:"newer_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartialsResponse) Reset() {
+	*x = PartialsResponse{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartialsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartialsResponse) ProtoMessage() {}
+
+func (x *PartialsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartialsResponse.ProtoReflect.Descriptor instead.
+func (*PartialsResponse) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PartialsResponse) GetResults() []*PartialResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *PartialsResponse) GetNewerEpoch() *KeyEpoch {
+	if x != nil {
+		return x.NewerEpoch
+	}
+	return nil
+}
+
 var File_fedstore_v1_keys_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\n" +
-	"\x16fedstore/v1/keys.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\f\n" +
-	"\n" +
-	"KeyCommand\"D\n" +
+	"\x16fedstore/v1/keys.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"i\n" +
 	"\rKeyHolderInfo\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
 	"\vshare_index\x18\x02 \x01(\rR\n" +
-	"shareIndex\"\x93\x01\n" +
+	"shareIndex\x12#\n" +
+	"\rshare_missing\x18\x03 \x01(\bR\fshareMissing\"\xd8\x01\n" +
 	"\bKeyEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1c\n" +
 	"\tthreshold\x18\x03 \x01(\rR\tthreshold\x124\n" +
-	"\aholders\x18\x04 \x03(\v2\x1a.fedstore.v1.KeyHolderInfoR\aholders2@\n" +
+	"\aholders\x18\x04 \x03(\v2\x1a.fedstore.v1.KeyHolderInfoR\aholders\x12 \n" +
+	"\vcommitments\x18\x05 \x03(\fR\vcommitments\x12!\n" +
+	"\factivated_ns\x18\x06 \x01(\x03R\vactivatedNs\"z\n" +
+	"\rKeyDealBundle\x12 \n" +
+	"\vcommitments\x18\x01 \x03(\fR\vcommitments\x12)\n" +
+	"\x10encrypted_shares\x18\x02 \x03(\fR\x0fencryptedShares\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xaf\x01\n" +
+	"\x0eKeyParticipant\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
+	"\vsession_key\x18\x02 \x01(\fR\n" +
+	"sessionKey\x12\x16\n" +
+	"\x06dealer\x18\x03 \x01(\bR\x06dealer\x122\n" +
+	"\x06bundle\x18\x04 \x01(\v2\x1a.fedstore.v1.KeyDealBundleR\x06bundle\x12\x1c\n" +
+	"\tconfirmed\x18\x05 \x01(\bR\tconfirmed\"\xef\x01\n" +
+	"\n" +
+	"KeyAttempt\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
+	"\x05phase\x18\x02 \x01(\x0e2\x15.fedstore.v1.KeyPhaseR\x05phase\x12\x1d\n" +
+	"\n" +
+	"updated_ns\x18\x03 \x01(\x03R\tupdatedNs\x12?\n" +
+	"\fparticipants\x18\x04 \x03(\v2\x1b.fedstore.v1.KeyParticipantR\fparticipants\x12\x1c\n" +
+	"\tthreshold\x18\x05 \x01(\rR\tthreshold\x12 \n" +
+	"\vcommitments\x18\x06 \x03(\fR\vcommitments\"\xa7\x01\n" +
+	"\bKeyState\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
+	"\acurrent\x18\x02 \x01(\v2\x15.fedstore.v1.KeyEpochR\acurrent\x121\n" +
+	"\aattempt\x18\x03 \x01(\v2\x17.fedstore.v1.KeyAttemptR\aattempt\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\"K\n" +
+	"\aKeyJoin\x12\x1f\n" +
+	"\vsession_key\x18\x01 \x01(\fR\n" +
+	"sessionKey\x12\x1f\n" +
+	"\vshare_epoch\x18\x02 \x01(\x04R\n" +
+	"shareEpoch\"3\n" +
+	"\x0fKeyConfirmation\x12 \n" +
+	"\vcommitments\x18\x01 \x03(\fR\vcommitments\"\xb3\x03\n" +
+	"\n" +
+	"KeyCommand\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12(\n" +
+	"\x04open\x18\x03 \x01(\v2\x12.fedstore.v1.EmptyH\x00R\x04open\x12*\n" +
+	"\x04join\x18\x04 \x01(\v2\x14.fedstore.v1.KeyJoinH\x00R\x04join\x129\n" +
+	"\rstart_dealing\x18\x05 \x01(\v2\x12.fedstore.v1.EmptyH\x00R\fstartDealing\x120\n" +
+	"\x04deal\x18\x06 \x01(\v2\x1a.fedstore.v1.KeyDealBundleH\x00R\x04deal\x128\n" +
+	"\aconfirm\x18\a \x01(\v2\x1c.fedstore.v1.KeyConfirmationH\x00R\aconfirm\x12.\n" +
+	"\aabandon\x18\b \x01(\v2\x12.fedstore.v1.EmptyH\x00R\aabandon\x12F\n" +
+	"\x14report_missing_share\x18\t \x01(\v2\x12.fedstore.v1.EmptyH\x00R\x12reportMissingShareB\x06\n" +
+	"\x04step\"v\n" +
+	"\x0eStoredKeyShare\x12+\n" +
+	"\x05epoch\x18\x01 \x01(\v2\x15.fedstore.v1.KeyEpochR\x05epoch\x12\x1f\n" +
+	"\vshare_index\x18\x02 \x01(\rR\n" +
+	"shareIndex\x12\x16\n" +
+	"\x06scalar\x18\x03 \x01(\fR\x06scalar\"m\n" +
+	"\x0fStoredKeyShares\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x123\n" +
+	"\x06shares\x18\x02 \x03(\v2\x1b.fedstore.v1.StoredKeyShareR\x06shares\"\xb9\x01\n" +
+	"\x12FileCapsuleRequest\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1b\n" +
+	"\tstripe_id\x18\x04 \x01(\x04R\bstripeId\x12\x1f\n" +
+	"\vfirst_block\x18\x05 \x01(\x04R\n" +
+	"firstBlock\x12\x18\n" +
+	"\acapsule\x18\x06 \x01(\fR\acapsule\"\xa7\x01\n" +
+	"\x0fPartialsRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x125\n" +
+	"\x05files\x18\x03 \x03(\v2\x1f.fedstore.v1.FileCapsuleRequestR\x05files\x12\x1d\n" +
+	"\n" +
+	"stripe_ids\x18\x04 \x03(\x04R\tstripeIds\x12\x14\n" +
+	"\x05prove\x18\x05 \x01(\bR\x05prove\"\x92\x01\n" +
+	"\rPartialResult\x12.\n" +
+	"\afailure\x18\x01 \x01(\v2\x14.fedstore.v1.FailureR\afailure\x12\x18\n" +
+	"\apartial\x18\x02 \x01(\fR\apartial\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\x12!\n" +
+	"\fpack_capsule\x18\x04 \x01(\fR\vpackCapsule\"\x80\x01\n" +
+	"\x10PartialsResponse\x124\n" +
+	"\aresults\x18\x01 \x03(\v2\x1a.fedstore.v1.PartialResultR\aresults\x126\n" +
+	"\vnewer_epoch\x18\x02 \x01(\v2\x15.fedstore.v1.KeyEpochR\n" +
+	"newerEpoch*I\n" +
+	"\bKeyPhase\x12\x12\n" +
+	"\x0eKEY_PHASE_JOIN\x10\x00\x12\x12\n" +
+	"\x0eKEY_PHASE_DEAL\x10\x01\x12\x15\n" +
+	"\x11KEY_PHASE_CONFIRM\x10\x022\xbf\x01\n" +
 	"\x04Keys\x128\n" +
-	"\vGetKeyEpoch\x12\x12.fedstore.v1.Empty\x1a\x15.fedstore.v1.KeyEpochB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
+	"\vGetKeyEpoch\x12\x12.fedstore.v1.Empty\x1a\x15.fedstore.v1.KeyEpoch\x12<\n" +
+	"\rWatchKeyState\x12\x12.fedstore.v1.Empty\x1a\x15.fedstore.v1.KeyState0\x01\x12?\n" +
+	"\x10SubmitKeyCommand\x12\x17.fedstore.v1.KeyCommand\x1a\x12.fedstore.v1.Empty2W\n" +
+	"\tKeyHolder\x12J\n" +
+	"\vGetPartials\x12\x1c.fedstore.v1.PartialsRequest\x1a\x1d.fedstore.v1.PartialsResponseB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_keys_proto_rawDescOnce sync.Once
@@ -212,22 +1323,61 @@ func file_fedstore_v1_keys_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_keys_proto_rawDescData
 }
 
-var file_fedstore_v1_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_fedstore_v1_keys_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_fedstore_v1_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fedstore_v1_keys_proto_goTypes = []any{
-	(*KeyCommand)(nil),    // 0: fedstore.v1.KeyCommand
-	(*KeyHolderInfo)(nil), // 1: fedstore.v1.KeyHolderInfo
-	(*KeyEpoch)(nil),      // 2: fedstore.v1.KeyEpoch
-	(*Empty)(nil),         // 3: fedstore.v1.Empty
+	(KeyPhase)(0),              // 0: fedstore.v1.KeyPhase
+	(*KeyHolderInfo)(nil),      // 1: fedstore.v1.KeyHolderInfo
+	(*KeyEpoch)(nil),           // 2: fedstore.v1.KeyEpoch
+	(*KeyDealBundle)(nil),      // 3: fedstore.v1.KeyDealBundle
+	(*KeyParticipant)(nil),     // 4: fedstore.v1.KeyParticipant
+	(*KeyAttempt)(nil),         // 5: fedstore.v1.KeyAttempt
+	(*KeyState)(nil),           // 6: fedstore.v1.KeyState
+	(*KeyJoin)(nil),            // 7: fedstore.v1.KeyJoin
+	(*KeyConfirmation)(nil),    // 8: fedstore.v1.KeyConfirmation
+	(*KeyCommand)(nil),         // 9: fedstore.v1.KeyCommand
+	(*StoredKeyShare)(nil),     // 10: fedstore.v1.StoredKeyShare
+	(*StoredKeyShares)(nil),    // 11: fedstore.v1.StoredKeyShares
+	(*FileCapsuleRequest)(nil), // 12: fedstore.v1.FileCapsuleRequest
+	(*PartialsRequest)(nil),    // 13: fedstore.v1.PartialsRequest
+	(*PartialResult)(nil),      // 14: fedstore.v1.PartialResult
+	(*PartialsResponse)(nil),   // 15: fedstore.v1.PartialsResponse
+	(*Empty)(nil),              // 16: fedstore.v1.Empty
+	(*Failure)(nil),            // 17: fedstore.v1.Failure
 }
 var file_fedstore_v1_keys_proto_depIdxs = []int32{
-	1, // 0: fedstore.v1.KeyEpoch.holders:type_name -> fedstore.v1.KeyHolderInfo
-	3, // 1: fedstore.v1.Keys.GetKeyEpoch:input_type -> fedstore.v1.Empty
-	2, // 2: fedstore.v1.Keys.GetKeyEpoch:output_type -> fedstore.v1.KeyEpoch
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1,  // 0: fedstore.v1.KeyEpoch.holders:type_name -> fedstore.v1.KeyHolderInfo
+	3,  // 1: fedstore.v1.KeyParticipant.bundle:type_name -> fedstore.v1.KeyDealBundle
+	0,  // 2: fedstore.v1.KeyAttempt.phase:type_name -> fedstore.v1.KeyPhase
+	4,  // 3: fedstore.v1.KeyAttempt.participants:type_name -> fedstore.v1.KeyParticipant
+	2,  // 4: fedstore.v1.KeyState.current:type_name -> fedstore.v1.KeyEpoch
+	5,  // 5: fedstore.v1.KeyState.attempt:type_name -> fedstore.v1.KeyAttempt
+	16, // 6: fedstore.v1.KeyCommand.open:type_name -> fedstore.v1.Empty
+	7,  // 7: fedstore.v1.KeyCommand.join:type_name -> fedstore.v1.KeyJoin
+	16, // 8: fedstore.v1.KeyCommand.start_dealing:type_name -> fedstore.v1.Empty
+	3,  // 9: fedstore.v1.KeyCommand.deal:type_name -> fedstore.v1.KeyDealBundle
+	8,  // 10: fedstore.v1.KeyCommand.confirm:type_name -> fedstore.v1.KeyConfirmation
+	16, // 11: fedstore.v1.KeyCommand.abandon:type_name -> fedstore.v1.Empty
+	16, // 12: fedstore.v1.KeyCommand.report_missing_share:type_name -> fedstore.v1.Empty
+	2,  // 13: fedstore.v1.StoredKeyShare.epoch:type_name -> fedstore.v1.KeyEpoch
+	10, // 14: fedstore.v1.StoredKeyShares.shares:type_name -> fedstore.v1.StoredKeyShare
+	12, // 15: fedstore.v1.PartialsRequest.files:type_name -> fedstore.v1.FileCapsuleRequest
+	17, // 16: fedstore.v1.PartialResult.failure:type_name -> fedstore.v1.Failure
+	14, // 17: fedstore.v1.PartialsResponse.results:type_name -> fedstore.v1.PartialResult
+	2,  // 18: fedstore.v1.PartialsResponse.newer_epoch:type_name -> fedstore.v1.KeyEpoch
+	16, // 19: fedstore.v1.Keys.GetKeyEpoch:input_type -> fedstore.v1.Empty
+	16, // 20: fedstore.v1.Keys.WatchKeyState:input_type -> fedstore.v1.Empty
+	9,  // 21: fedstore.v1.Keys.SubmitKeyCommand:input_type -> fedstore.v1.KeyCommand
+	13, // 22: fedstore.v1.KeyHolder.GetPartials:input_type -> fedstore.v1.PartialsRequest
+	2,  // 23: fedstore.v1.Keys.GetKeyEpoch:output_type -> fedstore.v1.KeyEpoch
+	6,  // 24: fedstore.v1.Keys.WatchKeyState:output_type -> fedstore.v1.KeyState
+	16, // 25: fedstore.v1.Keys.SubmitKeyCommand:output_type -> fedstore.v1.Empty
+	15, // 26: fedstore.v1.KeyHolder.GetPartials:output_type -> fedstore.v1.PartialsResponse
+	23, // [23:27] is the sub-list for method output_type
+	19, // [19:23] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_keys_proto_init() }
@@ -236,18 +1386,28 @@ func file_fedstore_v1_keys_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_keys_proto_msgTypes[8].OneofWrappers = []any{
+		(*KeyCommand_Open)(nil),
+		(*KeyCommand_Join)(nil),
+		(*KeyCommand_StartDealing)(nil),
+		(*KeyCommand_Deal)(nil),
+		(*KeyCommand_Confirm)(nil),
+		(*KeyCommand_Abandon)(nil),
+		(*KeyCommand_ReportMissingShare)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_keys_proto_rawDesc), len(file_fedstore_v1_keys_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   3,
+			NumEnums:      1,
+			NumMessages:   15,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_fedstore_v1_keys_proto_goTypes,
 		DependencyIndexes: file_fedstore_v1_keys_proto_depIdxs,
+		EnumInfos:         file_fedstore_v1_keys_proto_enumTypes,
 		MessageInfos:      file_fedstore_v1_keys_proto_msgTypes,
 	}.Build()
 	File_fedstore_v1_keys_proto = out.File

@@ -19,7 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Keys_GetKeyEpoch_FullMethodName = "/fedstore.v1.Keys/GetKeyEpoch"
+	Keys_GetKeyEpoch_FullMethodName      = "/fedstore.v1.Keys/GetKeyEpoch"
+	Keys_WatchKeyState_FullMethodName    = "/fedstore.v1.Keys/WatchKeyState"
+	Keys_SubmitKeyCommand_FullMethodName = "/fedstore.v1.Keys/SubmitKeyCommand"
 )
 
 // KeysClient is the client API for Keys service.
@@ -29,6 +31,10 @@ const (
 // Keys is served by every core.
 type KeysClient interface {
 	GetKeyEpoch(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*KeyEpoch, error)
+	// WatchKeyState sends a gateway the state, and then each change.
+	WatchKeyState(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[KeyState], error)
+	// SubmitKeyCommand commits a step of the calling gateway's site.
+	SubmitKeyCommand(ctx context.Context, in *KeyCommand, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type keysClient struct {
@@ -49,6 +55,35 @@ func (c *keysClient) GetKeyEpoch(ctx context.Context, in *Empty, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *keysClient) WatchKeyState(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[KeyState], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Keys_ServiceDesc.Streams[0], Keys_WatchKeyState_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Empty, KeyState]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Keys_WatchKeyStateClient = grpc.ServerStreamingClient[KeyState]
+
+func (c *keysClient) SubmitKeyCommand(ctx context.Context, in *KeyCommand, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Keys_SubmitKeyCommand_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // KeysServer is the server API for Keys service.
 // All implementations must embed UnimplementedKeysServer
 // for forward compatibility.
@@ -56,6 +91,10 @@ func (c *keysClient) GetKeyEpoch(ctx context.Context, in *Empty, opts ...grpc.Ca
 // Keys is served by every core.
 type KeysServer interface {
 	GetKeyEpoch(context.Context, *Empty) (*KeyEpoch, error)
+	// WatchKeyState sends a gateway the state, and then each change.
+	WatchKeyState(*Empty, grpc.ServerStreamingServer[KeyState]) error
+	// SubmitKeyCommand commits a step of the calling gateway's site.
+	SubmitKeyCommand(context.Context, *KeyCommand) (*Empty, error)
 	mustEmbedUnimplementedKeysServer()
 }
 
@@ -68,6 +107,12 @@ type UnimplementedKeysServer struct{}
 
 func (UnimplementedKeysServer) GetKeyEpoch(context.Context, *Empty) (*KeyEpoch, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetKeyEpoch not implemented")
+}
+func (UnimplementedKeysServer) WatchKeyState(*Empty, grpc.ServerStreamingServer[KeyState]) error {
+	return status.Error(codes.Unimplemented, "method WatchKeyState not implemented")
+}
+func (UnimplementedKeysServer) SubmitKeyCommand(context.Context, *KeyCommand) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SubmitKeyCommand not implemented")
 }
 func (UnimplementedKeysServer) mustEmbedUnimplementedKeysServer() {}
 func (UnimplementedKeysServer) testEmbeddedByValue()              {}
@@ -108,6 +153,35 @@ func _Keys_GetKeyEpoch_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Keys_WatchKeyState_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(Empty)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(KeysServer).WatchKeyState(m, &grpc.GenericServerStream[Empty, KeyState]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Keys_WatchKeyStateServer = grpc.ServerStreamingServer[KeyState]
+
+func _Keys_SubmitKeyCommand_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeyCommand)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeysServer).SubmitKeyCommand(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keys_SubmitKeyCommand_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeysServer).SubmitKeyCommand(ctx, req.(*KeyCommand))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Keys_ServiceDesc is the grpc.ServiceDesc for Keys service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -118,6 +192,122 @@ var Keys_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetKeyEpoch",
 			Handler:    _Keys_GetKeyEpoch_Handler,
+		},
+		{
+			MethodName: "SubmitKeyCommand",
+			Handler:    _Keys_SubmitKeyCommand_Handler,
+		},
+	},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "WatchKeyState",
+			Handler:       _Keys_WatchKeyState_Handler,
+			ServerStreams: true,
+		},
+	},
+	Metadata: "fedstore/v1/keys.proto",
+}
+
+const (
+	KeyHolder_GetPartials_FullMethodName = "/fedstore.v1.KeyHolder/GetPartials"
+)
+
+// KeyHolderClient is the client API for KeyHolder service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// KeyHolder is served by a site's first gateway, to users and agents.
+type KeyHolderClient interface {
+	GetPartials(ctx context.Context, in *PartialsRequest, opts ...grpc.CallOption) (*PartialsResponse, error)
+}
+
+type keyHolderClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewKeyHolderClient(cc grpc.ClientConnInterface) KeyHolderClient {
+	return &keyHolderClient{cc}
+}
+
+func (c *keyHolderClient) GetPartials(ctx context.Context, in *PartialsRequest, opts ...grpc.CallOption) (*PartialsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PartialsResponse)
+	err := c.cc.Invoke(ctx, KeyHolder_GetPartials_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// KeyHolderServer is the server API for KeyHolder service.
+// All implementations must embed UnimplementedKeyHolderServer
+// for forward compatibility.
+//
+// KeyHolder is served by a site's first gateway, to users and agents.
+type KeyHolderServer interface {
+	GetPartials(context.Context, *PartialsRequest) (*PartialsResponse, error)
+	mustEmbedUnimplementedKeyHolderServer()
+}
+
+// UnimplementedKeyHolderServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedKeyHolderServer struct{}
+
+func (UnimplementedKeyHolderServer) GetPartials(context.Context, *PartialsRequest) (*PartialsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetPartials not implemented")
+}
+func (UnimplementedKeyHolderServer) mustEmbedUnimplementedKeyHolderServer() {}
+func (UnimplementedKeyHolderServer) testEmbeddedByValue()                   {}
+
+// UnsafeKeyHolderServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to KeyHolderServer will
+// result in compilation errors.
+type UnsafeKeyHolderServer interface {
+	mustEmbedUnimplementedKeyHolderServer()
+}
+
+func RegisterKeyHolderServer(s grpc.ServiceRegistrar, srv KeyHolderServer) {
+	// If the following call panics, it indicates UnimplementedKeyHolderServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&KeyHolder_ServiceDesc, srv)
+}
+
+func _KeyHolder_GetPartials_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PartialsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyHolderServer).GetPartials(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyHolder_GetPartials_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyHolderServer).GetPartials(ctx, req.(*PartialsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// KeyHolder_ServiceDesc is the grpc.ServiceDesc for KeyHolder service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var KeyHolder_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "fedstore.v1.KeyHolder",
+	HandlerType: (*KeyHolderServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetPartials",
+			Handler:    _KeyHolder_GetPartials_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
