@@ -27,11 +27,13 @@ type PublishRequest struct {
 	// Absolute.
 	Root []byte `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
 	// Empty keeps the remembered patterns.
-	Excludes      []string `protobuf:"bytes,3,rep,name=excludes,proto3" json:"excludes,omitempty"`
-	Region        string   `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
-	DryRun        bool     `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Excludes []string `protobuf:"bytes,3,rep,name=excludes,proto3" json:"excludes,omitempty"`
+	Region   string   `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
+	DryRun   bool     `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Applies deletions that are otherwise withheld because a file system may be unmounted.
+	ConfirmDeletions bool `protobuf:"varint,6,opt,name=confirm_deletions,json=confirmDeletions,proto3" json:"confirm_deletions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PublishRequest) Reset() {
@@ -99,18 +101,30 @@ func (x *PublishRequest) GetDryRun() bool {
 	return false
 }
 
-// PublishProgress has cumulative counts. failures and positions are new since the last message.
+func (x *PublishRequest) GetConfirmDeletions() bool {
+	if x != nil {
+		return x.ConfirmDeletions
+	}
+	return false
+}
+
+// PublishProgress has cumulative counts. failures, warnings and positions are new since the last
+// message. A message is sent only when the agent has made progress.
 type PublishProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Files and symbolic links; directories are not counted.
-	FileCount     uint64         `protobuf:"varint,1,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
-	TotalBytes    uint64         `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	ChangedCount  uint64         `protobuf:"varint,3,opt,name=changed_count,json=changedCount,proto3" json:"changed_count,omitempty"`
-	SkippedCount  uint64         `protobuf:"varint,4,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
-	HashedBytes   uint64         `protobuf:"varint,5,opt,name=hashed_bytes,json=hashedBytes,proto3" json:"hashed_bytes,omitempty"`
-	Failures      []*FileFailure `protobuf:"bytes,6,rep,name=failures,proto3" json:"failures,omitempty"`
-	Positions     []*Position    `protobuf:"bytes,7,rep,name=positions,proto3" json:"positions,omitempty"`
-	Created       bool           `protobuf:"varint,8,opt,name=created,proto3" json:"created,omitempty"`
+	FileCount    uint64         `protobuf:"varint,1,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	TotalBytes   uint64         `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	ChangedCount uint64         `protobuf:"varint,3,opt,name=changed_count,json=changedCount,proto3" json:"changed_count,omitempty"`
+	SkippedCount uint64         `protobuf:"varint,4,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
+	HashedBytes  uint64         `protobuf:"varint,5,opt,name=hashed_bytes,json=hashedBytes,proto3" json:"hashed_bytes,omitempty"`
+	Failures     []*FileFailure `protobuf:"bytes,6,rep,name=failures,proto3" json:"failures,omitempty"`
+	Positions    []*Position    `protobuf:"bytes,7,rep,name=positions,proto3" json:"positions,omitempty"`
+	Created      bool           `protobuf:"varint,8,opt,name=created,proto3" json:"created,omitempty"`
+	// Skipped entries that do not make the command fail, such as a file that is still being written.
+	Warnings []*FileFailure `protobuf:"bytes,9,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Grows with all work on the collection, also work that the other counts do not show.
+	WorkCount     uint64 `protobuf:"varint,10,opt,name=work_count,json=workCount,proto3" json:"work_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +213,20 @@ func (x *PublishProgress) GetCreated() bool {
 		return x.Created
 	}
 	return false
+}
+
+func (x *PublishProgress) GetWarnings() []*FileFailure {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *PublishProgress) GetWorkCount() uint64 {
+	if x != nil {
+		return x.WorkCount
+	}
+	return 0
 }
 
 // ProtectRequest saves the files under name:path that belong to the agent's collections.
@@ -490,13 +518,14 @@ var File_fedstore_v1_agent_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/agent.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\x85\x01\n" +
+	"\x17fedstore/v1/agent.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xb2\x01\n" +
 	"\x0ePublishRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1a\n" +
 	"\bexcludes\x18\x03 \x03(\tR\bexcludes\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x17\n" +
-	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\xc3\x02\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12+\n" +
+	"\x11confirm_deletions\x18\x06 \x01(\bR\x10confirmDeletions\"\x98\x03\n" +
 	"\x0fPublishProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
@@ -507,7 +536,11 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\fhashed_bytes\x18\x05 \x01(\x04R\vhashedBytes\x124\n" +
 	"\bfailures\x18\x06 \x03(\v2\x18.fedstore.v1.FileFailureR\bfailures\x123\n" +
 	"\tpositions\x18\a \x03(\v2\x15.fedstore.v1.PositionR\tpositions\x12\x18\n" +
-	"\acreated\x18\b \x01(\bR\acreated\"x\n" +
+	"\acreated\x18\b \x01(\bR\acreated\x124\n" +
+	"\bwarnings\x18\t \x03(\v2\x18.fedstore.v1.FileFailureR\bwarnings\x12\x1d\n" +
+	"\n" +
+	"work_count\x18\n" +
+	" \x01(\x04R\tworkCount\"x\n" +
 	"\x0eProtectRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x16\n" +
@@ -565,19 +598,20 @@ var file_fedstore_v1_agent_proto_goTypes = []any{
 var file_fedstore_v1_agent_proto_depIdxs = []int32{
 	6, // 0: fedstore.v1.PublishProgress.failures:type_name -> fedstore.v1.FileFailure
 	7, // 1: fedstore.v1.PublishProgress.positions:type_name -> fedstore.v1.Position
-	6, // 2: fedstore.v1.ProtectProgress.failures:type_name -> fedstore.v1.FileFailure
-	7, // 3: fedstore.v1.ProtectProgress.positions:type_name -> fedstore.v1.Position
-	8, // 4: fedstore.v1.BlockRun.file:type_name -> fedstore.v1.FileVersion
-	4, // 5: fedstore.v1.ReadOriginRequest.runs:type_name -> fedstore.v1.BlockRun
-	0, // 6: fedstore.v1.Agent.Publish:input_type -> fedstore.v1.PublishRequest
-	2, // 7: fedstore.v1.Agent.Protect:input_type -> fedstore.v1.ProtectRequest
-	1, // 8: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
-	3, // 9: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 2: fedstore.v1.PublishProgress.warnings:type_name -> fedstore.v1.FileFailure
+	6, // 3: fedstore.v1.ProtectProgress.failures:type_name -> fedstore.v1.FileFailure
+	7, // 4: fedstore.v1.ProtectProgress.positions:type_name -> fedstore.v1.Position
+	8, // 5: fedstore.v1.BlockRun.file:type_name -> fedstore.v1.FileVersion
+	4, // 6: fedstore.v1.ReadOriginRequest.runs:type_name -> fedstore.v1.BlockRun
+	0, // 7: fedstore.v1.Agent.Publish:input_type -> fedstore.v1.PublishRequest
+	2, // 8: fedstore.v1.Agent.Protect:input_type -> fedstore.v1.ProtectRequest
+	1, // 9: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
+	3, // 10: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
+	9, // [9:11] is the sub-list for method output_type
+	7, // [7:9] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_agent_proto_init() }
