@@ -133,7 +133,13 @@ type Entry struct {
 	Durable    bool         `protobuf:"varint,3,opt,name=durable,proto3" json:"durable,omitempty"`
 	Superseded bool         `protobuf:"varint,4,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// Set only by ResolveFetch.
-	Extents       []*Extent `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"`
+	Extents []*Extent `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"`
+	// From the durable copy, if one exists. A released copy has delete_after_ns, and counts as
+	// durable only in ResolveFetch.
+	ProtectedNs   int64  `protobuf:"varint,6,opt,name=protected_ns,json=protectedNs,proto3" json:"protected_ns,omitempty"`
+	DeleteAfterNs int64  `protobuf:"varint,7,opt,name=delete_after_ns,json=deleteAfterNs,proto3" json:"delete_after_ns,omitempty"`
+	Region        string `protobuf:"bytes,8,opt,name=region,proto3" json:"region,omitempty"`
+	RetainUntilNs int64  `protobuf:"varint,9,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +207,34 @@ func (x *Entry) GetExtents() []*Extent {
 		return x.Extents
 	}
 	return nil
+}
+
+func (x *Entry) GetProtectedNs() int64 {
+	if x != nil {
+		return x.ProtectedNs
+	}
+	return 0
+}
+
+func (x *Entry) GetDeleteAfterNs() int64 {
+	if x != nil {
+		return x.DeleteAfterNs
+	}
+	return 0
+}
+
+func (x *Entry) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Entry) GetRetainUntilNs() int64 {
+	if x != nil {
+		return x.RetainUntilNs
+	}
+	return 0
 }
 
 type GetNameRequest struct {
@@ -472,7 +506,8 @@ func (x *StatResponse) GetStalenessNs() int64 {
 	return 0
 }
 
-// ListRequest selects the file at path or the subtree below it. Results are in byte order of path.
+// ListRequest selects the file at path or the subtree below it. Results are in byte order of path;
+// a directory that only groups other entries sorts as if its path ended in "/".
 type ListRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -560,9 +595,11 @@ func (x *ListRequest) GetStartAfter() []byte {
 }
 
 type ListPage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	StalenessNs   int64                  `protobuf:"varint,2,opt,name=staleness_ns,json=stalenessNs,proto3" json:"staleness_ns,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Entries     []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	StalenessNs int64                  `protobuf:"varint,2,opt,name=staleness_ns,json=stalenessNs,proto3" json:"staleness_ns,omitempty"`
+	// The start_after that resumes the listing after this page.
+	ResumeAfter   []byte `protobuf:"bytes,3,opt,name=resume_after,json=resumeAfter,proto3" json:"resume_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +646,13 @@ func (x *ListPage) GetStalenessNs() int64 {
 		return x.StalenessNs
 	}
 	return 0
+}
+
+func (x *ListPage) GetResumeAfter() []byte {
+	if x != nil {
+		return x.ResumeAfter
+	}
+	return nil
 }
 
 type ResolveFetchRequest struct {
@@ -947,58 +991,6 @@ func (x *AuthorizeResponse) GetStripes() []*Stripe {
 	return nil
 }
 
-type ProjectPath struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Collection    string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ProjectPath) Reset() {
-	*x = ProjectPath{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ProjectPath) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ProjectPath) ProtoMessage() {}
-
-func (x *ProjectPath) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ProjectPath.ProtoReflect.Descriptor instead.
-func (*ProjectPath) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *ProjectPath) GetCollection() string {
-	if x != nil {
-		return x.Collection
-	}
-	return ""
-}
-
-func (x *ProjectPath) GetPath() []byte {
-	if x != nil {
-		return x.Path
-	}
-	return nil
-}
-
 // ProjectRequest is the argument of every project mutation.
 type ProjectRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1010,14 +1002,16 @@ type ProjectRequest struct {
 	// Files or subtrees to add or remove.
 	Paths []*ProjectPath `protobuf:"bytes,4,rep,name=paths,proto3" json:"paths,omitempty"`
 	// For AddGrant and RevokeGrant.
-	Grant         *Grant `protobuf:"bytes,5,opt,name=grant,proto3" json:"grant,omitempty"`
+	Grant *Grant `protobuf:"bytes,5,opt,name=grant,proto3" json:"grant,omitempty"`
+	// For AddItems: pins the versions that were protected at that time instead of the current ones.
+	AtNs          int64 `protobuf:"varint,6,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProjectRequest) Reset() {
 	*x = ProjectRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1023,7 @@ func (x *ProjectRequest) String() string {
 func (*ProjectRequest) ProtoMessage() {}
 
 func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1036,7 @@ func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectRequest.ProtoReflect.Descriptor instead.
 func (*ProjectRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProjectRequest) GetProject() string {
@@ -1080,18 +1074,26 @@ func (x *ProjectRequest) GetGrant() *Grant {
 	return nil
 }
 
+func (x *ProjectRequest) GetAtNs() int64 {
+	if x != nil {
+		return x.AtNs
+	}
+	return 0
+}
+
 type ProjectResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Project       *Project               `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
-	FileCount     uint64                 `protobuf:"varint,2,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
-	Positions     []*Position            `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Omits the grants; GetName returns them.
+	Project       *Project    `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
+	FileCount     uint64      `protobuf:"varint,2,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	Positions     []*Position `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProjectResponse) Reset() {
 	*x = ProjectResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1105,7 @@ func (x *ProjectResponse) String() string {
 func (*ProjectResponse) ProtoMessage() {}
 
 func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1118,7 @@ func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectResponse.ProtoReflect.Descriptor instead.
 func (*ProjectResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProjectResponse) GetProject() *Project {
@@ -1140,14 +1142,120 @@ func (x *ProjectResponse) GetPositions() []*Position {
 	return nil
 }
 
+type ChangeNameRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Random; equal in retries.
+	RequestId []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// For TransferName: NAME@SITE.
+	NewOwner      string `protobuf:"bytes,3,opt,name=new_owner,json=newOwner,proto3" json:"new_owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeNameRequest) Reset() {
+	*x = ChangeNameRequest{}
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeNameRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeNameRequest) ProtoMessage() {}
+
+func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeNameRequest.ProtoReflect.Descriptor instead.
+func (*ChangeNameRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ChangeNameRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ChangeNameRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *ChangeNameRequest) GetNewOwner() string {
+	if x != nil {
+		return x.NewOwner
+	}
+	return ""
+}
+
+type ChangeNameResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Positions     []*Position            `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeNameResponse) Reset() {
+	*x = ChangeNameResponse{}
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeNameResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeNameResponse) ProtoMessage() {}
+
+func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeNameResponse.ProtoReflect.Descriptor instead.
+func (*ChangeNameResponse) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ChangeNameResponse) GetPositions() []*Position {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 var File_fedstore_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
+	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
 	"\vConsistency\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
-	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xb2\x01\n" +
+	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xbd\x02\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x18\n" +
@@ -1155,7 +1263,11 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x04 \x01(\bR\n" +
 	"superseded\x12-\n" +
-	"\aextents\x18\x05 \x03(\v2\x13.fedstore.v1.ExtentR\aextents\"`\n" +
+	"\aextents\x18\x05 \x03(\v2\x13.fedstore.v1.ExtentR\aextents\x12!\n" +
+	"\fprotected_ns\x18\x06 \x01(\x03R\vprotectedNs\x12&\n" +
+	"\x0fdelete_after_ns\x18\a \x01(\x03R\rdeleteAfterNs\x12\x16\n" +
+	"\x06region\x18\b \x01(\tR\x06region\x12&\n" +
+	"\x0fretain_until_ns\x18\t \x01(\x03R\rretainUntilNs\"`\n" +
 	"\x0eGetNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x18.fedstore.v1.ConsistencyR\vconsistency\"u\n" +
@@ -1179,10 +1291,11 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\trecursive\x18\x04 \x01(\bR\trecursive\x12)\n" +
 	"\x10include_versions\x18\x05 \x01(\bR\x0fincludeVersions\x12\x1f\n" +
 	"\vstart_after\x18\x06 \x01(\fR\n" +
-	"startAfter\"[\n" +
+	"startAfter\"~\n" +
 	"\bListPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x12!\n" +
-	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\"s\n" +
+	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12!\n" +
+	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\"s\n" +
 	"\x13ResolveFetchRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1f\n" +
@@ -1210,28 +1323,31 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\astripes\x18\x02 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x1aU\n" +
 	"\x11RefusedFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\x05value:\x028\x01\"A\n" +
-	"\vProjectPath\x12\x1e\n" +
-	"\n" +
-	"collection\x18\x01 \x01(\tR\n" +
-	"collection\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04path\"\xc6\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\x05value:\x028\x01\"\xdb\x01\n" +
 	"\x0eProjectRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12!\n" +
 	"\fread_version\x18\x03 \x01(\x04R\vreadVersion\x12.\n" +
 	"\x05paths\x18\x04 \x03(\v2\x18.fedstore.v1.ProjectPathR\x05paths\x12(\n" +
-	"\x05grant\x18\x05 \x01(\v2\x12.fedstore.v1.GrantR\x05grant\"\x95\x01\n" +
+	"\x05grant\x18\x05 \x01(\v2\x12.fedstore.v1.GrantR\x05grant\x12\x13\n" +
+	"\x05at_ns\x18\x06 \x01(\x03R\x04atNs\"\x95\x01\n" +
 	"\x0fProjectResponse\x12.\n" +
 	"\aproject\x18\x01 \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x02 \x01(\x04R\tfileCount\x123\n" +
-	"\tpositions\x18\x03 \x03(\v2\x15.fedstore.v1.PositionR\tpositions*Y\n" +
+	"\tpositions\x18\x03 \x03(\v2\x15.fedstore.v1.PositionR\tpositions\"c\n" +
+	"\x11ChangeNameRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\fR\trequestId\x12\x1b\n" +
+	"\tnew_owner\x18\x03 \x01(\tR\bnewOwner\"I\n" +
+	"\x12ChangeNameResponse\x123\n" +
+	"\tpositions\x18\x01 \x03(\v2\x15.fedstore.v1.PositionR\tpositions*Y\n" +
 	"\vReadPurpose\x12\x17\n" +
 	"\x13READ_PURPOSE_ORIGIN\x10\x00\x12\x1a\n" +
 	"\x16READ_PURPOSE_FRAGMENTS\x10\x01\x12\x15\n" +
-	"\x11READ_PURPOSE_KEYS\x10\x022\xd7\x06\n" +
+	"\x11READ_PURPOSE_KEYS\x10\x022\xdc\t\n" +
 	"\aCatalog\x12=\n" +
 	"\aGetName\x12\x1b.fedstore.v1.GetNameRequest\x1a\x15.fedstore.v1.NameInfo\x12E\n" +
 	"\tListNames\x12\x18.fedstore.v1.Consistency\x1a\x1e.fedstore.v1.ListNamesResponse\x12;\n" +
@@ -1244,7 +1360,12 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vRemoveItems\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse\x12H\n" +
 	"\vUpdateItems\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse\x12E\n" +
 	"\bAddGrant\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse\x12H\n" +
-	"\vRevokeGrant\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponseB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
+	"\vRevokeGrant\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse\x12J\n" +
+	"\rFreezeProject\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse\x12V\n" +
+	"\x13UnpublishCollection\x12\x1e.fedstore.v1.ChangeNameRequest\x1a\x1f.fedstore.v1.ChangeNameResponse\x12O\n" +
+	"\fTransferName\x12\x1e.fedstore.v1.ChangeNameRequest\x1a\x1f.fedstore.v1.ChangeNameResponse\x12D\n" +
+	"\tReadAudit\x12\x1d.fedstore.v1.ReadAuditRequest\x1a\x16.fedstore.v1.AuditPage0\x01\x12H\n" +
+	"\rReadSiteAudit\x12\x1d.fedstore.v1.ReadAuditRequest\x1a\x16.fedstore.v1.AuditPage0\x01B*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_catalog_proto_rawDescOnce sync.Once
@@ -1259,7 +1380,7 @@ func file_fedstore_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(ReadPurpose)(0),            // 0: fedstore.v1.ReadPurpose
 	(*Consistency)(nil),         // 1: fedstore.v1.Consistency
@@ -1276,76 +1397,91 @@ var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(*Subject)(nil),             // 12: fedstore.v1.Subject
 	(*AuthorizeRequest)(nil),    // 13: fedstore.v1.AuthorizeRequest
 	(*AuthorizeResponse)(nil),   // 14: fedstore.v1.AuthorizeResponse
-	(*ProjectPath)(nil),         // 15: fedstore.v1.ProjectPath
-	(*ProjectRequest)(nil),      // 16: fedstore.v1.ProjectRequest
-	(*ProjectResponse)(nil),     // 17: fedstore.v1.ProjectResponse
-	nil,                         // 18: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	(*Position)(nil),            // 19: fedstore.v1.Position
-	(*FileVersion)(nil),         // 20: fedstore.v1.FileVersion
-	(*Extent)(nil),              // 21: fedstore.v1.Extent
-	(*Project)(nil),             // 22: fedstore.v1.Project
-	(*Collection)(nil),          // 23: fedstore.v1.Collection
-	(*Stripe)(nil),              // 24: fedstore.v1.Stripe
-	(*KeyEpoch)(nil),            // 25: fedstore.v1.KeyEpoch
-	(*Grant)(nil),               // 26: fedstore.v1.Grant
-	(*Failure)(nil),             // 27: fedstore.v1.Failure
+	(*ProjectRequest)(nil),      // 15: fedstore.v1.ProjectRequest
+	(*ProjectResponse)(nil),     // 16: fedstore.v1.ProjectResponse
+	(*ChangeNameRequest)(nil),   // 17: fedstore.v1.ChangeNameRequest
+	(*ChangeNameResponse)(nil),  // 18: fedstore.v1.ChangeNameResponse
+	nil,                         // 19: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	(*Position)(nil),            // 20: fedstore.v1.Position
+	(*FileVersion)(nil),         // 21: fedstore.v1.FileVersion
+	(*Extent)(nil),              // 22: fedstore.v1.Extent
+	(*Project)(nil),             // 23: fedstore.v1.Project
+	(*Collection)(nil),          // 24: fedstore.v1.Collection
+	(*Stripe)(nil),              // 25: fedstore.v1.Stripe
+	(*KeyEpoch)(nil),            // 26: fedstore.v1.KeyEpoch
+	(*ProjectPath)(nil),         // 27: fedstore.v1.ProjectPath
+	(*Grant)(nil),               // 28: fedstore.v1.Grant
+	(*Failure)(nil),             // 29: fedstore.v1.Failure
+	(*ReadAuditRequest)(nil),    // 30: fedstore.v1.ReadAuditRequest
+	(*AuditPage)(nil),           // 31: fedstore.v1.AuditPage
 }
 var file_fedstore_v1_catalog_proto_depIdxs = []int32{
-	19, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
-	20, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
-	21, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
+	20, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
+	21, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
+	22, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
 	1,  // 3: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
-	22, // 4: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
-	23, // 5: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
-	23, // 6: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
-	22, // 7: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
+	23, // 4: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
+	24, // 5: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
+	24, // 6: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
+	23, // 7: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
 	1,  // 8: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
 	2,  // 9: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
 	1,  // 10: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
 	2,  // 11: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
 	2,  // 12: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
-	23, // 13: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
-	24, // 14: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
-	25, // 15: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
+	24, // 13: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
+	25, // 14: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
+	26, // 15: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
 	12, // 16: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
 	0,  // 17: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
-	20, // 18: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
-	18, // 19: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	24, // 20: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
-	15, // 21: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
-	26, // 22: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	22, // 23: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	19, // 24: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	27, // 25: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 26: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 27: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	6,  // 28: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	8,  // 29: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	10, // 30: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	13, // 31: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	16, // 32: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	16, // 33: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 34: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 35: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 36: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 37: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	4,  // 38: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 39: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	7,  // 40: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	9,  // 41: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	11, // 42: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	14, // 43: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	17, // 44: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	17, // 45: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 46: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 47: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 48: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 49: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	38, // [38:50] is the sub-list for method output_type
-	26, // [26:38] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	21, // 18: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
+	19, // 19: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	25, // 20: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
+	27, // 21: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
+	28, // 22: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
+	23, // 23: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	20, // 24: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	20, // 25: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	29, // 26: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	3,  // 27: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	1,  // 28: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	6,  // 29: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	8,  // 30: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	10, // 31: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	13, // 32: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	15, // 33: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	15, // 34: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	15, // 35: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	15, // 36: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	15, // 37: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	15, // 38: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	15, // 39: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	17, // 40: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	17, // 41: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	30, // 42: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	30, // 43: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 44: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 45: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	7,  // 46: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	9,  // 47: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	11, // 48: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	14, // 49: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	16, // 50: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	16, // 51: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	16, // 52: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	16, // 53: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	16, // 54: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	16, // 55: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	16, // 56: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	18, // 57: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	18, // 58: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	31, // 59: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	31, // 60: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	44, // [44:61] is the sub-list for method output_type
+	27, // [27:44] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }
@@ -1353,6 +1489,7 @@ func file_fedstore_v1_catalog_proto_init() {
 	if File_fedstore_v1_catalog_proto != nil {
 		return
 	}
+	file_fedstore_v1_audit_proto_init()
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_keys_proto_init()
 	file_fedstore_v1_manifest_proto_init()
@@ -1363,7 +1500,7 @@ func file_fedstore_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_catalog_proto_rawDesc), len(file_fedstore_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,18 +19,23 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Catalog_GetName_FullMethodName       = "/fedstore.v1.Catalog/GetName"
-	Catalog_ListNames_FullMethodName     = "/fedstore.v1.Catalog/ListNames"
-	Catalog_Stat_FullMethodName          = "/fedstore.v1.Catalog/Stat"
-	Catalog_List_FullMethodName          = "/fedstore.v1.Catalog/List"
-	Catalog_ResolveFetch_FullMethodName  = "/fedstore.v1.Catalog/ResolveFetch"
-	Catalog_Authorize_FullMethodName     = "/fedstore.v1.Catalog/Authorize"
-	Catalog_CreateProject_FullMethodName = "/fedstore.v1.Catalog/CreateProject"
-	Catalog_AddItems_FullMethodName      = "/fedstore.v1.Catalog/AddItems"
-	Catalog_RemoveItems_FullMethodName   = "/fedstore.v1.Catalog/RemoveItems"
-	Catalog_UpdateItems_FullMethodName   = "/fedstore.v1.Catalog/UpdateItems"
-	Catalog_AddGrant_FullMethodName      = "/fedstore.v1.Catalog/AddGrant"
-	Catalog_RevokeGrant_FullMethodName   = "/fedstore.v1.Catalog/RevokeGrant"
+	Catalog_GetName_FullMethodName             = "/fedstore.v1.Catalog/GetName"
+	Catalog_ListNames_FullMethodName           = "/fedstore.v1.Catalog/ListNames"
+	Catalog_Stat_FullMethodName                = "/fedstore.v1.Catalog/Stat"
+	Catalog_List_FullMethodName                = "/fedstore.v1.Catalog/List"
+	Catalog_ResolveFetch_FullMethodName        = "/fedstore.v1.Catalog/ResolveFetch"
+	Catalog_Authorize_FullMethodName           = "/fedstore.v1.Catalog/Authorize"
+	Catalog_CreateProject_FullMethodName       = "/fedstore.v1.Catalog/CreateProject"
+	Catalog_AddItems_FullMethodName            = "/fedstore.v1.Catalog/AddItems"
+	Catalog_RemoveItems_FullMethodName         = "/fedstore.v1.Catalog/RemoveItems"
+	Catalog_UpdateItems_FullMethodName         = "/fedstore.v1.Catalog/UpdateItems"
+	Catalog_AddGrant_FullMethodName            = "/fedstore.v1.Catalog/AddGrant"
+	Catalog_RevokeGrant_FullMethodName         = "/fedstore.v1.Catalog/RevokeGrant"
+	Catalog_FreezeProject_FullMethodName       = "/fedstore.v1.Catalog/FreezeProject"
+	Catalog_UnpublishCollection_FullMethodName = "/fedstore.v1.Catalog/UnpublishCollection"
+	Catalog_TransferName_FullMethodName        = "/fedstore.v1.Catalog/TransferName"
+	Catalog_ReadAudit_FullMethodName           = "/fedstore.v1.Catalog/ReadAudit"
+	Catalog_ReadSiteAudit_FullMethodName       = "/fedstore.v1.Catalog/ReadSiteAudit"
 )
 
 // CatalogClient is the client API for Catalog service.
@@ -53,6 +58,14 @@ type CatalogClient interface {
 	UpdateItems(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (*ProjectResponse, error)
 	AddGrant(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (*ProjectResponse, error)
 	RevokeGrant(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (*ProjectResponse, error)
+	FreezeProject(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (*ProjectResponse, error)
+	// UnpublishCollection empties the index of a collection and keeps its durable copies.
+	UnpublishCollection(ctx context.Context, in *ChangeNameRequest, opts ...grpc.CallOption) (*ChangeNameResponse, error)
+	TransferName(ctx context.Context, in *ChangeNameRequest, opts ...grpc.CallOption) (*ChangeNameResponse, error)
+	// ReadAudit merges a name's history with the audit logs of all sites, in time order.
+	ReadAudit(ctx context.Context, in *ReadAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AuditPage], error)
+	// ReadSiteAudit returns this site's audit log to another core.
+	ReadSiteAudit(ctx context.Context, in *ReadAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AuditPage], error)
 }
 
 type catalogClient struct {
@@ -201,6 +214,74 @@ func (c *catalogClient) RevokeGrant(ctx context.Context, in *ProjectRequest, opt
 	return out, nil
 }
 
+func (c *catalogClient) FreezeProject(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (*ProjectResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProjectResponse)
+	err := c.cc.Invoke(ctx, Catalog_FreezeProject_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) UnpublishCollection(ctx context.Context, in *ChangeNameRequest, opts ...grpc.CallOption) (*ChangeNameResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangeNameResponse)
+	err := c.cc.Invoke(ctx, Catalog_UnpublishCollection_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) TransferName(ctx context.Context, in *ChangeNameRequest, opts ...grpc.CallOption) (*ChangeNameResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangeNameResponse)
+	err := c.cc.Invoke(ctx, Catalog_TransferName_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) ReadAudit(ctx context.Context, in *ReadAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AuditPage], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[2], Catalog_ReadAudit_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadAuditRequest, AuditPage]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Catalog_ReadAuditClient = grpc.ServerStreamingClient[AuditPage]
+
+func (c *catalogClient) ReadSiteAudit(ctx context.Context, in *ReadAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AuditPage], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[3], Catalog_ReadSiteAudit_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadAuditRequest, AuditPage]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Catalog_ReadSiteAuditClient = grpc.ServerStreamingClient[AuditPage]
+
 // CatalogServer is the server API for Catalog service.
 // All implementations must embed UnimplementedCatalogServer
 // for forward compatibility.
@@ -221,6 +302,14 @@ type CatalogServer interface {
 	UpdateItems(context.Context, *ProjectRequest) (*ProjectResponse, error)
 	AddGrant(context.Context, *ProjectRequest) (*ProjectResponse, error)
 	RevokeGrant(context.Context, *ProjectRequest) (*ProjectResponse, error)
+	FreezeProject(context.Context, *ProjectRequest) (*ProjectResponse, error)
+	// UnpublishCollection empties the index of a collection and keeps its durable copies.
+	UnpublishCollection(context.Context, *ChangeNameRequest) (*ChangeNameResponse, error)
+	TransferName(context.Context, *ChangeNameRequest) (*ChangeNameResponse, error)
+	// ReadAudit merges a name's history with the audit logs of all sites, in time order.
+	ReadAudit(*ReadAuditRequest, grpc.ServerStreamingServer[AuditPage]) error
+	// ReadSiteAudit returns this site's audit log to another core.
+	ReadSiteAudit(*ReadAuditRequest, grpc.ServerStreamingServer[AuditPage]) error
 	mustEmbedUnimplementedCatalogServer()
 }
 
@@ -266,6 +355,21 @@ func (UnimplementedCatalogServer) AddGrant(context.Context, *ProjectRequest) (*P
 }
 func (UnimplementedCatalogServer) RevokeGrant(context.Context, *ProjectRequest) (*ProjectResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeGrant not implemented")
+}
+func (UnimplementedCatalogServer) FreezeProject(context.Context, *ProjectRequest) (*ProjectResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FreezeProject not implemented")
+}
+func (UnimplementedCatalogServer) UnpublishCollection(context.Context, *ChangeNameRequest) (*ChangeNameResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UnpublishCollection not implemented")
+}
+func (UnimplementedCatalogServer) TransferName(context.Context, *ChangeNameRequest) (*ChangeNameResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method TransferName not implemented")
+}
+func (UnimplementedCatalogServer) ReadAudit(*ReadAuditRequest, grpc.ServerStreamingServer[AuditPage]) error {
+	return status.Error(codes.Unimplemented, "method ReadAudit not implemented")
+}
+func (UnimplementedCatalogServer) ReadSiteAudit(*ReadAuditRequest, grpc.ServerStreamingServer[AuditPage]) error {
+	return status.Error(codes.Unimplemented, "method ReadSiteAudit not implemented")
 }
 func (UnimplementedCatalogServer) mustEmbedUnimplementedCatalogServer() {}
 func (UnimplementedCatalogServer) testEmbeddedByValue()                 {}
@@ -490,6 +594,82 @@ func _Catalog_RevokeGrant_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_FreezeProject_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProjectRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).FreezeProject(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_FreezeProject_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).FreezeProject(ctx, req.(*ProjectRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_UnpublishCollection_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeNameRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).UnpublishCollection(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_UnpublishCollection_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).UnpublishCollection(ctx, req.(*ChangeNameRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_TransferName_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeNameRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).TransferName(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_TransferName_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).TransferName(ctx, req.(*ChangeNameRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_ReadAudit_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadAuditRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(CatalogServer).ReadAudit(m, &grpc.GenericServerStream[ReadAuditRequest, AuditPage]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Catalog_ReadAuditServer = grpc.ServerStreamingServer[AuditPage]
+
+func _Catalog_ReadSiteAudit_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadAuditRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(CatalogServer).ReadSiteAudit(m, &grpc.GenericServerStream[ReadAuditRequest, AuditPage]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Catalog_ReadSiteAuditServer = grpc.ServerStreamingServer[AuditPage]
+
 // Catalog_ServiceDesc is the grpc.ServiceDesc for Catalog service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -537,6 +717,18 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "RevokeGrant",
 			Handler:    _Catalog_RevokeGrant_Handler,
 		},
+		{
+			MethodName: "FreezeProject",
+			Handler:    _Catalog_FreezeProject_Handler,
+		},
+		{
+			MethodName: "UnpublishCollection",
+			Handler:    _Catalog_UnpublishCollection_Handler,
+		},
+		{
+			MethodName: "TransferName",
+			Handler:    _Catalog_TransferName_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -547,6 +739,16 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ResolveFetch",
 			Handler:       _Catalog_ResolveFetch_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ReadAudit",
+			Handler:       _Catalog_ReadAudit_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ReadSiteAudit",
+			Handler:       _Catalog_ReadSiteAudit_Handler,
 			ServerStreams: true,
 		},
 	},

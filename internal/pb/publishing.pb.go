@@ -23,10 +23,11 @@ const (
 
 // RegisterCollectionRequest creates a collection of the calling agent or updates its options.
 type RegisterCollectionRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Root     []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
-	Excludes []string               `protobuf:"bytes,3,rep,name=excludes,proto3" json:"excludes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Root  []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	// Empty keeps the current patterns.
+	Excludes []string `protobuf:"bytes,3,rep,name=excludes,proto3" json:"excludes,omitempty"`
 	// Empty keeps the current region, or selects the site's default.
 	Region        string `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -92,10 +93,11 @@ func (x *RegisterCollectionRequest) GetRegion() string {
 }
 
 type RegisterCollectionResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Collection    *Collection            `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
-	Position      *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	Created       bool                   `protobuf:"varint,3,opt,name=created,proto3" json:"created,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection *Collection            `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	Position   *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The collection is new or was unpublished, so its index is empty.
+	Created       bool `protobuf:"varint,3,opt,name=created,proto3" json:"created,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -69,7 +69,26 @@ func (GrantRole) EnumDescriptor() ([]byte, []int) {
 
 // SharingCommand changes collections, projects or grants.
 type SharingCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// NAME@SITE of the authenticated user. Empty for expire_grants.
+	User string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// The collection or project.
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// publish_stage and add_grant fail if a revocation came after this project version.
+	ReadVersion uint64 `protobuf:"varint,3,opt,name=read_version,json=readVersion,proto3" json:"read_version,omitempty"`
+	// Types that are valid to be assigned to Command:
+	//
+	//	*SharingCommand_RegisterCollection
+	//	*SharingCommand_UnpublishCollection
+	//	*SharingCommand_CreateProject
+	//	*SharingCommand_PublishStage
+	//	*SharingCommand_RemoveItems
+	//	*SharingCommand_AddGrant
+	//	*SharingCommand_RevokeGrant
+	//	*SharingCommand_ExpireGrants
+	//	*SharingCommand_FreezeProject
+	//	*SharingCommand_TransferName
+	Command       isSharingCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +123,572 @@ func (*SharingCommand) Descriptor() ([]byte, []int) {
 	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *SharingCommand) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *SharingCommand) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SharingCommand) GetReadVersion() uint64 {
+	if x != nil {
+		return x.ReadVersion
+	}
+	return 0
+}
+
+func (x *SharingCommand) GetCommand() isSharingCommand_Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *SharingCommand) GetRegisterCollection() *CollectionOptions {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_RegisterCollection); ok {
+			return x.RegisterCollection
+		}
+	}
+	return nil
+}
+
+func (x *SharingCommand) GetUnpublishCollection() *Empty {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_UnpublishCollection); ok {
+			return x.UnpublishCollection
+		}
+	}
+	return nil
+}
+
+func (x *SharingCommand) GetCreateProject() *Empty {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_CreateProject); ok {
+			return x.CreateProject
+		}
+	}
+	return nil
+}
+
+func (x *SharingCommand) GetPublishStage() *ProjectStage {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_PublishStage); ok {
+			return x.PublishStage
+		}
+	}
+	return nil
+}
+
+func (x *SharingCommand) GetRemoveItems() *ProjectRemoval {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_RemoveItems); ok {
+			return x.RemoveItems
+		}
+	}
+	return nil
+}
+
+func (x *SharingCommand) GetAddGrant() *Grant {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_AddGrant); ok {
+			return x.AddGrant
+		}
+	}
+	return nil
+}
+
+func (x *SharingCommand) GetRevokeGrant() string {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_RevokeGrant); ok {
+			return x.RevokeGrant
+		}
+	}
+	return ""
+}
+
+func (x *SharingCommand) GetExpireGrants() *Empty {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_ExpireGrants); ok {
+			return x.ExpireGrants
+		}
+	}
+	return nil
+}
+
+func (x *SharingCommand) GetFreezeProject() *Empty {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_FreezeProject); ok {
+			return x.FreezeProject
+		}
+	}
+	return nil
+}
+
+func (x *SharingCommand) GetTransferName() string {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_TransferName); ok {
+			return x.TransferName
+		}
+	}
+	return ""
+}
+
+type isSharingCommand_Command interface {
+	isSharingCommand_Command()
+}
+
+type SharingCommand_RegisterCollection struct {
+	RegisterCollection *CollectionOptions `protobuf:"bytes,4,opt,name=register_collection,json=registerCollection,proto3,oneof"`
+}
+
+type SharingCommand_UnpublishCollection struct {
+	UnpublishCollection *Empty `protobuf:"bytes,5,opt,name=unpublish_collection,json=unpublishCollection,proto3,oneof"`
+}
+
+type SharingCommand_CreateProject struct {
+	CreateProject *Empty `protobuf:"bytes,6,opt,name=create_project,json=createProject,proto3,oneof"`
+}
+
+type SharingCommand_PublishStage struct {
+	PublishStage *ProjectStage `protobuf:"bytes,7,opt,name=publish_stage,json=publishStage,proto3,oneof"`
+}
+
+type SharingCommand_RemoveItems struct {
+	RemoveItems *ProjectRemoval `protobuf:"bytes,8,opt,name=remove_items,json=removeItems,proto3,oneof"`
+}
+
+type SharingCommand_AddGrant struct {
+	AddGrant *Grant `protobuf:"bytes,9,opt,name=add_grant,json=addGrant,proto3,oneof"`
+}
+
+type SharingCommand_RevokeGrant struct {
+	// NAME@SITE.
+	RevokeGrant string `protobuf:"bytes,10,opt,name=revoke_grant,json=revokeGrant,proto3,oneof"`
+}
+
+type SharingCommand_ExpireGrants struct {
+	ExpireGrants *Empty `protobuf:"bytes,11,opt,name=expire_grants,json=expireGrants,proto3,oneof"`
+}
+
+type SharingCommand_FreezeProject struct {
+	FreezeProject *Empty `protobuf:"bytes,12,opt,name=freeze_project,json=freezeProject,proto3,oneof"`
+}
+
+type SharingCommand_TransferName struct {
+	// NAME@SITE of the new owner.
+	TransferName string `protobuf:"bytes,13,opt,name=transfer_name,json=transferName,proto3,oneof"`
+}
+
+func (*SharingCommand_RegisterCollection) isSharingCommand_Command() {}
+
+func (*SharingCommand_UnpublishCollection) isSharingCommand_Command() {}
+
+func (*SharingCommand_CreateProject) isSharingCommand_Command() {}
+
+func (*SharingCommand_PublishStage) isSharingCommand_Command() {}
+
+func (*SharingCommand_RemoveItems) isSharingCommand_Command() {}
+
+func (*SharingCommand_AddGrant) isSharingCommand_Command() {}
+
+func (*SharingCommand_RevokeGrant) isSharingCommand_Command() {}
+
+func (*SharingCommand_ExpireGrants) isSharingCommand_Command() {}
+
+func (*SharingCommand_FreezeProject) isSharingCommand_Command() {}
+
+func (*SharingCommand_TransferName) isSharingCommand_Command() {}
+
+// SharingResult is the result of a SharingCommand. project omits its grants.
+type SharingResult struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection *Collection            `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	Project    *Project               `protobuf:"bytes,2,opt,name=project,proto3" json:"project,omitempty"`
+	// The collection is new or was unpublished, so its index is empty.
+	Created       bool   `protobuf:"varint,3,opt,name=created,proto3" json:"created,omitempty"`
+	FileCount     uint64 `protobuf:"varint,4,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharingResult) Reset() {
+	*x = SharingResult{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharingResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharingResult) ProtoMessage() {}
+
+func (x *SharingResult) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharingResult.ProtoReflect.Descriptor instead.
+func (*SharingResult) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SharingResult) GetCollection() *Collection {
+	if x != nil {
+		return x.Collection
+	}
+	return nil
+}
+
+func (x *SharingResult) GetProject() *Project {
+	if x != nil {
+		return x.Project
+	}
+	return nil
+}
+
+func (x *SharingResult) GetCreated() bool {
+	if x != nil {
+		return x.Created
+	}
+	return false
+}
+
+func (x *SharingResult) GetFileCount() uint64 {
+	if x != nil {
+		return x.FileCount
+	}
+	return 0
+}
+
+type CollectionOptions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AgentSite     string                 `protobuf:"bytes,1,opt,name=agent_site,json=agentSite,proto3" json:"agent_site,omitempty"`
+	AgentName     string                 `protobuf:"bytes,2,opt,name=agent_name,json=agentName,proto3" json:"agent_name,omitempty"`
+	Root          []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	Excludes      []string               `protobuf:"bytes,4,rep,name=excludes,proto3" json:"excludes,omitempty"`
+	Region        string                 `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectionOptions) Reset() {
+	*x = CollectionOptions{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectionOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectionOptions) ProtoMessage() {}
+
+func (x *CollectionOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectionOptions.ProtoReflect.Descriptor instead.
+func (*CollectionOptions) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CollectionOptions) GetAgentSite() string {
+	if x != nil {
+		return x.AgentSite
+	}
+	return ""
+}
+
+func (x *CollectionOptions) GetAgentName() string {
+	if x != nil {
+		return x.AgentName
+	}
+	return ""
+}
+
+func (x *CollectionOptions) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *CollectionOptions) GetExcludes() []string {
+	if x != nil {
+		return x.Excludes
+	}
+	return nil
+}
+
+func (x *CollectionOptions) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+type ProjectPath struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Collection    string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProjectPath) Reset() {
+	*x = ProjectPath{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProjectPath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProjectPath) ProtoMessage() {}
+
+func (x *ProjectPath) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProjectPath.ProtoReflect.Descriptor instead.
+func (*ProjectPath) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ProjectPath) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *ProjectPath) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+// ProjectStage describes items that have been staged in their index shards.
+type ProjectStage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	CollectionIds []uint64               `protobuf:"varint,2,rep,packed,name=collection_ids,json=collectionIds,proto3" json:"collection_ids,omitempty"`
+	// Shard positions that hold all the items.
+	Positions []*Position `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	FileCount uint64      `protobuf:"varint,4,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	// The first of the requested paths, for the audit history.
+	Paths            [][]byte `protobuf:"bytes,5,rep,name=paths,proto3" json:"paths,omitempty"`
+	OmittedPathCount uint64   `protobuf:"varint,6,opt,name=omitted_path_count,json=omittedPathCount,proto3" json:"omitted_path_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ProjectStage) Reset() {
+	*x = ProjectStage{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProjectStage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProjectStage) ProtoMessage() {}
+
+func (x *ProjectStage) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProjectStage.ProtoReflect.Descriptor instead.
+func (*ProjectStage) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ProjectStage) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ProjectStage) GetCollectionIds() []uint64 {
+	if x != nil {
+		return x.CollectionIds
+	}
+	return nil
+}
+
+func (x *ProjectStage) GetPositions() []*Position {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *ProjectStage) GetFileCount() uint64 {
+	if x != nil {
+		return x.FileCount
+	}
+	return 0
+}
+
+func (x *ProjectStage) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *ProjectStage) GetOmittedPathCount() uint64 {
+	if x != nil {
+		return x.OmittedPathCount
+	}
+	return 0
+}
+
+type ProjectRemoval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Paths         []*ProjectPath         `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProjectRemoval) Reset() {
+	*x = ProjectRemoval{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProjectRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProjectRemoval) ProtoMessage() {}
+
+func (x *ProjectRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProjectRemoval.ProtoReflect.Descriptor instead.
+func (*ProjectRemoval) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ProjectRemoval) GetPaths() []*ProjectPath {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+// ProjectItemChange is the stored change of one project version: a stage or removals.
+type ProjectItemChange struct {
+	state         protoimpl.MessageState       `protogen:"open.v1"`
+	StageId       uint64                       `protobuf:"varint,1,opt,name=stage_id,json=stageId,proto3" json:"stage_id,omitempty"`
+	Removals      []*ProjectItemChange_Removal `protobuf:"bytes,2,rep,name=removals,proto3" json:"removals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProjectItemChange) Reset() {
+	*x = ProjectItemChange{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProjectItemChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProjectItemChange) ProtoMessage() {}
+
+func (x *ProjectItemChange) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProjectItemChange.ProtoReflect.Descriptor instead.
+func (*ProjectItemChange) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ProjectItemChange) GetStageId() uint64 {
+	if x != nil {
+		return x.StageId
+	}
+	return 0
+}
+
+func (x *ProjectItemChange) GetRemovals() []*ProjectItemChange_Removal {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
 type Collection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -115,17 +700,19 @@ type Collection struct {
 	AgentName   string `protobuf:"bytes,6,opt,name=agent_name,json=agentName,proto3" json:"agent_name,omitempty"`
 	Shard       uint32 `protobuf:"varint,7,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Absolute path on the agent's machine; shown only to the owner.
-	Root          []byte   `protobuf:"bytes,8,opt,name=root,proto3" json:"root,omitempty"`
-	Excludes      []string `protobuf:"bytes,9,rep,name=excludes,proto3" json:"excludes,omitempty"`
-	Region        string   `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"`
-	Unpublished   bool     `protobuf:"varint,11,opt,name=unpublished,proto3" json:"unpublished,omitempty"`
+	Root        []byte   `protobuf:"bytes,8,opt,name=root,proto3" json:"root,omitempty"`
+	Excludes    []string `protobuf:"bytes,9,rep,name=excludes,proto3" json:"excludes,omitempty"`
+	Region      string   `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"`
+	Unpublished bool     `protobuf:"varint,11,opt,name=unpublished,proto3" json:"unpublished,omitempty"`
+	// Number of times that the collection has been unpublished; each empties its index.
+	Incarnation   uint64 `protobuf:"varint,12,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[1]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -137,7 +724,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[1]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -150,7 +737,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Collection) GetId() uint64 {
@@ -230,6 +817,13 @@ func (x *Collection) GetUnpublished() bool {
 	return false
 }
 
+func (x *Collection) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
@@ -242,7 +836,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[2]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +848,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[2]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +861,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Grant) GetUser() string {
@@ -300,13 +894,21 @@ type Project struct {
 	Grants  []*Grant               `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
 	// Collections that have had items in the project.
 	CollectionIds []uint64 `protobuf:"varint,6,rep,packed,name=collection_ids,json=collectionIds,proto3" json:"collection_ids,omitempty"`
+	// Latest version that took access away.
+	RevocationVersion uint64 `protobuf:"varint,7,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
+	// Latest version that added or removed items.
+	ItemVersion uint64 `protobuf:"varint,8,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
+	// Shard positions that hold the items of this version.
+	Positions []*Position `protobuf:"bytes,9,rep,name=positions,proto3" json:"positions,omitempty"`
+	// The items can no longer change.
+	Frozen        bool `protobuf:"varint,10,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Project) Reset() {
 	*x = Project{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[3]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +920,7 @@ func (x *Project) String() string {
 func (*Project) ProtoMessage() {}
 
 func (x *Project) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[3]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +933,7 @@ func (x *Project) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Project.ProtoReflect.Descriptor instead.
 func (*Project) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Project) GetId() uint64 {
@@ -376,12 +978,144 @@ func (x *Project) GetCollectionIds() []uint64 {
 	return nil
 }
 
+func (x *Project) GetRevocationVersion() uint64 {
+	if x != nil {
+		return x.RevocationVersion
+	}
+	return 0
+}
+
+func (x *Project) GetItemVersion() uint64 {
+	if x != nil {
+		return x.ItemVersion
+	}
+	return 0
+}
+
+func (x *Project) GetPositions() []*Position {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *Project) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+type ProjectItemChange_Removal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProjectItemChange_Removal) Reset() {
+	*x = ProjectItemChange_Removal{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProjectItemChange_Removal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProjectItemChange_Removal) ProtoMessage() {}
+
+func (x *ProjectItemChange_Removal) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProjectItemChange_Removal.ProtoReflect.Descriptor instead.
+func (*ProjectItemChange_Removal) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *ProjectItemChange_Removal) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *ProjectItemChange_Removal) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 var File_fedstore_v1_sharing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\"\x10\n" +
-	"\x0eSharingCommand\"\xa7\x02\n" +
+	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xba\x05\n" +
+	"\x0eSharingCommand\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
+	"\fread_version\x18\x03 \x01(\x04R\vreadVersion\x12Q\n" +
+	"\x13register_collection\x18\x04 \x01(\v2\x1e.fedstore.v1.CollectionOptionsH\x00R\x12registerCollection\x12G\n" +
+	"\x14unpublish_collection\x18\x05 \x01(\v2\x12.fedstore.v1.EmptyH\x00R\x13unpublishCollection\x12;\n" +
+	"\x0ecreate_project\x18\x06 \x01(\v2\x12.fedstore.v1.EmptyH\x00R\rcreateProject\x12@\n" +
+	"\rpublish_stage\x18\a \x01(\v2\x19.fedstore.v1.ProjectStageH\x00R\fpublishStage\x12@\n" +
+	"\fremove_items\x18\b \x01(\v2\x1b.fedstore.v1.ProjectRemovalH\x00R\vremoveItems\x121\n" +
+	"\tadd_grant\x18\t \x01(\v2\x12.fedstore.v1.GrantH\x00R\baddGrant\x12#\n" +
+	"\frevoke_grant\x18\n" +
+	" \x01(\tH\x00R\vrevokeGrant\x129\n" +
+	"\rexpire_grants\x18\v \x01(\v2\x12.fedstore.v1.EmptyH\x00R\fexpireGrants\x12;\n" +
+	"\x0efreeze_project\x18\f \x01(\v2\x12.fedstore.v1.EmptyH\x00R\rfreezeProject\x12%\n" +
+	"\rtransfer_name\x18\r \x01(\tH\x00R\ftransferNameB\t\n" +
+	"\acommand\"\xb1\x01\n" +
+	"\rSharingResult\x127\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\v2\x17.fedstore.v1.CollectionR\n" +
+	"collection\x12.\n" +
+	"\aproject\x18\x02 \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x12\x18\n" +
+	"\acreated\x18\x03 \x01(\bR\acreated\x12\x1d\n" +
+	"\n" +
+	"file_count\x18\x04 \x01(\x04R\tfileCount\"\x99\x01\n" +
+	"\x11CollectionOptions\x12\x1d\n" +
+	"\n" +
+	"agent_site\x18\x01 \x01(\tR\tagentSite\x12\x1d\n" +
+	"\n" +
+	"agent_name\x18\x02 \x01(\tR\tagentName\x12\x12\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\x12\x1a\n" +
+	"\bexcludes\x18\x04 \x03(\tR\bexcludes\x12\x16\n" +
+	"\x06region\x18\x05 \x01(\tR\x06region\"A\n" +
+	"\vProjectPath\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\xdd\x01\n" +
+	"\fProjectStage\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
+	"\x0ecollection_ids\x18\x02 \x03(\x04R\rcollectionIds\x123\n" +
+	"\tpositions\x18\x03 \x03(\v2\x15.fedstore.v1.PositionR\tpositions\x12\x1d\n" +
+	"\n" +
+	"file_count\x18\x04 \x01(\x04R\tfileCount\x12\x14\n" +
+	"\x05paths\x18\x05 \x03(\fR\x05paths\x12,\n" +
+	"\x12omitted_path_count\x18\x06 \x01(\x04R\x10omittedPathCount\"@\n" +
+	"\x0eProjectRemoval\x12.\n" +
+	"\x05paths\x18\x01 \x03(\v2\x18.fedstore.v1.ProjectPathR\x05paths\"\xb6\x01\n" +
+	"\x11ProjectItemChange\x12\x19\n" +
+	"\bstage_id\x18\x01 \x01(\x04R\astageId\x12B\n" +
+	"\bremovals\x18\x02 \x03(\v2&.fedstore.v1.ProjectItemChange.RemovalR\bremovals\x1aB\n" +
+	"\aRemoval\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\xc9\x02\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -397,19 +1131,25 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\bexcludes\x18\t \x03(\tR\bexcludes\x12\x16\n" +
 	"\x06region\x18\n" +
 	" \x01(\tR\x06region\x12 \n" +
-	"\vunpublished\x18\v \x01(\bR\vunpublished\"f\n" +
+	"\vunpublished\x18\v \x01(\bR\vunpublished\x12 \n" +
+	"\vincarnation\x18\f \x01(\x04R\vincarnation\"f\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.fedstore.v1.GrantRoleR\x04role\x12\x1d\n" +
 	"\n" +
-	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\xb0\x01\n" +
+	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\xcf\x02\n" +
 	"\aProject\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12*\n" +
 	"\x06grants\x18\x05 \x03(\v2\x12.fedstore.v1.GrantR\x06grants\x12%\n" +
-	"\x0ecollection_ids\x18\x06 \x03(\x04R\rcollectionIds*:\n" +
+	"\x0ecollection_ids\x18\x06 \x03(\x04R\rcollectionIds\x12-\n" +
+	"\x12revocation_version\x18\a \x01(\x04R\x11revocationVersion\x12!\n" +
+	"\fitem_version\x18\b \x01(\x04R\vitemVersion\x123\n" +
+	"\tpositions\x18\t \x03(\v2\x15.fedstore.v1.PositionR\tpositions\x12\x16\n" +
+	"\x06frozen\x18\n" +
+	" \x01(\bR\x06frozen*:\n" +
 	"\tGrantRole\x12\x15\n" +
 	"\x11GRANT_ROLE_READER\x10\x00\x12\x16\n" +
 	"\x12GRANT_ROLE_MANAGER\x10\x01B*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
@@ -427,22 +1167,45 @@ func file_fedstore_v1_sharing_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_sharing_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_sharing_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_fedstore_v1_sharing_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fedstore_v1_sharing_proto_goTypes = []any{
-	(GrantRole)(0),         // 0: fedstore.v1.GrantRole
-	(*SharingCommand)(nil), // 1: fedstore.v1.SharingCommand
-	(*Collection)(nil),     // 2: fedstore.v1.Collection
-	(*Grant)(nil),          // 3: fedstore.v1.Grant
-	(*Project)(nil),        // 4: fedstore.v1.Project
+	(GrantRole)(0),                    // 0: fedstore.v1.GrantRole
+	(*SharingCommand)(nil),            // 1: fedstore.v1.SharingCommand
+	(*SharingResult)(nil),             // 2: fedstore.v1.SharingResult
+	(*CollectionOptions)(nil),         // 3: fedstore.v1.CollectionOptions
+	(*ProjectPath)(nil),               // 4: fedstore.v1.ProjectPath
+	(*ProjectStage)(nil),              // 5: fedstore.v1.ProjectStage
+	(*ProjectRemoval)(nil),            // 6: fedstore.v1.ProjectRemoval
+	(*ProjectItemChange)(nil),         // 7: fedstore.v1.ProjectItemChange
+	(*Collection)(nil),                // 8: fedstore.v1.Collection
+	(*Grant)(nil),                     // 9: fedstore.v1.Grant
+	(*Project)(nil),                   // 10: fedstore.v1.Project
+	(*ProjectItemChange_Removal)(nil), // 11: fedstore.v1.ProjectItemChange.Removal
+	(*Empty)(nil),                     // 12: fedstore.v1.Empty
+	(*Position)(nil),                  // 13: fedstore.v1.Position
 }
 var file_fedstore_v1_sharing_proto_depIdxs = []int32{
-	0, // 0: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
-	3, // 1: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3,  // 0: fedstore.v1.SharingCommand.register_collection:type_name -> fedstore.v1.CollectionOptions
+	12, // 1: fedstore.v1.SharingCommand.unpublish_collection:type_name -> fedstore.v1.Empty
+	12, // 2: fedstore.v1.SharingCommand.create_project:type_name -> fedstore.v1.Empty
+	5,  // 3: fedstore.v1.SharingCommand.publish_stage:type_name -> fedstore.v1.ProjectStage
+	6,  // 4: fedstore.v1.SharingCommand.remove_items:type_name -> fedstore.v1.ProjectRemoval
+	9,  // 5: fedstore.v1.SharingCommand.add_grant:type_name -> fedstore.v1.Grant
+	12, // 6: fedstore.v1.SharingCommand.expire_grants:type_name -> fedstore.v1.Empty
+	12, // 7: fedstore.v1.SharingCommand.freeze_project:type_name -> fedstore.v1.Empty
+	8,  // 8: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
+	10, // 9: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
+	13, // 10: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
+	4,  // 11: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
+	11, // 12: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	0,  // 13: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
+	9,  // 14: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
+	13, // 15: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_sharing_proto_init() }
@@ -450,13 +1213,26 @@ func file_fedstore_v1_sharing_proto_init() {
 	if File_fedstore_v1_sharing_proto != nil {
 		return
 	}
+	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_sharing_proto_msgTypes[0].OneofWrappers = []any{
+		(*SharingCommand_RegisterCollection)(nil),
+		(*SharingCommand_UnpublishCollection)(nil),
+		(*SharingCommand_CreateProject)(nil),
+		(*SharingCommand_PublishStage)(nil),
+		(*SharingCommand_RemoveItems)(nil),
+		(*SharingCommand_AddGrant)(nil),
+		(*SharingCommand_RevokeGrant)(nil),
+		(*SharingCommand_ExpireGrants)(nil),
+		(*SharingCommand_FreezeProject)(nil),
+		(*SharingCommand_TransferName)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_sharing_proto_rawDesc), len(file_fedstore_v1_sharing_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,95 @@
+package index
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/kv"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+func beginEpoch(tx kv.Writer, publisherID uint64) ([]byte, error) {
+	key := makeKey(prefixPublisher, publisherID)
+	var state pb.IndexPublisherState
+	if _, err := kv.GetMessage(tx, key, &state); err != nil {
+		return nil, err
+	}
+	state.Epoch++
+	if err := kv.SetMessage(tx, key, &state); err != nil {
+		return nil, err
+	}
+	return proto.Marshal(&state)
+}
+
+// applyChanges applies the next batch of a publisher and ignores an earlier one. It rejects a later
+// one with errcode.Unavailable, because a change of leader can reorder proposals.
+func applyChanges(tx kv.Writer, changes *pb.IndexChanges) error {
+	publisherKey := makeKey(prefixPublisher, changes.PublisherId)
+	var state pb.IndexPublisherState
+	if _, err := kv.GetMessage(tx, publisherKey, &state); err != nil {
+		return err
+	}
+	nextSequence := uint64(1)
+	if state.LastBatchEpoch == state.Epoch {
+		nextSequence = state.LastBatchSequence + 1
+	}
+	switch {
+	case changes.Epoch == 0 || changes.Sequence == 0:
+		return errcode.New(errcode.Invalid, "batch has epoch %d and sequence %d, but both start at 1", changes.Epoch, changes.Sequence)
+	case changes.Epoch != state.Epoch:
+		return errcode.New(errcode.Conflict, "batch has epoch %d, but publisher %d is in epoch %d: another process has started as this agent",
+			changes.Epoch, changes.PublisherId, state.Epoch)
+	case changes.Sequence < nextSequence:
+		return nil
+	case changes.Sequence > nextSequence:
+		return errcode.New(errcode.Unavailable, "batch has sequence %d, expected %d", changes.Sequence, nextSequence)
+	}
+	entryPrefix := makeKey(prefixEntry, changes.CollectionId)
+	// A rejected command must not have written, so the encoding is checked in a pass of its own.
+	if err := scanChanges(changes.PackedChanges, entryPrefix, checkChange); err != nil {
+		return err
+	}
+	incarnation, err := advanceIncarnation(tx, &pb.IndexIncarnation{CollectionId: changes.CollectionId, Incarnation: changes.Incarnation})
+	if err != nil {
+		return err
+	}
+	if incarnation != changes.Incarnation {
+		return errcode.New(errcode.Conflict, "collection %d was unpublished after batch %d was sent", changes.CollectionId, changes.Sequence)
+	}
+	err = scanChanges(changes.PackedChanges, entryPrefix, func(key, value []byte) error {
+		if len(value) == 0 {
+			return tx.Delete(key)
+		}
+		return tx.Set(key, value)
+	})
+	if err != nil {
+		return err
+	}
+	state.LastBatchEpoch, state.LastBatchSequence = changes.Epoch, changes.Sequence
+	return kv.SetMessage(tx, publisherKey, &state)
+}
+
+func checkChange(key, value []byte) error {
+	if len(value) == 0 {
+		return nil
+	}
+	if err := checkVersion(value); err != nil {
+		return errcode.New(errcode.Invalid, "change of key %q: %w", key, err)
+	}
+	return nil
+}
+
+// advanceIncarnation deletes a collection's entries if target is later than its stored incarnation,
+// and returns the later of the two. A delayed command therefore never deletes newer entries.
+func advanceIncarnation(tx kv.Writer, target *pb.IndexIncarnation) (uint64, error) {
+	key := makeKey(prefixIncarnation, target.CollectionId)
+	var stored pb.IndexIncarnation
+	if _, err := kv.GetMessage(tx, key, &stored); err != nil || target.Incarnation <= stored.Incarnation {
+		return stored.Incarnation, err
+	}
+	entryPrefix := makeKey(prefixEntry, target.CollectionId)
+	if err := tx.DeleteRange(entryPrefix, kv.GetPrefixEnd(entryPrefix)); err != nil {
+		return 0, err
+	}
+	return target.Incarnation, kv.SetMessage(tx, key, target)
+}
