@@ -1,0 +1,63 @@
+package erasure
+
+import (
+	"crypto/subtle"
+
+	"github.com/fedstore/fedstore/internal/content"
+)
+
+// LocalEncoder computes the local parity and the fragment hashes of one group stream. The writer
+// and the store each run one, and a stripe commits only if their hashes agree.
+type LocalEncoder struct {
+	hashers []*content.Hasher // by fragment index
+	parity  []byte
+}
+
+// NewLocalEncoder returns an encoder that is at the start of a group stream.
+func NewLocalEncoder(geometry Geometry) *LocalEncoder {
+	encoder := &LocalEncoder{parity: make([]byte, geometry.GetRow(0).CellSize)}
+	for range geometry.GetFragmentCount() {
+		encoder.hashers = append(encoder.hashers, content.NewHasher())
+	}
+	return encoder
+}
+
+// AddRow takes the group's r cells of the next row. It returns the row's parity cell, which is
+// valid until the next call.
+func (e *LocalEncoder) AddRow(cells []byte) (parity []byte) {
+	dataFragmentCount := len(e.hashers) - 1
+	cellSize := len(cells) / dataFragmentCount
+	parity = e.parity[:cellSize]
+	for fragmentIndex, hasher := range e.hashers[:dataFragmentCount] {
+		cell := cells[fragmentIndex*cellSize:][:cellSize]
+		_, _ = hasher.Write(cell) // never fails
+		if fragmentIndex == 0 {
+			copy(parity, cell)
+		} else {
+			subtle.XORBytes(parity, parity, cell)
+		}
+	}
+	_, _ = e.hashers[dataFragmentCount].Write(parity)
+	return parity
+}
+
+// GetHashes returns the hash of each fragment, once every row has been added.
+func (e *LocalEncoder) GetHashes() []content.Hash {
+	hashes := make([]content.Hash, len(e.hashers))
+	for fragmentIndex, hasher := range e.hashers {
+		hashes[fragmentIndex] = hasher.Sum()
+	}
+	return hashes
+}
+
+// RebuildCell overwrites one cell with the XOR of the others. cells holds the r+1 cells of one row
+// of a group, each of cellSize bytes.
+func RebuildCell(cells []byte, cellSize, fragmentIndex int) {
+	target := cells[fragmentIndex*cellSize:][:cellSize]
+	clear(target)
+	for offset := 0; offset < len(cells); offset += cellSize {
+		if offset != fragmentIndex*cellSize {
+			subtle.XORBytes(target, target, cells[offset:][:cellSize])
+		}
+	}
+}
