@@ -1,0 +1,223 @@
+// Package stripereader reads ranges of a stripe's payload from the stores that hold its groups.
+//
+// It requests only the bytes needed. A range in a dead, silent or slow group is decoded from the
+// same offsets of k other groups, so a whole stripe costs its payload size with any two groups
+// missing. The package cannot tell right bytes from wrong ones: the visitor authenticates every
+// range, and a range that it rejects is decoded again from other sets of k groups.
+package stripereader
+
+import (
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fedstore/fedstore/internal/erasure"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+const (
+	// windowSize bounds the bytes requested but not yet received. A request waits about three round
+	// trips for its authorization and first byte: 450 ms at 1 Gbit/s is 54 MiB.
+	windowSize = 80 << 20
+	// memorySize bounds the bytes of all chunks that are being read or visited.
+	memorySize = 256 << 20
+	// minChunkWeight is the least share of the window that a chunk takes, which bounds the number
+	// of concurrent chunks, and so of connections.
+	minChunkWeight = 2 << 20
+)
+
+// OpenFunc requests ascending, disjoint ranges of a group stream and returns their bytes.
+type OpenFunc func(ctx context.Context, groupIndex int, ranges []*pb.ByteRange) (io.ReadCloser, error)
+
+// Range is a non-empty range of the payload.
+type Range struct {
+	Offset uint64
+	Size   int
+}
+
+func (r Range) getEnd() uint64 { return r.Offset + uint64(r.Size) }
+
+// Request describes one call of Read.
+type Request struct {
+	Stripe *pb.Stripe
+	// Ranges are ascending and disjoint. Each is held in memory whole.
+	Ranges []Range
+	Open   OpenFunc
+	// Visit receives every readable range once, and again after each rejection. Calls are
+	// concurrent and in any order. An error ends the read.
+	Visit func(*Batch) error
+	// ReportProgress, if set, is called whenever bytes arrive.
+	ReportProgress func()
+	// SilenceTimeout is the time without a byte after which a group counts as failed.
+	SilenceTimeout time.Duration
+	// Nested is set for a small read made from within Visit. It is exempt from the Reader's
+	// bounds, which its caller may have exhausted.
+	Nested bool
+}
+
+// Reader bounds the memory and outstanding bytes of its concurrent reads, and remembers which
+// stores are slow or down.
+type Reader struct {
+	window, memory *semaphore.Weighted
+	health         healthTable
+}
+
+// New returns a Reader.
+func New() *Reader {
+	return &Reader{window: semaphore.NewWeighted(windowSize), memory: semaphore.NewWeighted(memorySize)}
+}
+
+// stripeRead is the state of one call of Read.
+type stripeRead struct {
+	Request
+	reader   *Reader
+	geometry erasure.Geometry
+	// dataGroupCount is k.
+	dataGroupCount int
+
+	mutex sync.Mutex
+	// groupErrors holds the first error of each group. A failed group is not asked again.
+	groupErrors []error
+	// rangeError is the first reason for which a range was not delivered.
+	rangeError error
+}
+
+// Read delivers request.Ranges to request.Visit. If some are unreadable it still delivers the
+// others, and returns errcode.Denied or errcode.Corrupt if that is the cause and otherwise
+// errcode.Unavailable. It does not retry a failed group.
+func (r *Reader) Read(ctx context.Context, request Request) error {
+	s, err := newStripeRead(r, request)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var running sync.WaitGroup
+	for next := range s.splitChunks() {
+		budget, err := s.reserve(ctx, next.weight)
+		if err != nil {
+			break
+		}
+		running.Go(func() {
+			defer budget.release()
+			if err := s.readChunk(ctx, next, budget); err != nil {
+				cancel(err)
+			}
+		})
+	}
+	running.Wait()
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return s.rangeError
+}
+
+func newStripeRead(reader *Reader, request Request) (*stripeRead, error) {
+	stripe := request.Stripe
+	geometry, err := erasure.GetStripeGeometry(stripe)
+	if err != nil {
+		return nil, errcode.New(errcode.Other, "%w", err)
+	}
+	var previousEnd uint64
+	for _, current := range request.Ranges {
+		if current.Size <= 0 || current.Offset < previousEnd || current.Offset > stripe.GetPayloadSize() || current.getEnd() > stripe.GetPayloadSize() {
+			return nil, errcode.New(errcode.Other, "stripe %d: range of %d bytes at offset %d is empty or outside [%d, %d)",
+				stripe.GetId(), current.Size, current.Offset, previousEnd, stripe.GetPayloadSize())
+		}
+		previousEnd = current.getEnd()
+	}
+	return &stripeRead{
+		Request: request, reader: reader, geometry: geometry, dataGroupCount: geometry.GetDataGroupCount(),
+		groupErrors: make([]error, len(stripe.GetGroups())),
+	}, nil
+}
+
+func (s *stripeRead) recordGroupError(groupIndex int, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.groupErrors[groupIndex] == nil {
+		s.groupErrors[groupIndex] = err
+	}
+}
+
+func (s *stripeRead) hasFailed(groupIndex int) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.groupErrors[groupIndex] != nil
+}
+
+func (s *stripeRead) recordRangeError(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.rangeError == nil {
+		s.rangeError = err
+	}
+}
+
+// getShortageError explains why fewer than k groups are readable.
+func (s *stripeRead) getShortageError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var sites []string
+	var cause error
+	corruptCount := 0
+	for groupIndex, err := range s.groupErrors {
+		switch errcode.Get(err) {
+		case errcode.OK:
+			continue
+		case errcode.Denied:
+			return err
+		case errcode.Corrupt:
+			corruptCount++
+		}
+		sites, cause = append(sites, s.Stripe.GetGroups()[groupIndex].GetSite()), err
+	}
+	code := errcode.Unavailable
+	if corruptCount > erasure.GlobalParityCount {
+		code = errcode.Corrupt
+	}
+	return errcode.New(code, "stripe %d needs %d of its %d groups, but those at %v failed: %w",
+		s.Stripe.GetId(), s.dataGroupCount, len(s.groupErrors), sites, cause)
+}
+
+// reservation is a chunk's share of the Reader's bounds. The window is returned as bytes arrive,
+// not when the chunk ends: chunks that share a link would otherwise end together and leave it idle.
+type reservation struct {
+	reader       *Reader
+	memoryWeight int64
+	windowWeight atomic.Int64
+}
+
+func (s *stripeRead) reserve(ctx context.Context, weight int) (*reservation, error) {
+	budget := &reservation{reader: s.reader}
+	if s.Nested {
+		return budget, ctx.Err()
+	}
+	budget.memoryWeight = int64(min(max(weight, minChunkWeight), windowSize))
+	if err := s.reader.memory.Acquire(ctx, budget.memoryWeight); err != nil {
+		return nil, err
+	}
+	if err := s.reader.window.Acquire(ctx, budget.memoryWeight); err != nil {
+		budget.release()
+		return nil, err
+	}
+	budget.windowWeight.Store(budget.memoryWeight)
+	return budget, nil
+}
+
+// releaseWindow returns size bytes of the window, or what is left of the share.
+func (r *reservation) releaseWindow(size int64) {
+	if held := r.windowWeight.Add(-size) + size; held > 0 {
+		r.reader.window.Release(min(size, held))
+	}
+}
+
+func (r *reservation) release() {
+	r.releaseWindow(r.memoryWeight)
+	r.reader.memory.Release(r.memoryWeight)
+}
