@@ -355,7 +355,7 @@ type ReserveStripesRequest struct {
 	Region        string   `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
 	RetainUntilNs int64    `protobuf:"varint,5,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	PayloadSizes  []uint64 `protobuf:"varint,6,rep,packed,name=payload_sizes,json=payloadSizes,proto3" json:"payload_sizes,omitempty"`
-	// Slow or failing sites, used only when no other placement is legal.
+	// Slow or failing sites, worst first. They are used only when no other placement is legal.
 	AvoidSites    []string `protobuf:"bytes,7,rep,name=avoid_sites,json=avoidSites,proto3" json:"avoid_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -502,12 +502,15 @@ func (x *ReserveStripesResponse) GetFederationPublicKey() []byte {
 }
 
 type ReassignGroupsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SessionId     uint64                 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	RequestId     []byte                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	StripeId      uint64                 `protobuf:"varint,3,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
-	GroupIndexes  []uint32               `protobuf:"varint,4,rep,packed,name=group_indexes,json=groupIndexes,proto3" json:"group_indexes,omitempty"`
-	AvoidSites    []string               `protobuf:"bytes,5,rep,name=avoid_sites,json=avoidSites,proto3" json:"avoid_sites,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SessionId    uint64                 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	RequestId    []byte                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	StripeId     uint64                 `protobuf:"varint,3,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
+	GroupIndexes []uint32               `protobuf:"varint,4,rep,packed,name=group_indexes,json=groupIndexes,proto3" json:"group_indexes,omitempty"`
+	AvoidSites   []string               `protobuf:"bytes,5,rep,name=avoid_sites,json=avoidSites,proto3" json:"avoid_sites,omitempty"`
+	// The present sites are only slow: the call is refused, and changes nothing, unless partners
+	// outside avoid_sites can take the groups.
+	Optional      bool `protobuf:"varint,6,opt,name=optional,proto3" json:"optional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +578,13 @@ func (x *ReassignGroupsRequest) GetAvoidSites() []string {
 		return x.AvoidSites
 	}
 	return nil
+}
+
+func (x *ReassignGroupsRequest) GetOptional() bool {
+	if x != nil {
+		return x.Optional
+	}
+	return false
 }
 
 type CommitStripeRequest struct {
@@ -877,9 +887,11 @@ func (x *GetStripeRequest) GetIncludeItems() bool {
 type GetStripeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent when the stripe is neither reserved nor committed at log_index.
-	Stripe        *Stripe     `protobuf:"bytes,1,opt,name=stripe,proto3" json:"stripe,omitempty"`
-	LogIndex      uint64      `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
-	Items         []*PackItem `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	Stripe   *Stripe     `protobuf:"bytes,1,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	LogIndex uint64      `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	Items    []*PackItem `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	// The agent that may upload the stripe's groups.
+	Writer        *Subject `protobuf:"bytes,4,opt,name=writer,proto3" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,6 +943,13 @@ func (x *GetStripeResponse) GetLogIndex() uint64 {
 func (x *GetStripeResponse) GetItems() []*PackItem {
 	if x != nil {
 		return x.Items
+	}
+	return nil
+}
+
+func (x *GetStripeResponse) GetWriter() *Subject {
+	if x != nil {
+		return x.Writer
 	}
 	return nil
 }
@@ -1321,7 +1340,7 @@ var File_fedstore_v1_durability_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/manifest.proto\"\x8e\x01\n" +
+	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/manifest.proto\"\x8e\x01\n" +
 	"\n" +
 	"DiskReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1364,7 +1383,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x16ReserveStripesResponse\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x122\n" +
-	"\x15federation_public_key\x18\x03 \x01(\fR\x13federationPublicKey\"\xb8\x01\n" +
+	"\x15federation_public_key\x18\x03 \x01(\fR\x13federationPublicKey\"\xd4\x01\n" +
 	"\x15ReassignGroupsRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1d\n" +
@@ -1373,7 +1392,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\tstripe_id\x18\x03 \x01(\x04R\bstripeId\x12#\n" +
 	"\rgroup_indexes\x18\x04 \x03(\rR\fgroupIndexes\x12\x1f\n" +
 	"\vavoid_sites\x18\x05 \x03(\tR\n" +
-	"avoidSites\"\x99\x02\n" +
+	"avoidSites\x12\x1a\n" +
+	"\boptional\x18\x06 \x01(\bR\boptional\"\x99\x02\n" +
 	"\x13CommitStripeRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1b\n" +
@@ -1395,11 +1415,12 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x10GetStripeRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\"\n" +
 	"\rmin_log_index\x18\x02 \x01(\x04R\vminLogIndex\x12#\n" +
-	"\rinclude_items\x18\x03 \x01(\bR\fincludeItems\"\x8a\x01\n" +
+	"\rinclude_items\x18\x03 \x01(\bR\fincludeItems\"\xb8\x01\n" +
 	"\x11GetStripeResponse\x12+\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x13.fedstore.v1.StripeR\x06stripe\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12+\n" +
-	"\x05items\x18\x03 \x03(\v2\x15.fedstore.v1.PackItemR\x05items\"5\n" +
+	"\x05items\x18\x03 \x03(\v2\x15.fedstore.v1.PackItemR\x05items\x12,\n" +
+	"\x06writer\x18\x04 \x01(\v2\x14.fedstore.v1.SubjectR\x06writer\"5\n" +
 	"\x12ListStripesRequest\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\x04R\n" +
 	"startAfter\";\n" +
@@ -1494,9 +1515,10 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*Stripe)(nil),                 // 20: fedstore.v1.Stripe
 	(*PackItem)(nil),               // 21: fedstore.v1.PackItem
 	(*GroupAcknowledgement)(nil),   // 22: fedstore.v1.GroupAcknowledgement
-	(SiteState)(0),                 // 23: fedstore.v1.SiteState
-	(*Empty)(nil),                  // 24: fedstore.v1.Empty
-	(*Position)(nil),               // 25: fedstore.v1.Position
+	(*Subject)(nil),                // 23: fedstore.v1.Subject
+	(SiteState)(0),                 // 24: fedstore.v1.SiteState
+	(*Empty)(nil),                  // 25: fedstore.v1.Empty
+	(*Position)(nil),               // 26: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
@@ -1506,40 +1528,41 @@ var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	22, // 4: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
 	20, // 5: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
 	21, // 6: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	20, // 7: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	23, // 8: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	16, // 9: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	17, // 10: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	19, // 11: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	1,  // 12: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	24, // 13: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 14: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 15: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 16: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 17: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 18: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 19: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 20: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 21: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	14, // 22: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	24, // 23: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 24: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 25: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	24, // 26: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 27: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	13, // 28: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 29: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	24, // 30: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	24, // 31: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	25, // 32: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	13, // 33: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	15, // 34: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	18, // 35: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	24, // [24:36] is the sub-list for method output_type
-	12, // [12:24] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	23, // 7: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
+	20, // 8: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	24, // 9: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	16, // 10: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	17, // 11: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	19, // 12: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	1,  // 13: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	25, // 14: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 15: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 16: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 17: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 18: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 19: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 20: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 21: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 22: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	14, // 23: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	25, // 24: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 25: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 26: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	25, // 27: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 28: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	13, // 29: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 30: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	25, // 31: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	25, // 32: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	26, // 33: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	13, // 34: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	15, // 35: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	18, // 36: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	25, // [25:37] is the sub-list for method output_type
+	13, // [13:25] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }
@@ -1547,6 +1570,7 @@ func file_fedstore_v1_durability_proto_init() {
 	if File_fedstore_v1_durability_proto != nil {
 		return
 	}
+	file_fedstore_v1_catalog_proto_init()
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_manifest_proto_init()

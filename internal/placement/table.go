@@ -31,7 +31,11 @@ func (t *Table) GetSite(name string) *pb.StorageSite { return t.sitesByName[name
 
 // GetStore returns the named store of the named site, or nil.
 func (t *Table) GetStore(siteName, storeName string) *pb.StorageStore {
-	for _, store := range t.GetSite(siteName).GetStores() {
+	return getStore(t.GetSite(siteName), storeName)
+}
+
+func getStore(site *pb.StorageSite, storeName string) *pb.StorageStore {
+	for _, store := range site.GetStores() {
 		if store.Name == storeName {
 			return store
 		}
