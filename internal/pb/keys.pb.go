@@ -369,14 +369,12 @@ type KeyAttempt struct {
 	// The epoch that it creates.
 	Epoch uint64   `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Phase KeyPhase `protobuf:"varint,2,opt,name=phase,proto3,enum=fedstore.v1.KeyPhase" json:"phase,omitempty"`
-	// Time of the last change.
-	UpdatedNs int64 `protobuf:"varint,3,opt,name=updated_ns,json=updatedNs,proto3" json:"updated_ns,omitempty"`
 	// Sorted by site. From KEY_PHASE_DEAL on, a participant's index is its new share index.
-	Participants []*KeyParticipant `protobuf:"bytes,4,rep,name=participants,proto3" json:"participants,omitempty"`
+	Participants []*KeyParticipant `protobuf:"bytes,3,rep,name=participants,proto3" json:"participants,omitempty"`
 	// Set from KEY_PHASE_DEAL on.
-	Threshold uint32 `protobuf:"varint,5,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	Threshold uint32 `protobuf:"varint,4,opt,name=threshold,proto3" json:"threshold,omitempty"`
 	// Set by the first confirmation.
-	Commitments   [][]byte `protobuf:"bytes,6,rep,name=commitments,proto3" json:"commitments,omitempty"`
+	Commitments   [][]byte `protobuf:"bytes,5,rep,name=commitments,proto3" json:"commitments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,13 +421,6 @@ func (x *KeyAttempt) GetPhase() KeyPhase {
 		return x.Phase
 	}
 	return KeyPhase_KEY_PHASE_JOIN
-}
-
-func (x *KeyAttempt) GetUpdatedNs() int64 {
-	if x != nil {
-		return x.UpdatedNs
-	}
-	return 0
 }
 
 func (x *KeyAttempt) GetParticipants() []*KeyParticipant {
@@ -1233,16 +1224,14 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"sessionKey\x12\x16\n" +
 	"\x06dealer\x18\x03 \x01(\bR\x06dealer\x122\n" +
 	"\x06bundle\x18\x04 \x01(\v2\x1a.fedstore.v1.KeyDealBundleR\x06bundle\x12\x1c\n" +
-	"\tconfirmed\x18\x05 \x01(\bR\tconfirmed\"\xef\x01\n" +
+	"\tconfirmed\x18\x05 \x01(\bR\tconfirmed\"\xd0\x01\n" +
 	"\n" +
 	"KeyAttempt\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
-	"\x05phase\x18\x02 \x01(\x0e2\x15.fedstore.v1.KeyPhaseR\x05phase\x12\x1d\n" +
-	"\n" +
-	"updated_ns\x18\x03 \x01(\x03R\tupdatedNs\x12?\n" +
-	"\fparticipants\x18\x04 \x03(\v2\x1b.fedstore.v1.KeyParticipantR\fparticipants\x12\x1c\n" +
-	"\tthreshold\x18\x05 \x01(\rR\tthreshold\x12 \n" +
-	"\vcommitments\x18\x06 \x03(\fR\vcommitments\"\xa7\x01\n" +
+	"\x05phase\x18\x02 \x01(\x0e2\x15.fedstore.v1.KeyPhaseR\x05phase\x12?\n" +
+	"\fparticipants\x18\x03 \x03(\v2\x1b.fedstore.v1.KeyParticipantR\fparticipants\x12\x1c\n" +
+	"\tthreshold\x18\x04 \x01(\rR\tthreshold\x12 \n" +
+	"\vcommitments\x18\x05 \x03(\fR\vcommitments\"\xa7\x01\n" +
 	"\bKeyState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\acurrent\x18\x02 \x01(\v2\x15.fedstore.v1.KeyEpochR\acurrent\x121\n" +
