@@ -1,0 +1,159 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+// NodeRoles are the roles that `fedstore serve` runs.
+var NodeRoles = []identity.Role{identity.RoleCore, identity.RoleGateway, identity.RoleStore, identity.RoleAgent}
+
+// Node is the configuration of one process.
+type Node struct {
+	Version int           `toml:"version"`
+	Role    identity.Role `toml:"role"`
+	Site    string        `toml:"site"`
+	Name    string        `toml:"name"`
+	// ListenAddress and AdvertiseAddress are HOST:PORT. An agent has neither.
+	ListenAddress    string   `toml:"listen_address,omitempty"`
+	AdvertiseAddress string   `toml:"advertise_address,omitempty"`
+	Proxy            string   `toml:"proxy,omitempty"`
+	NoProxy          []string `toml:"no_proxy,omitempty"`
+	// StateDirectories belong to this node alone, one on each metadata disk. The subdirectory
+	// "state" of each belongs to package statedir.
+	StateDirectories []string `toml:"state_directories,multiline"`
+	// Disks are the fragment disks of a store.
+	Disks []string `toml:"disks,omitempty,multiline"`
+	// AllowSharedDevice accepts several disks on one device, which voids the disk tolerance.
+	AllowSharedDevice bool `toml:"allow_shared_device,omitempty"`
+	// PublishRoots are the directories beneath which an agent may publish.
+	PublishRoots []string `toml:"publish_roots,omitempty,multiline"`
+	// LogLevel is debug, info (the default), warn or error.
+	LogLevel string `toml:"log_level,omitempty"`
+}
+
+// LoadNode reads and validates the file at path.
+func LoadNode(path string) (*Node, error) {
+	node := &Node{}
+	if err := ReadFile(path, node); err != nil {
+		return nil, err
+	}
+	if node.AdvertiseAddress == "" {
+		node.AdvertiseAddress = node.ListenAddress
+	}
+	if err := node.Validate(path); err != nil {
+		return nil, err
+	}
+	return node, nil
+}
+
+// Save validates the configuration and writes it to path.
+func (n *Node) Save(path string) error {
+	n.Version = FormatVersion
+	if err := n.Validate(path); err != nil {
+		return err
+	}
+	return WriteFile(path, n)
+}
+
+// GetPrincipal returns the identity that the node's certificate must have.
+func (n *Node) GetPrincipal() identity.Principal {
+	return identity.Principal{Site: n.Site, Role: n.Role, Name: n.Name}
+}
+
+// GetLogLevel returns the level that LogLevel names.
+func (n *Node) GetLogLevel() (level slog.Level, err error) {
+	if n.LogLevel != "" && level.UnmarshalText([]byte(n.LogLevel)) != nil {
+		return 0, errors.New("expected debug, info, warn or error")
+	}
+	return level, nil
+}
+
+// Validate returns the first error in the configuration, which is stored at path.
+func (n *Node) Validate(path string) error {
+	if !slices.Contains(NodeRoles, n.Role) {
+		return NewKeyError(path, "role", n.Role, fmt.Errorf("expected one of %q", NodeRoles))
+	}
+	if _, err := transport.ParseProxy(n.Proxy, n.NoProxy); err != nil {
+		return errcode.New(errcode.Invalid, "%s: %w", path, err)
+	}
+	_, logLevelError := n.GetLogLevel()
+	isAgent := n.Role == identity.RoleAgent
+	for _, check := range []struct {
+		key   string
+		value any
+		err   error
+	}{
+		{"site", n.Site, identity.ValidateName("site", n.Site)},
+		{"name", n.Name, identity.ValidateName(string(n.Role), n.Name)},
+		{"listen_address", n.ListenAddress, validateIf(!isAgent, n.ListenAddress, validateListenAddress)},
+		{"advertise_address", n.AdvertiseAddress, validateIf(!isAgent, n.AdvertiseAddress, ValidateAddress)},
+		{"state_directories", n.StateDirectories, validateDirectories(n.StateDirectories)},
+		{"disks", n.Disks, validateIf(n.Role == identity.RoleStore, n.Disks, validateDirectories)},
+		{"publish_roots", n.PublishRoots, validateIf(isAgent, n.PublishRoots, validateDirectories)},
+		{"log_level", n.LogLevel, logLevelError},
+	} {
+		if check.err != nil {
+			return NewKeyError(path, check.key, check.value, check.err)
+		}
+	}
+	return nil
+}
+
+// validateIf validates a key that applies to the role, and requires any other to be absent.
+func validateIf[T string | []string](isApplicable bool, value T, validate func(T) error) error {
+	if isApplicable {
+		return validate(value)
+	}
+	if len(value) > 0 {
+		return errors.New("the key does not apply to this role")
+	}
+	return nil
+}
+
+func validateListenAddress(address string) error {
+	host, portText, err := net.SplitHostPort(address)
+	port, _ := strconv.Atoi(portText)
+	isInvalidInHost := func(c rune) bool { return c <= ' ' || c > '~' || c == '/' || c == '@' }
+	if err != nil || port < 1 || port > 65535 || len(host) > 253 || strings.ContainsFunc(host, isInvalidInHost) {
+		return errors.New("expected HOST:PORT with a port from 1 to 65535")
+	}
+	return nil
+}
+
+// ValidateAddress returns an error unless address is a HOST:PORT that other sites could dial.
+func ValidateAddress(address string) error {
+	if err := validateListenAddress(address); err != nil {
+		return err
+	}
+	if host, _, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() {
+		return errors.New("expected a host that other sites can connect to")
+	}
+	return nil
+}
+
+func validateDirectories(paths []string) error {
+	if len(paths) == 0 {
+		return errors.New("expected at least one directory")
+	}
+	for i, path := range paths {
+		if !filepath.IsAbs(path) || !utf8.ValidString(path) {
+			return fmt.Errorf("%q is not an absolute path in UTF-8", path)
+		}
+		if slices.ContainsFunc(paths[:i], func(other string) bool { return filepath.Clean(other) == filepath.Clean(path) }) {
+			return fmt.Errorf("%q is listed twice", path)
+		}
+	}
+	return nil
+}

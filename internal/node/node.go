@@ -1,0 +1,77 @@
+// Package node holds what every kind of node needs: its identity, its connections and its state.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+
+	"github.com/fedstore/fedstore/internal/config"
+	"github.com/fedstore/fedstore/internal/coreclient"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/statedir"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+// Service runs a role's background work until ctx ends. An error before that stops the node.
+type Service func(ctx context.Context) error
+
+// Runtime is passed to a role's constructor, which registers its handlers on Server. By then the
+// node's own site is in Trust.
+type Runtime struct {
+	Config      *config.Node
+	Principal   identity.Principal
+	Credentials *identity.Credentials
+	Trust       *identity.Trust
+	Dialer      *transport.Dialer
+	Server      *transport.Server
+	Core        *coreclient.Connection
+	State       *statedir.Store
+	Logger      *slog.Logger
+}
+
+// Open loads the node's credentials and cached directory. It opens no connection.
+func Open(configuration *config.Node, logger *slog.Logger) (*Runtime, error) {
+	state := statedir.New(configuration.StateDirectories...)
+	credentials, err := identity.LoadCredentials(state)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("state_directories %q hold no credentials; check that the metadata disks are mounted", configuration.StateDirectories)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if expected, actual := configuration.GetPrincipal(), credentials.GetPrincipal(); actual != expected {
+		return nil, errcode.New(errcode.Invalid, "state_directories %q belong to %s, but the configuration is for %s", configuration.StateDirectories, actual, expected)
+	}
+	trust, err := identity.LoadTrust(state)
+	if err != nil {
+		return nil, err
+	}
+	return NewRuntime(configuration, credentials, trust, logger)
+}
+
+// NewRuntime assembles a Runtime from credentials and trust that are already loaded.
+func NewRuntime(configuration *config.Node, credentials *identity.Credentials, trust *identity.Trust, logger *slog.Logger) (*Runtime, error) {
+	proxy, err := transport.ParseProxy(configuration.Proxy, configuration.NoProxy)
+	if err != nil {
+		return nil, err
+	}
+	dialer := transport.NewDialer(credentials, trust, proxy)
+	return &Runtime{
+		Config:      configuration,
+		Principal:   credentials.GetPrincipal(),
+		Credentials: credentials,
+		Trust:       trust,
+		Dialer:      dialer,
+		Server:      transport.NewServer(credentials, trust, logger),
+		Core:        coreclient.New(dialer, trust, configuration.Site),
+		State:       statedir.New(configuration.StateDirectories...),
+		Logger:      logger,
+	}, nil
+}
+
+// Close closes the outbound connections.
+func (r *Runtime) Close() error { return r.Dialer.Close() }

@@ -1,0 +1,113 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
+	"sync/atomic"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+)
+
+// caller is the client of one connection. The handshake proves only that it holds the key of its
+// certificate. The issuer is verified at the first call, so a refusal reaches the client as an
+// error with a cause, and a connection from a site that is not yet admitted starts to work later.
+type caller struct {
+	trust            *identity.Trust
+	certificate      *identity.Certificate
+	certificateError error // set if certificate is nil
+	isVerified       atomic.Bool
+}
+
+func newCaller(trust *identity.Trust, state tls.ConnectionState) *caller {
+	result := &caller{trust: trust}
+	if len(state.PeerCertificates) == 0 {
+		result.certificateError = errcode.New(errcode.Denied, "the caller presented no certificate")
+	} else {
+		result.certificate, result.certificateError = identity.ParseCertificate(state.PeerCertificates[0].Raw)
+	}
+	return result
+}
+
+// AuthType implements credentials.AuthInfo.
+func (*caller) AuthType() string { return "fedstore" }
+
+func (c *caller) authenticate(ctx context.Context) (identity.Principal, error) {
+	if c.certificate == nil {
+		return identity.Principal{}, c.certificateError
+	}
+	if !c.isVerified.Load() {
+		if err := c.trust.Verify(ctx, c.certificate); err != nil {
+			return identity.Principal{}, err
+		}
+		c.isVerified.Store(true)
+	}
+	return c.certificate.Principal, nil
+}
+
+func (c *caller) requireRole(ctx context.Context, roles []identity.Role) (identity.Principal, error) {
+	principal, err := c.authenticate(ctx)
+	if err == nil {
+		err = c.trust.VerifyNotLost(principal)
+	}
+	if err == nil && !slices.Contains(roles, principal.Role) {
+		err = errcode.New(errcode.Denied, "%s is refused: this operation requires one of the roles %v", principal, roles)
+	}
+	if err != nil {
+		return identity.Principal{}, err
+	}
+	return principal, nil
+}
+
+func getCaller(ctx context.Context) *caller {
+	if remote, found := peer.FromContext(ctx); found {
+		if result, isCaller := remote.AuthInfo.(*caller); isCaller {
+			return result
+		}
+	}
+	return &caller{certificateError: errcode.New(errcode.Denied, "the call did not arrive on an authenticated connection")}
+}
+
+// RequirePeer returns the caller of a gRPC or bulk handler. It returns errcode.Denied if the
+// caller has none of roles, or is a node of a lost site. Without roles, it accepts every role.
+func RequirePeer(ctx context.Context, roles ...identity.Role) (identity.Principal, error) {
+	if len(roles) == 0 {
+		roles = identity.AllRoles
+	}
+	return getCaller(ctx).requireRole(ctx, roles)
+}
+
+// AuthenticatePeer is RequirePeer for public methods that also serve the nodes of a lost site.
+func AuthenticatePeer(ctx context.Context) (identity.Principal, error) {
+	return getCaller(ctx).authenticate(ctx)
+}
+
+// GetUnverifiedCertificate returns the certificate whose key the caller holds. Its issuer and its
+// validity period have not been checked.
+func GetUnverifiedCertificate(ctx context.Context) (*identity.Certificate, error) {
+	result := getCaller(ctx)
+	return result.certificate, result.certificateError
+}
+
+// establishedCredentials passes the caller of an established connection to the gRPC server.
+type establishedCredentials struct{}
+
+func (establishedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return connection, connection.(*secureConnection).caller, nil
+}
+
+func (establishedCredentials) ClientHandshake(context.Context, string, net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return nil, nil, errors.ErrUnsupported
+}
+
+func (establishedCredentials) Info() credentials.ProtocolInfo {
+	return credentials.ProtocolInfo{SecurityProtocol: "tls"}
+}
+func (c establishedCredentials) Clone() credentials.TransportCredentials { return c }
+func (establishedCredentials) OverrideServerName(string) error           { return nil }

@@ -1,0 +1,241 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+
+	"github.com/fedstore/fedstore/internal/identity"
+)
+
+const (
+	// streamWorkerCount goroutines keep their grown stacks between gRPC calls. Further concurrent
+	// calls get new goroutines.
+	streamWorkerCount = 64
+	// serverKeepaliveInterval is the silence after which the server pings a gRPC client.
+	serverKeepaliveInterval = 30 * time.Second
+	// acceptRetryDelay follows a failed accept, such as one that lacks a file descriptor.
+	acceptRetryDelay = 100 * time.Millisecond
+)
+
+// Relay connects clients to agents. Both methods take ownership of the connection and may block
+// until ctx ends.
+type Relay interface {
+	// AddConnection receives a connection that agent opened with Dialer.DialRelay.
+	AddConnection(ctx context.Context, agent identity.Principal, connection net.Conn)
+	// Forward receives a client that asked for an agent, and the bytes already read from it.
+	Forward(ctx context.Context, agentName string, client net.Conn, clientHello []byte)
+}
+
+// Server serves gRPC and bulk requests on one listener. All handlers must be registered before
+// Serve, which may be called once.
+type Server struct {
+	credentials   *identity.Credentials
+	trust         *identity.Trust
+	logger        *slog.Logger
+	rpcServer     *grpc.Server
+	bulkRoutes    *http.ServeMux
+	publicMethods map[string]bool
+	relay         Relay
+}
+
+// NewServer returns a server that presents credentials and verifies callers against trust. It
+// already serves the standard gRPC health check.
+func NewServer(credentials *identity.Credentials, trust *identity.Trust, logger *slog.Logger) *Server {
+	s := &Server{credentials: credentials, trust: trust, logger: logger, bulkRoutes: http.NewServeMux(), publicMethods: make(map[string]bool)}
+	s.rpcServer = grpc.NewServer(
+		grpc.Creds(establishedCredentials{}),
+		grpc.StaticStreamWindowSize(streamWindowSize),
+		grpc.StaticConnWindowSize(connectionWindowSize),
+		grpc.MaxRecvMsgSize(MaxMessageSize),
+		grpc.MaxSendMsgSize(MaxMessageSize),
+		grpc.NumStreamWorkers(streamWorkerCount),
+		grpc.ConnectionTimeout(connectTimeout),
+		grpc.WaitForHandlers(true),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: serverKeepaliveInterval, Timeout: serverKeepaliveInterval}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			if err := s.admitCall(ctx, info.FullMethod); err != nil {
+				return nil, err
+			}
+			return handler(ctx, request)
+		}),
+		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			if err := s.admitCall(stream.Context(), info.FullMethod); err != nil {
+				return err
+			}
+			return handler(service, stream)
+		}),
+	)
+	grpc_health_v1.RegisterHealthServer(s, health.NewServer())
+	s.SetPublic(grpc_health_v1.Health_Check_FullMethodName)
+	return s
+}
+
+// RegisterService implements grpc.ServiceRegistrar.
+func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	s.rpcServer.RegisterService(description, implementation)
+}
+
+// SetPublic lets callers reach gRPC methods without a valid certificate. Their handlers must
+// authenticate the request themselves.
+func (s *Server) SetPublic(fullMethodNames ...string) {
+	for _, name := range fullMethodNames {
+		s.publicMethods[name] = true
+	}
+}
+
+// SetRelay makes the server a gateway to the agents of its site.
+func (s *Server) SetRelay(relay Relay) { s.relay = relay }
+
+func (s *Server) admitCall(ctx context.Context, fullMethodName string) error {
+	if s.publicMethods[fullMethodName] {
+		return nil
+	}
+	_, err := RequirePeer(ctx)
+	return err
+}
+
+// Serve accepts connections until ctx ends. It then closes listener and every connection, waits
+// for the handlers and returns nil.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	rpcQueue, bulkQueue := NewConnectionQueue(listener.Addr()), NewConnectionQueue(listener.Addr())
+	var dispatchers, servers, bulkConnections sync.WaitGroup
+	bulkServer := &http.Server{
+		Handler:           s.bulkRoutes,
+		ReadHeaderTimeout: 2 * bulkIdleTimeout, // It also covers the wait for a first request.
+		IdleTimeout:       2 * bulkIdleTimeout,
+		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelError),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			secure := connection.(*secureConnection)
+			return context.WithValue(peer.NewContext(ctx, &peer.Peer{Addr: secure.RemoteAddr(), AuthInfo: secure.caller}), socketKey{}, secure.socket)
+		},
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				bulkConnections.Add(1)
+			case http.StateClosed, http.StateHijacked:
+				bulkConnections.Done()
+			}
+		},
+	}
+	servers.Go(func() { _ = s.rpcServer.Serve(rpcQueue) })
+	servers.Go(func() { _ = bulkServer.Serve(bulkQueue) })
+	defer func() {
+		cancel()
+		_ = bulkServer.Close()
+		s.rpcServer.Stop()
+		servers.Wait()
+		dispatchers.Wait()
+		bulkConnections.Wait()
+	}()
+
+	for {
+		connection, err := listener.Accept()
+		switch {
+		case err == nil:
+			dispatchers.Go(func() { s.dispatchConnection(ctx, connection, rpcQueue, bulkQueue) })
+		case ctx.Err() != nil:
+			return nil //nolint:nilerr // The listener was closed on request.
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.logger.Warn("accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// dispatchConnection completes the handshake and passes the connection to the server of its
+// protocol, or forwards it to an agent without answering.
+func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueue, bulkQueue *ConnectionQueue) {
+	recorder := &helloRecorder{Conn: raw, isRecording: s.relay != nil}
+	socket := &socket{Conn: recorder}
+	config := &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  []string{protocolRPC, protocolBulk},
+		Certificates:                []tls.Certificate{*s.credentials.GetTLSCertificate()},
+		ClientAuth:                  tls.RequestClientCert, // See caller.
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+	if s.relay != nil {
+		config.NextProtos = append(config.NextProtos, protocolRelay)
+		config.GetConfigForClient = recorder.inspectHello
+	}
+	secure := tls.Server(socket, config)
+	handshakeContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	err := secure.HandshakeContext(handshakeContext)
+	cancel()
+	if recorder.agentName != "" {
+		s.relay.Forward(ctx, recorder.agentName, raw, recorder.recorded)
+		return
+	}
+	if err == nil {
+		connection := &secureConnection{Conn: secure, socket: socket, caller: newCaller(s.trust, secure.ConnectionState())}
+		switch secure.ConnectionState().NegotiatedProtocol {
+		case protocolRPC:
+			rpcQueue.Add(connection)
+			return
+		case protocolRelay:
+			var agent identity.Principal
+			if agent, err = connection.caller.requireRole(ctx, []identity.Role{identity.RoleAgent}); err == nil {
+				s.relay.AddConnection(ctx, agent, raw)
+				return
+			}
+		default:
+			bulkQueue.Add(connection)
+			return
+		}
+	}
+	s.logger.Debug("connection refused", "address", raw.RemoteAddr(), "error", err)
+	_ = raw.Close()
+}
+
+// helloRecorder keeps the bytes of a ClientHello, in case it is meant for an agent.
+type helloRecorder struct {
+	net.Conn
+	isRecording bool
+	recorded    []byte // crypto/tls bounds it by the size of one handshake message
+	agentName   string // once set, the handshake is abandoned and its alert is discarded
+}
+
+func (r *helloRecorder) inspectHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	r.isRecording = false
+	if name, found := strings.CutSuffix(hello.ServerName, agentServerNameSuffix); found && name != "" {
+		r.agentName = name
+		return nil, errors.New("the connection is for an agent")
+	}
+	r.recorded = nil
+	return nil, nil
+}
+
+func (r *helloRecorder) Read(p []byte) (int, error) {
+	n, err := r.Conn.Read(p)
+	if r.isRecording {
+		r.recorded = append(r.recorded, p[:n]...)
+	}
+	return n, err
+}
+
+func (r *helloRecorder) Write(p []byte) (int, error) {
+	if r.agentName != "" {
+		return len(p), nil
+	}
+	return r.Conn.Write(p)
+}

@@ -1,0 +1,147 @@
+package transport
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"sync"
+)
+
+const (
+	// batchSize is the most plaintext that one system call carries, in bytes. crypto/tls by itself
+	// makes one call for each 16 KiB record.
+	batchSize = 256 << 10
+	// maxRecordSize is the size of a full TLS 1.3 record on the wire, in bytes.
+	maxRecordSize = 16<<10 + 22
+	// bufferSize holds a batch, its record overhead and the HTTP framing around it.
+	bufferSize = batchSize + 3*maxRecordSize
+)
+
+type buffer = [bufferSize]byte
+
+var bufferPool = sync.Pool{New: func() any { return new(buffer) }}
+
+// socket lies beneath TLS and batches its records into few system calls. It holds buffers only
+// while bytes flow.
+type socket struct {
+	net.Conn
+
+	// The read fields are guarded by the input mutex of the tls.Conn above.
+	readBuffer *buffer
+	unread     []byte // part of readBuffer
+	streaming  bool   // the last system call suggested that more bytes are waiting
+
+	writeMutex  sync.Mutex
+	batchDepth  int // writes are deferred while it is positive
+	writeBuffer *buffer
+	pendingSize int
+	writeError  error
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if len(s.unread) == 0 {
+		if !s.streaming {
+			n, err := s.Conn.Read(p)
+			s.streaming = n == len(p) && n >= maxRecordSize/2
+			return n, err
+		}
+		s.readBuffer = bufferPool.Get().(*buffer)
+		n, err := s.Conn.Read(s.readBuffer[:])
+		s.streaming = n >= maxRecordSize
+		if n == 0 {
+			s.releaseReadBuffer()
+			return 0, err
+		}
+		s.unread = s.readBuffer[:n]
+	}
+	n := copy(p, s.unread)
+	if s.unread = s.unread[n:]; len(s.unread) == 0 {
+		s.releaseReadBuffer()
+	}
+	return n, nil
+}
+
+func (s *socket) releaseReadBuffer() {
+	bufferPool.Put(s.readBuffer)
+	s.readBuffer, s.unread = nil, nil
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.batchDepth == 0 || len(p) > bufferSize-s.pendingSize {
+		s.flush()
+	}
+	if s.writeError != nil {
+		return 0, s.writeError
+	}
+	if s.batchDepth == 0 || len(p) > bufferSize {
+		return s.Conn.Write(p)
+	}
+	if s.writeBuffer == nil {
+		s.writeBuffer = bufferPool.Get().(*buffer)
+	}
+	s.pendingSize += copy(s.writeBuffer[s.pendingSize:], p)
+	return len(p), nil
+}
+
+// beginBatch defers writes until the matching endBatch, or until the buffer is full.
+func (s *socket) beginBatch() {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.batchDepth++
+}
+
+// endBatch returns err, or else the error of a deferred write.
+func (s *socket) endBatch(err error) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.batchDepth--; s.batchDepth == 0 {
+		s.flush()
+	}
+	if err != nil {
+		return err
+	}
+	return s.writeError
+}
+
+// flush requires s.writeMutex.
+func (s *socket) flush() {
+	if s.writeBuffer != nil {
+		_, s.writeError = s.Conn.Write(s.writeBuffer[:s.pendingSize])
+		bufferPool.Put(s.writeBuffer)
+		s.writeBuffer, s.pendingSize = nil, 0
+	}
+}
+
+// secureConnection is an established TLS connection with batched writes.
+type secureConnection struct {
+	// Conn is a *tls.Conn. The interface type hides it from net/http, which would otherwise
+	// negotiate the protocol again.
+	net.Conn
+	socket *socket
+	caller *caller // set on the server side
+}
+
+func (c *secureConnection) Write(p []byte) (int, error) {
+	if len(p) < maxRecordSize {
+		return c.Conn.Write(p)
+	}
+	c.socket.beginBatch()
+	n, err := c.Conn.Write(p)
+	return n, c.socket.endBatch(err)
+}
+
+// Close omits the TLS closure alert, which would block on a stalled peer. HTTP and gRPC detect
+// truncation by their own framing.
+func (c *secureConnection) Close() error { return c.socket.Close() }
+
+// CloseWrite lets net/http deliver an error response before it closes the connection.
+func (c *secureConnection) CloseWrite() error { return c.Conn.(*tls.Conn).CloseWrite() }
+
+// copyInBatches is io.Copy with a pooled buffer of batchSize.
+func copyInBatches(destination io.Writer, source io.Reader) (int64, error) {
+	scratch := bufferPool.Get().(*buffer)
+	defer bufferPool.Put(scratch)
+	return io.CopyBuffer(struct{ io.Writer }{destination}, source, scratch[:batchSize])
+}

@@ -1,0 +1,64 @@
+// Package transport connects users and nodes with mutual TLS 1.3.
+//
+// A node has one port. ALPN selects gRPC ("h2"), for control calls, or HTTP/1.1, for bulk bytes,
+// so the two never share a connection. A client verifies the server before it sends anything. A
+// server verifies the caller before every handler runs, and the handler checks its role with
+// RequirePeer. Errors keep their errcode code in both protocols.
+package transport
+
+import (
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// The ALPN protocols of a node's port.
+const (
+	protocolRPC   = "h2"
+	protocolBulk  = "http/1.1"
+	protocolRelay = "fedstore-relay/1"
+)
+
+// agentServerNameSuffix follows an agent's name in the TLS server name that a gateway routes on.
+const agentServerNameSuffix = "-agent.fedstore.invalid"
+
+// Target is an address and the principal that must answer there.
+type Target struct {
+	Address string
+	// Peer with an empty Name accepts any name.
+	Peer identity.Principal
+}
+
+func (t Target) String() string { return t.Peer.String() + " at " + t.Address }
+
+// GetCoreTarget returns the core of site.
+func GetCoreTarget(site *pb.Site) Target {
+	return Target{Address: site.GetCoreAddress(), Peer: identity.Principal{Site: site.GetName(), Role: identity.RoleCore}}
+}
+
+// GetGatewayTargets returns the gateways of site.
+func GetGatewayTargets(site *pb.Site) []Target {
+	return getTargetsAtGateways(site, identity.RoleGateway, "")
+}
+
+// GetAgentTargets returns the routes to an agent, one through each gateway of its site.
+func GetAgentTargets(site *pb.Site, agentName string) []Target {
+	return getTargetsAtGateways(site, identity.RoleAgent, agentName)
+}
+
+func getTargetsAtGateways(site *pb.Site, role identity.Role, name string) []Target {
+	targets := make([]Target, len(site.GetGatewayAddresses()))
+	for i, address := range site.GetGatewayAddresses() {
+		targets[i] = Target{Address: address, Peer: identity.Principal{Site: site.GetName(), Role: role, Name: name}}
+	}
+	return targets
+}
+
+// GetStoreTarget returns the store that holds group.
+func GetStoreTarget(group *pb.Group) Target {
+	return Target{Address: group.GetStoreAddress(), Peer: identity.Principal{Site: group.GetSite(), Role: identity.RoleStore, Name: group.GetStore()}}
+}
+
+// ToSubject encodes principal for an authorization request.
+func ToSubject(principal identity.Principal) *pb.Subject {
+	return &pb.Subject{Site: principal.Site, Role: string(principal.Role), Name: principal.Name}
+}
