@@ -179,47 +179,23 @@ func (f *File) Commit(ctx context.Context) error {
 			return ErrResumeMismatch
 		}
 	}
+	defer f.Suspend()
 	return f.withParent(func(parent *directory) error {
-		name := f.getPartialName()
-		// Closing first flushes the data on NFS, which would otherwise reset the mtime.
-		if err := f.closePartial(); err != nil {
-			return err
-		}
-		if err := f.setPartialAttributes(parent, name); err != nil {
+		if err := f.finishPartial(parent); err != nil {
 			return err
 		}
 		if f.replace {
-			return parent.root.Rename(name, f.getName())
+			return parent.root.Rename(f.getPartialName(), f.getName())
 		}
-		return parent.renameExclusive(name, f.getName())
+		return parent.renameExclusive(f.getPartialName(), f.getName())
 	})
-}
-
-func (f *File) setPartialAttributes(parent *directory, name string) error {
-	info, err := parent.root.Lstat(name)
-	if err != nil {
-		return err
-	}
-	if !info.Mode().IsRegular() {
-		return errcode.New(errcode.Conflict, "partial file %q was replaced by %s", name, describeType(info))
-	}
-	partial, err := parent.openRegular(info, os.O_RDWR)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.setAttributes(partial, parent, name), partial.Close())
-}
-
-func (f *File) closePartial() error {
-	partial := f.partial
-	f.partial, f.isResumed = nil, true
-	return partial.Close()
 }
 
 // Suspend closes the partial file and keeps it, for a later WriteBlock or a later fetch.
 func (f *File) Suspend() {
 	if f.partial != nil {
-		_ = f.closePartial() // Commit hashes a resumed file, which detects a lost write.
+		_ = f.partial.Close() // Commit hashes a resumed file, which detects a lost write.
+		f.partial, f.isResumed = nil, true
 	}
 }
 

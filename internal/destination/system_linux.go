@@ -98,6 +98,19 @@ func (f *File) setAttributes(open *os.File, _ *directory, _ string) error {
 	return open.Chmod(f.getMode())
 }
 
+// finishPartial reports delayed write errors and sets the attributes. It keeps the lock.
+func (f *File) finishPartial(parent *directory) error {
+	// NFS writes back, and reports errors, whenever a descriptor of the file is closed.
+	duplicate, err := unix.FcntlInt(f.partial.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err == nil {
+		err = unix.Close(duplicate)
+	}
+	if err != nil {
+		return os.NewSyscallError("close", err)
+	}
+	return f.setAttributes(f.partial, parent, f.getPartialName())
+}
+
 func (d *directory) setSymlinkTime(name string, modificationTime time.Time) error {
 	return os.NewSyscallError("utimensat", unix.UtimesNanoAt(int(d.handle.Fd()), name, toTimespecs(modificationTime), unix.AT_SYMLINK_NOFOLLOW))
 }

@@ -21,6 +21,16 @@ func (f *File) setAttributes(_ *os.File, parent *directory, name string) error {
 	return parent.root.Chmod(name, f.getMode())
 }
 
+// finishPartial closes the partial file, which reports delayed write errors, and sets its attributes.
+func (f *File) finishPartial(parent *directory) error {
+	partial := f.partial
+	f.partial, f.isResumed = nil, true
+	if err := partial.Close(); err != nil {
+		return err
+	}
+	return f.setAttributes(nil, parent, f.getPartialName())
+}
+
 // setSymlinkTime does nothing: os.Root cannot set the mtime of a link itself.
 func (*directory) setSymlinkTime(string, time.Time) error { return nil }
 
