@@ -19,8 +19,12 @@ const (
 )
 
 // GetRequestResult returns the present state of the stripes that an earlier reservation or
-// reassignment of an open session returned, or nil if requestID is empty or has not been applied.
-func GetRequestResult(reader kv.Reader, sessionID uint64, requestID []byte) ([]*pb.Stripe, error) {
+// reassignment returned, or nil if requestID is empty or has not been applied. It fails if the
+// session has ended.
+func GetRequestResult(reader kv.Reader, sessionID, publisherID uint64, requestID []byte) ([]*pb.Stripe, error) {
+	if _, err := getSession(reader, sessionCaller{sessionID, publisherID}); err != nil {
+		return nil, err
+	}
 	if len(requestID) > maxRequestIDSize {
 		return nil, errcode.New(errcode.Invalid, "request_id has %d bytes; the maximum is %d", len(requestID), maxRequestIDSize)
 	}
@@ -55,11 +59,11 @@ func (t *transaction) saveResult(caller sessionCaller, requestID []byte, stripes
 }
 
 func (t *transaction) reserveStripes(caller sessionCaller, command *pb.ReserveStripesCommand) error {
-	session, err := t.loadSession(caller)
+	session, err := getSession(t.tx, caller)
 	if err != nil {
 		return err
 	}
-	if t.result.Stripes, err = GetRequestResult(t.tx, caller.sessionID, command.RequestId); err != nil || t.result.Stripes != nil {
+	if t.result.Stripes, err = GetRequestResult(t.tx, caller.sessionID, caller.publisherID, command.RequestId); err != nil || t.result.Stripes != nil {
 		return err
 	}
 	if len(command.Stripes) == 0 || len(command.Stripes) > MaxStripesPerReservation {
@@ -112,26 +116,27 @@ func newPlacement(group *pb.Group, generation uint64) *pb.Group {
 
 // loadSessionStripe returns the caller's open session and one of its stripes.
 func (t *transaction) loadSessionStripe(caller sessionCaller, stripeID uint64) (*pb.ProtectSession, *pb.Stripe, error) {
-	session, err := t.loadSession(caller)
+	session, err := getSession(t.tx, caller)
 	if err != nil {
 		return nil, nil, err
 	}
-	stripe, err := GetStripe(t.tx, stripeID)
-	if err != nil {
-		return nil, nil, err
-	}
-	return session, stripe, CheckStripeSession(stripe, stripeID, caller.sessionID, caller.publisherID)
+	stripe, err := GetSessionStripe(t.tx, caller.sessionID, caller.publisherID, stripeID)
+	return session, stripe, err
 }
 
-// CheckStripeSession returns an error unless stripe, which may be nil, belongs to the session.
-func CheckStripeSession(stripe *pb.Stripe, stripeID, sessionID, publisherID uint64) error {
+// GetSessionStripe returns a stripe that the session reserved.
+func GetSessionStripe(reader kv.Reader, sessionID, publisherID, stripeID uint64) (*pb.Stripe, error) {
+	stripe, err := GetStripe(reader, stripeID)
+	if err != nil {
+		return nil, err
+	}
 	if stripe == nil {
-		return errcode.New(errcode.Conflict, "stripe %d is not reserved: it was aborted, or its protect session ended or expired", stripeID)
+		return nil, errcode.New(errcode.Conflict, "stripe %d is not reserved: it was aborted, or its protect session ended or expired", stripeID)
 	}
 	if stripe.SessionId != sessionID || stripe.PublisherId != publisherID {
-		return errcode.New(errcode.Denied, "stripe %d belongs to another protect session", stripeID)
+		return nil, errcode.New(errcode.Denied, "stripe %d belongs to another protect session", stripeID)
 	}
-	return nil
+	return stripe, nil
 }
 
 // reassignGroups moves groups of a reserved stripe, provided that each still has the generation
@@ -141,7 +146,7 @@ func (t *transaction) reassignGroups(caller sessionCaller, command *pb.ReassignG
 	if err != nil {
 		return err
 	}
-	if t.result.Stripes, err = GetRequestResult(t.tx, caller.sessionID, command.RequestId); err != nil || t.result.Stripes != nil {
+	if t.result.Stripes, err = GetRequestResult(t.tx, caller.sessionID, caller.publisherID, command.RequestId); err != nil || t.result.Stripes != nil {
 		return err
 	}
 	if stripe.State != pb.StripeState_STRIPE_STATE_RESERVED {
@@ -161,7 +166,7 @@ func (t *transaction) reassignGroups(caller sessionCaller, command *pb.ReassignG
 			return errcode.New(errcode.Conflict, "group %d of stripe %d has generation %d, not %d", proposal.GroupIndex, stripe.Id, current.Generation, proposal.Group.Generation)
 		}
 		if placement.HasSameDisks(current, replacement) {
-			continue
+			continue // the writer repeats its upload
 		}
 		t.retireGroup(stripe, proposal.GroupIndex, current, fragmentBytes)
 		stripe.Groups[proposal.GroupIndex] = replacement

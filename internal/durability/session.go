@@ -24,14 +24,14 @@ func ScanSessions(reader kv.Reader, visit func(sessionID uint64, session *pb.Pro
 	})
 }
 
-// loadSession returns the caller's open session, or a new one that is not stored yet. An ended
+// getSession returns the caller's open session, or a new one that is not stored yet. An ended
 // session never reopens: its writer would report as saved the files whose first extents were dropped.
-func (t *transaction) loadSession(caller sessionCaller) (*pb.ProtectSession, error) {
+func getSession(reader kv.Reader, caller sessionCaller) (*pb.ProtectSession, error) {
 	if caller.sessionID == 0 {
 		return nil, errcode.New(errcode.Invalid, "session_id is 0")
 	}
 	session := &pb.ProtectSession{}
-	found, err := kv.GetMessage(t.tx, encodeKey(prefixSession, caller.sessionID), session)
+	found, err := kv.GetMessage(reader, encodeKey(prefixSession, caller.sessionID), session)
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +41,7 @@ func (t *transaction) loadSession(caller sessionCaller) (*pb.ProtectSession, err
 		}
 		return session, nil
 	}
-	_, ended, err := t.tx.Get(encodeKey(prefixEndedSession, caller.sessionID))
+	_, ended, err := reader.Get(encodeKey(prefixEndedSession, caller.sessionID))
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func (t *transaction) saveSession(caller sessionCaller, session *pb.ProtectSessi
 }
 
 func (t *transaction) renewSession(caller sessionCaller) error {
-	session, err := t.loadSession(caller)
+	session, err := getSession(t.tx, caller)
 	if err != nil {
 		return err
 	}
@@ -68,21 +68,21 @@ func (t *transaction) renewSession(caller sessionCaller) error {
 // endSession drops the extents of incomplete files, and deletes the session's stripes that are
 // reserved or have no reference left.
 func (t *transaction) endSession(caller sessionCaller, command *pb.EndSessionCommand) error {
-	session, err := t.loadSession(caller)
-	if errcode.Get(err) == errcode.Conflict {
+	if command.ExpiredRenewalIndex != 0 {
+		session := &pb.ProtectSession{}
+		if _, err := kv.GetMessage(t.tx, encodeKey(prefixSession, caller.sessionID), session); err != nil || session.RenewalIndex != command.ExpiredRenewalIndex {
+			return err
+		}
+	} else if _, err := getSession(t.tx, caller); errcode.Get(err) == errcode.Conflict {
 		return nil
-	}
-	if err != nil {
+	} else if err != nil {
 		return err
-	}
-	if command.ExpiredRenewalIndex != 0 && command.ExpiredRenewalIndex != session.RenewalIndex {
-		return nil
 	}
 	references := referenceChanges{}
 	if err := t.dropPartialExtents(encodeKey(prefixPartialExtent, caller.sessionID), references); err != nil {
 		return err
 	}
-	err = kv.ScanPrefix(t.tx, encodeKey(prefixSessionStripe, caller.sessionID), func(key, _ []byte) error {
+	err := kv.ScanPrefix(t.tx, encodeKey(prefixSessionStripe, caller.sessionID), func(key, _ []byte) error {
 		references[decodeNumber(key, 1)] += 0
 		return t.deleteKey(key)
 	})

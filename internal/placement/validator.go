@@ -104,11 +104,11 @@ func validateGroup(stripe *pb.Stripe, placement groupPlacement, table *Table) er
 	}
 	for i, fragment := range group.Fragments {
 		if GetDisk(store, fragment.GetDiskId()) == nil {
-			return refuse("group %d of stripe %d names unknown disk %016x of site %q", placement.groupIndex, stripe.Id, fragment.GetDiskId(), group.Site)
+			return refuse("group %d of stripe %d names unknown disk %d of site %q", placement.groupIndex, stripe.Id, fragment.GetDiskId(), group.Site)
 		}
 		for _, other := range group.Fragments[:i] {
 			if other.DiskId == fragment.DiskId {
-				return refuse("stripe %d has two fragments on disk %016x of site %q", stripe.Id, fragment.DiskId, group.Site)
+				return refuse("stripe %d has two fragments on disk %d of site %q", stripe.Id, fragment.DiskId, group.Site)
 			}
 		}
 	}
@@ -130,7 +130,7 @@ func validateSharedSite(stripe *pb.Stripe, live, other groupPlacement) error {
 	for i, fragment := range live.group.Fragments {
 		for j, otherFragment := range other.group.Fragments {
 			if fragment.DiskId == otherFragment.DiskId && (i != j || deletionPending) {
-				return refuse("disk %016x of site %q may still hold fragment %d of group %d of stripe %d", fragment.DiskId, site, j, other.groupIndex, stripe.Id)
+				return refuse("disk %d of site %q may still hold fragment %d of group %d of stripe %d", fragment.DiskId, site, j, other.groupIndex, stripe.Id)
 			}
 		}
 	}
@@ -150,7 +150,7 @@ func ReserveGroup(table *Table, group *pb.Group, fragmentBytes uint64) error {
 			continue
 		}
 		if !canStore(GetDisk(store, fragment.DiskId), fragmentBytes) {
-			return refuse("disk %016x of site %q is failed or has no space for %d bytes", fragment.DiskId, group.Site, fragmentBytes)
+			return refuse("disk %d of site %q is failed or has no space for %d bytes", fragment.DiskId, group.Site, fragmentBytes)
 		}
 		groupBytes += fragmentBytes
 	}
