@@ -92,8 +92,16 @@ type Site struct {
 	StateSinceNs int64     `protobuf:"varint,9,opt,name=state_since_ns,json=stateSinceNs,proto3" json:"state_since_ns,omitempty"`
 	// Budget of repair traffic on the site's link in each direction; 0 selects the default.
 	RepairBytesPerSecond uint64 `protobuf:"varint,10,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3" json:"repair_bytes_per_second,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The announced absence that is booked or in progress, if any.
+	AwayStartNs int64 `protobuf:"varint,11,opt,name=away_start_ns,json=awayStartNs,proto3" json:"away_start_ns,omitempty"`
+	AwayEndNs   int64 `protobuf:"varint,12,opt,name=away_end_ns,json=awayEndNs,proto3" json:"away_end_ns,omitempty"`
+	// The site has asked to leave. It is DRAINING whenever it would otherwise be UP.
+	Leaving bool `protobuf:"varint,13,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The site was declared lost, or has left. Unlike a site whose grace period passed, it stays
+	// LOST when its core comes back, until its administrator resumes it.
+	Retired       bool `protobuf:"varint,14,opt,name=retired,proto3" json:"retired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Site) Reset() {
@@ -196,6 +204,34 @@ func (x *Site) GetRepairBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *Site) GetAwayStartNs() int64 {
+	if x != nil {
+		return x.AwayStartNs
+	}
+	return 0
+}
+
+func (x *Site) GetAwayEndNs() int64 {
+	if x != nil {
+		return x.AwayEndNs
+	}
+	return 0
+}
+
+func (x *Site) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
+func (x *Site) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
 // Directory lists the sites. Every node and profile caches it and authenticates peers against it.
 type Directory struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -207,8 +243,10 @@ type Directory struct {
 	// Target voter set, by site name.
 	Voters              []string `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`
 	RepairGracePeriodNs int64    `protobuf:"varint,6,opt,name=repair_grace_period_ns,json=repairGracePeriodNs,proto3" json:"repair_grace_period_ns,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The most sites that were ever members and not lost at one time.
+	PeakSiteCount uint32 `protobuf:"varint,7,opt,name=peak_site_count,json=peakSiteCount,proto3" json:"peak_site_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -283,11 +321,20 @@ func (x *Directory) GetRepairGracePeriodNs() int64 {
 	return 0
 }
 
+func (x *Directory) GetPeakSiteCount() uint32 {
+	if x != nil {
+		return x.PeakSiteCount
+	}
+	return 0
+}
+
 type User struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// NAME@SITE.
-	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Disabled      bool   `protobuf:"varint,2,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	Address  string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Disabled bool   `protobuf:"varint,2,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	// Index of the access entry that last changed the user.
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +381,13 @@ func (x *User) GetDisabled() bool {
 		return x.Disabled
 	}
 	return false
+}
+
+func (x *User) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // Publisher is an enrolled agent.
@@ -419,7 +473,7 @@ var File_fedstore_v1_directory_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\"\xe9\x02\n" +
+	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\"\xe1\x03\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12%\n" +
@@ -431,17 +485,23 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\x0e2\x16.fedstore.v1.SiteStateR\x05state\x12$\n" +
 	"\x0estate_since_ns\x18\t \x01(\x03R\fstateSinceNs\x125\n" +
 	"\x17repair_bytes_per_second\x18\n" +
-	" \x01(\x04R\x14repairBytesPerSecond\"\xec\x01\n" +
+	" \x01(\x04R\x14repairBytesPerSecond\x12\"\n" +
+	"\raway_start_ns\x18\v \x01(\x03R\vawayStartNs\x12\x1e\n" +
+	"\vaway_end_ns\x18\f \x01(\x03R\tawayEndNs\x12\x18\n" +
+	"\aleaving\x18\r \x01(\bR\aleaving\x12\x18\n" +
+	"\aretired\x18\x0e \x01(\bR\aretired\"\x94\x02\n" +
 	"\tDirectory\x12#\n" +
 	"\rfederation_id\x18\x01 \x01(\tR\ffederationId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
 	"\x05sites\x18\x03 \x03(\v2\x11.fedstore.v1.SiteR\x05sites\x12*\n" +
 	"\x11index_shard_count\x18\x04 \x01(\rR\x0findexShardCount\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\tR\x06voters\x123\n" +
-	"\x16repair_grace_period_ns\x18\x06 \x01(\x03R\x13repairGracePeriodNs\"<\n" +
+	"\x16repair_grace_period_ns\x18\x06 \x01(\x03R\x13repairGracePeriodNs\x12&\n" +
+	"\x0fpeak_site_count\x18\a \x01(\rR\rpeakSiteCount\"V\n" +
 	"\x04User\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
-	"\bdisabled\x18\x02 \x01(\bR\bdisabled\"o\n" +
+	"\bdisabled\x18\x02 \x01(\bR\bdisabled\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"o\n" +
 	"\tPublisher\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +

@@ -23,7 +23,28 @@ const (
 
 // MembershipCommand changes sites, users, publishers or the voter set.
 type MembershipCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Site of the authenticated administrator or node that the command acts for.
+	ActorSite string `protobuf:"bytes,1,opt,name=actor_site,json=actorSite,proto3" json:"actor_site,omitempty"`
+	// Types that are valid to be assigned to Command:
+	//
+	//	*MembershipCommand_CreateFederation
+	//	*MembershipCommand_InviteSite
+	//	*MembershipCommand_JoinSite
+	//	*MembershipCommand_ApproveSite
+	//	*MembershipCommand_UpdateSite
+	//	*MembershipCommand_BookAbsence
+	//	*MembershipCommand_ResumeSite
+	//	*MembershipCommand_LeaveSite
+	//	*MembershipCommand_DeclareSiteLost
+	//	*MembershipCommand_CompleteLeave
+	//	*MembershipCommand_SetSiteState
+	//	*MembershipCommand_SetVoters
+	//	*MembershipCommand_AddUser
+	//	*MembershipCommand_SetUserDisabled
+	//	*MembershipCommand_RedeemToken
+	//	*MembershipCommand_RegisterPublisher
+	Command       isMembershipCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -58,6 +79,547 @@ func (*MembershipCommand) Descriptor() ([]byte, []int) {
 	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *MembershipCommand) GetActorSite() string {
+	if x != nil {
+		return x.ActorSite
+	}
+	return ""
+}
+
+func (x *MembershipCommand) GetCommand() isMembershipCommand_Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetCreateFederation() *Directory {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_CreateFederation); ok {
+			return x.CreateFederation
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetInviteSite() *InviteSiteRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_InviteSite); ok {
+			return x.InviteSite
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetJoinSite() *JoinSiteRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_JoinSite); ok {
+			return x.JoinSite
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetApproveSite() *ApproveSiteRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_ApproveSite); ok {
+			return x.ApproveSite
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetUpdateSite() *UpdateSiteRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_UpdateSite); ok {
+			return x.UpdateSite
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetBookAbsence() *BookAbsenceRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_BookAbsence); ok {
+			return x.BookAbsence
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetResumeSite() *SiteRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_ResumeSite); ok {
+			return x.ResumeSite
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetLeaveSite() *SiteRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_LeaveSite); ok {
+			return x.LeaveSite
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetDeclareSiteLost() *SiteRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_DeclareSiteLost); ok {
+			return x.DeclareSiteLost
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetCompleteLeave() *SiteRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_CompleteLeave); ok {
+			return x.CompleteLeave
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetSetSiteState() *SetSiteStateCommand {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_SetSiteState); ok {
+			return x.SetSiteState
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetSetVoters() *SetVotersCommand {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_SetVoters); ok {
+			return x.SetVoters
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetAddUser() *AddUserRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_AddUser); ok {
+			return x.AddUser
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetSetUserDisabled() *SetUserDisabledRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_SetUserDisabled); ok {
+			return x.SetUserDisabled
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetRedeemToken() *RedeemTokenRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_RedeemToken); ok {
+			return x.RedeemToken
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetRegisterPublisher() *RegisterPublisherRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_RegisterPublisher); ok {
+			return x.RegisterPublisher
+		}
+	}
+	return nil
+}
+
+type isMembershipCommand_Command interface {
+	isMembershipCommand_Command()
+}
+
+type MembershipCommand_CreateFederation struct {
+	// The founding directory, with one site.
+	CreateFederation *Directory `protobuf:"bytes,2,opt,name=create_federation,json=createFederation,proto3,oneof"`
+}
+
+type MembershipCommand_InviteSite struct {
+	InviteSite *InviteSiteRequest `protobuf:"bytes,3,opt,name=invite_site,json=inviteSite,proto3,oneof"`
+}
+
+type MembershipCommand_JoinSite struct {
+	JoinSite *JoinSiteRequest `protobuf:"bytes,4,opt,name=join_site,json=joinSite,proto3,oneof"`
+}
+
+type MembershipCommand_ApproveSite struct {
+	ApproveSite *ApproveSiteRequest `protobuf:"bytes,5,opt,name=approve_site,json=approveSite,proto3,oneof"`
+}
+
+type MembershipCommand_UpdateSite struct {
+	UpdateSite *UpdateSiteRequest `protobuf:"bytes,6,opt,name=update_site,json=updateSite,proto3,oneof"`
+}
+
+type MembershipCommand_BookAbsence struct {
+	BookAbsence *BookAbsenceRequest `protobuf:"bytes,7,opt,name=book_absence,json=bookAbsence,proto3,oneof"`
+}
+
+type MembershipCommand_ResumeSite struct {
+	ResumeSite *SiteRequest `protobuf:"bytes,8,opt,name=resume_site,json=resumeSite,proto3,oneof"`
+}
+
+type MembershipCommand_LeaveSite struct {
+	LeaveSite *SiteRequest `protobuf:"bytes,9,opt,name=leave_site,json=leaveSite,proto3,oneof"`
+}
+
+type MembershipCommand_DeclareSiteLost struct {
+	DeclareSiteLost *SiteRequest `protobuf:"bytes,10,opt,name=declare_site_lost,json=declareSiteLost,proto3,oneof"`
+}
+
+type MembershipCommand_CompleteLeave struct {
+	// Sent by repair when a draining site holds nothing more.
+	CompleteLeave *SiteRequest `protobuf:"bytes,11,opt,name=complete_leave,json=completeLeave,proto3,oneof"`
+}
+
+type MembershipCommand_SetSiteState struct {
+	SetSiteState *SetSiteStateCommand `protobuf:"bytes,12,opt,name=set_site_state,json=setSiteState,proto3,oneof"`
+}
+
+type MembershipCommand_SetVoters struct {
+	SetVoters *SetVotersCommand `protobuf:"bytes,13,opt,name=set_voters,json=setVoters,proto3,oneof"`
+}
+
+type MembershipCommand_AddUser struct {
+	AddUser *AddUserRequest `protobuf:"bytes,14,opt,name=add_user,json=addUser,proto3,oneof"`
+}
+
+type MembershipCommand_SetUserDisabled struct {
+	SetUserDisabled *SetUserDisabledRequest `protobuf:"bytes,15,opt,name=set_user_disabled,json=setUserDisabled,proto3,oneof"`
+}
+
+type MembershipCommand_RedeemToken struct {
+	RedeemToken *RedeemTokenRequest `protobuf:"bytes,16,opt,name=redeem_token,json=redeemToken,proto3,oneof"`
+}
+
+type MembershipCommand_RegisterPublisher struct {
+	RegisterPublisher *RegisterPublisherRequest `protobuf:"bytes,17,opt,name=register_publisher,json=registerPublisher,proto3,oneof"`
+}
+
+func (*MembershipCommand_CreateFederation) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_InviteSite) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_JoinSite) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_ApproveSite) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_UpdateSite) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_BookAbsence) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_ResumeSite) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_LeaveSite) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_DeclareSiteLost) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_CompleteLeave) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_SetSiteState) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_SetVoters) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_AddUser) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_SetUserDisabled) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_RedeemToken) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_RegisterPublisher) isMembershipCommand_Command() {}
+
+// SetSiteStateCommand fails unless the site is still in the state that began at expected_since_ns.
+type SetSiteStateCommand struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Site            string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	ExpectedState   SiteState              `protobuf:"varint,2,opt,name=expected_state,json=expectedState,proto3,enum=fedstore.v1.SiteState" json:"expected_state,omitempty"`
+	ExpectedSinceNs int64                  `protobuf:"varint,3,opt,name=expected_since_ns,json=expectedSinceNs,proto3" json:"expected_since_ns,omitempty"`
+	State           SiteState              `protobuf:"varint,4,opt,name=state,proto3,enum=fedstore.v1.SiteState" json:"state,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SetSiteStateCommand) Reset() {
+	*x = SetSiteStateCommand{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSiteStateCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSiteStateCommand) ProtoMessage() {}
+
+func (x *SetSiteStateCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSiteStateCommand.ProtoReflect.Descriptor instead.
+func (*SetSiteStateCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SetSiteStateCommand) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *SetSiteStateCommand) GetExpectedState() SiteState {
+	if x != nil {
+		return x.ExpectedState
+	}
+	return SiteState_SITE_STATE_UP
+}
+
+func (x *SetSiteStateCommand) GetExpectedSinceNs() int64 {
+	if x != nil {
+		return x.ExpectedSinceNs
+	}
+	return 0
+}
+
+func (x *SetSiteStateCommand) GetState() SiteState {
+	if x != nil {
+		return x.State
+	}
+	return SiteState_SITE_STATE_UP
+}
+
+// SetVotersCommand fails unless the directory still has expected_version.
+type SetVotersCommand struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ExpectedVersion uint64                 `protobuf:"varint,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	Voters          []string               `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SetVotersCommand) Reset() {
+	*x = SetVotersCommand{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetVotersCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetVotersCommand) ProtoMessage() {}
+
+func (x *SetVotersCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetVotersCommand.ProtoReflect.Descriptor instead.
+func (*SetVotersCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SetVotersCommand) GetExpectedVersion() uint64 {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return 0
+}
+
+func (x *SetVotersCommand) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+// TokenRecord is the stored half of a single-use token. The token holds the private key.
+type TokenRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ed25519.
+	PublicKey []byte `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	ExpiresNs int64  `protobuf:"varint,2,opt,name=expires_ns,json=expiresNs,proto3" json:"expires_ns,omitempty"`
+	// SHA-256 of the message that the token signed. Only that request may be repeated.
+	RedeemedDigest []byte `protobuf:"bytes,3,opt,name=redeemed_digest,json=redeemedDigest,proto3" json:"redeemed_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TokenRecord) Reset() {
+	*x = TokenRecord{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenRecord) ProtoMessage() {}
+
+func (x *TokenRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
+func (*TokenRecord) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TokenRecord) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *TokenRecord) GetExpiresNs() int64 {
+	if x != nil {
+		return x.ExpiresNs
+	}
+	return 0
+}
+
+func (x *TokenRecord) GetRedeemedDigest() []byte {
+	if x != nil {
+		return x.RedeemedDigest
+	}
+	return nil
+}
+
+// SiteAdmission follows one site from its invitation to its admission.
+type SiteAdmission struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Token *TokenRecord           `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// Set by the request to join.
+	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Candidate *Site  `protobuf:"bytes,4,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	// Sites whose administrators have approved, beginning with the inviter.
+	Approvals []string `protobuf:"bytes,5,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	Admitted  bool     `protobuf:"varint,6,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	// Set in replies and not stored.
+	RequiredApprovalCount uint32 `protobuf:"varint,7,opt,name=required_approval_count,json=requiredApprovalCount,proto3" json:"required_approval_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *SiteAdmission) Reset() {
+	*x = SiteAdmission{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteAdmission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteAdmission) ProtoMessage() {}
+
+func (x *SiteAdmission) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteAdmission.ProtoReflect.Descriptor instead.
+func (*SiteAdmission) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SiteAdmission) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *SiteAdmission) GetToken() *TokenRecord {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *SiteAdmission) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *SiteAdmission) GetCandidate() *Site {
+	if x != nil {
+		return x.Candidate
+	}
+	return nil
+}
+
+func (x *SiteAdmission) GetApprovals() []string {
+	if x != nil {
+		return x.Approvals
+	}
+	return nil
+}
+
+func (x *SiteAdmission) GetAdmitted() bool {
+	if x != nil {
+		return x.Admitted
+	}
+	return false
+}
+
+func (x *SiteAdmission) GetRequiredApprovalCount() uint32 {
+	if x != nil {
+		return x.RequiredApprovalCount
+	}
+	return 0
+}
+
 type GetDirectoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When set, the call blocks until the version is greater or the server's poll timeout passes.
@@ -68,7 +630,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[1]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -80,7 +642,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[1]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -93,7 +655,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetDirectoryRequest) GetAfterVersion() uint64 {
@@ -103,18 +665,859 @@ func (x *GetDirectoryRequest) GetAfterVersion() uint64 {
 	return 0
 }
 
+type InviteSiteRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Site           string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	TokenPublicKey []byte                 `protobuf:"bytes,2,opt,name=token_public_key,json=tokenPublicKey,proto3" json:"token_public_key,omitempty"`
+	LifetimeNs     int64                  `protobuf:"varint,3,opt,name=lifetime_ns,json=lifetimeNs,proto3" json:"lifetime_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *InviteSiteRequest) Reset() {
+	*x = InviteSiteRequest{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InviteSiteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InviteSiteRequest) ProtoMessage() {}
+
+func (x *InviteSiteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InviteSiteRequest.ProtoReflect.Descriptor instead.
+func (*InviteSiteRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *InviteSiteRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *InviteSiteRequest) GetTokenPublicKey() []byte {
+	if x != nil {
+		return x.TokenPublicKey
+	}
+	return nil
+}
+
+func (x *InviteSiteRequest) GetLifetimeNs() int64 {
+	if x != nil {
+		return x.LifetimeNs
+	}
+	return 0
+}
+
+type JoinSiteRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Name, authority, addresses, regions and pledge.
+	Candidate *Site `protobuf:"bytes,1,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	// Of membership.EncodeJoinProof, by the invitation's key.
+	TokenSignature []byte `protobuf:"bytes,2,opt,name=token_signature,json=tokenSignature,proto3" json:"token_signature,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *JoinSiteRequest) Reset() {
+	*x = JoinSiteRequest{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinSiteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinSiteRequest) ProtoMessage() {}
+
+func (x *JoinSiteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinSiteRequest.ProtoReflect.Descriptor instead.
+func (*JoinSiteRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *JoinSiteRequest) GetCandidate() *Site {
+	if x != nil {
+		return x.Candidate
+	}
+	return nil
+}
+
+func (x *JoinSiteRequest) GetTokenSignature() []byte {
+	if x != nil {
+		return x.TokenSignature
+	}
+	return nil
+}
+
+type JoinSiteResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Admission     *SiteAdmission         `protobuf:"bytes,1,opt,name=admission,proto3" json:"admission,omitempty"`
+	Directory     *Directory             `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinSiteResponse) Reset() {
+	*x = JoinSiteResponse{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinSiteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinSiteResponse) ProtoMessage() {}
+
+func (x *JoinSiteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinSiteResponse.ProtoReflect.Descriptor instead.
+func (*JoinSiteResponse) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *JoinSiteResponse) GetAdmission() *SiteAdmission {
+	if x != nil {
+		return x.Admission
+	}
+	return nil
+}
+
+func (x *JoinSiteResponse) GetDirectory() *Directory {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+type ApproveSiteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApproveSiteRequest) Reset() {
+	*x = ApproveSiteRequest{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApproveSiteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApproveSiteRequest) ProtoMessage() {}
+
+func (x *ApproveSiteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApproveSiteRequest.ProtoReflect.Descriptor instead.
+func (*ApproveSiteRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ApproveSiteRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+type ListAdmissionsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Admissions    []*SiteAdmission       `protobuf:"bytes,1,rep,name=admissions,proto3" json:"admissions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAdmissionsResponse) Reset() {
+	*x = ListAdmissionsResponse{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAdmissionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAdmissionsResponse) ProtoMessage() {}
+
+func (x *ListAdmissionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAdmissionsResponse.ProtoReflect.Descriptor instead.
+func (*ListAdmissionsResponse) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListAdmissionsResponse) GetAdmissions() []*SiteAdmission {
+	if x != nil {
+		return x.Admissions
+	}
+	return nil
+}
+
+type SiteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteRequest) Reset() {
+	*x = SiteRequest{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteRequest) ProtoMessage() {}
+
+func (x *SiteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteRequest.ProtoReflect.Descriptor instead.
+func (*SiteRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SiteRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+// UpdateSiteRequest changes the fields that are set.
+type UpdateSiteRequest struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Site                 string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	PledgeBytes          *uint64                `protobuf:"varint,2,opt,name=pledge_bytes,json=pledgeBytes,proto3,oneof" json:"pledge_bytes,omitempty"`
+	RepairBytesPerSecond *uint64                `protobuf:"varint,3,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3,oneof" json:"repair_bytes_per_second,omitempty"`
+	CoreAddress          *string                `protobuf:"bytes,4,opt,name=core_address,json=coreAddress,proto3,oneof" json:"core_address,omitempty"`
+	GatewayAddresses     []string               `protobuf:"bytes,5,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *UpdateSiteRequest) Reset() {
+	*x = UpdateSiteRequest{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateSiteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateSiteRequest) ProtoMessage() {}
+
+func (x *UpdateSiteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateSiteRequest.ProtoReflect.Descriptor instead.
+func (*UpdateSiteRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *UpdateSiteRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *UpdateSiteRequest) GetPledgeBytes() uint64 {
+	if x != nil && x.PledgeBytes != nil {
+		return *x.PledgeBytes
+	}
+	return 0
+}
+
+func (x *UpdateSiteRequest) GetRepairBytesPerSecond() uint64 {
+	if x != nil && x.RepairBytesPerSecond != nil {
+		return *x.RepairBytesPerSecond
+	}
+	return 0
+}
+
+func (x *UpdateSiteRequest) GetCoreAddress() string {
+	if x != nil && x.CoreAddress != nil {
+		return *x.CoreAddress
+	}
+	return ""
+}
+
+func (x *UpdateSiteRequest) GetGatewayAddresses() []string {
+	if x != nil {
+		return x.GatewayAddresses
+	}
+	return nil
+}
+
+// BookAbsenceRequest replaces the site's announced absence.
+type BookAbsenceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// 0 is now.
+	StartNs       int64 `protobuf:"varint,2,opt,name=start_ns,json=startNs,proto3" json:"start_ns,omitempty"`
+	DurationNs    int64 `protobuf:"varint,3,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BookAbsenceRequest) Reset() {
+	*x = BookAbsenceRequest{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BookAbsenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BookAbsenceRequest) ProtoMessage() {}
+
+func (x *BookAbsenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BookAbsenceRequest.ProtoReflect.Descriptor instead.
+func (*BookAbsenceRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BookAbsenceRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *BookAbsenceRequest) GetStartNs() int64 {
+	if x != nil {
+		return x.StartNs
+	}
+	return 0
+}
+
+func (x *BookAbsenceRequest) GetDurationNs() int64 {
+	if x != nil {
+		return x.DurationNs
+	}
+	return 0
+}
+
+// AddUserRequest creates a user of the actor's site, or replaces the user's enrolment token.
+type AddUserRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	TokenPublicKey []byte                 `protobuf:"bytes,2,opt,name=token_public_key,json=tokenPublicKey,proto3" json:"token_public_key,omitempty"`
+	LifetimeNs     int64                  `protobuf:"varint,3,opt,name=lifetime_ns,json=lifetimeNs,proto3" json:"lifetime_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AddUserRequest) Reset() {
+	*x = AddUserRequest{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddUserRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddUserRequest) ProtoMessage() {}
+
+func (x *AddUserRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddUserRequest.ProtoReflect.Descriptor instead.
+func (*AddUserRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AddUserRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AddUserRequest) GetTokenPublicKey() []byte {
+	if x != nil {
+		return x.TokenPublicKey
+	}
+	return nil
+}
+
+func (x *AddUserRequest) GetLifetimeNs() int64 {
+	if x != nil {
+		return x.LifetimeNs
+	}
+	return 0
+}
+
+type SetUserDisabledRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Disabled bool                   `protobuf:"varint,2,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	// Enabling fails unless the user has this version, so a delayed request cannot restore access.
+	ExpectedVersion uint64 `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SetUserDisabledRequest) Reset() {
+	*x = SetUserDisabledRequest{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetUserDisabledRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetUserDisabledRequest) ProtoMessage() {}
+
+func (x *SetUserDisabledRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetUserDisabledRequest.ProtoReflect.Descriptor instead.
+func (*SetUserDisabledRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SetUserDisabledRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetUserDisabledRequest) GetDisabled() bool {
+	if x != nil {
+		return x.Disabled
+	}
+	return false
+}
+
+func (x *SetUserDisabledRequest) GetExpectedVersion() uint64 {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return 0
+}
+
+type GetUserRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A user of the caller's site.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUserRequest) Reset() {
+	*x = GetUserRequest{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUserRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUserRequest) ProtoMessage() {}
+
+func (x *GetUserRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUserRequest.ProtoReflect.Descriptor instead.
+func (*GetUserRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GetUserRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type RedeemTokenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The key to certify.
+	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// Of membership.EncodeLoginProof, by the token's key.
+	TokenSignature []byte `protobuf:"bytes,3,opt,name=token_signature,json=tokenSignature,proto3" json:"token_signature,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RedeemTokenRequest) Reset() {
+	*x = RedeemTokenRequest{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedeemTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedeemTokenRequest) ProtoMessage() {}
+
+func (x *RedeemTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedeemTokenRequest.ProtoReflect.Descriptor instead.
+func (*RedeemTokenRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RedeemTokenRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RedeemTokenRequest) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *RedeemTokenRequest) GetTokenSignature() []byte {
+	if x != nil {
+		return x.TokenSignature
+	}
+	return nil
+}
+
+type RegisterPublisherRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Name of a user of the actor's site.
+	OwnerName     string `protobuf:"bytes,2,opt,name=owner_name,json=ownerName,proto3" json:"owner_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterPublisherRequest) Reset() {
+	*x = RegisterPublisherRequest{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterPublisherRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterPublisherRequest) ProtoMessage() {}
+
+func (x *RegisterPublisherRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterPublisherRequest.ProtoReflect.Descriptor instead.
+func (*RegisterPublisherRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RegisterPublisherRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RegisterPublisherRequest) GetOwnerName() string {
+	if x != nil {
+		return x.OwnerName
+	}
+	return ""
+}
+
 var File_fedstore_v1_membership_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/membership.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\"\x13\n" +
-	"\x11MembershipCommand\":\n" +
+	"\x1cfedstore/v1/membership.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\"\x8b\t\n" +
+	"\x11MembershipCommand\x12\x1d\n" +
+	"\n" +
+	"actor_site\x18\x01 \x01(\tR\tactorSite\x12E\n" +
+	"\x11create_federation\x18\x02 \x01(\v2\x16.fedstore.v1.DirectoryH\x00R\x10createFederation\x12A\n" +
+	"\vinvite_site\x18\x03 \x01(\v2\x1e.fedstore.v1.InviteSiteRequestH\x00R\n" +
+	"inviteSite\x12;\n" +
+	"\tjoin_site\x18\x04 \x01(\v2\x1c.fedstore.v1.JoinSiteRequestH\x00R\bjoinSite\x12D\n" +
+	"\fapprove_site\x18\x05 \x01(\v2\x1f.fedstore.v1.ApproveSiteRequestH\x00R\vapproveSite\x12A\n" +
+	"\vupdate_site\x18\x06 \x01(\v2\x1e.fedstore.v1.UpdateSiteRequestH\x00R\n" +
+	"updateSite\x12D\n" +
+	"\fbook_absence\x18\a \x01(\v2\x1f.fedstore.v1.BookAbsenceRequestH\x00R\vbookAbsence\x12;\n" +
+	"\vresume_site\x18\b \x01(\v2\x18.fedstore.v1.SiteRequestH\x00R\n" +
+	"resumeSite\x129\n" +
+	"\n" +
+	"leave_site\x18\t \x01(\v2\x18.fedstore.v1.SiteRequestH\x00R\tleaveSite\x12F\n" +
+	"\x11declare_site_lost\x18\n" +
+	" \x01(\v2\x18.fedstore.v1.SiteRequestH\x00R\x0fdeclareSiteLost\x12A\n" +
+	"\x0ecomplete_leave\x18\v \x01(\v2\x18.fedstore.v1.SiteRequestH\x00R\rcompleteLeave\x12H\n" +
+	"\x0eset_site_state\x18\f \x01(\v2 .fedstore.v1.SetSiteStateCommandH\x00R\fsetSiteState\x12>\n" +
+	"\n" +
+	"set_voters\x18\r \x01(\v2\x1d.fedstore.v1.SetVotersCommandH\x00R\tsetVoters\x128\n" +
+	"\badd_user\x18\x0e \x01(\v2\x1b.fedstore.v1.AddUserRequestH\x00R\aaddUser\x12Q\n" +
+	"\x11set_user_disabled\x18\x0f \x01(\v2#.fedstore.v1.SetUserDisabledRequestH\x00R\x0fsetUserDisabled\x12D\n" +
+	"\fredeem_token\x18\x10 \x01(\v2\x1f.fedstore.v1.RedeemTokenRequestH\x00R\vredeemToken\x12V\n" +
+	"\x12register_publisher\x18\x11 \x01(\v2%.fedstore.v1.RegisterPublisherRequestH\x00R\x11registerPublisherB\t\n" +
+	"\acommand\"\xc2\x01\n" +
+	"\x13SetSiteStateCommand\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12=\n" +
+	"\x0eexpected_state\x18\x02 \x01(\x0e2\x16.fedstore.v1.SiteStateR\rexpectedState\x12*\n" +
+	"\x11expected_since_ns\x18\x03 \x01(\x03R\x0fexpectedSinceNs\x12,\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x16.fedstore.v1.SiteStateR\x05state\"U\n" +
+	"\x10SetVotersCommand\x12)\n" +
+	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x16\n" +
+	"\x06voters\x18\x02 \x03(\tR\x06voters\"t\n" +
+	"\vTokenRecord\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1d\n" +
+	"\n" +
+	"expires_ns\x18\x02 \x01(\x03R\texpiresNs\x12'\n" +
+	"\x0fredeemed_digest\x18\x03 \x01(\fR\x0eredeemedDigest\"\x95\x02\n" +
+	"\rSiteAdmission\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12.\n" +
+	"\x05token\x18\x02 \x01(\v2\x18.fedstore.v1.TokenRecordR\x05token\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12/\n" +
+	"\tcandidate\x18\x04 \x01(\v2\x11.fedstore.v1.SiteR\tcandidate\x12\x1c\n" +
+	"\tapprovals\x18\x05 \x03(\tR\tapprovals\x12\x1a\n" +
+	"\badmitted\x18\x06 \x01(\bR\badmitted\x126\n" +
+	"\x17required_approval_count\x18\a \x01(\rR\x15requiredApprovalCount\":\n" +
 	"\x13GetDirectoryRequest\x12#\n" +
-	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion2\x92\x01\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"r\n" +
+	"\x11InviteSiteRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12(\n" +
+	"\x10token_public_key\x18\x02 \x01(\fR\x0etokenPublicKey\x12\x1f\n" +
+	"\vlifetime_ns\x18\x03 \x01(\x03R\n" +
+	"lifetimeNs\"k\n" +
+	"\x0fJoinSiteRequest\x12/\n" +
+	"\tcandidate\x18\x01 \x01(\v2\x11.fedstore.v1.SiteR\tcandidate\x12'\n" +
+	"\x0ftoken_signature\x18\x02 \x01(\fR\x0etokenSignature\"\x82\x01\n" +
+	"\x10JoinSiteResponse\x128\n" +
+	"\tadmission\x18\x01 \x01(\v2\x1a.fedstore.v1.SiteAdmissionR\tadmission\x124\n" +
+	"\tdirectory\x18\x02 \x01(\v2\x16.fedstore.v1.DirectoryR\tdirectory\"3\n" +
+	"\x12ApproveSiteRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\"T\n" +
+	"\x16ListAdmissionsResponse\x12:\n" +
+	"\n" +
+	"admissions\x18\x01 \x03(\v2\x1a.fedstore.v1.SiteAdmissionR\n" +
+	"admissions\"!\n" +
+	"\vSiteRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"\x9e\x02\n" +
+	"\x11UpdateSiteRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12&\n" +
+	"\fpledge_bytes\x18\x02 \x01(\x04H\x00R\vpledgeBytes\x88\x01\x01\x12:\n" +
+	"\x17repair_bytes_per_second\x18\x03 \x01(\x04H\x01R\x14repairBytesPerSecond\x88\x01\x01\x12&\n" +
+	"\fcore_address\x18\x04 \x01(\tH\x02R\vcoreAddress\x88\x01\x01\x12+\n" +
+	"\x11gateway_addresses\x18\x05 \x03(\tR\x10gatewayAddressesB\x0f\n" +
+	"\r_pledge_bytesB\x1a\n" +
+	"\x18_repair_bytes_per_secondB\x0f\n" +
+	"\r_core_address\"d\n" +
+	"\x12BookAbsenceRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x19\n" +
+	"\bstart_ns\x18\x02 \x01(\x03R\astartNs\x12\x1f\n" +
+	"\vduration_ns\x18\x03 \x01(\x03R\n" +
+	"durationNs\"o\n" +
+	"\x0eAddUserRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
+	"\x10token_public_key\x18\x02 \x01(\fR\x0etokenPublicKey\x12\x1f\n" +
+	"\vlifetime_ns\x18\x03 \x01(\x03R\n" +
+	"lifetimeNs\"s\n" +
+	"\x16SetUserDisabledRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bdisabled\x18\x02 \x01(\bR\bdisabled\x12)\n" +
+	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\"$\n" +
+	"\x0eGetUserRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"p\n" +
+	"\x12RedeemTokenRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12'\n" +
+	"\x0ftoken_signature\x18\x03 \x01(\fR\x0etokenSignature\"M\n" +
+	"\x18RegisterPublisherRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"owner_name\x18\x02 \x01(\tR\townerName2\xd6\t\n" +
 	"\n" +
 	"Membership\x12H\n" +
 	"\fGetDirectory\x12 .fedstore.v1.GetDirectoryRequest\x1a\x16.fedstore.v1.Directory\x12:\n" +
-	"\fGetPublisher\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.PublisherB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
+	"\fGetPublisher\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.Publisher\x12G\n" +
+	"\bJoinSite\x12\x1c.fedstore.v1.JoinSiteRequest\x1a\x1d.fedstore.v1.JoinSiteResponse\x128\n" +
+	"\n" +
+	"ReturnSite\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.Directory\x12H\n" +
+	"\n" +
+	"InviteSite\x12\x1e.fedstore.v1.InviteSiteRequest\x1a\x1a.fedstore.v1.SiteAdmission\x12J\n" +
+	"\vApproveSite\x12\x1f.fedstore.v1.ApproveSiteRequest\x1a\x1a.fedstore.v1.SiteAdmission\x12I\n" +
+	"\x0eListAdmissions\x12\x12.fedstore.v1.Empty\x1a#.fedstore.v1.ListAdmissionsResponse\x12C\n" +
+	"\x0fDeclareSiteLost\x12\x18.fedstore.v1.SiteRequest\x1a\x16.fedstore.v1.Directory\x12D\n" +
+	"\n" +
+	"UpdateSite\x12\x1e.fedstore.v1.UpdateSiteRequest\x1a\x16.fedstore.v1.Directory\x12F\n" +
+	"\vBookAbsence\x12\x1f.fedstore.v1.BookAbsenceRequest\x1a\x16.fedstore.v1.Directory\x12>\n" +
+	"\n" +
+	"ResumeSite\x12\x18.fedstore.v1.SiteRequest\x1a\x16.fedstore.v1.Directory\x12=\n" +
+	"\tLeaveSite\x12\x18.fedstore.v1.SiteRequest\x1a\x16.fedstore.v1.Directory\x129\n" +
+	"\aAddUser\x12\x1b.fedstore.v1.AddUserRequest\x1a\x11.fedstore.v1.User\x12I\n" +
+	"\x0fSetUserDisabled\x12#.fedstore.v1.SetUserDisabledRequest\x1a\x11.fedstore.v1.User\x124\n" +
+	"\tListUsers\x12\x12.fedstore.v1.Empty\x1a\x11.fedstore.v1.User0\x01\x129\n" +
+	"\aGetUser\x12\x1b.fedstore.v1.GetUserRequest\x1a\x11.fedstore.v1.User\x12A\n" +
+	"\vRedeemToken\x12\x1f.fedstore.v1.RedeemTokenRequest\x1a\x11.fedstore.v1.User\x12R\n" +
+	"\x11RegisterPublisher\x12%.fedstore.v1.RegisterPublisherRequest\x1a\x16.fedstore.v1.PublisherB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_membership_proto_rawDescOnce sync.Once
@@ -128,24 +1531,100 @@ func file_fedstore_v1_membership_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_membership_proto_rawDescData
 }
 
-var file_fedstore_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_fedstore_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_fedstore_v1_membership_proto_goTypes = []any{
-	(*MembershipCommand)(nil),   // 0: fedstore.v1.MembershipCommand
-	(*GetDirectoryRequest)(nil), // 1: fedstore.v1.GetDirectoryRequest
-	(*Empty)(nil),               // 2: fedstore.v1.Empty
-	(*Directory)(nil),           // 3: fedstore.v1.Directory
-	(*Publisher)(nil),           // 4: fedstore.v1.Publisher
+	(*MembershipCommand)(nil),        // 0: fedstore.v1.MembershipCommand
+	(*SetSiteStateCommand)(nil),      // 1: fedstore.v1.SetSiteStateCommand
+	(*SetVotersCommand)(nil),         // 2: fedstore.v1.SetVotersCommand
+	(*TokenRecord)(nil),              // 3: fedstore.v1.TokenRecord
+	(*SiteAdmission)(nil),            // 4: fedstore.v1.SiteAdmission
+	(*GetDirectoryRequest)(nil),      // 5: fedstore.v1.GetDirectoryRequest
+	(*InviteSiteRequest)(nil),        // 6: fedstore.v1.InviteSiteRequest
+	(*JoinSiteRequest)(nil),          // 7: fedstore.v1.JoinSiteRequest
+	(*JoinSiteResponse)(nil),         // 8: fedstore.v1.JoinSiteResponse
+	(*ApproveSiteRequest)(nil),       // 9: fedstore.v1.ApproveSiteRequest
+	(*ListAdmissionsResponse)(nil),   // 10: fedstore.v1.ListAdmissionsResponse
+	(*SiteRequest)(nil),              // 11: fedstore.v1.SiteRequest
+	(*UpdateSiteRequest)(nil),        // 12: fedstore.v1.UpdateSiteRequest
+	(*BookAbsenceRequest)(nil),       // 13: fedstore.v1.BookAbsenceRequest
+	(*AddUserRequest)(nil),           // 14: fedstore.v1.AddUserRequest
+	(*SetUserDisabledRequest)(nil),   // 15: fedstore.v1.SetUserDisabledRequest
+	(*GetUserRequest)(nil),           // 16: fedstore.v1.GetUserRequest
+	(*RedeemTokenRequest)(nil),       // 17: fedstore.v1.RedeemTokenRequest
+	(*RegisterPublisherRequest)(nil), // 18: fedstore.v1.RegisterPublisherRequest
+	(*Directory)(nil),                // 19: fedstore.v1.Directory
+	(SiteState)(0),                   // 20: fedstore.v1.SiteState
+	(*Site)(nil),                     // 21: fedstore.v1.Site
+	(*Empty)(nil),                    // 22: fedstore.v1.Empty
+	(*Publisher)(nil),                // 23: fedstore.v1.Publisher
+	(*User)(nil),                     // 24: fedstore.v1.User
 }
 var file_fedstore_v1_membership_proto_depIdxs = []int32{
-	1, // 0: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
-	2, // 1: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
-	3, // 2: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
-	4, // 3: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	19, // 0: fedstore.v1.MembershipCommand.create_federation:type_name -> fedstore.v1.Directory
+	6,  // 1: fedstore.v1.MembershipCommand.invite_site:type_name -> fedstore.v1.InviteSiteRequest
+	7,  // 2: fedstore.v1.MembershipCommand.join_site:type_name -> fedstore.v1.JoinSiteRequest
+	9,  // 3: fedstore.v1.MembershipCommand.approve_site:type_name -> fedstore.v1.ApproveSiteRequest
+	12, // 4: fedstore.v1.MembershipCommand.update_site:type_name -> fedstore.v1.UpdateSiteRequest
+	13, // 5: fedstore.v1.MembershipCommand.book_absence:type_name -> fedstore.v1.BookAbsenceRequest
+	11, // 6: fedstore.v1.MembershipCommand.resume_site:type_name -> fedstore.v1.SiteRequest
+	11, // 7: fedstore.v1.MembershipCommand.leave_site:type_name -> fedstore.v1.SiteRequest
+	11, // 8: fedstore.v1.MembershipCommand.declare_site_lost:type_name -> fedstore.v1.SiteRequest
+	11, // 9: fedstore.v1.MembershipCommand.complete_leave:type_name -> fedstore.v1.SiteRequest
+	1,  // 10: fedstore.v1.MembershipCommand.set_site_state:type_name -> fedstore.v1.SetSiteStateCommand
+	2,  // 11: fedstore.v1.MembershipCommand.set_voters:type_name -> fedstore.v1.SetVotersCommand
+	14, // 12: fedstore.v1.MembershipCommand.add_user:type_name -> fedstore.v1.AddUserRequest
+	15, // 13: fedstore.v1.MembershipCommand.set_user_disabled:type_name -> fedstore.v1.SetUserDisabledRequest
+	17, // 14: fedstore.v1.MembershipCommand.redeem_token:type_name -> fedstore.v1.RedeemTokenRequest
+	18, // 15: fedstore.v1.MembershipCommand.register_publisher:type_name -> fedstore.v1.RegisterPublisherRequest
+	20, // 16: fedstore.v1.SetSiteStateCommand.expected_state:type_name -> fedstore.v1.SiteState
+	20, // 17: fedstore.v1.SetSiteStateCommand.state:type_name -> fedstore.v1.SiteState
+	3,  // 18: fedstore.v1.SiteAdmission.token:type_name -> fedstore.v1.TokenRecord
+	21, // 19: fedstore.v1.SiteAdmission.candidate:type_name -> fedstore.v1.Site
+	21, // 20: fedstore.v1.JoinSiteRequest.candidate:type_name -> fedstore.v1.Site
+	4,  // 21: fedstore.v1.JoinSiteResponse.admission:type_name -> fedstore.v1.SiteAdmission
+	19, // 22: fedstore.v1.JoinSiteResponse.directory:type_name -> fedstore.v1.Directory
+	4,  // 23: fedstore.v1.ListAdmissionsResponse.admissions:type_name -> fedstore.v1.SiteAdmission
+	5,  // 24: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
+	22, // 25: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
+	7,  // 26: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
+	22, // 27: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
+	6,  // 28: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
+	9,  // 29: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
+	22, // 30: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
+	11, // 31: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
+	12, // 32: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
+	13, // 33: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
+	11, // 34: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
+	11, // 35: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
+	14, // 36: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
+	15, // 37: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
+	22, // 38: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
+	16, // 39: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
+	17, // 40: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
+	18, // 41: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
+	19, // 42: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
+	23, // 43: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
+	8,  // 44: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
+	19, // 45: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
+	4,  // 46: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
+	4,  // 47: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
+	10, // 48: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
+	19, // 49: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
+	19, // 50: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
+	19, // 51: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
+	19, // 52: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
+	19, // 53: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
+	24, // 54: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
+	24, // 55: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
+	24, // 56: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
+	24, // 57: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
+	24, // 58: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
+	23, // 59: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
+	42, // [42:60] is the sub-list for method output_type
+	24, // [24:42] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_membership_proto_init() }
@@ -155,13 +1634,32 @@ func file_fedstore_v1_membership_proto_init() {
 	}
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_directory_proto_init()
+	file_fedstore_v1_membership_proto_msgTypes[0].OneofWrappers = []any{
+		(*MembershipCommand_CreateFederation)(nil),
+		(*MembershipCommand_InviteSite)(nil),
+		(*MembershipCommand_JoinSite)(nil),
+		(*MembershipCommand_ApproveSite)(nil),
+		(*MembershipCommand_UpdateSite)(nil),
+		(*MembershipCommand_BookAbsence)(nil),
+		(*MembershipCommand_ResumeSite)(nil),
+		(*MembershipCommand_LeaveSite)(nil),
+		(*MembershipCommand_DeclareSiteLost)(nil),
+		(*MembershipCommand_CompleteLeave)(nil),
+		(*MembershipCommand_SetSiteState)(nil),
+		(*MembershipCommand_SetVoters)(nil),
+		(*MembershipCommand_AddUser)(nil),
+		(*MembershipCommand_SetUserDisabled)(nil),
+		(*MembershipCommand_RedeemToken)(nil),
+		(*MembershipCommand_RegisterPublisher)(nil),
+	}
+	file_fedstore_v1_membership_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_membership_proto_rawDesc), len(file_fedstore_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,19 +19,60 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Membership_GetDirectory_FullMethodName = "/fedstore.v1.Membership/GetDirectory"
-	Membership_GetPublisher_FullMethodName = "/fedstore.v1.Membership/GetPublisher"
+	Membership_GetDirectory_FullMethodName      = "/fedstore.v1.Membership/GetDirectory"
+	Membership_GetPublisher_FullMethodName      = "/fedstore.v1.Membership/GetPublisher"
+	Membership_JoinSite_FullMethodName          = "/fedstore.v1.Membership/JoinSite"
+	Membership_ReturnSite_FullMethodName        = "/fedstore.v1.Membership/ReturnSite"
+	Membership_InviteSite_FullMethodName        = "/fedstore.v1.Membership/InviteSite"
+	Membership_ApproveSite_FullMethodName       = "/fedstore.v1.Membership/ApproveSite"
+	Membership_ListAdmissions_FullMethodName    = "/fedstore.v1.Membership/ListAdmissions"
+	Membership_DeclareSiteLost_FullMethodName   = "/fedstore.v1.Membership/DeclareSiteLost"
+	Membership_UpdateSite_FullMethodName        = "/fedstore.v1.Membership/UpdateSite"
+	Membership_BookAbsence_FullMethodName       = "/fedstore.v1.Membership/BookAbsence"
+	Membership_ResumeSite_FullMethodName        = "/fedstore.v1.Membership/ResumeSite"
+	Membership_LeaveSite_FullMethodName         = "/fedstore.v1.Membership/LeaveSite"
+	Membership_AddUser_FullMethodName           = "/fedstore.v1.Membership/AddUser"
+	Membership_SetUserDisabled_FullMethodName   = "/fedstore.v1.Membership/SetUserDisabled"
+	Membership_ListUsers_FullMethodName         = "/fedstore.v1.Membership/ListUsers"
+	Membership_GetUser_FullMethodName           = "/fedstore.v1.Membership/GetUser"
+	Membership_RedeemToken_FullMethodName       = "/fedstore.v1.Membership/RedeemToken"
+	Membership_RegisterPublisher_FullMethodName = "/fedstore.v1.Membership/RegisterPublisher"
 )
 
 // MembershipClient is the client API for Membership service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Membership is served by every core.
+// Membership is served by every core. A call that changes a site returns the new directory.
 type MembershipClient interface {
+	// For every role, also at a lost site.
 	GetDirectory(ctx context.Context, in *GetDirectoryRequest, opts ...grpc.CallOption) (*Directory, error)
 	// GetPublisher returns the record of the calling agent.
 	GetPublisher(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Publisher, error)
+	// Public: the invitation authenticates the request.
+	JoinSite(ctx context.Context, in *JoinSiteRequest, opts ...grpc.CallOption) (*JoinSiteResponse, error)
+	// For the core of a site whose grace period has passed.
+	ReturnSite(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Directory, error)
+	// For administrators of any site.
+	InviteSite(ctx context.Context, in *InviteSiteRequest, opts ...grpc.CallOption) (*SiteAdmission, error)
+	ApproveSite(ctx context.Context, in *ApproveSiteRequest, opts ...grpc.CallOption) (*SiteAdmission, error)
+	// ListAdmissions returns the invitations and requests that are not yet admitted.
+	ListAdmissions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ListAdmissionsResponse, error)
+	// DeclareSiteLost requires a site that is unreachable, and waits for the failure detector.
+	DeclareSiteLost(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*Directory, error)
+	// For the site's own administrators.
+	UpdateSite(ctx context.Context, in *UpdateSiteRequest, opts ...grpc.CallOption) (*Directory, error)
+	BookAbsence(ctx context.Context, in *BookAbsenceRequest, opts ...grpc.CallOption) (*Directory, error)
+	// ResumeSite cancels an absence or a request to leave, and readmits a lost site.
+	ResumeSite(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*Directory, error)
+	LeaveSite(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*Directory, error)
+	AddUser(ctx context.Context, in *AddUserRequest, opts ...grpc.CallOption) (*User, error)
+	SetUserDisabled(ctx context.Context, in *SetUserDisabledRequest, opts ...grpc.CallOption) (*User, error)
+	ListUsers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[User], error)
+	// For the site's own gateways; GetUser also for its administrators. All are linearizable.
+	GetUser(ctx context.Context, in *GetUserRequest, opts ...grpc.CallOption) (*User, error)
+	RedeemToken(ctx context.Context, in *RedeemTokenRequest, opts ...grpc.CallOption) (*User, error)
+	RegisterPublisher(ctx context.Context, in *RegisterPublisherRequest, opts ...grpc.CallOption) (*Publisher, error)
 }
 
 type membershipClient struct {
@@ -62,15 +103,209 @@ func (c *membershipClient) GetPublisher(ctx context.Context, in *Empty, opts ...
 	return out, nil
 }
 
+func (c *membershipClient) JoinSite(ctx context.Context, in *JoinSiteRequest, opts ...grpc.CallOption) (*JoinSiteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(JoinSiteResponse)
+	err := c.cc.Invoke(ctx, Membership_JoinSite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) ReturnSite(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Directory, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Directory)
+	err := c.cc.Invoke(ctx, Membership_ReturnSite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) InviteSite(ctx context.Context, in *InviteSiteRequest, opts ...grpc.CallOption) (*SiteAdmission, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SiteAdmission)
+	err := c.cc.Invoke(ctx, Membership_InviteSite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) ApproveSite(ctx context.Context, in *ApproveSiteRequest, opts ...grpc.CallOption) (*SiteAdmission, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SiteAdmission)
+	err := c.cc.Invoke(ctx, Membership_ApproveSite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) ListAdmissions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ListAdmissionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListAdmissionsResponse)
+	err := c.cc.Invoke(ctx, Membership_ListAdmissions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) DeclareSiteLost(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*Directory, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Directory)
+	err := c.cc.Invoke(ctx, Membership_DeclareSiteLost_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) UpdateSite(ctx context.Context, in *UpdateSiteRequest, opts ...grpc.CallOption) (*Directory, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Directory)
+	err := c.cc.Invoke(ctx, Membership_UpdateSite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) BookAbsence(ctx context.Context, in *BookAbsenceRequest, opts ...grpc.CallOption) (*Directory, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Directory)
+	err := c.cc.Invoke(ctx, Membership_BookAbsence_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) ResumeSite(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*Directory, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Directory)
+	err := c.cc.Invoke(ctx, Membership_ResumeSite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) LeaveSite(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*Directory, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Directory)
+	err := c.cc.Invoke(ctx, Membership_LeaveSite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) AddUser(ctx context.Context, in *AddUserRequest, opts ...grpc.CallOption) (*User, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(User)
+	err := c.cc.Invoke(ctx, Membership_AddUser_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) SetUserDisabled(ctx context.Context, in *SetUserDisabledRequest, opts ...grpc.CallOption) (*User, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(User)
+	err := c.cc.Invoke(ctx, Membership_SetUserDisabled_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) ListUsers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[User], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Membership_ServiceDesc.Streams[0], Membership_ListUsers_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Empty, User]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Membership_ListUsersClient = grpc.ServerStreamingClient[User]
+
+func (c *membershipClient) GetUser(ctx context.Context, in *GetUserRequest, opts ...grpc.CallOption) (*User, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(User)
+	err := c.cc.Invoke(ctx, Membership_GetUser_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) RedeemToken(ctx context.Context, in *RedeemTokenRequest, opts ...grpc.CallOption) (*User, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(User)
+	err := c.cc.Invoke(ctx, Membership_RedeemToken_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) RegisterPublisher(ctx context.Context, in *RegisterPublisherRequest, opts ...grpc.CallOption) (*Publisher, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Publisher)
+	err := c.cc.Invoke(ctx, Membership_RegisterPublisher_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MembershipServer is the server API for Membership service.
 // All implementations must embed UnimplementedMembershipServer
 // for forward compatibility.
 //
-// Membership is served by every core.
+// Membership is served by every core. A call that changes a site returns the new directory.
 type MembershipServer interface {
+	// For every role, also at a lost site.
 	GetDirectory(context.Context, *GetDirectoryRequest) (*Directory, error)
 	// GetPublisher returns the record of the calling agent.
 	GetPublisher(context.Context, *Empty) (*Publisher, error)
+	// Public: the invitation authenticates the request.
+	JoinSite(context.Context, *JoinSiteRequest) (*JoinSiteResponse, error)
+	// For the core of a site whose grace period has passed.
+	ReturnSite(context.Context, *Empty) (*Directory, error)
+	// For administrators of any site.
+	InviteSite(context.Context, *InviteSiteRequest) (*SiteAdmission, error)
+	ApproveSite(context.Context, *ApproveSiteRequest) (*SiteAdmission, error)
+	// ListAdmissions returns the invitations and requests that are not yet admitted.
+	ListAdmissions(context.Context, *Empty) (*ListAdmissionsResponse, error)
+	// DeclareSiteLost requires a site that is unreachable, and waits for the failure detector.
+	DeclareSiteLost(context.Context, *SiteRequest) (*Directory, error)
+	// For the site's own administrators.
+	UpdateSite(context.Context, *UpdateSiteRequest) (*Directory, error)
+	BookAbsence(context.Context, *BookAbsenceRequest) (*Directory, error)
+	// ResumeSite cancels an absence or a request to leave, and readmits a lost site.
+	ResumeSite(context.Context, *SiteRequest) (*Directory, error)
+	LeaveSite(context.Context, *SiteRequest) (*Directory, error)
+	AddUser(context.Context, *AddUserRequest) (*User, error)
+	SetUserDisabled(context.Context, *SetUserDisabledRequest) (*User, error)
+	ListUsers(*Empty, grpc.ServerStreamingServer[User]) error
+	// For the site's own gateways; GetUser also for its administrators. All are linearizable.
+	GetUser(context.Context, *GetUserRequest) (*User, error)
+	RedeemToken(context.Context, *RedeemTokenRequest) (*User, error)
+	RegisterPublisher(context.Context, *RegisterPublisherRequest) (*Publisher, error)
 	mustEmbedUnimplementedMembershipServer()
 }
 
@@ -86,6 +321,54 @@ func (UnimplementedMembershipServer) GetDirectory(context.Context, *GetDirectory
 }
 func (UnimplementedMembershipServer) GetPublisher(context.Context, *Empty) (*Publisher, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetPublisher not implemented")
+}
+func (UnimplementedMembershipServer) JoinSite(context.Context, *JoinSiteRequest) (*JoinSiteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method JoinSite not implemented")
+}
+func (UnimplementedMembershipServer) ReturnSite(context.Context, *Empty) (*Directory, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReturnSite not implemented")
+}
+func (UnimplementedMembershipServer) InviteSite(context.Context, *InviteSiteRequest) (*SiteAdmission, error) {
+	return nil, status.Error(codes.Unimplemented, "method InviteSite not implemented")
+}
+func (UnimplementedMembershipServer) ApproveSite(context.Context, *ApproveSiteRequest) (*SiteAdmission, error) {
+	return nil, status.Error(codes.Unimplemented, "method ApproveSite not implemented")
+}
+func (UnimplementedMembershipServer) ListAdmissions(context.Context, *Empty) (*ListAdmissionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListAdmissions not implemented")
+}
+func (UnimplementedMembershipServer) DeclareSiteLost(context.Context, *SiteRequest) (*Directory, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeclareSiteLost not implemented")
+}
+func (UnimplementedMembershipServer) UpdateSite(context.Context, *UpdateSiteRequest) (*Directory, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateSite not implemented")
+}
+func (UnimplementedMembershipServer) BookAbsence(context.Context, *BookAbsenceRequest) (*Directory, error) {
+	return nil, status.Error(codes.Unimplemented, "method BookAbsence not implemented")
+}
+func (UnimplementedMembershipServer) ResumeSite(context.Context, *SiteRequest) (*Directory, error) {
+	return nil, status.Error(codes.Unimplemented, "method ResumeSite not implemented")
+}
+func (UnimplementedMembershipServer) LeaveSite(context.Context, *SiteRequest) (*Directory, error) {
+	return nil, status.Error(codes.Unimplemented, "method LeaveSite not implemented")
+}
+func (UnimplementedMembershipServer) AddUser(context.Context, *AddUserRequest) (*User, error) {
+	return nil, status.Error(codes.Unimplemented, "method AddUser not implemented")
+}
+func (UnimplementedMembershipServer) SetUserDisabled(context.Context, *SetUserDisabledRequest) (*User, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetUserDisabled not implemented")
+}
+func (UnimplementedMembershipServer) ListUsers(*Empty, grpc.ServerStreamingServer[User]) error {
+	return status.Error(codes.Unimplemented, "method ListUsers not implemented")
+}
+func (UnimplementedMembershipServer) GetUser(context.Context, *GetUserRequest) (*User, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetUser not implemented")
+}
+func (UnimplementedMembershipServer) RedeemToken(context.Context, *RedeemTokenRequest) (*User, error) {
+	return nil, status.Error(codes.Unimplemented, "method RedeemToken not implemented")
+}
+func (UnimplementedMembershipServer) RegisterPublisher(context.Context, *RegisterPublisherRequest) (*Publisher, error) {
+	return nil, status.Error(codes.Unimplemented, "method RegisterPublisher not implemented")
 }
 func (UnimplementedMembershipServer) mustEmbedUnimplementedMembershipServer() {}
 func (UnimplementedMembershipServer) testEmbeddedByValue()                    {}
@@ -144,6 +427,287 @@ func _Membership_GetPublisher_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Membership_JoinSite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(JoinSiteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).JoinSite(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_JoinSite_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).JoinSite(ctx, req.(*JoinSiteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_ReturnSite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).ReturnSite(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_ReturnSite_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).ReturnSite(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_InviteSite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InviteSiteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).InviteSite(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_InviteSite_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).InviteSite(ctx, req.(*InviteSiteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_ApproveSite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ApproveSiteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).ApproveSite(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_ApproveSite_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).ApproveSite(ctx, req.(*ApproveSiteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_ListAdmissions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).ListAdmissions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_ListAdmissions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).ListAdmissions(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_DeclareSiteLost_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SiteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).DeclareSiteLost(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_DeclareSiteLost_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).DeclareSiteLost(ctx, req.(*SiteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_UpdateSite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateSiteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).UpdateSite(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_UpdateSite_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).UpdateSite(ctx, req.(*UpdateSiteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_BookAbsence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BookAbsenceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).BookAbsence(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_BookAbsence_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).BookAbsence(ctx, req.(*BookAbsenceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_ResumeSite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SiteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).ResumeSite(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_ResumeSite_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).ResumeSite(ctx, req.(*SiteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_LeaveSite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SiteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).LeaveSite(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_LeaveSite_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).LeaveSite(ctx, req.(*SiteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_AddUser_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AddUserRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).AddUser(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_AddUser_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).AddUser(ctx, req.(*AddUserRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_SetUserDisabled_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetUserDisabledRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).SetUserDisabled(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_SetUserDisabled_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).SetUserDisabled(ctx, req.(*SetUserDisabledRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_ListUsers_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(Empty)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(MembershipServer).ListUsers(m, &grpc.GenericServerStream[Empty, User]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Membership_ListUsersServer = grpc.ServerStreamingServer[User]
+
+func _Membership_GetUser_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetUserRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).GetUser(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_GetUser_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).GetUser(ctx, req.(*GetUserRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_RedeemToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RedeemTokenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).RedeemToken(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_RedeemToken_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).RedeemToken(ctx, req.(*RedeemTokenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_RegisterPublisher_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RegisterPublisherRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).RegisterPublisher(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_RegisterPublisher_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).RegisterPublisher(ctx, req.(*RegisterPublisherRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Membership_ServiceDesc is the grpc.ServiceDesc for Membership service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -159,7 +723,73 @@ var Membership_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "GetPublisher",
 			Handler:    _Membership_GetPublisher_Handler,
 		},
+		{
+			MethodName: "JoinSite",
+			Handler:    _Membership_JoinSite_Handler,
+		},
+		{
+			MethodName: "ReturnSite",
+			Handler:    _Membership_ReturnSite_Handler,
+		},
+		{
+			MethodName: "InviteSite",
+			Handler:    _Membership_InviteSite_Handler,
+		},
+		{
+			MethodName: "ApproveSite",
+			Handler:    _Membership_ApproveSite_Handler,
+		},
+		{
+			MethodName: "ListAdmissions",
+			Handler:    _Membership_ListAdmissions_Handler,
+		},
+		{
+			MethodName: "DeclareSiteLost",
+			Handler:    _Membership_DeclareSiteLost_Handler,
+		},
+		{
+			MethodName: "UpdateSite",
+			Handler:    _Membership_UpdateSite_Handler,
+		},
+		{
+			MethodName: "BookAbsence",
+			Handler:    _Membership_BookAbsence_Handler,
+		},
+		{
+			MethodName: "ResumeSite",
+			Handler:    _Membership_ResumeSite_Handler,
+		},
+		{
+			MethodName: "LeaveSite",
+			Handler:    _Membership_LeaveSite_Handler,
+		},
+		{
+			MethodName: "AddUser",
+			Handler:    _Membership_AddUser_Handler,
+		},
+		{
+			MethodName: "SetUserDisabled",
+			Handler:    _Membership_SetUserDisabled_Handler,
+		},
+		{
+			MethodName: "GetUser",
+			Handler:    _Membership_GetUser_Handler,
+		},
+		{
+			MethodName: "RedeemToken",
+			Handler:    _Membership_RedeemToken_Handler,
+		},
+		{
+			MethodName: "RegisterPublisher",
+			Handler:    _Membership_RegisterPublisher_Handler,
+		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ListUsers",
+			Handler:       _Membership_ListUsers_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "fedstore/v1/membership.proto",
 }
