@@ -40,6 +40,11 @@ func ListPageIDs(size uint64) iter.Seq[PageID] {
 	}
 }
 
+// HasPage reports whether the block tree of a file of size bytes has page id.
+func HasPage(size uint64, id PageID) bool {
+	return int(id.Tier) < getTierCount(size) && id.Index < getPageCount(size, int(id.Tier))
+}
+
 func getTierCount(size uint64) int {
 	return (GetProofSize(size)/HashSize + pageLevelCount - 1) / pageLevelCount
 }

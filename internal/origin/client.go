@@ -12,13 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/transport"
 )
 
-// Read requests runs of blocks from the agent at target. It calls visit for each block, in the
-// order of the request and on the calling goroutine; data is verified, and valid during the call.
-// It calls fail at most once per run, possibly after some of its blocks, and continues with the
-// next run.
-//
-// If Read returns nil, every run was completed or failed. An error of visit is returned unchanged,
-// and an interrupted response is errcode.Unavailable.
+// Read sends request to the agent at target, and decodes the response as ReadResponse does.
 func Read(ctx context.Context, dialer *transport.Dialer, target transport.Target, request *pb.ReadOriginRequest,
 	visit func(runIndex int, blockIndex uint64, data []byte) error, fail func(runIndex int, err error)) error {
 	if err := validateRequest(request); err != nil {
@@ -36,5 +30,5 @@ func Read(ctx context.Context, dialer *transport.Dialer, target transport.Target
 		return err
 	}
 	defer body.Close()
-	return (&responseReader{runs: request.Runs, visit: visit, fail: fail}).readResponse(body)
+	return ReadResponse(body, request, visit, fail)
 }

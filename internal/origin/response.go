@@ -11,6 +11,17 @@ import (
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
+// ReadResponse decodes the response to request. It calls visit for each block, in the order of the
+// request; data is verified, and valid during the call. It calls fail at most once per run, possibly
+// after some of its blocks, and continues with the next run.
+//
+// If it returns nil, every run was completed or failed. An error of visit is returned unchanged, and
+// an interrupted response is errcode.Unavailable.
+func ReadResponse(body io.Reader, request *pb.ReadOriginRequest,
+	visit func(runIndex int, blockIndex uint64, data []byte) error, fail func(runIndex int, err error)) error {
+	return (&responseReader{runs: request.Runs, visit: visit, fail: fail}).readResponse(body)
+}
+
 // responseReader decodes and verifies a response.
 type responseReader struct {
 	runs  []*pb.BlockRun

@@ -1,0 +1,28 @@
+//go:build !linux
+
+package dataset
+
+import (
+	"fmt"
+	"runtime"
+)
+
+var errUnsupported = fmt.Errorf("an agent needs Linux, not %s", runtime.GOOS)
+
+// Directory and File let the client build on this system. Neither can be opened.
+type (
+	Directory struct{}
+	File      int
+)
+
+func openAbsolute(string) (*Directory, error)               { return nil, errUnsupported }
+func (*Directory) Close()                                   {}
+func (*Directory) OpenDirectory(string) (*Directory, error) { return nil, errUnsupported }
+func (*Directory) OpenFile(string) (File, error)            { return 0, errUnsupported }
+func (*Directory) GetStat(string) (Stat, error)             { return Stat{}, errUnsupported }
+func (*Directory) ReadLink(string) ([]byte, error)          { return nil, errUnsupported }
+func (*Directory) IsMountPoint() (bool, error)              { return false, errUnsupported }
+func (*Directory) ListEntries(func([]Entry) bool) error     { return errUnsupported }
+func (File) GetStat() (Stat, error)                         { return Stat{}, errUnsupported }
+func (File) ReadAt([]byte, int64) (int, error)              { return 0, errUnsupported }
+func (File) Close() error                                   { return errUnsupported }

@@ -1,0 +1,285 @@
+// Package scan finds the differences between a directory tree and its records in the stat cache.
+//
+// A scan has two parallel passes over one snapshot of the records. The first examines every
+// recorded path, and the second lists the directories for paths without a record. So each path is
+// handled once, and memory depends on neither the number of files nor the size of a directory.
+//
+// A deletion needs proof of absence. An error, or a file system that may be unmounted, leaves the
+// records as they are and is reported.
+package scan
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/internal/agent/dataset"
+	"github.com/fedstore/fedstore/internal/agent/statcache"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/names"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+const (
+	// chunkPathCount is the number of paths in one unit of parallel work.
+	chunkPathCount = 128
+	// minWorkerCount hides the latency of cold disks and network file systems on small machines.
+	minWorkerCount = 16
+	// maxReportedDirectoryCount bounds the memory that keeps a directory from being reported twice.
+	maxReportedDirectoryCount = 1 << 16
+)
+
+// Counts are the running totals of a scan. Directories are not counted as files or changes.
+type Counts struct {
+	FileCount, TotalBytes, ChangedCount, SkippedCount, HashedBytes atomic.Uint64
+}
+
+// Job describes a scan. Its functions are called concurrently.
+type Job struct {
+	Root   *dataset.Directory
+	Filter *dataset.Filter
+	// Cache must equal the index, and have no other writer of records during the scan.
+	Cache statcache.Collection
+	// DryRun counts changes without storing or submitting them.
+	DryRun bool
+	// ConfirmDeletions treats absent files as deleted even where a file system may be unmounted.
+	ConfirmDeletions bool
+
+	Counts *Counts
+	// WorkCount grows with all work.
+	WorkCount *atomic.Uint64
+	// Submit sends changes to the index, and stores them in Cache once they are committed.
+	Submit func(context.Context, []statcache.Change) error
+	// ReportFailure names a path that could not be examined.
+	ReportFailure func(path string, err error)
+	// ReportUnstable names a file that was skipped because it is being written.
+	ReportUnstable func(path string)
+}
+
+type scanner struct {
+	Job
+	// mountPoints are the directories that were mount points in earlier scans.
+	mountPoints []string
+	// isRecheck hashes files even if their metadata is unchanged.
+	isRecheck bool
+
+	snapshot *statcache.Snapshot
+	workers  *errgroup.Group
+
+	mutex               sync.Mutex
+	reportedDirectories map[string]bool
+}
+
+// ScanTree submits all differences.
+func ScanTree(ctx context.Context, job Job) error {
+	s, err := newScanner(job)
+	if err != nil {
+		return err
+	}
+	defer s.snapshot.Close()
+	if err := s.runPass(ctx, s.examineRecords); err != nil {
+		return err
+	}
+	return s.runPass(ctx, func(ctx context.Context) error { return s.walkDirectory(ctx, "") })
+}
+
+// RecheckPaths hashes the files at distinct paths again, whatever their metadata, and submits the
+// differences.
+func RecheckPaths(ctx context.Context, job Job, paths []string) error {
+	s, err := newScanner(job)
+	if err != nil {
+		return err
+	}
+	defer s.snapshot.Close()
+	s.isRecheck = true
+	examiner := examiner{scanner: s}
+	defer examiner.closeDirectory()
+	for _, path := range paths {
+		record, err := s.Cache.GetRecord(path)
+		if err != nil {
+			return err
+		}
+		if err := examiner.examinePath(ctx, path, record); err != nil {
+			return err
+		}
+	}
+	return examiner.flushResults(ctx)
+}
+
+func newScanner(job Job) (*scanner, error) {
+	s := &scanner{Job: job, reportedDirectories: map[string]bool{}, snapshot: job.Cache.OpenSnapshot()}
+	err := s.loadMountPoints()
+	if err == nil && !job.ConfirmDeletions {
+		err = s.checkRoot()
+	}
+	if err != nil {
+		s.snapshot.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// runPass calls produce, and waits for it and for the workers that it starts.
+func (s *scanner) runPass(ctx context.Context, produce func(context.Context) error) error {
+	s.workers, ctx = errgroup.WithContext(ctx)
+	s.workers.SetLimit(1 + max(minWorkerCount, runtime.GOMAXPROCS(0)))
+	s.workers.Go(func() error { return produce(ctx) })
+	return s.workers.Wait()
+}
+
+// runTask gives task to an idle worker, or else runs it itself, so that no queue can grow.
+func (s *scanner) runTask(task func() error) error {
+	if s.workers.TryGo(task) {
+		return nil
+	}
+	return task()
+}
+
+// examineRecords is the first pass.
+func (s *scanner) examineRecords(ctx context.Context) error {
+	chunk := make([]statcache.PathRecord, 0, chunkPathCount)
+	for record, err := range s.snapshot.ListRecords() {
+		if err != nil {
+			return err
+		}
+		if chunk = append(chunk, record); len(chunk) == chunkPathCount {
+			fullChunk := chunk
+			chunk = make([]statcache.PathRecord, 0, chunkPathCount)
+			s.workers.Go(func() error { return s.examineKnownPaths(ctx, fullChunk) })
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+		}
+	}
+	return s.examineKnownPaths(ctx, chunk)
+}
+
+func (s *scanner) examineKnownPaths(ctx context.Context, records []statcache.PathRecord) error {
+	examiner := examiner{scanner: s}
+	defer examiner.closeDirectory()
+	for i := range records {
+		if err := examiner.examinePath(ctx, records[i].Path, &records[i].Record); err != nil {
+			return err
+		}
+	}
+	return examiner.flushResults(ctx)
+}
+
+func (s *scanner) examineNewPaths(ctx context.Context, paths []string) error {
+	examiner := examiner{scanner: s}
+	defer examiner.closeDirectory()
+	for _, path := range paths {
+		if err := examiner.examinePath(ctx, path, nil); err != nil {
+			return err
+		}
+	}
+	return examiner.flushResults(ctx)
+}
+
+// walkDirectory is the second pass.
+func (s *scanner) walkDirectory(ctx context.Context, path string) error {
+	s.WorkCount.Add(1)
+	if err := ctx.Err(); err != nil || s.isDirectoryReported(path) || s.reportMissingMount(path) {
+		return err
+	}
+	directory, readErr := s.Root.OpenDirectory(path)
+	isEmpty := true
+	if readErr == nil {
+		defer directory.Close()
+		err := s.recordMountPoint(path, directory)
+		if err != nil {
+			return err
+		}
+		readErr = directory.ListEntries(func(entries []dataset.Entry) bool {
+			isEmpty = isEmpty && !s.hasIndexedEntry(path, entries)
+			err = s.runTask(func() error { return s.visitEntries(ctx, path, entries) })
+			return err == nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	switch {
+	case readErr != nil && path == "":
+		return errcode.New(errcode.Other, "list the published directory: %w", readErr)
+	case readErr != nil && !dataset.IsAbsent(readErr):
+		s.reportDirectory(path, wrapReadError("list directory", readErr))
+	case readErr == nil && isEmpty && path != "":
+		return s.examineUnknownPaths(ctx, []string{path})
+	}
+	return nil
+}
+
+func (s *scanner) visitEntries(ctx context.Context, directory string, entries []dataset.Entry) error {
+	s.WorkCount.Add(1)
+	paths := make([]string, 0, len(entries))
+	for _, entry := range entries {
+		path, isDirectory := dataset.JoinPath(directory, entry.Name), entry.Type == pb.EntryType_ENTRY_TYPE_DIRECTORY
+		switch {
+		case entry.Type == dataset.TypeSpecial || s.Filter.IsExcluded(path, isDirectory):
+			s.Counts.SkippedCount.Add(1)
+		case len(path) > names.MaxPathSize:
+			s.ReportFailure(path, errcode.New(errcode.Other, "the path has %d bytes; the maximum is %d", len(path), names.MaxPathSize))
+		case isDirectory:
+			if err := s.runTask(func() error { return s.walkDirectory(ctx, path) }); err != nil {
+				return err
+			}
+		default:
+			paths = append(paths, path)
+		}
+	}
+	if len(paths) == 0 {
+		return ctx.Err()
+	}
+	return s.examineUnknownPaths(ctx, paths)
+}
+
+// examineUnknownPaths examines those of paths that the first pass did not.
+func (s *scanner) examineUnknownPaths(ctx context.Context, paths []string) error {
+	slices.Sort(paths)
+	paths, err := s.snapshot.RemoveKnownPaths(paths)
+	if err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(paths, chunkPathCount) {
+		if err := s.runTask(func() error { return s.examineNewPaths(ctx, chunk) }); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// hasIndexedEntry reports whether entries keep their directory from being indexed as empty.
+func (s *scanner) hasIndexedEntry(directory string, entries []dataset.Entry) bool {
+	return slices.ContainsFunc(entries, func(entry dataset.Entry) bool {
+		return entry.Type != dataset.TypeSpecial &&
+			!s.Filter.IsExcluded(dataset.JoinPath(directory, entry.Name), entry.Type == pb.EntryType_ENTRY_TYPE_DIRECTORY)
+	})
+}
+
+// reportDirectory reports a failure once per directory, which the second pass then skips.
+func (s *scanner) reportDirectory(path string, err error) {
+	s.mutex.Lock()
+	isReported := s.reportedDirectories[path]
+	if len(s.reportedDirectories) < maxReportedDirectoryCount {
+		s.reportedDirectories[path] = true
+	}
+	s.mutex.Unlock()
+	if !isReported {
+		s.ReportFailure(path, err)
+	}
+}
+
+func (s *scanner) isDirectoryReported(path string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.reportedDirectories[path]
+}
+
+func wrapReadError(operation string, err error) error {
+	return errcode.New(errcode.Other, "%s: %w; the index keeps its previous state", operation, err)
+}

@@ -1,0 +1,77 @@
+package statcache
+
+import (
+	"bytes"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Snapshot is the records of a collection at one time. It is safe for concurrent use.
+type Snapshot struct {
+	collection Collection
+	snapshot   *pebble.Snapshot
+}
+
+// PathRecord is a record with its path.
+type PathRecord struct {
+	Path string
+	Record
+}
+
+// OpenSnapshot returns the current records, unaffected by later writes.
+func (c Collection) OpenSnapshot() *Snapshot {
+	return &Snapshot{collection: c, snapshot: c.database.db.NewSnapshot()}
+}
+
+// Close releases the snapshot.
+func (s *Snapshot) Close() { _ = s.snapshot.Close() }
+
+// ListRecords iterates over the records in byte order of path. An error ends the sequence.
+func (s *Snapshot) ListRecords() iter.Seq2[PathRecord, error] {
+	return func(yield func(PathRecord, error) bool) {
+		iterator, err := s.collection.newIterator(s.snapshot, keyRecord)
+		if err != nil {
+			yield(PathRecord{}, err)
+			return
+		}
+		defer iterator.Close()
+		for valid := iterator.First(); valid; valid = iterator.Next() {
+			var record Record
+			if record, err = decodeRecord(iterator.Value()); err != nil {
+				break
+			}
+			if !yield(PathRecord{string(iterator.Key()[keyPrefixSize:]), record}, nil) {
+				return
+			}
+		}
+		if err == nil {
+			err = iterator.Error()
+		}
+		if err != nil {
+			yield(PathRecord{}, s.collection.database.recordError(err))
+		}
+	}
+}
+
+// RemoveKnownPaths removes from sortedPaths, in place, those that have a record.
+func (s *Snapshot) RemoveKnownPaths(sortedPaths []string) ([]string, error) {
+	iterator, err := s.collection.newIterator(s.snapshot, keyRecord)
+	if err != nil {
+		return nil, err
+	}
+	defer iterator.Close()
+	unknownPaths, key, valid := sortedPaths[:0], s.collection.getKey(keyRecord, ""), false
+	for i, path := range sortedPaths {
+		key = append(key[:keyPrefixSize], path...)
+		if i == 0 || valid && bytes.Compare(iterator.Key(), key) < 0 {
+			valid = iterator.SeekGE(key)
+		}
+		if valid && bytes.Equal(iterator.Key(), key) {
+			valid = iterator.Next()
+		} else {
+			unknownPaths = append(unknownPaths, path)
+		}
+	}
+	return unknownPaths, s.collection.database.recordError(iterator.Error())
+}
