@@ -100,6 +100,60 @@ func (x *ReadGroupRequest) GetFile() *FileVersion {
 	return nil
 }
 
+// UploadStatus is the response of GET /v1/uploads/{stripe}, which only the uploader may call.
+type UploadStatus struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Bytes of the group stream that the store has written. At the group's size, it is syncing.
+	WrittenBytes  uint64 `protobuf:"varint,2,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadStatus) Reset() {
+	*x = UploadStatus{}
+	mi := &file_fedstore_v1_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadStatus) ProtoMessage() {}
+
+func (x *UploadStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadStatus.ProtoReflect.Descriptor instead.
+func (*UploadStatus) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UploadStatus) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *UploadStatus) GetWrittenBytes() uint64 {
+	if x != nil {
+		return x.WrittenBytes
+	}
+	return 0
+}
+
 var File_fedstore_v1_store_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_store_proto_rawDesc = "" +
@@ -111,7 +165,12 @@ const file_fedstore_v1_store_proto_rawDesc = "" +
 	"groupIndex\x12.\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x16.fedstore.v1.ByteRangeR\x06ranges\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12,\n" +
-	"\x04file\x18\x05 \x01(\v2\x18.fedstore.v1.FileVersionR\x04fileB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
+	"\x04file\x18\x05 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\"S\n" +
+	"\fUploadStatus\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12#\n" +
+	"\rwritten_bytes\x18\x02 \x01(\x04R\fwrittenBytesB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_store_proto_rawDescOnce sync.Once
@@ -125,15 +184,16 @@ func file_fedstore_v1_store_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_store_proto_rawDescData
 }
 
-var file_fedstore_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_fedstore_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_fedstore_v1_store_proto_goTypes = []any{
 	(*ReadGroupRequest)(nil), // 0: fedstore.v1.ReadGroupRequest
-	(*ByteRange)(nil),        // 1: fedstore.v1.ByteRange
-	(*FileVersion)(nil),      // 2: fedstore.v1.FileVersion
+	(*UploadStatus)(nil),     // 1: fedstore.v1.UploadStatus
+	(*ByteRange)(nil),        // 2: fedstore.v1.ByteRange
+	(*FileVersion)(nil),      // 3: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_store_proto_depIdxs = []int32{
-	1, // 0: fedstore.v1.ReadGroupRequest.ranges:type_name -> fedstore.v1.ByteRange
-	2, // 1: fedstore.v1.ReadGroupRequest.file:type_name -> fedstore.v1.FileVersion
+	2, // 0: fedstore.v1.ReadGroupRequest.ranges:type_name -> fedstore.v1.ByteRange
+	3, // 1: fedstore.v1.ReadGroupRequest.file:type_name -> fedstore.v1.FileVersion
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -153,7 +213,7 @@ func file_fedstore_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_store_proto_rawDesc), len(file_fedstore_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

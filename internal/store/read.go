@@ -1,0 +1,139 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/storeclient"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+// maxReadRequestSize fits storeclient.MaxRangeCount ranges of 14 bytes and the longest path.
+const maxReadRequestSize = 1 << 20
+
+// handleRead serves ranges of a group stream.
+func (s *server) handleRead(writer http.ResponseWriter, httpRequest *http.Request) error {
+	ctx := httpRequest.Context()
+	peer, err := transport.RequirePeer(ctx, identity.RoleUser, identity.RoleAgent, identity.RoleGateway)
+	if err != nil {
+		return err
+	}
+	controller := http.NewResponseController(writer)
+	request := &pb.ReadGroupRequest{}
+	_ = controller.SetReadDeadline(time.Now().Add(peerTimeout))
+	encoded, err := io.ReadAll(http.MaxBytesReader(writer, httpRequest.Body, maxReadRequestSize))
+	if err == nil {
+		err = proto.Unmarshal(encoded, request)
+	}
+	if err != nil {
+		return errcode.New(errcode.Invalid, "decode read request: %w", err)
+	}
+	_ = controller.SetReadDeadline(time.Time{})
+	stripe, err := s.authorizeRead(ctx, peer, request)
+	if err != nil {
+		return err
+	}
+	groupIndex := int(request.GetGroupIndex())
+	if groupIndex >= len(stripe.GetGroups()) || !s.isLocal(stripe.GetGroups()[groupIndex]) {
+		return errcode.New(errcode.Unavailable, "group %d of stripe %d is not placed at store %s", groupIndex, stripe.GetId(), s.principal.GetAddress())
+	}
+	location, err := newGroupLocation(stripe, groupIndex, stripe.GetGroups()[groupIndex])
+	if err != nil {
+		return err
+	}
+	return s.sendRanges(writer, location, request.GetRanges())
+}
+
+// authorizeRead returns the manifest if a core confirms, linearizably, that peer may read a file in it.
+func (s *server) authorizeRead(ctx context.Context, peer identity.Principal, request *pb.ReadGroupRequest) (*pb.Stripe, error) {
+	if request.GetFile() == nil {
+		return nil, errcode.New(errcode.Invalid, "read of stripe %d names no file", request.GetStripeId())
+	}
+	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	defer cancel()
+	response, err := s.catalog.Authorize(ctx, &pb.AuthorizeRequest{
+		Subject: transport.ToSubject(peer), Name: request.GetName(), Purpose: pb.ReadPurpose_READ_PURPOSE_FRAGMENTS,
+		Files: []*pb.FileVersion{request.GetFile()}, StripeIds: []uint64{request.GetStripeId()},
+	})
+	if err != nil {
+		return nil, err
+	}
+	if failure := response.GetRefusedFiles()[0]; failure != nil {
+		return nil, errcode.FromFailure(failure)
+	}
+	for _, stripe := range response.GetStripes() {
+		if stripe.GetId() == request.GetStripeId() {
+			return stripe, nil
+		}
+	}
+	return nil, errcode.New(errcode.Denied, "stripe %d holds no part of %q in %q", request.GetStripeId(), request.GetFile().GetPath(), request.GetName())
+}
+
+func (s *server) sendRanges(writer http.ResponseWriter, location groupLocation, ranges []*pb.ByteRange) error {
+	totalSize, err := validateRanges(ranges, location.geometry.GetGroupSize())
+	if err != nil {
+		return err
+	}
+	reader := newGroupReader(s.disks, location)
+	defer reader.close()
+	defer s.reportDamage(reader)
+	controller, isStarted := http.NewResponseController(writer), false
+	for _, byteRange := range ranges {
+		for offset, end := byteRange.GetOffset(), byteRange.GetOffset()+byteRange.GetLength(); offset < end; {
+			data, err := reader.read(offset, end)
+			if err != nil {
+				return err
+			}
+			if !isStarted {
+				writer.Header().Set("Content-Length", strconv.FormatUint(totalSize, 10))
+				writer.Header().Set("Content-Type", "application/octet-stream")
+				isStarted = true
+			}
+			_ = controller.SetWriteDeadline(time.Now().Add(peerTimeout))
+			if _, err := writer.Write(data); err != nil {
+				return fmt.Errorf("send offset %d of group %d of stripe %d: %w", offset, location.groupIndex, location.stripeID, err)
+			}
+			offset += uint64(len(data))
+		}
+	}
+	return nil
+}
+
+// validateRanges returns the total size of ranges, which must be ascending, disjoint and within groupSize.
+func validateRanges(ranges []*pb.ByteRange, groupSize uint64) (totalSize uint64, err error) {
+	if len(ranges) > storeclient.MaxRangeCount {
+		return 0, errcode.New(errcode.Invalid, "read has %d ranges, and the limit is %d", len(ranges), storeclient.MaxRangeCount)
+	}
+	var previousEnd uint64
+	for index, byteRange := range ranges {
+		offset, length := byteRange.GetOffset(), byteRange.GetLength()
+		if offset < previousEnd || offset > groupSize || length > groupSize-offset {
+			return 0, errcode.New(errcode.Invalid, "range %d has offset %d and length %d, expected within offsets %d to %d",
+				index, offset, length, previousEnd, groupSize)
+		}
+		previousEnd = offset + length
+		totalSize += length
+	}
+	return totalSize, nil
+}
+
+// reportDamage logs the fragments that reader could not use, except those on disks known to have failed.
+func (s *server) reportDamage(reader *groupReader) {
+	for fragmentIndex, damage := range reader.damage {
+		if damage != nil && errcode.Get(damage) != errcode.Unavailable {
+			s.damageLogLimit.Do(func() {
+				s.logger.Warn("fragment is unreadable", "stripe_id", reader.location.stripeID,
+					"disk_id", reader.location.group.GetFragments()[fragmentIndex].GetDiskId(), "error", damage)
+			})
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+)
+
+// stripeLocks gives one operation at a time the right to change a stripe's files. Reads take no lock.
+type stripeLocks struct {
+	mutex   sync.Mutex
+	holders map[uint64]*stripeLock // by stripe ID
+}
+
+// stripeLock is held by an upload or a deletion of one generation.
+type stripeLock struct {
+	generation uint64
+	// uploader is zero for a deletion.
+	uploader     identity.Principal
+	writtenBytes atomic.Uint64
+	// cancel asks the holder to stop. It is nil for a holder that finishes without waiting for a peer.
+	cancel   context.CancelCauseFunc
+	released chan struct{}
+}
+
+// acquire installs lock. It cancels and waits for a holder of the same or an older generation, which
+// is dead or being retried, and returns Conflict if the holder has a newer one.
+func (l *stripeLocks) acquire(ctx context.Context, stripeID uint64, lock *stripeLock) (release func(), err error) {
+	lock.released = make(chan struct{})
+	for {
+		l.mutex.Lock()
+		holder := l.holders[stripeID]
+		if holder == nil {
+			l.holders[stripeID] = lock
+		}
+		l.mutex.Unlock()
+		if holder == nil {
+			return func() {
+				l.mutex.Lock()
+				delete(l.holders, stripeID)
+				l.mutex.Unlock()
+				close(lock.released)
+			}, nil
+		}
+		if holder.generation > lock.generation {
+			return nil, errcode.New(errcode.Conflict, "generation %d of stripe %d is superseded by generation %d", lock.generation, stripeID, holder.generation)
+		}
+		if holder.cancel != nil {
+			holder.cancel(errcode.New(errcode.Conflict, "upload of generation %d was superseded or aborted", holder.generation))
+		}
+		select {
+		case <-holder.released:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (l *stripeLocks) getHolder(stripeID uint64) *stripeLock {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.holders[stripeID]
+}

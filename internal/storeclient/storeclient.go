@@ -1,0 +1,89 @@
+// Package storeclient makes the bulk requests that a store serves. It never retries: the caller
+// decides whether to use the same store again.
+package storeclient
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/erasure"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+const (
+	// MaxRangeCount bounds the ranges of one read: one for each record of a full stripe, twice over.
+	MaxRangeCount = 16384
+	// maxResponseSize bounds a protobuf response. An acknowledgement of the widest layout is 1 KiB.
+	maxResponseSize = 64 << 10
+)
+
+// PutGroup uploads the group stream in body to the store of stripe.Groups[groupIndex], and returns
+// once its fragments are synced. logIndex is a durability log index that holds the reservation. The
+// caller must compare the acknowledged hashes with its own.
+func PutGroup(ctx context.Context, dialer *transport.Dialer, stripe *pb.Stripe, groupIndex int, logIndex uint64, body io.Reader) (*pb.GroupAcknowledgement, error) {
+	geometry, err := erasure.GetStripeGeometry(stripe)
+	if err != nil {
+		return nil, err
+	}
+	if groupIndex < 0 || groupIndex >= geometry.GetGroupCount() {
+		return nil, errcode.New(errcode.Invalid, "stripe %d has no group %d", stripe.GetId(), groupIndex)
+	}
+	group := stripe.GetGroups()[groupIndex]
+	path := fmt.Sprintf("/v1/groups/%d/%d/%d/%d", stripe.GetId(), groupIndex, group.GetGeneration(), logIndex)
+	acknowledgement := &pb.GroupAcknowledgement{}
+	response, err := dialer.DoBulk(ctx, transport.GetStoreTarget(group), http.MethodPut, path, body, int64(geometry.GetGroupSize()))
+	if err == nil {
+		err = readMessage(response, acknowledgement)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("upload group %d of stripe %d to site %q: %w", groupIndex, stripe.GetId(), group.GetSite(), err)
+	}
+	return acknowledgement, nil
+}
+
+// GetUploadStatus returns the progress of the caller's upload of stripeID to the store of group. The
+// error is NotFound if the store has no such upload in progress.
+func GetUploadStatus(ctx context.Context, dialer *transport.Dialer, group *pb.Group, stripeID uint64) (*pb.UploadStatus, error) {
+	status := &pb.UploadStatus{}
+	response, err := dialer.DoBulk(ctx, transport.GetStoreTarget(group), http.MethodGet, fmt.Sprintf("/v1/uploads/%d", stripeID), nil, 0)
+	if err == nil {
+		err = readMessage(response, status)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("get upload status of stripe %d at site %q: %w", stripeID, group.GetSite(), err)
+	}
+	return status, nil
+}
+
+// ReadGroup returns the bytes of request.Ranges, concatenated. The store has checked them against
+// their checksums. If it meets damage beyond its local parity, the response ends with an error.
+func ReadGroup(ctx context.Context, dialer *transport.Dialer, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error) {
+	encoded, err := proto.Marshal(request)
+	if err != nil {
+		return nil, errcode.New(errcode.Invalid, "encode read of stripe %d: %w", request.GetStripeId(), err)
+	}
+	response, err := dialer.DoBulk(ctx, transport.GetStoreTarget(group), http.MethodPost, "/v1/read", bytes.NewReader(encoded), int64(len(encoded)))
+	if err != nil {
+		return nil, fmt.Errorf("read group %d of stripe %d at site %q: %w", request.GetGroupIndex(), request.GetStripeId(), group.GetSite(), err)
+	}
+	return response, nil
+}
+
+func readMessage(response io.ReadCloser, message proto.Message) error {
+	defer response.Close()
+	encoded, err := io.ReadAll(io.LimitReader(response, maxResponseSize))
+	if err != nil {
+		return errcode.New(errcode.Unavailable, "read response: %w", err)
+	}
+	if err := proto.Unmarshal(encoded, message); err != nil {
+		return fmt.Errorf("decode response of %d bytes: %w", len(encoded), err)
+	}
+	return nil
+}
