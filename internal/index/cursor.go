@@ -71,7 +71,10 @@ type EntryCursor struct {
 // NewEntryCursor returns an unpositioned cursor, which the caller must close.
 func NewEntryCursor(reader kv.Reader, collectionID uint64) (*EntryCursor, error) {
 	keys, err := newKeyCursor(reader, makeKey(prefixEntry, collectionID), nil)
-	return &EntryCursor{keyCursor: keys, collectionID: collectionID}, err
+	if err != nil {
+		return nil, err
+	}
+	return &EntryCursor{keyCursor: keys, collectionID: collectionID}, nil
 }
 
 // Seek implements names.PathCursor.
@@ -110,15 +113,19 @@ type ItemCursor struct {
 	keyCursor
 	collectionID uint64
 	visibility   Visibility
-	// path and value are those of the item that was last found.
+	// path, value and version are those of the item that was last found.
 	path, value []byte
+	version     uint64
 }
 
 // NewItemCursor returns an unpositioned cursor, which the caller must close. It ends after the
 // subtree at scope, so that a seek never scans removed items beyond it.
 func NewItemCursor(reader kv.Reader, projectID, collectionID uint64, scope []byte, visibility Visibility) (*ItemCursor, error) {
 	keys, err := newKeyCursor(reader, makeKey(prefixItem, projectID, collectionID), scope)
-	return &ItemCursor{keyCursor: keys, collectionID: collectionID, visibility: visibility}, err
+	if err != nil {
+		return nil, err
+	}
+	return &ItemCursor{keyCursor: keys, collectionID: collectionID, visibility: visibility}, nil
 }
 
 // Seek implements names.PathCursor.
@@ -136,6 +143,9 @@ func (c *ItemCursor) GetFile() (*pb.FileVersion, error) {
 	return copyFile(c.collectionID, c.path, c.value)
 }
 
+// GetVersion returns the project version that published the item that Seek found.
+func (c *ItemCursor) GetVersion() uint64 { return c.version }
+
 // FindHash returns the pinned hash of path, or nil. It is valid until the cursor moves.
 func (c *ItemCursor) FindHash(path []byte) ([]byte, error) {
 	if key, found := c.seek(path); !found || !bytes.Equal(key[:len(key)-itemSuffixSize], path) || !c.readStages() {
@@ -149,13 +159,13 @@ func (c *ItemCursor) readStages() bool {
 	key := c.iterator.Key()
 	c.path = append(c.path[:0], key[c.prefixSize:len(key)-itemSuffixSize]...)
 	c.target = names.AppendSuccessor(c.target[:c.prefixSize], c.path)
-	var latestVersion uint64
+	c.version = 0
 	for ; c.isBehind(); c.valid = c.iterator.Next() {
 		key = c.iterator.Key()
 		stageID := binary.BigEndian.Uint64(key[len(key)-8:])
-		if version := c.visibility.GetItemVersion(stageID, c.collectionID, c.path); version > latestVersion {
-			latestVersion, c.value = version, append(c.value[:0], c.iterator.Value()...)
+		if version := c.visibility.GetItemVersion(stageID, c.collectionID, c.path); version > c.version {
+			c.version, c.value = version, append(c.value[:0], c.iterator.Value()...)
 		}
 	}
-	return latestVersion != 0
+	return c.version != 0
 }

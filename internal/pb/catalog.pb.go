@@ -1084,9 +1084,12 @@ func (x *ProjectRequest) GetAtNs() int64 {
 type ProjectResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Omits the grants; GetName returns them.
-	Project       *Project    `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
-	FileCount     uint64      `protobuf:"varint,2,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
-	Positions     []*Position `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	Project *Project `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
+	// Items added, removed or updated, without directories.
+	FileCount uint64      `protobuf:"varint,2,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	Positions []*Position `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	// Requested paths, as COLLECTION/PATH, that matched nothing. The other paths took effect.
+	Failures      []*FileFailure `protobuf:"bytes,4,rep,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,6 +1141,13 @@ func (x *ProjectResponse) GetFileCount() uint64 {
 func (x *ProjectResponse) GetPositions() []*Position {
 	if x != nil {
 		return x.Positions
+	}
+	return nil
+}
+
+func (x *ProjectResponse) GetFailures() []*FileFailure {
+	if x != nil {
+		return x.Failures
 	}
 	return nil
 }
@@ -1331,12 +1341,13 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fread_version\x18\x03 \x01(\x04R\vreadVersion\x12.\n" +
 	"\x05paths\x18\x04 \x03(\v2\x18.fedstore.v1.ProjectPathR\x05paths\x12(\n" +
 	"\x05grant\x18\x05 \x01(\v2\x12.fedstore.v1.GrantR\x05grant\x12\x13\n" +
-	"\x05at_ns\x18\x06 \x01(\x03R\x04atNs\"\x95\x01\n" +
+	"\x05at_ns\x18\x06 \x01(\x03R\x04atNs\"\xcb\x01\n" +
 	"\x0fProjectResponse\x12.\n" +
 	"\aproject\x18\x01 \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x02 \x01(\x04R\tfileCount\x123\n" +
-	"\tpositions\x18\x03 \x03(\v2\x15.fedstore.v1.PositionR\tpositions\"c\n" +
+	"\tpositions\x18\x03 \x03(\v2\x15.fedstore.v1.PositionR\tpositions\x124\n" +
+	"\bfailures\x18\x04 \x03(\v2\x18.fedstore.v1.FileFailureR\bfailures\"c\n" +
 	"\x11ChangeNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1411,9 +1422,10 @@ var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(*KeyEpoch)(nil),            // 26: fedstore.v1.KeyEpoch
 	(*ProjectPath)(nil),         // 27: fedstore.v1.ProjectPath
 	(*Grant)(nil),               // 28: fedstore.v1.Grant
-	(*Failure)(nil),             // 29: fedstore.v1.Failure
-	(*ReadAuditRequest)(nil),    // 30: fedstore.v1.ReadAuditRequest
-	(*AuditPage)(nil),           // 31: fedstore.v1.AuditPage
+	(*FileFailure)(nil),         // 29: fedstore.v1.FileFailure
+	(*Failure)(nil),             // 30: fedstore.v1.Failure
+	(*ReadAuditRequest)(nil),    // 31: fedstore.v1.ReadAuditRequest
+	(*AuditPage)(nil),           // 32: fedstore.v1.AuditPage
 }
 var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	20, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
@@ -1441,47 +1453,48 @@ var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	28, // 22: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
 	23, // 23: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
 	20, // 24: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	20, // 25: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	29, // 26: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 27: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 28: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	6,  // 29: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	8,  // 30: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	10, // 31: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	13, // 32: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	15, // 33: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	15, // 34: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	15, // 35: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	15, // 36: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	15, // 37: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	15, // 38: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	15, // 39: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	17, // 40: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	17, // 41: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	30, // 42: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	30, // 43: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 44: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 45: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	7,  // 46: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	9,  // 47: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	11, // 48: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	14, // 49: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	16, // 50: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	16, // 51: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	16, // 52: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	16, // 53: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	16, // 54: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	16, // 55: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	16, // 56: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	18, // 57: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	18, // 58: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	31, // 59: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	31, // 60: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	44, // [44:61] is the sub-list for method output_type
-	27, // [27:44] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	29, // 25: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	20, // 26: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	30, // 27: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	3,  // 28: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	1,  // 29: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	6,  // 30: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	8,  // 31: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	10, // 32: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	13, // 33: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	15, // 34: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	15, // 35: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	15, // 36: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	15, // 37: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	15, // 38: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	15, // 39: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	15, // 40: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	17, // 41: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	17, // 42: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	31, // 43: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	31, // 44: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 45: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 46: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	7,  // 47: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	9,  // 48: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	11, // 49: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	14, // 50: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	16, // 51: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	16, // 52: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	16, // 53: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	16, // 54: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	16, // 55: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	16, // 56: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	16, // 57: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	18, // 58: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	18, // 59: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	32, // 60: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	32, // 61: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	45, // [45:62] is the sub-list for method output_type
+	28, // [28:45] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }

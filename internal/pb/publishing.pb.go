@@ -205,8 +205,10 @@ type BeginEpochResponse struct {
 	// The last batch that was applied before this epoch.
 	LastBatchEpoch    uint64 `protobuf:"varint,3,opt,name=last_batch_epoch,json=lastBatchEpoch,proto3" json:"last_batch_epoch,omitempty"`
 	LastBatchSequence uint64 `protobuf:"varint,4,opt,name=last_batch_sequence,json=lastBatchSequence,proto3" json:"last_batch_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The calling agent.
+	Publisher     *Publisher `protobuf:"bytes,5,opt,name=publisher,proto3" json:"publisher,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginEpochResponse) Reset() {
@@ -265,6 +267,13 @@ func (x *BeginEpochResponse) GetLastBatchSequence() uint64 {
 		return x.LastBatchSequence
 	}
 	return 0
+}
+
+func (x *BeginEpochResponse) GetPublisher() *Publisher {
+	if x != nil {
+		return x.Publisher
+	}
+	return nil
 }
 
 // ChangeBatch applies only as the next (epoch, sequence); sequences start at 1 in each epoch.
@@ -403,7 +412,7 @@ var File_fedstore_v1_publishing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/publishing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x19fedstore/v1/sharing.proto\"w\n" +
+	"\x1cfedstore/v1/publishing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x19fedstore/v1/sharing.proto\"w\n" +
 	"\x19RegisterCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1a\n" +
@@ -417,12 +426,13 @@ const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\acreated\x18\x03 \x01(\bR\acreated\"2\n" +
 	"\x11BeginEpochRequest\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\fR\trequestId\"\xbf\x01\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\"\xf5\x01\n" +
 	"\x12BeginEpochResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x129\n" +
 	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x12(\n" +
 	"\x10last_batch_epoch\x18\x03 \x01(\x04R\x0elastBatchEpoch\x12.\n" +
-	"\x13last_batch_sequence\x18\x04 \x01(\x04R\x11lastBatchSequence\"\xb9\x01\n" +
+	"\x13last_batch_sequence\x18\x04 \x01(\x04R\x11lastBatchSequence\x124\n" +
+	"\tpublisher\x18\x05 \x01(\v2\x16.fedstore.v1.PublisherR\tpublisher\"\xb9\x01\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -461,25 +471,27 @@ var file_fedstore_v1_publishing_proto_goTypes = []any{
 	(*ChangeAcknowledgement)(nil),      // 5: fedstore.v1.ChangeAcknowledgement
 	(*Collection)(nil),                 // 6: fedstore.v1.Collection
 	(*Position)(nil),                   // 7: fedstore.v1.Position
-	(*FileVersion)(nil),                // 8: fedstore.v1.FileVersion
+	(*Publisher)(nil),                  // 8: fedstore.v1.Publisher
+	(*FileVersion)(nil),                // 9: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_publishing_proto_depIdxs = []int32{
 	6, // 0: fedstore.v1.RegisterCollectionResponse.collection:type_name -> fedstore.v1.Collection
 	7, // 1: fedstore.v1.RegisterCollectionResponse.position:type_name -> fedstore.v1.Position
 	6, // 2: fedstore.v1.BeginEpochResponse.collections:type_name -> fedstore.v1.Collection
-	8, // 3: fedstore.v1.ChangeBatch.files:type_name -> fedstore.v1.FileVersion
-	7, // 4: fedstore.v1.ChangeAcknowledgement.position:type_name -> fedstore.v1.Position
-	0, // 5: fedstore.v1.Publishing.RegisterCollection:input_type -> fedstore.v1.RegisterCollectionRequest
-	2, // 6: fedstore.v1.Publishing.BeginEpoch:input_type -> fedstore.v1.BeginEpochRequest
-	4, // 7: fedstore.v1.Publishing.PublishChanges:input_type -> fedstore.v1.ChangeBatch
-	1, // 8: fedstore.v1.Publishing.RegisterCollection:output_type -> fedstore.v1.RegisterCollectionResponse
-	3, // 9: fedstore.v1.Publishing.BeginEpoch:output_type -> fedstore.v1.BeginEpochResponse
-	5, // 10: fedstore.v1.Publishing.PublishChanges:output_type -> fedstore.v1.ChangeAcknowledgement
-	8, // [8:11] is the sub-list for method output_type
-	5, // [5:8] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 3: fedstore.v1.BeginEpochResponse.publisher:type_name -> fedstore.v1.Publisher
+	9, // 4: fedstore.v1.ChangeBatch.files:type_name -> fedstore.v1.FileVersion
+	7, // 5: fedstore.v1.ChangeAcknowledgement.position:type_name -> fedstore.v1.Position
+	0, // 6: fedstore.v1.Publishing.RegisterCollection:input_type -> fedstore.v1.RegisterCollectionRequest
+	2, // 7: fedstore.v1.Publishing.BeginEpoch:input_type -> fedstore.v1.BeginEpochRequest
+	4, // 8: fedstore.v1.Publishing.PublishChanges:input_type -> fedstore.v1.ChangeBatch
+	1, // 9: fedstore.v1.Publishing.RegisterCollection:output_type -> fedstore.v1.RegisterCollectionResponse
+	3, // 10: fedstore.v1.Publishing.BeginEpoch:output_type -> fedstore.v1.BeginEpochResponse
+	5, // 11: fedstore.v1.Publishing.PublishChanges:output_type -> fedstore.v1.ChangeAcknowledgement
+	9, // [9:12] is the sub-list for method output_type
+	6, // [6:9] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_publishing_proto_init() }
@@ -488,6 +500,7 @@ func file_fedstore_v1_publishing_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_sharing_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,160 @@
+// Package sharing is the part of the access state machine that holds collections, projects and
+// grants. It checks the acting user's role on every command, and answers an outsider as it does
+// for a name that does not exist.
+//
+// A project is versioned. Its items are staged in the index shards and become visible when one
+// command here publishes the stage; a removal is one command here, whatever it covers. A grant or
+// addition fails if a revocation came after the version that its sender read, so a delayed request
+// never restores access.
+package sharing
+
+import (
+	"encoding/binary"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/kv"
+	"github.com/fedstore/fedstore/internal/names"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// Every key is 's' and one of these tables. Integers are 8 bytes, big-endian. The ID of a collection
+// or project is the index of the log entry that created it.
+const (
+	tablePublisher  = 'a' // publisher ID, collection ID -> empty
+	tableCollection = 'c' // collection ID -> Collection
+	tableExpiry     = 'e' // expiry time, project ID, user -> empty
+	tableGrant      = 'g' // project ID, user -> Grant
+	tableHistory    = 'h' // collection or project ID, log index, target user -> AuditRecord
+	tableItemChange = 'l' // project ID, version -> ProjectItemChange
+	tableName       = 'n' // name -> ID
+	tableProject    = 'p' // project ID -> Project, without grants
+	tableUser       = 'u' // user, 0x00, name -> empty
+)
+
+func makeKey(table byte, ids ...uint64) []byte {
+	key := append(make([]byte, 0, 64), 's', table)
+	for _, id := range ids {
+		key = binary.BigEndian.AppendUint64(key, id)
+	}
+	return key
+}
+
+func makeUserKey(user, name string) []byte {
+	return append(append(append(makeKey(tableUser), user...), 0), name...)
+}
+
+func makeGrantKey(projectID uint64, user string) []byte {
+	return append(makeKey(tableGrant, projectID), user...)
+}
+
+// mutation is the application of one command. Its methods check everything before they write.
+type mutation struct {
+	tx      kv.Writer
+	entry   kv.LogEntry
+	command *pb.SharingCommand
+}
+
+// Apply applies command as a kv.ApplyFunc does. The result is a pb.SharingResult.
+func Apply(tx kv.Writer, entry kv.LogEntry, command *pb.SharingCommand) ([]byte, error) {
+	result, err := (&mutation{tx: tx, entry: entry, command: command}).applyCommand()
+	if err != nil {
+		return nil, err
+	}
+	return proto.MarshalOptions{Deterministic: true}.Marshal(result)
+}
+
+func (m *mutation) applyCommand() (*pb.SharingResult, error) {
+	if m.command.GetExpireGrants() != nil {
+		return &pb.SharingResult{}, m.expireGrants()
+	}
+	if err := names.ValidateName(m.command.GetName()); err != nil {
+		return nil, err
+	}
+	if err := RequireEnabledUser(m.tx, m.command.User); err != nil {
+		return nil, err
+	}
+	switch variant := m.command.Command.(type) {
+	case *pb.SharingCommand_RegisterCollection:
+		return m.registerCollection(variant.RegisterCollection)
+	case *pb.SharingCommand_UnpublishCollection:
+		return m.unpublishCollection()
+	case *pb.SharingCommand_CreateProject:
+		return m.createProject()
+	case *pb.SharingCommand_PublishStage:
+		return m.publishStage(variant.PublishStage)
+	case *pb.SharingCommand_RemoveItems:
+		return m.removeItems(variant.RemoveItems.GetPaths())
+	case *pb.SharingCommand_AddGrant:
+		return m.addGrant(variant.AddGrant)
+	case *pb.SharingCommand_RevokeGrant:
+		return m.revokeGrant(variant.RevokeGrant)
+	case *pb.SharingCommand_FreezeProject:
+		return m.freezeProject()
+	case *pb.SharingCommand_TransferName:
+		return m.transferName(variant.TransferName)
+	default:
+		return nil, errcode.New(errcode.Invalid, "sharing command %d has an unknown type", m.entry.Index)
+	}
+}
+
+// RequireEnabledUser returns errcode.NotFound for an unknown user and errcode.Denied for a
+// disabled one.
+func RequireEnabledUser(reader kv.Reader, address string) error {
+	user, err := membership.GetUser(reader, address)
+	if err == nil && user.Disabled {
+		return errcode.New(errcode.Denied, "user %q is disabled", address)
+	}
+	return err
+}
+
+// claimName binds the command's name to a new ID, owned by the command's user.
+func (m *mutation) claimName() error {
+	if err := m.tx.Set(append(makeKey(tableName), m.command.Name...), binary.BigEndian.AppendUint64(nil, m.entry.Index)); err != nil {
+		return err
+	}
+	return m.tx.Set(makeUserKey(m.command.User, m.command.Name), nil)
+}
+
+func newNameInUseError(name string) error {
+	return errcode.New(errcode.Conflict, "name %q is in use: collections and projects of all users share one namespace", name)
+}
+
+// appendHistory completes record and adds it to the history of the name with id.
+func (m *mutation) appendHistory(id uint64, record *pb.AuditRecord) error {
+	record.TimeNs, record.User = m.entry.TimeNanos, m.command.User
+	return kv.SetMessage(m.tx, append(makeKey(tableHistory, id, m.entry.Index), record.TargetUser...), record)
+}
+
+func (m *mutation) transferName(newOwner string) (*pb.SharingResult, error) {
+	access, err := GetAccess(m.tx, m.command.User, m.command.Name)
+	if err != nil {
+		return nil, err
+	}
+	if err := access.RequireRole(RoleOwner); err != nil {
+		return nil, err
+	}
+	if err := RequireEnabledUser(m.tx, newOwner); err != nil {
+		return nil, err
+	}
+	if project := access.Project; project != nil {
+		if err := m.deleteGrant(project, newOwner); err != nil {
+			return nil, err
+		}
+	}
+	if err := m.tx.Delete(makeUserKey(access.User, m.command.Name)); err != nil {
+		return nil, err
+	}
+	if err := m.tx.Set(makeUserKey(newOwner, m.command.Name), nil); err != nil {
+		return nil, err
+	}
+	record := &pb.AuditRecord{Action: "transfer", TargetUser: newOwner}
+	if access.Project == nil {
+		access.Collection.Owner = newOwner
+		return m.saveCollection(access.Collection, record)
+	}
+	access.Project.Owner = newOwner
+	return m.saveRevocation(access.Project, record)
+}

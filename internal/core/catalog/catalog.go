@@ -1,0 +1,130 @@
+// Package catalog serves the Catalog and Publishing services of a core.
+//
+// Lookups read the local replica and report its staleness. A refusal of a name is confirmed by a
+// linearizable read first, so a user who has just been granted access is never refused.
+// Authorizations and fetches rest on a linearizable read of the access group that begins after the
+// request has arrived, and are in the site's audit log before they are answered. A replica that
+// lags behind what a request needs forwards the request to the leader of the lagging group.
+package catalog
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/access/sharing"
+	"github.com/fedstore/fedstore/internal/audit"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/node"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// maintenanceInterval is how often the access leader looks for expired grants.
+const maintenanceInterval = time.Second
+
+type server struct {
+	pb.UnimplementedCatalogServer
+	pb.UnimplementedPublishingServer
+
+	runtime     *node.Runtime
+	replica     *consensus.Node
+	auditLog    *audit.Log
+	resolutions *resolutionCache
+	windows     publisherWindows
+	// missedIndexes holds, by group, the last log index that a request waited for in vain. The
+	// group counts as lagging until it has applied that index.
+	missedIndexes []atomic.Uint64
+}
+
+// New registers the services on runtime.Server. The returned service expires grants.
+func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
+	s := &server{
+		runtime:       runtime,
+		replica:       replica,
+		auditLog:      audit.Open(runtime.Config.StateDirectories, runtime.Logger),
+		resolutions:   newResolutionCache(replica),
+		missedIndexes: make([]atomic.Uint64, replica.GetGroupCount()),
+	}
+	pb.RegisterCatalogServer(runtime.Server, s)
+	pb.RegisterPublishingServer(runtime.Server, s)
+	return s.runMaintenance, nil
+}
+
+func (s *server) runMaintenance(ctx context.Context) error {
+	defer s.auditLog.Close()
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		if !s.replica.IsLeader(consensus.AccessGroup) {
+			continue
+		}
+		if err := s.expireGrants(ctx); err != nil && ctx.Err() == nil {
+			s.runtime.Logger.Warn("cannot expire grants", "error", err)
+		}
+	}
+}
+
+func (s *server) expireGrants(ctx context.Context) error {
+	expired, err := sharing.HasExpiredGrant(s.replica.GetReader(consensus.AccessGroup), time.Now().UnixNano())
+	if !expired {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxConsensusWait)
+	defer cancel()
+	_, _, err = s.proposeSharing(ctx, nil, &pb.SharingCommand{Command: &pb.SharingCommand_ExpireGrants{ExpireGrants: &pb.Empty{}}})
+	return err
+}
+
+// retryableRequest is a mutation whose retries carry the same request ID.
+type retryableRequest interface {
+	proto.Message
+	GetRequestId() []byte
+}
+
+// deriveRequestID scopes a client's request ID to its sender, operation and arguments, so that no
+// other request can receive its result. It returns nil for a request without an ID.
+func deriveRequestID(sender, operation string, message retryableRequest) ([]byte, error) {
+	if len(message.GetRequestId()) == 0 {
+		return nil, nil
+	}
+	encoded, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(fmt.Appendf(nil, "%s\x00%s\x00", sender, operation), message)
+	digest := sha256.Sum256(encoded)
+	return digest[:16], err
+}
+
+// proposeSharing commits command. A message with a request ID takes effect at most once.
+func (s *server) proposeSharing(ctx context.Context, message retryableRequest, command *pb.SharingCommand) (*pb.SharingResult, *pb.Position, error) {
+	proposal := consensus.Proposal{Group: consensus.AccessGroup}
+	var err error
+	if message != nil {
+		if proposal.RequestID, err = deriveRequestID(command.User, fmt.Sprintf("%T", command.Command), message); err != nil {
+			return nil, nil, err
+		}
+	}
+	if proposal.Command, err = proto.Marshal(&pb.AccessCommand{Command: &pb.AccessCommand_Sharing{Sharing: command}}); err != nil {
+		return nil, nil, err
+	}
+	committed, err := s.replica.Propose(ctx, proposal)
+	if err != nil {
+		return nil, nil, err
+	}
+	// The entry reaches this replica at about the time of its result. Applying it before the reply
+	// spares the caller's next request a linearizable read.
+	s.waitBriefly(ctx, consensus.AccessGroup, committed.Index)
+	result := &pb.SharingResult{}
+	return result, &pb.Position{Group: consensus.AccessGroup, Index: committed.Index}, proto.Unmarshal(committed.Value, result)
+}
+
+func newIndexProposal(shard uint32, command *pb.IndexCommand) (consensus.Proposal, error) {
+	encoded, err := proto.Marshal(command)
+	return consensus.Proposal{Group: consensus.GetIndexGroup(shard), Command: encoded}, err
+}

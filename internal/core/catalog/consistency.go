@@ -1,0 +1,217 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/names"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+const (
+	// maxStaleness is the age of the access state past which an absence is not reported. It is
+	// half of the 30 seconds within which a member must see a grant.
+	maxStaleness = 15 * time.Second
+	// maxCatchUpWait is how long a request waits for the local replica before it is forwarded. It
+	// is two of the longest round trips, which is about what forwarding costs.
+	maxCatchUpWait = 300 * time.Millisecond
+	// maxConsensusWait bounds a wait that forwarding cannot shorten. It spans an election.
+	maxConsensusWait = 10 * time.Second
+)
+
+// request is the state of one call. It is not safe for concurrent use.
+type request struct {
+	*server
+	// caller is the peer, or the peer of the core that forwarded the call.
+	caller identity.Principal
+	// canForward is false for a call that has been forwarded, or that is never forwarded.
+	canForward bool
+	// confirmedGroups have applied every write that was acknowledged before the call arrived.
+	confirmedGroups []consensus.GroupID
+}
+
+// isRefusal reports whether err may be due to access state that this replica has not applied yet.
+func isRefusal(err error) bool {
+	if err == nil {
+		return false
+	}
+	code := errcode.Get(err)
+	return code == errcode.Denied || code == errcode.NotFound
+}
+
+// confirmGroups makes the local replica of groups linearizable for this request.
+func (r *request) confirmGroups(ctx context.Context, groups ...consensus.GroupID) error {
+	var pending []consensus.GroupID
+	for _, group := range groups {
+		if !slices.Contains(r.confirmedGroups, group) && !slices.Contains(pending, group) {
+			pending = append(pending, group)
+		}
+	}
+	if len(pending) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxConsensusWait)
+	defer cancel()
+	tasks, ctx := errgroup.WithContext(ctx)
+	for _, group := range pending {
+		tasks.Go(func() error {
+			readIndex, err := r.replica.GetReadIndex(ctx, group)
+			if err != nil {
+				return err
+			}
+			return r.waitApplied(ctx, group, readIndex)
+		})
+	}
+	if err := tasks.Wait(); err != nil {
+		return err
+	}
+	r.confirmedGroups = append(r.confirmedGroups, pending...)
+	return nil
+}
+
+// waitApplied waits for a committed log index, or returns a *laggingError if the leader of group
+// can answer sooner.
+func (r *request) waitApplied(ctx context.Context, group consensus.GroupID, logIndex uint64) error {
+	if r.waitBriefly(ctx, group, logIndex) {
+		return nil
+	}
+	if leader := r.replica.GetStatus(group).Leader; r.canForward && ctx.Err() == nil && leader != "" && leader != r.runtime.Principal.Site {
+		if !r.isLagging(group) {
+			r.missedIndexes[group].Store(logIndex)
+		}
+		return &laggingError{group: group, leader: leader}
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxConsensusWait)
+	defer cancel()
+	if err := r.replica.WaitApplied(ctx, group, logIndex); err != nil {
+		return errcode.New(errcode.Unavailable, "the core of site %s has not applied index %d of group %d: %v", r.runtime.Principal.Site, logIndex, group, err)
+	}
+	return nil
+}
+
+func (s *server) isLagging(group consensus.GroupID) bool {
+	return s.replica.GetAppliedIndex(group) < s.missedIndexes[group].Load()
+}
+
+// waitBriefly reports whether logIndex is applied within maxCatchUpWait. It does not wait for a
+// group that is known to lag.
+func (s *server) waitBriefly(ctx context.Context, group consensus.GroupID, logIndex uint64) bool {
+	if s.replica.GetAppliedIndex(group) >= logIndex {
+		return true
+	}
+	if s.isLagging(group) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxCatchUpWait)
+	defer cancel()
+	return s.replica.WaitApplied(ctx, group, logIndex) == nil
+}
+
+// applyConsistency brings groups to the state that the client asked for.
+func (r *request) applyConsistency(ctx context.Context, consistency *pb.Consistency, groups ...consensus.GroupID) error {
+	if consistency.GetLinearizable() {
+		return r.confirmGroups(ctx, groups...)
+	}
+	for _, position := range consistency.GetMinPositions() {
+		if !slices.Contains(groups, position.Group) || slices.Contains(r.confirmedGroups, position.Group) || r.waitBriefly(ctx, position.Group, position.Index) {
+			continue
+		}
+		// A linearizable read covers the client's writes, and also ends for a position that the log
+		// never reaches.
+		if err := r.confirmGroups(ctx, position.Group); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkAccess runs check on the local access state, and again on linearizable state if it refuses.
+func (r *request) checkAccess(ctx context.Context, check func() error) error {
+	err := check()
+	if !isRefusal(err) || slices.Contains(r.confirmedGroups, consensus.AccessGroup) {
+		return err
+	}
+	if err := r.confirmGroups(ctx, consensus.AccessGroup); err != nil {
+		return err
+	}
+	return check()
+}
+
+// resolveName returns what the caller may see of name.
+func (r *request) resolveName(ctx context.Context, name string) (resolved *resolution, err error) {
+	err = r.checkAccess(ctx, func() error {
+		resolved, err = r.resolutions.resolveName(r.caller, name)
+		return err
+	})
+	return resolved, err
+}
+
+// prepareRead resolves name and brings the replica to the state that a read of path needs. It also
+// returns the groups that the read uses.
+func (r *request) prepareRead(ctx context.Context, name string, path []byte, consistency *pb.Consistency) (*resolution, []consensus.GroupID, error) {
+	if err := names.ValidatePrefix(path); err != nil {
+		return nil, nil, err
+	}
+	groups := append(make([]consensus.GroupID, 0, 3), consensus.AccessGroup, consensus.DurabilityGroup)
+	if consistency.GetLinearizable() {
+		// The local state predicts the shards, so that all groups are confirmed in one round trip.
+		if predicted, err := r.resolutions.resolveName(r.caller, name); err == nil {
+			groups = appendShardGroups(groups, predicted.selectCollections(path))
+		}
+	}
+	if err := r.applyConsistency(ctx, consistency, groups...); err != nil {
+		return nil, nil, err
+	}
+	resolved, err := r.resolveName(ctx, name)
+	if err != nil {
+		return nil, nil, err
+	}
+	groups = appendShardGroups(groups, resolved.selectCollections(path))
+	if err := r.applyConsistency(ctx, consistency, groups...); err != nil {
+		return nil, nil, err
+	}
+	return resolved, groups, r.waitForItems(ctx, resolved.Project, groups)
+}
+
+func appendShardGroups(groups []consensus.GroupID, collections []*pb.Collection) []consensus.GroupID {
+	for _, collection := range collections {
+		if group := consensus.GetIndexGroup(collection.Shard); !slices.Contains(groups, group) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// waitForItems waits until those of groups that are shards hold the items of project, if any.
+func (r *request) waitForItems(ctx context.Context, project *pb.Project, groups []consensus.GroupID) error {
+	for _, position := range project.GetPositions() {
+		if slices.Contains(groups, position.Group) {
+			if err := r.waitApplied(ctx, position.Group, position.Index); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *server) getStalenessNanos(groups []consensus.GroupID) int64 {
+	var staleness time.Duration
+	for _, group := range groups {
+		staleness = max(staleness, s.replica.GetStaleness(group))
+	}
+	return int64(staleness)
+}
+
+// checkStaleness returns errcode.Unavailable if the access state is too old to report an absence.
+func (r *request) checkStaleness() error {
+	if staleness := r.replica.GetStaleness(consensus.AccessGroup); staleness > maxStaleness && !slices.Contains(r.confirmedGroups, consensus.AccessGroup) {
+		return errcode.New(errcode.Unavailable, "the core of site %s has not confirmed its state with a majority for more than %s", r.runtime.Principal.Site, maxStaleness)
+	}
+	return nil
+}

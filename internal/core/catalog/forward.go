@@ -1,0 +1,139 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+const (
+	// callerHeader holds the site, role and name of the caller of a forwarded request. Only a core
+	// may send it.
+	callerHeader = "fedstore-caller-bin"
+	// Listings have their own connection, so that they never delay an authorization.
+	unaryLane  = "catalog"
+	streamLane = "catalog-stream"
+)
+
+// readerRoles are the principals that act as a user. An agent acts as its owner.
+var readerRoles = []identity.Role{identity.RoleUser, identity.RoleAgent}
+
+// laggingError asks for a request to be forwarded.
+type laggingError struct {
+	group  consensus.GroupID
+	leader string
+}
+
+func (e *laggingError) Error() string {
+	return fmt.Sprintf("the replica of group %d lags behind its leader at site %s", e.group, e.leader)
+}
+
+// beginRequest authenticates a call from one of roles, sent directly or through another core.
+func (s *server) beginRequest(ctx context.Context, roles ...identity.Role) (*request, error) {
+	caller, err := transport.RequirePeer(ctx, roles...)
+	if err == nil {
+		return &request{server: s, caller: caller, canForward: true}, nil
+	}
+	fields := metadata.ValueFromIncomingContext(ctx, callerHeader)
+	if _, coreErr := transport.RequirePeer(ctx, identity.RoleCore); coreErr != nil || len(fields) != 3 || !slices.Contains(roles, identity.Role(fields[1])) {
+		return nil, err
+	}
+	return &request{server: s, caller: identity.Principal{Site: fields[0], Role: identity.Role(fields[1]), Name: fields[2]}}, nil
+}
+
+// beginDirectRequest authenticates a call that needs only the access group, which is small and
+// replicated first, and so waits for it instead of being forwarded.
+func (s *server) beginDirectRequest(ctx context.Context, roles ...identity.Role) (*request, error) {
+	caller, err := transport.RequirePeer(ctx, roles...)
+	return &request{server: s, caller: caller}, err
+}
+
+func (s *server) connectToCore(siteName, lane string) (pb.CatalogClient, error) {
+	for _, site := range s.runtime.Trust.GetDirectory().GetSites() {
+		if site.Name == siteName {
+			connection, err := s.runtime.Dialer.GetConnection(transport.GetCoreTarget(site), lane)
+			return pb.NewCatalogClient(connection), err
+		}
+	}
+	return nil, errcode.New(errcode.Unavailable, "site %s is not in the directory of site %s yet", siteName, s.runtime.Principal.Site)
+}
+
+func (r *request) attachCaller(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, callerHeader, r.caller.Site, callerHeader, string(r.caller.Role), callerHeader, r.caller.Name)
+}
+
+// serveUnary answers a call from one of roles with serve, or with forward if the replica lags.
+func serveUnary[Request, Response any](ctx context.Context, s *server, message Request,
+	serve func(*request, context.Context, Request) (Response, error),
+	forward func(pb.CatalogClient, context.Context, Request, ...grpc.CallOption) (Response, error),
+	roles ...identity.Role,
+) (response Response, err error) {
+	r, err := s.beginRequest(ctx, roles...)
+	if err != nil {
+		return response, err
+	}
+	response, err = serve(r, ctx, message)
+	lagging, isLagging := errors.AsType[*laggingError](err)
+	if !isLagging {
+		return response, err
+	}
+	client, err := s.connectToCore(lagging.leader, unaryLane)
+	if err != nil {
+		return response, err
+	}
+	response, err = forward(client, r.attachCaller(ctx), message)
+	return response, errcode.FromRPC(err)
+}
+
+// serveStream is serveUnary for a stream of pages to a reader. serve keeps the resume position in
+// message current, so that the leader continues after the pages that have been sent.
+func serveStream[Request, Page any](s *server, message Request, stream grpc.ServerStreamingServer[Page],
+	serve func(*request, context.Context, Request, func(*Page) error) error,
+	forward func(pb.CatalogClient, context.Context, Request, ...grpc.CallOption) (grpc.ServerStreamingClient[Page], error),
+) error {
+	ctx := stream.Context()
+	r, err := s.beginRequest(ctx, readerRoles...)
+	if err != nil {
+		return err
+	}
+	err = serve(r, ctx, message, stream.Send)
+	lagging, isLagging := errors.AsType[*laggingError](err)
+	if !isLagging {
+		return err
+	}
+	client, err := s.connectToCore(lagging.leader, streamLane)
+	if err != nil {
+		return err
+	}
+	pages, err := forward(client, r.attachCaller(ctx), message)
+	if err != nil {
+		return errcode.FromRPC(err)
+	}
+	return receivePages(pages, stream.Send)
+}
+
+func receivePages[Page any](pages grpc.ServerStreamingClient[Page], visit func(*Page) error) error {
+	for {
+		page, err := pages.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return errcode.FromRPC(err)
+		}
+		if err := visit(page); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package catalog
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/access/sharing"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/durability"
+	"github.com/fedstore/fedstore/internal/index"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+func (s *server) GetName(ctx context.Context, message *pb.GetNameRequest) (*pb.NameInfo, error) {
+	return serveUnary(ctx, s, message, (*request).getName, pb.CatalogClient.GetName, readerRoles...)
+}
+
+func (r *request) getName(ctx context.Context, message *pb.GetNameRequest) (*pb.NameInfo, error) {
+	if err := r.applyConsistency(ctx, message.Consistency, consensus.AccessGroup); err != nil {
+		return nil, err
+	}
+	resolved, err := r.resolveName(ctx, message.Name)
+	if err != nil {
+		return nil, err
+	}
+	info := &pb.NameInfo{}
+	for _, collection := range resolved.collections {
+		info.Collections = append(info.Collections, redactCollection(collection, resolved.User))
+	}
+	if resolved.Project != nil {
+		// The grants are read after the version, so they are never older than it.
+		info.Project = proto.CloneOf(resolved.Project)
+		info.Project.Grants, err = sharing.ListGrants(r.replica.GetReader(consensus.AccessGroup), resolved.Project.Id)
+	}
+	return info, err
+}
+
+func (s *server) ListNames(ctx context.Context, consistency *pb.Consistency) (*pb.ListNamesResponse, error) {
+	return serveUnary(ctx, s, consistency, (*request).listNames, pb.CatalogClient.ListNames, readerRoles...)
+}
+
+func (r *request) listNames(ctx context.Context, consistency *pb.Consistency) (*pb.ListNamesResponse, error) {
+	if err := r.applyConsistency(ctx, consistency, consensus.AccessGroup); err != nil {
+		return nil, err
+	}
+	if err := r.checkStaleness(); err != nil {
+		return nil, err
+	}
+	user, err := r.getCallerUser(ctx)
+	if err != nil {
+		return nil, err
+	}
+	view := r.replica.OpenView(consensus.AccessGroup)
+	defer view.Close()
+	list, err := sharing.ListAccess(view, user)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ListNamesResponse{}
+	for _, access := range list {
+		if access.Project != nil {
+			response.Projects = append(response.Projects, access.Project)
+		} else {
+			response.Collections = append(response.Collections, access.Collection)
+		}
+	}
+	return response, nil
+}
+
+func (r *request) getCallerUser(ctx context.Context) (user string, err error) {
+	err = r.checkAccess(ctx, func() error {
+		user, err = getUser(r.replica.GetReader(consensus.AccessGroup), r.caller)
+		return err
+	})
+	return user, err
+}
+
+func (s *server) Stat(ctx context.Context, message *pb.StatRequest) (*pb.StatResponse, error) {
+	return serveUnary(ctx, s, message, (*request).statPath, pb.CatalogClient.Stat, readerRoles...)
+}
+
+func (r *request) statPath(ctx context.Context, message *pb.StatRequest) (*pb.StatResponse, error) {
+	resolved, groups, err := r.prepareRead(ctx, message.Name, message.Path, message.Consistency)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := r.findEntry(resolved, message.Path)
+	if err != nil {
+		return nil, err
+	}
+	if entry == nil {
+		return nil, r.explainAbsence(resolved, &query{path: message.Path})
+	}
+	return &pb.StatResponse{Entry: entry, StalenessNs: r.getStalenessNanos(groups)}, nil
+}
+
+// findEntry returns the file or directory at path, or nil. A collection's file takes two point reads.
+func (s *server) findEntry(resolved *resolution, path []byte) (*pb.Entry, error) {
+	if len(path) == 0 {
+		return newDirectoryEntry(nil), nil
+	}
+	if collection := resolved.Collection; collection != nil && !collection.Unpublished {
+		file, err := index.GetEntry(s.getShardReader(collection), collection.Id, path)
+		if err != nil {
+			return nil, err
+		}
+		if file != nil {
+			durableCopy, err := durability.GetCopy(s.replica.GetReader(consensus.DurabilityGroup), collection.Id, path, file.Hash)
+			entry := newEntry(file, file.Hash, durableCopy, false)
+			entry.Path = path
+			return entry, err
+		}
+	}
+	first, err := s.readPage(resolved, &query{path: path, recursive: true, maxPathCount: 1})
+	switch {
+	case err != nil || len(first.entries) == 0:
+		return nil, err
+	case len(first.entries[0].Path) > len(path):
+		return newDirectoryEntry(path), nil
+	default:
+		return first.entries[0], nil
+	}
+}
+
+func (s *server) List(message *pb.ListRequest, stream grpc.ServerStreamingServer[pb.ListPage]) error {
+	return serveStream(s, message, stream, (*request).listEntries, pb.CatalogClient.List)
+}
+
+func (r *request) listEntries(ctx context.Context, message *pb.ListRequest, send func(*pb.ListPage) error) error {
+	listing := &query{path: message.Path, startAfter: message.StartAfter, recursive: message.Recursive, includeVersions: message.IncludeVersions}
+	return r.scanPages(ctx, message.Name, message.Consistency, listing, func(_ *resolution, groups []consensus.GroupID, result *page) error {
+		message.StartAfter = result.resumeAfter
+		return send(&pb.ListPage{Entries: result.entries, StalenessNs: r.getStalenessNanos(groups), ResumeAfter: result.resumeAfter})
+	})
+}

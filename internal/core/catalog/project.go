@@ -1,0 +1,191 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+
+	"github.com/fedstore/fedstore/internal/access/sharing"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/index"
+	"github.com/fedstore/fedstore/internal/names"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+// changeProject proposes command for the calling user. The state machine checks the user's role.
+func (s *server) changeProject(ctx context.Context, message *pb.ProjectRequest, command *pb.SharingCommand) (*pb.ProjectResponse, error) {
+	user, err := transport.RequirePeer(ctx, identity.RoleUser)
+	if err != nil {
+		return nil, err
+	}
+	return s.proposeProjectChange(ctx, user, message, command)
+}
+
+func (s *server) proposeProjectChange(ctx context.Context, user identity.Principal, message *pb.ProjectRequest, command *pb.SharingCommand) (*pb.ProjectResponse, error) {
+	if err := names.ValidateName(message.Project); err != nil {
+		return nil, err
+	}
+	command.User, command.Name, command.ReadVersion = user.GetAddress(), message.Project, message.ReadVersion
+	result, position, err := s.proposeSharing(ctx, message, command)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ProjectResponse{Project: result.Project, FileCount: result.FileCount, Positions: []*pb.Position{position}}, nil
+}
+
+func (s *server) CreateProject(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	return s.changeProject(ctx, message, &pb.SharingCommand{Command: &pb.SharingCommand_CreateProject{CreateProject: &pb.Empty{}}})
+}
+
+func (s *server) FreezeProject(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	return s.changeProject(ctx, message, &pb.SharingCommand{Command: &pb.SharingCommand_FreezeProject{FreezeProject: &pb.Empty{}}})
+}
+
+// maxAddressSize is above the size of every NAME@SITE. It keeps junk out of the access log.
+const maxAddressSize = 512
+
+func validateAddress(address string) error {
+	if address == "" || len(address) > maxAddressSize {
+		return errcode.New(errcode.Invalid, "user %.80q has %d bytes, expected NAME@SITE", address, len(address))
+	}
+	return nil
+}
+
+func (s *server) AddGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	grant := &pb.Grant{User: message.Grant.GetUser(), Role: message.Grant.GetRole(), ExpiresNs: message.Grant.GetExpiresNs()}
+	if err := validateAddress(grant.User); err != nil {
+		return nil, err
+	}
+	return s.changeProject(ctx, message, &pb.SharingCommand{Command: &pb.SharingCommand_AddGrant{AddGrant: grant}})
+}
+
+func (s *server) RevokeGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	if err := validateAddress(message.Grant.GetUser()); err != nil {
+		return nil, err
+	}
+	return s.changeProject(ctx, message, &pb.SharingCommand{Command: &pb.SharingCommand_RevokeGrant{RevokeGrant: message.Grant.User}})
+}
+
+func (s *server) RemoveItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	return serveUnary(ctx, s, message, (*request).removeItems, pb.CatalogClient.RemoveItems, identity.RoleUser)
+}
+
+// removeItems commits the removal before it reads any shard, and then counts what it covered.
+func (r *request) removeItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	selectors, err := parseSelectors(message.Paths)
+	if err != nil {
+		return nil, err
+	}
+	if len(message.RequestId) == 0 {
+		// The leader must recognize the removal if the count is forwarded to it.
+		message.RequestId = []byte(rand.Text())
+	}
+	removal := &pb.SharingCommand_RemoveItems{RemoveItems: &pb.ProjectRemoval{Paths: message.Paths}}
+	response, err := r.proposeProjectChange(ctx, r.caller, message, &pb.SharingCommand{Command: removal})
+	if err != nil {
+		return nil, err
+	}
+	if err := r.waitApplied(ctx, consensus.AccessGroup, response.Positions[0].Index); err != nil {
+		return nil, err
+	}
+	reader, project := r.replica.GetReader(consensus.AccessGroup), response.Project
+	previous, err := sharing.LoadVisibility(reader, project.Id, project.Version-1)
+	if err != nil {
+		return nil, err
+	}
+	collections, err := sharing.ListProjectCollections(reader, project)
+	if err != nil {
+		return nil, err
+	}
+	for _, collection := range collections {
+		for _, selected := range selectors {
+			if selected.collectionName != collection.Name {
+				continue
+			}
+			if err := r.waitForItems(ctx, project, []consensus.GroupID{consensus.GetIndexGroup(collection.Shard)}); err != nil {
+				return nil, err
+			}
+			if err := r.countItems(project, collection, previous, selected); err != nil {
+				return nil, err
+			}
+		}
+	}
+	response.FileCount, response.Failures = summarizeSelectors(selectors, "%q is not in the project")
+	return response, nil
+}
+
+// countItems counts the visible items within selected. Items that were removed before match it
+// without counting, so that the command can be rerun while a mistyped path still fails.
+func (s *server) countItems(project *pb.Project, collection *pb.Collection, visibility *sharing.Visibility, selected *selector) (err error) {
+	items, err := index.NewItemCursor(s.getShardReader(collection), project.Id, collection.Id, selected.path, visibility.IgnoreRemovals())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, items.Close()) }()
+	for path := range names.WalkSubtree(items, selected.path, nil) {
+		selected.isMatched = true
+		if items.GetVersion() < visibility.GetRemovalVersion(collection.Id, path) {
+			continue
+		}
+		file, err := items.GetFile()
+		if err != nil {
+			return err
+		}
+		selected.countFile(file)
+	}
+	return nil
+}
+
+// changeName proposes command for the caller, who must have one of roles.
+func (s *server) changeName(ctx context.Context, message *pb.ChangeNameRequest, command *pb.SharingCommand, roles ...identity.Role) (*pb.SharingResult, *pb.Position, error) {
+	r, err := s.beginDirectRequest(ctx, roles...)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := names.ValidateName(message.Name); err != nil {
+		return nil, nil, err
+	}
+	command.Name = message.Name
+	if command.User, err = r.getCallerUser(ctx); err != nil {
+		return nil, nil, err
+	}
+	return s.proposeSharing(ctx, message, command)
+}
+
+func (s *server) TransferName(ctx context.Context, message *pb.ChangeNameRequest) (*pb.ChangeNameResponse, error) {
+	if err := validateAddress(message.NewOwner); err != nil {
+		return nil, err
+	}
+	command := &pb.SharingCommand{Command: &pb.SharingCommand_TransferName{TransferName: message.NewOwner}}
+	_, position, err := s.changeName(ctx, message, command, identity.RoleUser)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ChangeNameResponse{Positions: []*pb.Position{position}}, nil
+}
+
+func (s *server) UnpublishCollection(ctx context.Context, message *pb.ChangeNameRequest) (*pb.ChangeNameResponse, error) {
+	command := &pb.SharingCommand{Command: &pb.SharingCommand_UnpublishCollection{UnpublishCollection: &pb.Empty{}}}
+	result, position, err := s.changeName(ctx, message, command, readerRoles...)
+	if err != nil {
+		return nil, err
+	}
+	// Readers already ignore the entries of an unpublished collection; this frees their space.
+	if err := s.clearCollection(ctx, result.Collection); err != nil {
+		return nil, err
+	}
+	return &pb.ChangeNameResponse{Positions: []*pb.Position{position}}, nil
+}
+
+// clearCollection deletes the entries of the collection's earlier incarnations.
+func (s *server) clearCollection(ctx context.Context, collection *pb.Collection) error {
+	target := &pb.IndexIncarnation{CollectionId: collection.Id, Incarnation: collection.Incarnation}
+	proposal, err := newIndexProposal(collection.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_ClearCollection{ClearCollection: target}})
+	if err == nil {
+		_, err = s.replica.Propose(ctx, proposal)
+	}
+	return err
+}
