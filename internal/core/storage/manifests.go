@@ -1,0 +1,99 @@
+package storage
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/access/sharing"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/durability"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/kv"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+// stripePageSize keeps a page of default manifests near 1 MiB.
+const stripePageSize = 200
+
+// GetStripe implements pb.DurabilityServer. An agent sees only the stripes of its collections, and
+// only it receives their items.
+func (s *service) GetStripe(ctx context.Context, request *pb.GetStripeRequest) (*pb.GetStripeResponse, error) {
+	caller, err := transport.RequirePeer(ctx, identity.RoleStore, identity.RoleGateway, identity.RoleAgent)
+	if err != nil {
+		return nil, err
+	}
+	if request.IncludeItems && caller.Role != identity.RoleAgent {
+		return nil, errcode.New(errcode.Denied, "role %s may not list the items of a stripe", caller.Role)
+	}
+	if err := s.replica.WaitApplied(ctx, consensus.DurabilityGroup, request.MinLogIndex); err != nil {
+		return nil, err
+	}
+	state, err := s.openSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer state.Close()
+	response := &pb.GetStripeResponse{LogIndex: state.AppliedIndex}
+	if response.Stripe, err = durability.GetStripe(state, request.StripeId); response.Stripe == nil {
+		return response, err
+	}
+	state.table.Annotate(response.Stripe)
+	collection, err := retryIfStale(ctx, s, func() (*pb.Collection, error) {
+		return sharing.GetCollection(s.replica.GetReader(consensus.AccessGroup), response.Stripe.CollectionId)
+	}, consensus.AccessGroup)
+	if err != nil {
+		return nil, err
+	}
+	writer := identity.Principal{Site: collection.AgentSite, Role: identity.RoleAgent, Name: collection.AgentName}
+	if caller.Role == identity.RoleAgent && caller != writer {
+		return nil, errcode.New(errcode.Denied, "stripe %d belongs to another agent", request.StripeId)
+	}
+	response.Writer = transport.ToSubject(writer)
+	if request.IncludeItems {
+		err = durability.ScanPackItems(state, request.StripeId, func(item *pb.PackItem) error {
+			response.Items = append(response.Items, item)
+			return nil
+		})
+	}
+	return response, err
+}
+
+// ListStripes implements pb.DurabilityServer. Each page is read from a new snapshot, so that a slow
+// reader holds none.
+func (s *service) ListStripes(request *pb.ListStripesRequest, stream grpc.ServerStreamingServer[pb.StripePage]) error {
+	if _, err := transport.RequirePeer(stream.Context(), identity.RoleAdmin); err != nil {
+		return err
+	}
+	if err := s.replica.WaitLinearizable(stream.Context(), consensus.DurabilityGroup); err != nil {
+		return err
+	}
+	for startAfter := request.StartAfter; ; {
+		page, err := s.readStripePage(startAfter)
+		if err != nil || len(page.Stripes) == 0 {
+			return err
+		}
+		if err := stream.Send(page); err != nil {
+			return err
+		}
+		startAfter = page.Stripes[len(page.Stripes)-1].Id
+	}
+}
+
+func (s *service) readStripePage(startAfter uint64) (*pb.StripePage, error) {
+	state, err := s.openSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer state.Close()
+	page := &pb.StripePage{}
+	return page, durability.ScanStripes(state, startAfter, func(stripe *pb.Stripe) error {
+		state.table.Annotate(stripe)
+		if page.Stripes = append(page.Stripes, stripe); len(page.Stripes) == stripePageSize {
+			return kv.ErrStopScan
+		}
+		return nil
+	})
+}

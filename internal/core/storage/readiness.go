@@ -1,0 +1,113 @@
+package storage
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/access/keyepoch"
+	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/placement"
+)
+
+const (
+	// readinessTimeout is how long one call waits for a degraded federation. The writer retries
+	// until its own timeout, which outlasts the replacement of a voter.
+	readinessTimeout      = 10 * time.Second
+	readinessPollInterval = 50 * time.Millisecond
+	// peerSilenceTimeout makes a silent site count as lost before the directory says so.
+	peerSilenceTimeout = 5 * time.Second
+)
+
+// waitUntilReady polls check until it succeeds, and returns its last error after readinessTimeout.
+func (s *service) waitUntilReady(ctx context.Context, check func() error) error {
+	deadline := time.Now().Add(readinessTimeout)
+	for {
+		err := check()
+		if errcode.Get(err) != errcode.Unavailable || time.Now().After(deadline) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(readinessPollInterval):
+		}
+	}
+}
+
+func (s *service) getKeyEpoch() (*pb.KeyEpoch, error) {
+	epoch, err := keyepoch.GetCurrent(s.replica.GetReader(consensus.AccessGroup))
+	if err == nil && epoch.GetEpoch() == 0 {
+		err = errcode.New(errcode.Unavailable, "the federation key has not been generated yet")
+	}
+	return epoch, err
+}
+
+func (s *service) waitForPublicKey(ctx context.Context) ([]byte, error) {
+	var epoch *pb.KeyEpoch
+	err := s.waitUntilReady(ctx, func() (err error) {
+		epoch, err = s.getKeyEpoch()
+		return err
+	})
+	return epoch.GetPublicKey(), err
+}
+
+// checkLossTolerance returns errcode.Unavailable unless the metadata and the federation key would
+// survive the loss of any two more sites.
+func (s *service) checkLossTolerance() error {
+	epoch, err := s.getKeyEpoch()
+	if err != nil {
+		return err
+	}
+	directory, err := membership.GetDirectory(s.replica.GetReader(consensus.AccessGroup))
+	if err != nil {
+		return err
+	}
+	var onlineSites []string
+	peers := s.replica.GetPeers()
+	for _, site := range directory.Sites {
+		if placement.IsOnline(site.State) && (site.Name == s.site || time.Since(peers[site.Name].LastHeard) < peerSilenceTimeout) {
+			onlineSites = append(onlineSites, site.Name)
+		}
+	}
+	return checkQuorums(onlineSites, s.getGroupStatuses(), epoch)
+}
+
+func (s *service) getGroupStatuses() []consensus.GroupStatus {
+	statuses := make([]consensus.GroupStatus, s.replica.GetGroupCount())
+	for group := range statuses {
+		statuses[group] = s.replica.GetStatus(consensus.GroupID(group))
+	}
+	return statuses
+}
+
+// checkQuorums requires that onlineSites, less any two, hold a majority of every group and the key threshold.
+func checkQuorums(onlineSites []string, groups []consensus.GroupStatus, epoch *pb.KeyEpoch) error {
+	selectOnline := func(sites []string) []string {
+		return slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return !slices.Contains(onlineSites, site) })
+	}
+	for groupID, group := range groups {
+		requiredCount := len(group.Voters)/2 + 1 + placement.ParityGroupCount
+		if online := selectOnline(group.Voters); len(online) < requiredCount {
+			return errcode.New(errcode.Unavailable, "the metadata would not survive two more site losses: group %d needs %d of its %d voters online, and has %d: %q",
+				groupID, requiredCount, len(group.Voters), len(online), online)
+		}
+	}
+	requiredCount := int(epoch.Threshold) + placement.ParityGroupCount
+	if online := selectOnline(getHolderSites(epoch)); len(online) < requiredCount {
+		return errcode.New(errcode.Unavailable, "the federation key would not survive two more site losses: it needs %d of its %d holders online, and has %d: %q",
+			requiredCount, len(epoch.Holders), len(online), online)
+	}
+	return nil
+}
+
+func getHolderSites(epoch *pb.KeyEpoch) []string {
+	var sites []string
+	for _, holder := range epoch.GetHolders() {
+		sites = append(sites, holder.Site)
+	}
+	return sites
+}

@@ -1,0 +1,105 @@
+package storage
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/access/keyepoch"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/durability"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/placement"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+const (
+	// statusReadTimeout is how long a status waits for a majority before it reports local state.
+	statusReadTimeout = 2 * time.Second
+	// slowCountDuration is the time above which a count of stripes is cached.
+	slowCountDuration = 50 * time.Millisecond
+)
+
+// countCache limits the counting of stripes to a tenth of one CPU when it has to scan.
+type countCache struct {
+	mutex     sync.Mutex
+	counts    *pb.StripeCounts
+	expiresAt time.Time
+}
+
+func (c *countCache) getCounts(state snapshot) (*pb.StripeCounts, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	start := time.Now()
+	if start.Before(c.expiresAt) {
+		return c.counts, nil
+	}
+	counts, err := durability.CountStripes(state, state.table)
+	if elapsed := time.Since(start); err == nil && elapsed > slowCountDuration && counts.Total > stripePageSize {
+		c.counts, c.expiresAt = counts, start.Add(10*elapsed)
+	}
+	return counts, err
+}
+
+// GetFederationStatus implements pb.DurabilityServer. It answers without a majority too.
+func (s *service) GetFederationStatus(ctx context.Context, _ *pb.Empty) (*pb.FederationStatus, error) {
+	caller, err := transport.RequirePeer(ctx, identity.RoleAdmin)
+	if err != nil {
+		return nil, err
+	}
+	readContext, cancel := context.WithTimeout(ctx, statusReadTimeout)
+	status := &pb.FederationStatus{Site: s.site, Current: s.catchUp(readContext) == nil, Leaders: map[string]uint32{}}
+	cancel()
+	state, err := s.openSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer state.Close()
+	if status.Stripes, err = s.counts.getCounts(state); err != nil {
+		return nil, err
+	}
+	for _, site := range state.table.Sites {
+		status.Sites = append(status.Sites, getSiteStatus(site))
+	}
+	for groupID, group := range s.getGroupStatuses() {
+		if groupID == 0 {
+			status.Voters = slices.Sorted(slices.Values(group.Voters))
+		}
+		status.Voters = slices.DeleteFunc(status.Voters, func(site string) bool { return !slices.Contains(group.Voters, site) })
+		if group.Leader != "" {
+			status.Leaders[group.Leader]++
+		}
+	}
+	epoch, err := keyepoch.GetCurrent(s.replica.GetReader(consensus.AccessGroup))
+	if err != nil {
+		return nil, err
+	}
+	status.KeyEpoch, status.KeyThreshold, status.KeyHolders = epoch.GetEpoch(), epoch.GetThreshold(), getHolderSites(epoch)
+
+	// Last, because the trial plan charges the table.
+	planner := placement.Planner{Table: state.table, Random: newRandom()}
+	if !status.Current {
+		status.DurableWriteRefusal = "the core of site " + s.site + " cannot reach a majority of the voters"
+	} else if err := planner.PlanStripe(&pb.Stripe{Region: getDefaultRegion(state.table, caller.Site), PayloadSize: 1}); err != nil {
+		status.DurableWriteRefusal = err.Error()
+	} else if err := s.checkLossTolerance(); err != nil {
+		status.DurableWriteRefusal = err.Error()
+	}
+	return status, nil
+}
+
+func getSiteStatus(site *pb.StorageSite) *pb.SiteStatus {
+	status := &pb.SiteStatus{Name: site.Name, State: site.State, Regions: site.Regions, PledgedBytes: site.PledgeBytes, UsedBytes: site.UsedBytes}
+	for _, store := range site.Stores {
+		for _, disk := range store.Disks {
+			if disk.Failed {
+				status.FailedDiskCount++
+			} else if !store.Down {
+				status.DiskCount++
+			}
+		}
+	}
+	return status
+}
