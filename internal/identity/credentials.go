@@ -90,3 +90,9 @@ func readKeyPair(state *statedir.Store, name string) (ed25519.PrivateKey, []byte
 	}
 	return ed25519.NewKeyFromSeed(data[:ed25519.SeedSize]), data[ed25519.SeedSize:], nil
 }
+
+// EncodeKeyProof returns the message that key signs to prove that principal, who is about to be
+// certified, holds it.
+func EncodeKeyProof(federationID string, principal Principal, key ed25519.PublicKey) []byte {
+	return fmt.Appendf(nil, "fedstore key proof v1 %x %x %x %x %x", federationID, principal.Site, string(principal.Role), principal.Name, []byte(key))
+}

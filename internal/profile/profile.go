@@ -12,9 +12,11 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/config"
 	"github.com/fedstore/fedstore/internal/coreclient"
+	"github.com/fedstore/fedstore/internal/enrollment"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
@@ -22,7 +24,12 @@ import (
 	"github.com/fedstore/fedstore/internal/transport"
 )
 
-const settingsFile = "profile.toml"
+const (
+	settingsFile = "profile.toml"
+	// earlyRenewalTimeout is the most that renewing a valid certificate delays a command.
+	earlyRenewalTimeout   = time.Second
+	expiredRenewalTimeout = 30 * time.Second
+)
 
 // Settings is the content of profile.toml.
 type Settings struct {
@@ -91,7 +98,8 @@ func SaveSettings(directory string, settings Settings) error {
 	return config.WriteFile(filepath.Join(ResolveDirectory(directory), settingsFile), settings)
 }
 
-// Open opens the profile in directory, or the default profile if directory is "".
+// Open opens the profile in directory, or the default profile if directory is "". It renews
+// the certificate if that is due.
 func Open(directory string) (*Profile, error) {
 	directory = ResolveDirectory(directory)
 	settingsPath := filepath.Join(directory, settingsFile)
@@ -113,6 +121,17 @@ func Open(directory string) (*Profile, error) {
 	trust, err := identity.LoadTrust(state)
 	if err != nil {
 		return nil, err
+	}
+	if certificate := credentials.GetCertificate(); certificate.IsRenewalDue(time.Now()) {
+		isExpired, timeout := certificate.NotAfter.Before(time.Now()), earlyRenewalTimeout
+		if isExpired {
+			timeout = expiredRenewalTimeout
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		defer cancel()
+		if err := enrollment.RenewCertificate(ctx, credentials, state, trust, proxy); err != nil && isExpired {
+			return nil, fmt.Errorf("renew the expired certificate of %s: %w", certificate.Principal, err)
+		}
 	}
 	profile := New(credentials, trust, proxy)
 	profile.Settings, profile.Directory = settings, directory

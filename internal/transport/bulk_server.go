@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/errcode"
@@ -29,7 +30,7 @@ func (s *Server) HandleBulk(pattern string, handler func(http.ResponseWriter, *h
 		// net/http inspects the body of the original request after the handler returns.
 		request = request.WithContext(request.Context())
 		if request.Body != http.NoBody {
-			request.Body = &requestBody{ReadCloser: request.Body, socket: socket}
+			request.Body = &requestBody{ReadCloser: request.Body, writer: writer}
 		}
 		response.Header()["Content-Type"] = []string{"application/octet-stream"}
 		response.Header()["Date"] = nil
@@ -38,7 +39,7 @@ func (s *Server) HandleBulk(pattern string, handler func(http.ResponseWriter, *h
 		if err == nil {
 			err = handler(writer, request)
 		}
-		writer.extendDeadline()
+		_ = socket.SetWriteDeadline(time.Now().Add(bulkStallTimeout)) // for what net/http still holds
 		if err == nil {
 			return
 		}
@@ -83,10 +84,26 @@ type responseWriter struct {
 	http.ResponseWriter
 	socket    *socket
 	isStarted bool
+	// A handler that sets a deadline of its own replaces bulkStallTimeout in that direction.
+	hasReadDeadline, hasWriteDeadline atomic.Bool
 }
 
 func (w *responseWriter) extendDeadline() {
-	_ = w.socket.SetWriteDeadline(time.Now().Add(bulkStallTimeout))
+	if !w.hasWriteDeadline.Load() {
+		_ = w.socket.SetWriteDeadline(time.Now().Add(bulkStallTimeout))
+	}
+}
+
+// SetReadDeadline supports http.ResponseController.
+func (w *responseWriter) SetReadDeadline(deadline time.Time) error {
+	w.hasReadDeadline.Store(true)
+	return w.socket.SetReadDeadline(deadline)
+}
+
+// SetWriteDeadline supports http.ResponseController.
+func (w *responseWriter) SetWriteDeadline(deadline time.Time) error {
+	w.hasWriteDeadline.Store(true)
+	return w.socket.SetWriteDeadline(deadline)
 }
 
 func (w *responseWriter) WriteHeader(status int) {
@@ -121,7 +138,7 @@ func (w *responseWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter 
 // requestBody applies bulkStallTimeout to the reads of a request.
 type requestBody struct {
 	io.ReadCloser
-	socket       *socket
+	writer       *responseWriter
 	deadlineTime time.Time // when the deadline was last extended
 	isAtEnd      bool      // net/http has cleared the deadline, to watch for a disconnection
 }
@@ -130,9 +147,9 @@ func (b *requestBody) Read(p []byte) (int, error) {
 	if b.isAtEnd {
 		return 0, io.EOF
 	}
-	if time.Since(b.deadlineTime) > time.Second {
+	if !b.writer.hasReadDeadline.Load() && time.Since(b.deadlineTime) > time.Second {
 		b.deadlineTime = time.Now()
-		_ = b.socket.SetReadDeadline(b.deadlineTime.Add(bulkStallTimeout))
+		_ = b.writer.socket.SetReadDeadline(b.deadlineTime.Add(bulkStallTimeout))
 	}
 	n, err := b.ReadCloser.Read(p)
 	if b.isAtEnd = errors.Is(err, io.EOF); err != nil && !b.isAtEnd {

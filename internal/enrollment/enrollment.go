@@ -1,0 +1,121 @@
+package enrollment
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/coreclient"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/statedir"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+const (
+	// The delay after every gateway has failed doubles between these bounds.
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = time.Second
+)
+
+// JoinSite asks the site that issued token to admit candidate. It can be repeated.
+func JoinSite(ctx context.Context, token *Token, candidate *pb.Site, proxy transport.Proxy) (*pb.JoinSiteResponse, error) {
+	trust := identity.NewTrust(token.Issuer)
+	dialer := transport.NewDialer(nil, trust, proxy)
+	defer dialer.Close()
+	return pb.NewMembershipClient(coreclient.New(dialer, trust, "")).JoinSite(ctx, token.signJoinRequest(candidate))
+}
+
+// EnrollUser redeems token for a certificate of key. It can be repeated with the same key.
+func EnrollUser(ctx context.Context, token *Token, key ed25519.PrivateKey, proxy transport.Proxy) (*identity.Credentials, *pb.Directory, error) {
+	dialer := transport.NewDialer(nil, identity.NewTrust(token.Issuer), proxy)
+	defer dialer.Close()
+	site, federationID, publicKey := token.Issuer.Sites[0], token.Issuer.FederationId, key.Public().(ed25519.PublicKey)
+	user := identity.Principal{Site: site.Name, Role: identity.RoleUser, Name: token.Name}
+	request := &pb.EnrollUserRequest{
+		Redemption: &pb.RedeemTokenRequest{
+			Name: user.Name, PublicKey: publicKey,
+			TokenSignature: ed25519.Sign(token.key, membership.EncodeLoginProof(federationID, user.GetAddress(), publicKey)),
+		},
+		KeySignature: ed25519.Sign(key, identity.EncodeKeyProof(federationID, user, publicKey)),
+	}
+	response, err := callGateway(ctx, dialer, site, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+		return client.EnrollUser(ctx, request)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	credentials, err := identity.NewCredentials(key, response.Certificate)
+	return credentials, response.Directory, err
+}
+
+// EnrollAgent generates a key and has it certified as agent, whose owner is the user of dialer.
+func EnrollAgent(ctx context.Context, dialer *transport.Dialer, trust *identity.Trust, agent identity.Principal) (*identity.Credentials, *pb.Directory, error) {
+	key := identity.NewKey()
+	publicKey := key.Public().(ed25519.PublicKey)
+	request := &pb.EnrollAgentRequest{
+		Name: agent.Name, PublicKey: publicKey,
+		KeySignature: ed25519.Sign(key, identity.EncodeKeyProof(trust.GetDirectory().FederationId, agent, publicKey)),
+	}
+	response, err := callGateway(ctx, dialer, trust.GetSite(agent.Site), func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+		return client.EnrollAgent(ctx, request)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	credentials, err := identity.NewCredentials(key, response.Certificate)
+	return credentials, response.Directory, err
+}
+
+// RenewCertificate replaces the certificate of credentials, even an expired one, and saves it in
+// state. It uses the site's authority if state holds it, and otherwise asks a gateway.
+func RenewCertificate(ctx context.Context, credentials *identity.Credentials, state *statedir.Store, trust *identity.Trust, proxy transport.Proxy) error {
+	principal := credentials.GetPrincipal()
+	var certificate []byte
+	if authority, err := identity.LoadAuthority(state, principal.Site); err == nil {
+		if certificate, err = authority.Issue(principal, credentials.GetPublicKey(), identity.CertificateLifetime); err != nil {
+			return err
+		}
+	} else {
+		dialer := transport.NewDialer(credentials, trust, proxy)
+		defer dialer.Close()
+		response, err := callGateway(ctx, dialer, trust.GetSite(principal.Site), func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+			return client.RenewCertificate(ctx, &pb.Empty{})
+		})
+		if err != nil {
+			return err
+		}
+		certificate = response.Certificate
+		trust.Update(response.Directory)
+	}
+	if err := credentials.SetCertificate(certificate); err != nil {
+		return err
+	}
+	return credentials.Save(state)
+}
+
+// callGateway tries the gateways of site in turn while they are unavailable, until ctx ends.
+func callGateway(ctx context.Context, dialer *transport.Dialer, site *pb.Site, call func(pb.EnrollmentClient) (*pb.EnrollmentResponse, error)) (*pb.EnrollmentResponse, error) {
+	cause := errors.New("it has none")
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		for _, gateway := range transport.GetGatewayTargets(site) {
+			connection, err := dialer.GetConnection(gateway, "")
+			if err != nil {
+				return nil, err
+			}
+			response, err := call(pb.NewEnrollmentClient(connection))
+			if errcode.Get(err) != errcode.Unavailable {
+				return response, errcode.FromRPC(err)
+			}
+			cause = errors.New(transport.GetRPCMessage(err))
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return nil, errcode.New(errcode.Unavailable, "no gateway of site %s could serve the request: %w", site.GetName(), cause)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"context"
+	"crypto/ed25519"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/node"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+// coreTimeout bounds the core's part of one request.
+const coreTimeout = 20 * time.Second
+
+// enrollment implements pb.EnrollmentServer.
+type enrollment struct {
+	pb.UnimplementedEnrollmentServer
+	runtime   *node.Runtime
+	authority *identity.Authority
+	core      pb.MembershipClient
+}
+
+func (e *enrollment) EnrollUser(ctx context.Context, request *pb.EnrollUserRequest) (*pb.EnrollmentResponse, error) {
+	redemption := request.GetRedemption()
+	user := identity.Principal{Site: e.runtime.Principal.Site, Role: identity.RoleUser, Name: redemption.GetName()}
+	if err := e.verifyKeyProof(user, redemption.GetPublicKey(), request.KeySignature); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	defer cancel()
+	if _, err := e.core.RedeemToken(ctx, redemption); err != nil {
+		return nil, err
+	}
+	return e.issueCertificate(user, redemption.PublicKey)
+}
+
+func (e *enrollment) EnrollAgent(ctx context.Context, request *pb.EnrollAgentRequest) (*pb.EnrollmentResponse, error) {
+	owner, err := transport.RequirePeer(ctx, identity.RoleUser)
+	if err != nil {
+		return nil, err
+	}
+	agent := identity.Principal{Site: e.runtime.Principal.Site, Role: identity.RoleAgent, Name: request.Name}
+	if owner.Site != agent.Site {
+		return nil, errcode.New(errcode.Denied, "%s cannot enrol an agent at site %s", owner, agent.Site)
+	}
+	if err := e.verifyKeyProof(agent, request.PublicKey, request.KeySignature); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	defer cancel()
+	if _, err := e.core.RegisterPublisher(ctx, &pb.RegisterPublisherRequest{Name: agent.Name, OwnerName: owner.Name}); err != nil {
+		return nil, err
+	}
+	return e.issueCertificate(agent, request.PublicKey)
+}
+
+// RenewCertificate accepts an expired certificate, so that a machine that was off for months needs
+// no operator. It needs the core only for users, so that a site whose nodes have all expired can start.
+func (e *enrollment) RenewCertificate(ctx context.Context, _ *pb.Empty) (*pb.EnrollmentResponse, error) {
+	certificate, err := transport.GetUnverifiedCertificate(ctx)
+	if err == nil {
+		err = certificate.VerifyIssuer(e.authority.GetCertificate())
+	}
+	if err != nil {
+		return nil, err
+	}
+	if certificate.NotAfter.Sub(certificate.NotBefore) < identity.CertificateLifetime {
+		return nil, errcode.New(errcode.Denied, "the short-lived certificate of %s cannot be renewed", certificate.Principal)
+	}
+	if certificate.Principal.Role == identity.RoleUser {
+		ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+		defer cancel()
+		user, err := e.core.GetUser(ctx, &pb.GetUserRequest{Name: certificate.Principal.Name})
+		if err == nil {
+			err = membership.VerifyEnabled(user)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return e.issueCertificate(certificate.Principal, certificate.Key)
+}
+
+func (e *enrollment) verifyKeyProof(principal identity.Principal, key ed25519.PublicKey, signature []byte) error {
+	if err := identity.ValidateName(string(principal.Role), principal.Name); err != nil {
+		return err
+	}
+	proof := identity.EncodeKeyProof(e.runtime.Trust.GetDirectory().FederationId, principal, key)
+	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, proof, signature) {
+		return errcode.New(errcode.Denied, "the request does not prove possession of the key for %s", principal)
+	}
+	return nil
+}
+
+func (e *enrollment) issueCertificate(principal identity.Principal, key ed25519.PublicKey) (*pb.EnrollmentResponse, error) {
+	certificate, err := e.authority.Issue(principal, key, identity.CertificateLifetime)
+	if err != nil {
+		return nil, err
+	}
+	e.runtime.Logger.Info("certificate issued", "principal", principal.String())
+	return &pb.EnrollmentResponse{Certificate: certificate, Directory: e.runtime.Trust.GetDirectory()}, nil
+}

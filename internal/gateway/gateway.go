@@ -1,0 +1,27 @@
+// Package gateway is a site's entry point. It holds the site's certificate authority and key share,
+// enrols users and agents, renews certificates, and relays connections to agents.
+//
+// It certifies only principals of its own site, and only keys whose holders have proved possession.
+package gateway
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/node"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/relay"
+)
+
+// New registers the gateway's services.
+func New(runtime *node.Runtime) (node.Service, error) {
+	authority, err := identity.LoadAuthority(runtime.State, runtime.Principal.Site)
+	if err != nil {
+		return nil, fmt.Errorf("load the site's certificate authority: %w", err)
+	}
+	pb.RegisterEnrollmentServer(runtime.Server, &enrollment{runtime: runtime, authority: authority, core: pb.NewMembershipClient(runtime.Core)})
+	runtime.Server.SetPublic(pb.Enrollment_EnrollUser_FullMethodName, pb.Enrollment_RenewCertificate_FullMethodName)
+	runtime.Server.SetRelay(relay.NewHub(runtime.Principal.Site))
+	return func(ctx context.Context) error { <-ctx.Done(); return nil }, nil
+}

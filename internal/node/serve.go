@@ -1,0 +1,137 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/internal/enrollment"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/relay"
+)
+
+const (
+	// mirrorRepairInterval is how long a small file can stay on one disk after the other is replaced.
+	mirrorRepairInterval = 5 * time.Second
+	// renewalCheckInterval separates checks of the certificate's age, and failed renewals.
+	renewalCheckInterval = time.Minute
+	renewalTimeout       = 30 * time.Second
+)
+
+// Constructor registers a role's handlers on the Runtime's server.
+type Constructor func(*Runtime) (Service, error)
+
+// Serve runs the node until ctx ends or a part of it fails. A node whose site is not yet admitted
+// waits for that before it calls construct.
+func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
+	// The port is bound first, which also keeps a second process out of the state directories.
+	var listener net.Listener
+	if r.Principal.Role != identity.RoleAgent {
+		var err error
+		if listener, err = net.Listen("tcp", r.Config.ListenAddress); err != nil {
+			return fmt.Errorf("listen_address = %q: %w", r.Config.ListenAddress, err)
+		}
+		defer listener.Close()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer cancel()
+	background.Go(func() { r.repairMirrors(ctx) })
+
+	// Peers refuse an expired certificate for good, so the role must not start with one.
+	for r.Credentials.GetCertificate().NotAfter.Before(time.Now()) && ctx.Err() == nil {
+		if !r.renewCertificate(ctx) {
+			sleep(ctx, time.Second)
+		}
+	}
+	background.Go(func() { r.keepCertificateCurrent(ctx) })
+
+	// Once a core runs, its replica is the source of its directory.
+	watchContext, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	background.Go(func() { r.Core.WatchDirectory(watchContext) })
+	if !r.waitForAdmission(ctx) {
+		return nil
+	}
+	if r.Principal.Role == identity.RoleCore {
+		stopWatching()
+	}
+
+	service, err := construct(r)
+	if err != nil {
+		return err
+	}
+	if listener == nil {
+		listener = relay.Listen(r.Dialer, r.Trust, r.Principal.Site, r.Logger)
+		defer listener.Close()
+	}
+	r.Logger.Info("serving", "address", listener.Addr().String())
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.Server.Serve(groupContext, listener) })
+	group.Go(func() error { return service(groupContext) })
+	if err := group.Wait(); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// waitForAdmission reports whether the node's site is in the directory before ctx ends.
+func (r *Runtime) waitForAdmission(ctx context.Context) bool {
+	if r.Trust.GetSite(r.Principal.Site) == nil {
+		r.Logger.Info("waiting for the site to be admitted")
+	}
+	for ctx.Err() == nil {
+		if _, err := r.Trust.WaitForSite(ctx, r.Principal.Site); err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Runtime) repairMirrors(ctx context.Context) {
+	isHealthy := true
+	for ; ctx.Err() == nil; sleep(ctx, mirrorRepairInterval) {
+		err := r.State.Repair()
+		if err != nil && isHealthy {
+			r.Logger.Error("the node's keys are not on every metadata disk; replace the failed disk", "error", err)
+		} else if err == nil && !isHealthy {
+			r.Logger.Info("the node's keys are on every metadata disk again")
+		}
+		isHealthy = err == nil
+	}
+}
+
+func (r *Runtime) keepCertificateCurrent(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, renewalCheckInterval) {
+		if r.Credentials.GetCertificate().IsRenewalDue(time.Now()) {
+			r.renewCertificate(ctx)
+		}
+	}
+}
+
+// renewCertificate logs and reports whether it succeeded.
+func (r *Runtime) renewCertificate(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
+	defer cancel()
+	err := enrollment.RenewCertificate(ctx, r.Credentials, r.State, r.Trust, r.Dialer.GetProxy())
+	if expiry := r.Credentials.GetCertificate().NotAfter; err != nil {
+		r.Logger.Warn("certificate not renewed", "expires", expiry, "error", err)
+	} else {
+		r.Logger.Info("certificate renewed", "expires", expiry)
+	}
+	return err == nil
+}
+
+// sleep returns after duration, or when ctx ends.
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}
