@@ -1,0 +1,90 @@
+// Package keyholder holds a site's shares of the federation key, inside the site's first gateway.
+//
+// It gives a reader a partial decryption only of a capsule that was made for the presented label,
+// and only after a core has authorized that reader for that label, in a check begun after the
+// request arrived. It confirms a new share only once that is on disk, and erases a share only once
+// the access log shows its epoch replaced or abandoned.
+package keyholder
+
+import (
+	"context"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/coreclient"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/node"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// retryDelay separates two attempts to watch the key state or to act on it.
+const retryDelay = 500 * time.Millisecond
+
+// New loads the site's shares, registers the KeyHolder service, and returns the loop that takes
+// part in key generation and resharing.
+func New(rt *node.Runtime) (node.Service, error) {
+	shares, err := loadShares(rt.State, rt.Logger)
+	if err != nil {
+		return nil, err
+	}
+	pb.RegisterKeyHolderServer(rt.Server, &service{shares: shares, catalog: pb.NewCatalogClient(rt.Core)})
+	holder := &participant{site: rt.Principal.Site, shares: shares, keys: pb.NewKeysClient(rt.Core), logger: rt.Logger}
+	return func(ctx context.Context) error {
+		states := make(chan *pb.KeyState, 1)
+		go watchKeyState(ctx, rt, states)
+		var state *pb.KeyState
+		var retry <-chan time.Time
+		for {
+			select {
+			case <-ctx.Done():
+				return nil
+			case state = <-states:
+			case <-retry:
+			}
+			retry = nil
+			if !isFirstGateway(rt) {
+				continue
+			}
+			// After a conflict, the state that caused it is on its way.
+			if err := holder.reconcileState(ctx, state); err != nil && errcode.Get(err) != errcode.Conflict && ctx.Err() == nil {
+				rt.Logger.Warn("key holder step failed", "error", err)
+				retry = time.After(retryDelay)
+			}
+		}
+	}, nil
+}
+
+// isFirstGateway reports whether this gateway is the one that readers ask. A site's other gateways
+// hold no share.
+func isFirstGateway(rt *node.Runtime) bool {
+	for _, site := range rt.Trust.GetDirectory().GetSites() {
+		if addresses := site.GetGatewayAddresses(); site.GetName() == rt.Principal.Site && len(addresses) > 1 {
+			return addresses[0] == rt.Config.AdvertiseAddress
+		}
+	}
+	return true
+}
+
+// watchKeyState keeps the newest state in states, which has capacity 1, until ctx ends.
+func watchKeyState(ctx context.Context, rt *node.Runtime, states chan *pb.KeyState) {
+	var version uint64
+	for ctx.Err() == nil {
+		stream, err := pb.NewKeysClient(rt.Core).WatchKeyState(ctx, new(pb.Empty), coreclient.LongPoll)
+		for err == nil {
+			var state *pb.KeyState
+			// A watch that moves to a lagging core sees older states first.
+			if state, err = stream.Recv(); err == nil && state.GetVersion() > version {
+				version = state.GetVersion()
+				select {
+				case <-states:
+				default:
+				}
+				states <- state
+			}
+		}
+		rt.Logger.Debug("key state watch ended", "error", err)
+		select {
+		case <-ctx.Done():
+		case <-time.After(retryDelay):
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package keyholder
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/statedir"
+	"github.com/fedstore/fedstore/internal/threshold"
+)
+
+const (
+	sharesFileName      = "key-shares"
+	sharesFormatVersion = 1
+)
+
+// heldShare is a share that is on disk and matches its epoch's commitments.
+type heldShare struct {
+	stored *pb.StoredKeyShare
+	share  *threshold.Share
+}
+
+func (h *heldShare) getEpoch() uint64 { return h.stored.GetEpoch().GetEpoch() }
+
+// shareStore holds the share of the current epoch and of the open attempt. One goroutine changes
+// it, and any number read it.
+type shareStore struct {
+	state *statedir.Store
+	held  atomic.Pointer[[]*heldShare]
+	// current is the newest epoch known to have been activated, or nil.
+	current atomic.Pointer[pb.KeyEpoch]
+}
+
+// loadShares drops a corrupt share, which a resharing then replaces. Any other failure is an error,
+// so that a share that may still be readable is never overwritten.
+func loadShares(state *statedir.Store, logger *slog.Logger) (*shareStore, error) {
+	data, err := state.Read(sharesFileName)
+	if errcode.Get(err) == errcode.Corrupt {
+		logger.Error("key shares are corrupt on every metadata disk", "error", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read key shares: %w", err)
+	}
+	file := new(pb.StoredKeyShares)
+	if err := proto.Unmarshal(data, file); err != nil {
+		return nil, fmt.Errorf("decode state file %q: %w", sharesFileName, err)
+	}
+	if file.GetFormatVersion() > sharesFormatVersion {
+		return nil, fmt.Errorf("state file %q has format version %d, expected at most %d", sharesFileName, file.GetFormatVersion(), sharesFormatVersion)
+	}
+	var held []*heldShare
+	for _, stored := range file.GetShares() {
+		share, err := threshold.ParseShare(stored)
+		if err != nil {
+			logger.Error("ignoring an invalid key share", "error", err)
+			continue
+		}
+		held = append(held, &heldShare{stored, share})
+	}
+	store := &shareStore{state: state}
+	store.held.Store(&held)
+	return store, nil
+}
+
+// getShare returns the share of epoch, or nil.
+func (s *shareStore) getShare(epoch uint64) *heldShare {
+	for _, held := range *s.held.Load() {
+		if held.getEpoch() == epoch {
+			return held
+		}
+	}
+	return nil
+}
+
+func (s *shareStore) getNewestEpoch() (epoch uint64) {
+	for _, held := range *s.held.Load() {
+		epoch = max(epoch, held.getEpoch())
+	}
+	return epoch
+}
+
+func (s *shareStore) addShare(stored *pb.StoredKeyShare) error {
+	share, err := threshold.ParseShare(stored)
+	if err != nil {
+		return err
+	}
+	return s.writeShares(append(slices.Clone(*s.held.Load()), &heldShare{stored, share}))
+}
+
+// retainShares erases the share of every epoch but those in epochs.
+func (s *shareStore) retainShares(epochs ...uint64) error {
+	held := *s.held.Load()
+	retained := slices.DeleteFunc(slices.Clone(held), func(held *heldShare) bool { return !slices.Contains(epochs, held.getEpoch()) })
+	if len(retained) == len(held) {
+		return nil
+	}
+	return s.writeShares(retained)
+}
+
+func (s *shareStore) writeShares(held []*heldShare) error {
+	file := &pb.StoredKeyShares{FormatVersion: sharesFormatVersion}
+	for _, share := range held {
+		file.Shares = append(file.Shares, share.stored)
+	}
+	data, err := proto.Marshal(file)
+	if err != nil {
+		return err
+	}
+	if err := s.state.Write(sharesFileName, data); err != nil {
+		return fmt.Errorf("write key shares: %w", err)
+	}
+	s.held.Store(&held)
+	return nil
+}
