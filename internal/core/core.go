@@ -1,0 +1,70 @@
+// Package core assembles a core node: the site's replica of every Raft group, and the services
+// that read and change them.
+package core
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/internal/access"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/core/catalog"
+	"github.com/fedstore/fedstore/internal/core/federation"
+	"github.com/fedstore/fedstore/internal/core/keyservice"
+	"github.com/fedstore/fedstore/internal/core/storage"
+	"github.com/fedstore/fedstore/internal/durability"
+	"github.com/fedstore/fedstore/internal/index"
+	"github.com/fedstore/fedstore/internal/kv"
+	"github.com/fedstore/fedstore/internal/node"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// NewReplicaConfig returns the configuration, without a dialer, of site's replica under the core's
+// stateDirectories.
+func NewReplicaConfig(site *pb.Site, indexShardCount uint32, stateDirectories []string, logger *slog.Logger) consensus.Config {
+	config := consensus.Config{
+		Site: site.GetName(), SiteID: site.GetId(), Logger: logger,
+		Machines: []kv.ApplyFunc{consensus.AccessGroup: access.Apply, consensus.DurabilityGroup: durability.Apply},
+	}
+	for range indexShardCount {
+		config.Machines = append(config.Machines, index.Apply)
+	}
+	for _, directory := range stateDirectories {
+		config.Directories = append(config.Directories, filepath.Join(directory, "replica"))
+	}
+	return config
+}
+
+// New opens the replica and registers the core's services on runtime.Server.
+func New(runtime *node.Runtime) (node.Service, error) {
+	site, err := runtime.Trust.WaitForSite(context.Background(), runtime.Config.Site)
+	if err != nil {
+		return nil, err
+	}
+	config := NewReplicaConfig(site, runtime.Trust.GetDirectory().GetIndexShardCount(), runtime.Config.StateDirectories, runtime.Logger)
+	config.Dialer = runtime.Dialer
+	replica, err := consensus.Open(config)
+	if err != nil {
+		return nil, err
+	}
+	replica.Register(runtime.Server)
+	services := []node.Service{replica.Run}
+	for _, newService := range []func(*node.Runtime, *consensus.Node) (node.Service, error){federation.New, catalog.New, storage.New, keyservice.New} {
+		service, err := newService(runtime, replica)
+		if err != nil {
+			return nil, errors.Join(err, replica.Close())
+		}
+		services = append(services, service)
+	}
+	return func(ctx context.Context) error {
+		group, ctx := errgroup.WithContext(ctx)
+		for _, service := range services {
+			group.Go(func() error { return service(ctx) })
+		}
+		return errors.Join(group.Wait(), replica.Close())
+	}, nil
+}
