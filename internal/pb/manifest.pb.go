@@ -67,6 +67,68 @@ func (StripeState) EnumDescriptor() ([]byte, []int) {
 	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{0}
 }
 
+// RepairMethod is how the target of a pending group obtains it. If regeneration or copying fails,
+// the target decodes.
+type RepairMethod int32
+
+const (
+	// Decode from the groups at other sites.
+	RepairMethod_REPAIR_METHOD_DECODE RepairMethod = 0
+	// The owner's agent encodes the group again from the originals.
+	RepairMethod_REPAIR_METHOD_REGENERATE RepairMethod = 1
+	// Read the group from its present store.
+	RepairMethod_REPAIR_METHOD_COPY RepairMethod = 2
+	// Same store and generation: write only the fragments whose disk differs, from the present ones.
+	RepairMethod_REPAIR_METHOD_LOCAL RepairMethod = 3
+	// The target of another group decodes both, and uploads this one.
+	RepairMethod_REPAIR_METHOD_SUPPLIED RepairMethod = 4
+)
+
+// Enum value maps for RepairMethod.
+var (
+	RepairMethod_name = map[int32]string{
+		0: "REPAIR_METHOD_DECODE",
+		1: "REPAIR_METHOD_REGENERATE",
+		2: "REPAIR_METHOD_COPY",
+		3: "REPAIR_METHOD_LOCAL",
+		4: "REPAIR_METHOD_SUPPLIED",
+	}
+	RepairMethod_value = map[string]int32{
+		"REPAIR_METHOD_DECODE":     0,
+		"REPAIR_METHOD_REGENERATE": 1,
+		"REPAIR_METHOD_COPY":       2,
+		"REPAIR_METHOD_LOCAL":      3,
+		"REPAIR_METHOD_SUPPLIED":   4,
+	}
+)
+
+func (x RepairMethod) Enum() *RepairMethod {
+	p := new(RepairMethod)
+	*p = x
+	return p
+}
+
+func (x RepairMethod) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RepairMethod) Descriptor() protoreflect.EnumDescriptor {
+	return file_fedstore_v1_manifest_proto_enumTypes[1].Descriptor()
+}
+
+func (RepairMethod) Type() protoreflect.EnumType {
+	return &file_fedstore_v1_manifest_proto_enumTypes[1]
+}
+
+func (x RepairMethod) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RepairMethod.Descriptor instead.
+func (RepairMethod) EnumDescriptor() ([]byte, []int) {
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{1}
+}
+
 // Layout is Reed-Solomon (data_group_count + 2) across sites times single parity
 // (data_fragment_count + 1) across the disks of one store.
 type Layout struct {
@@ -441,7 +503,13 @@ type GroupPlacement struct {
 	GroupIndex uint32                 `protobuf:"varint,1,opt,name=group_index,json=groupIndex,proto3" json:"group_index,omitempty"`
 	Group      *Group                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
 	// Log index of the entry that retired or reserved it.
-	LogIndex      uint64 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	LogIndex uint64 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// The remaining fields describe a pending group.
+	Method RepairMethod `protobuf:"varint,4,opt,name=method,proto3,enum=fedstore.v1.RepairMethod" json:"method,omitempty"`
+	// For REPAIR_METHOD_SUPPLIED: the group whose target uploads this one.
+	SupplierGroupIndex uint32 `protobuf:"varint,5,opt,name=supplier_group_index,json=supplierGroupIndex,proto3" json:"supplier_group_index,omitempty"`
+	// For REPAIR_METHOD_REGENERATE: the site of the owner's agent.
+	OwnerSite     string `protobuf:"bytes,6,opt,name=owner_site,json=ownerSite,proto3" json:"owner_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +563,27 @@ func (x *GroupPlacement) GetLogIndex() uint64 {
 		return x.LogIndex
 	}
 	return 0
+}
+
+func (x *GroupPlacement) GetMethod() RepairMethod {
+	if x != nil {
+		return x.Method
+	}
+	return RepairMethod_REPAIR_METHOD_DECODE
+}
+
+func (x *GroupPlacement) GetSupplierGroupIndex() uint32 {
+	if x != nil {
+		return x.SupplierGroupIndex
+	}
+	return 0
+}
+
+func (x *GroupPlacement) GetOwnerSite() string {
+	if x != nil {
+		return x.OwnerSite
+	}
+	return ""
 }
 
 // Extent locates the record that holds a run of a file's blocks.
@@ -833,12 +922,16 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x11collection_region\x18\f \x01(\tR\x10collectionRegion\x12'\n" +
 	"\x0freference_count\x18\r \x01(\x04R\x0ereferenceCount\x12B\n" +
 	"\x0eretired_groups\x18\x0e \x03(\v2\x1b.fedstore.v1.GroupPlacementR\rretiredGroups\x12B\n" +
-	"\x0epending_groups\x18\x0f \x03(\v2\x1b.fedstore.v1.GroupPlacementR\rpendingGroups\"x\n" +
+	"\x0epending_groups\x18\x0f \x03(\v2\x1b.fedstore.v1.GroupPlacementR\rpendingGroups\"\xfc\x01\n" +
 	"\x0eGroupPlacement\x12\x1f\n" +
 	"\vgroup_index\x18\x01 \x01(\rR\n" +
 	"groupIndex\x12(\n" +
 	"\x05group\x18\x02 \x01(\v2\x12.fedstore.v1.GroupR\x05group\x12\x1b\n" +
-	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\"\x7f\n" +
+	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x121\n" +
+	"\x06method\x18\x04 \x01(\x0e2\x19.fedstore.v1.RepairMethodR\x06method\x120\n" +
+	"\x14supplier_group_index\x18\x05 \x01(\rR\x12supplierGroupIndex\x12\x1d\n" +
+	"\n" +
+	"owner_site\x18\x06 \x01(\tR\townerSite\"\x7f\n" +
 	"\x06Extent\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1f\n" +
@@ -868,7 +961,13 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature*D\n" +
 	"\vStripeState\x12\x19\n" +
 	"\x15STRIPE_STATE_RESERVED\x10\x00\x12\x1a\n" +
-	"\x16STRIPE_STATE_COMMITTED\x10\x01B*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
+	"\x16STRIPE_STATE_COMMITTED\x10\x01*\x93\x01\n" +
+	"\fRepairMethod\x12\x18\n" +
+	"\x14REPAIR_METHOD_DECODE\x10\x00\x12\x1c\n" +
+	"\x18REPAIR_METHOD_REGENERATE\x10\x01\x12\x16\n" +
+	"\x12REPAIR_METHOD_COPY\x10\x02\x12\x17\n" +
+	"\x13REPAIR_METHOD_LOCAL\x10\x03\x12\x1a\n" +
+	"\x16REPAIR_METHOD_SUPPLIED\x10\x04B*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_manifest_proto_rawDescOnce sync.Once
@@ -882,39 +981,41 @@ func file_fedstore_v1_manifest_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_manifest_proto_rawDescData
 }
 
-var file_fedstore_v1_manifest_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_fedstore_v1_manifest_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_fedstore_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fedstore_v1_manifest_proto_goTypes = []any{
 	(StripeState)(0),             // 0: fedstore.v1.StripeState
-	(*Layout)(nil),               // 1: fedstore.v1.Layout
-	(*Fragment)(nil),             // 2: fedstore.v1.Fragment
-	(*Group)(nil),                // 3: fedstore.v1.Group
-	(*Stripe)(nil),               // 4: fedstore.v1.Stripe
-	(*GroupPlacement)(nil),       // 5: fedstore.v1.GroupPlacement
-	(*Extent)(nil),               // 6: fedstore.v1.Extent
-	(*PackItem)(nil),             // 7: fedstore.v1.PackItem
-	(*DurableCopy)(nil),          // 8: fedstore.v1.DurableCopy
-	(*GroupAcknowledgement)(nil), // 9: fedstore.v1.GroupAcknowledgement
-	(*FileVersion)(nil),          // 10: fedstore.v1.FileVersion
+	(RepairMethod)(0),            // 1: fedstore.v1.RepairMethod
+	(*Layout)(nil),               // 2: fedstore.v1.Layout
+	(*Fragment)(nil),             // 3: fedstore.v1.Fragment
+	(*Group)(nil),                // 4: fedstore.v1.Group
+	(*Stripe)(nil),               // 5: fedstore.v1.Stripe
+	(*GroupPlacement)(nil),       // 6: fedstore.v1.GroupPlacement
+	(*Extent)(nil),               // 7: fedstore.v1.Extent
+	(*PackItem)(nil),             // 8: fedstore.v1.PackItem
+	(*DurableCopy)(nil),          // 9: fedstore.v1.DurableCopy
+	(*GroupAcknowledgement)(nil), // 10: fedstore.v1.GroupAcknowledgement
+	(*FileVersion)(nil),          // 11: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_manifest_proto_depIdxs = []int32{
-	2,  // 0: fedstore.v1.Group.fragments:type_name -> fedstore.v1.Fragment
+	3,  // 0: fedstore.v1.Group.fragments:type_name -> fedstore.v1.Fragment
 	0,  // 1: fedstore.v1.Stripe.state:type_name -> fedstore.v1.StripeState
-	1,  // 2: fedstore.v1.Stripe.layout:type_name -> fedstore.v1.Layout
-	3,  // 3: fedstore.v1.Stripe.groups:type_name -> fedstore.v1.Group
-	5,  // 4: fedstore.v1.Stripe.retired_groups:type_name -> fedstore.v1.GroupPlacement
-	5,  // 5: fedstore.v1.Stripe.pending_groups:type_name -> fedstore.v1.GroupPlacement
-	3,  // 6: fedstore.v1.GroupPlacement.group:type_name -> fedstore.v1.Group
-	10, // 7: fedstore.v1.PackItem.file:type_name -> fedstore.v1.FileVersion
-	6,  // 8: fedstore.v1.PackItem.extent:type_name -> fedstore.v1.Extent
-	10, // 9: fedstore.v1.DurableCopy.file:type_name -> fedstore.v1.FileVersion
-	6,  // 10: fedstore.v1.DurableCopy.extents:type_name -> fedstore.v1.Extent
-	2,  // 11: fedstore.v1.GroupAcknowledgement.fragments:type_name -> fedstore.v1.Fragment
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 2: fedstore.v1.Stripe.layout:type_name -> fedstore.v1.Layout
+	4,  // 3: fedstore.v1.Stripe.groups:type_name -> fedstore.v1.Group
+	6,  // 4: fedstore.v1.Stripe.retired_groups:type_name -> fedstore.v1.GroupPlacement
+	6,  // 5: fedstore.v1.Stripe.pending_groups:type_name -> fedstore.v1.GroupPlacement
+	4,  // 6: fedstore.v1.GroupPlacement.group:type_name -> fedstore.v1.Group
+	1,  // 7: fedstore.v1.GroupPlacement.method:type_name -> fedstore.v1.RepairMethod
+	11, // 8: fedstore.v1.PackItem.file:type_name -> fedstore.v1.FileVersion
+	7,  // 9: fedstore.v1.PackItem.extent:type_name -> fedstore.v1.Extent
+	11, // 10: fedstore.v1.DurableCopy.file:type_name -> fedstore.v1.FileVersion
+	7,  // 11: fedstore.v1.DurableCopy.extents:type_name -> fedstore.v1.Extent
+	3,  // 12: fedstore.v1.GroupAcknowledgement.fragments:type_name -> fedstore.v1.Fragment
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_manifest_proto_init() }
@@ -928,7 +1029,7 @@ func file_fedstore_v1_manifest_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_manifest_proto_rawDesc), len(file_fedstore_v1_manifest_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
