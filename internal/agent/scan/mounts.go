@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/agent/dataset"
@@ -20,12 +21,30 @@ var (
 	errUnmounted      = errcode.New(errcode.Other, "a file system is no longer mounted on the directory: "+confirmationHint)
 )
 
-func (s *scanner) loadMountPoints() error {
+// checkMounts loads the mount points, and refuses to scan a root that may be unmounted.
+func (s *scanner) checkMounts() error {
 	mountPoints, err := s.Cache.ListMountPoints()
-	if err != nil || !s.ConfirmDeletions {
-		s.mountPoints = mountPoints
-		return err
+	hasRecords := false
+	for _, recordErr := range s.snapshot.ListRecords() {
+		hasRecords, err = true, errors.Join(err, recordErr)
+		break
 	}
+	switch {
+	case err != nil:
+		return err
+	case s.ConfirmDeletions || !hasRecords:
+		return s.removeFormerMountPoints(mountPoints)
+	case slices.Contains(mountPoints, "") && !s.isMounted(""):
+		return errUnmounted
+	case isCertainlyEmpty(s.Root):
+		return errEmptyRoot
+	}
+	// The root stays open, so it needs no further checks.
+	s.mountPoints = slices.DeleteFunc(mountPoints, func(path string) bool { return path == "" })
+	return nil
+}
+
+func (s *scanner) removeFormerMountPoints(mountPoints []string) error {
 	for _, path := range mountPoints {
 		if !s.DryRun && !s.isMounted(path) {
 			if err := s.Cache.RemoveMountPoint(path); err != nil {
@@ -41,24 +60,6 @@ func (s *scanner) recordMountPoint(path string, directory *dataset.Directory) er
 		return nil // Listing the directory reports any error.
 	}
 	return s.Cache.AddMountPoint(path)
-}
-
-// checkRoot refuses to scan a root that has records and may be unmounted.
-func (s *scanner) checkRoot() error {
-	for _, err := range s.snapshot.ListRecords() {
-		switch {
-		case err != nil:
-			return err
-		case slices.Contains(s.mountPoints, "") && !s.isMounted(""):
-			return errUnmounted
-		case isCertainlyEmpty(s.Root):
-			return errEmptyRoot
-		}
-		break
-	}
-	// The root stays open, so it needs no further checks.
-	s.mountPoints = slices.DeleteFunc(s.mountPoints, func(path string) bool { return path == "" })
-	return nil
 }
 
 // reportMissingMount reports whether path is at or beneath a former mount point, and if so names

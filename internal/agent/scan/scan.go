@@ -112,11 +112,7 @@ func RecheckPaths(ctx context.Context, job Job, paths []string) error {
 
 func newScanner(job Job) (*scanner, error) {
 	s := &scanner{Job: job, reportedDirectories: map[string]bool{}, snapshot: job.Cache.OpenSnapshot()}
-	err := s.loadMountPoints()
-	if err == nil && !job.ConfirmDeletions {
-		err = s.checkRoot()
-	}
-	if err != nil {
+	if err := s.checkMounts(); err != nil {
 		s.snapshot.Close()
 		return nil, err
 	}

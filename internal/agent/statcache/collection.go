@@ -64,24 +64,16 @@ type Collection struct {
 // GetCollection returns the part of d for collection id.
 func (d *Database) GetCollection(id uint64) Collection { return Collection{d, id} }
 
-// IsReconciled reports whether the records equal the index at the checkpoint.
-func (c Collection) IsReconciled() (bool, error) {
+// IsReconciled reports whether the records equal that incarnation of the index at the checkpoint.
+func (c Collection) IsReconciled(incarnation uint64) (bool, error) {
 	value, err := c.database.getValue(c.getKey(keyReconciled, ""))
-	return value != nil, err
+	return bytes.Equal(value, binary.BigEndian.AppendUint64(nil, incarnation)), err
 }
 
-// MarkReconciled states that the records equal the index.
-func (c Collection) MarkReconciled() error {
-	return c.database.commitBatch(func(batch *pebble.Batch) { _ = batch.Set(c.getKey(keyReconciled, ""), []byte{1}, nil) })
-}
-
-// Clear removes everything about the collection.
-func (c Collection) Clear() error {
+// MarkReconciled states that the records equal that incarnation of the index.
+func (c Collection) MarkReconciled(incarnation uint64) error {
 	return c.database.commitBatch(func(batch *pebble.Batch) {
-		for _, kind := range []byte{keyMountPoint, keyRecord, keyReconciled, keyPage} {
-			prefix := c.getKey(kind, "")
-			_ = batch.DeleteRange(prefix, kv.GetPrefixEnd(prefix), nil)
-		}
+		_ = batch.Set(c.getKey(keyReconciled, ""), binary.BigEndian.AppendUint64(nil, incarnation), nil)
 	})
 }
 

@@ -1,0 +1,108 @@
+package agent
+
+import (
+	"context"
+	"iter"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/names"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/protect"
+)
+
+// protectTarget is the part of a request that lies in one collection.
+type protectTarget struct {
+	collection *pb.Collection
+	// path is within the requested name, which may be a project.
+	path []byte
+}
+
+// Protect implements pb.AgentServer.
+func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServer) error {
+	ctx := stream.Context()
+	if err := a.requireOwner(ctx); err != nil {
+		return err
+	}
+	targets, err := a.findProtectTargets(ctx, request)
+	if err != nil {
+		return err
+	}
+	source := a.newSource()
+	defer source.closeRoots()
+	totals := &pb.ProtectProgress{}
+	for _, target := range targets {
+		earlierTotals := totals
+		err := protect.Run(ctx, protect.Job{
+			Runtime: a.runtime, Source: source, Collection: target.collection, Region: request.Region, RetainUntilNanos: request.RetainUntilNs,
+			Files: a.listUnsavedFiles(ctx, request, target),
+			Report: func(progress *pb.ProtectProgress) {
+				totals = addProtectCounts(progress, earlierTotals)
+				if request.Name != target.collection.Name {
+					for _, failure := range totals.Failures {
+						failure.Path = names.JoinProjectPath(target.collection.Name, failure.Path)
+					}
+				}
+				_ = stream.Send(totals) // A broken stream cancels ctx.
+			},
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addProtectCounts adds the counts of earlier jobs to progress, and returns it.
+func addProtectCounts(progress, earlier *pb.ProtectProgress) *pb.ProtectProgress {
+	progress.FileCount += earlier.FileCount
+	progress.TotalBytes += earlier.TotalBytes
+	progress.StripeCount += earlier.StripeCount
+	progress.StoredBytes += earlier.StoredBytes
+	progress.PlannedBytes += earlier.PlannedBytes
+	progress.SentBytes += earlier.SentBytes
+	return progress
+}
+
+// findProtectTargets returns at least one target.
+func (a *agent) findProtectTargets(ctx context.Context, request *pb.ProtectRequest) ([]protectTarget, error) {
+	if err := names.ValidatePrefix(request.Path); err != nil {
+		return nil, err
+	}
+	if collection := a.findCollection(request.Name); collection != nil {
+		return []protectTarget{{collection, request.Path}}, nil
+	}
+	info, err := a.catalog.GetName(ctx, &pb.GetNameRequest{Name: request.Name, Consistency: &pb.Consistency{Linearizable: true}})
+	if err != nil {
+		return nil, err
+	}
+	var targets []protectTarget
+	for _, listed := range info.Collections {
+		collection := a.getCollection(listed.Id)
+		switch {
+		case collection == nil || info.Project == nil:
+		case len(request.Path) == 0:
+			targets = append(targets, protectTarget{collection, []byte(collection.Name)})
+		case names.IsWithin(request.Path, []byte(collection.Name)):
+			targets = append(targets, protectTarget{collection, request.Path})
+		}
+	}
+	if len(targets) == 0 {
+		return nil, errcode.New(errcode.NotFound, "agent %q publishes nothing at path %q of %q", a.runtime.Principal.GetAddress(), request.Path, request.Name)
+	}
+	return targets, nil
+}
+
+// listUnsavedFiles iterates over the versions in target that have no durable copy.
+func (a *agent) listUnsavedFiles(ctx context.Context, request *pb.ProtectRequest, target protectTarget) iter.Seq2[*pb.FileVersion, error] {
+	return func(yield func(*pb.FileVersion, error) bool) {
+		for entry, err := range a.listEntries(ctx, request.Name, target.path) {
+			// A project still names a collection after all its items have been removed.
+			if errcode.Get(err) == errcode.NotFound && len(request.Path) == 0 && len(target.path) > 0 {
+				return
+			}
+			if !entry.GetDurable() && !yield(entry.GetFile(), err) {
+				return
+			}
+		}
+	}
+}
