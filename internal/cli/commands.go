@@ -4,10 +4,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/cli/researcher"
 	"github.com/fedstore/fedstore/internal/cli/simulator"
 )
 
 // commandSets add the subcommands.
 var commandSets = []func(*cobra.Command, *command.Environment){
+	researcher.AddCommands,
 	simulator.AddCommands,
 }

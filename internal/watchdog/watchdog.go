@@ -31,7 +31,9 @@ type Clock struct {
 func (c *Clock) ReportProgress() { c.latest.Store(int64(time.Since(epoch))) }
 
 // GetIdleTime returns the time since the latest progress.
-func (c *Clock) GetIdleTime() time.Duration { return time.Since(epoch) - time.Duration(c.latest.Load()) }
+func (c *Clock) GetIdleTime() time.Duration {
+	return time.Since(epoch) - time.Duration(c.latest.Load())
+}
 
 // Watch returns a context that ends once timeout has passed since both the call and the latest
 // progress. Its cause is then an errcode.Unavailable error.
@@ -106,7 +108,7 @@ func ReadStream[Message any, Stream interface{ Recv() (Message, error) }](
 }
 
 // AddDetail appends the text of lastErr, the last failure before a timeout, to cause. It omits a
-// failure that only reports the timeout itself.
+// failure that only reports the cancellation.
 func AddDetail(cause, lastErr error) error {
 	if errcode.Get(lastErr) != errcode.Unavailable || errors.Is(lastErr, cause) {
 		return cause

@@ -1,0 +1,157 @@
+// Package client is the Go interface to a fedstore federation. The fedstore command uses it for
+// everything that a researcher does.
+//
+// Content is verified against its indexed hash before it is returned or written. Calls fail over
+// between sites, and fail with [KindUnavailable] after [Options.Timeout] without progress. A client
+// reads its own writes, and those of every other client that has used the same profile directory.
+//
+// A name is a collection or a project. A path is a sequence of bytes that need not be valid UTF-8;
+// it is relative, separated by "/", and empty for the whole name. In a project, a file's path is
+// COLLECTION/PATH.
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/fetch"
+	"github.com/fedstore/fedstore/internal/keyclient"
+	"github.com/fedstore/fedstore/internal/names"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/profile"
+)
+
+// DefaultTimeout applies if Options.Timeout is 0.
+const DefaultTimeout = time.Minute
+
+// Options configure a Client.
+type Options struct {
+	// Timeout bounds the time that a call spends without progress.
+	Timeout time.Duration
+	// ConfirmRefusals repeats a lookup that the local replica answers with "not found" or "denied"
+	// as a linearizable read. Another user's grant is then visible at once, at the cost of a round
+	// trip to the leader for each refusal.
+	ConfirmRefusals bool
+}
+
+// Client acts as one user. It is safe for concurrent use.
+type Client struct {
+	profile     *profile.Profile
+	ownsProfile bool
+	options     Options
+	catalog     pb.CatalogClient
+	engine      *fetch.Engine
+	positions   *positionStore
+}
+
+// Open returns a client for the profile in profileDirectory, or for the default profile if that is
+// empty. It makes no network call.
+func Open(profileDirectory string, options Options) (*Client, error) {
+	opened, err := profile.Open(profileDirectory)
+	if err != nil {
+		return nil, err
+	}
+	c := NewFromProfile(opened, options)
+	c.ownsProfile = true
+	return c, nil
+}
+
+// NewFromProfile is for this module's own programs, such as a gateway that acts for a user with
+// profile.New. The caller closes the profile. Other programs use Open.
+func NewFromProfile(user *profile.Profile, options Options) *Client {
+	if options.Timeout <= 0 {
+		options.Timeout = DefaultTimeout
+	}
+	catalog := pb.NewCatalogClient(user.Core)
+	remote := &federation{Client: keyclient.New(user.Dialer, user.Trust), profile: user, catalog: catalog}
+	return &Client{
+		profile: user, options: options, catalog: catalog,
+		engine: fetch.NewEngine(remote, options.Timeout), positions: newPositionStore(user.Directory),
+	}
+}
+
+// Close closes the client's connections.
+func (c *Client) Close() error {
+	if !c.ownsProfile {
+		return nil
+	}
+	return c.profile.Close()
+}
+
+// GetUser returns the client's identity as NAME@SITE.
+func (c *Client) GetUser() string { return c.profile.Principal.GetAddress() }
+
+// Target is a file or a subtree of a collection or project.
+type Target struct {
+	Name, Path string
+}
+
+// ParseTarget parses NAME:PATH. It removes empty and "." components from PATH.
+func ParseTarget(text string) (Target, error) {
+	name, path, err := names.ParseTarget(text)
+	return Target{Name: name, Path: string(path)}, err
+}
+
+func (t Target) String() string { return t.Name + ":" + t.Path }
+
+func (t Target) validate() error {
+	return errors.Join(names.ValidateName(t.Name), names.ValidatePrefix([]byte(t.Path)))
+}
+
+// ErrorKind is the cause of an error.
+type ErrorKind int
+
+// The causes of errors.
+const (
+	KindOther       = ErrorKind(errcode.Other)
+	KindInvalid     = ErrorKind(errcode.Invalid)     // malformed input, or input past a limit
+	KindDenied      = ErrorKind(errcode.Denied)      // the user lacks the role
+	KindNotFound    = ErrorKind(errcode.NotFound)    // absent, or hidden from the user
+	KindUnavailable = ErrorKind(errcode.Unavailable) // a retry may succeed
+	KindCorrupt     = ErrorKind(errcode.Corrupt)     // content changed or failed verification
+	KindPlacement   = ErrorKind(errcode.Placement)   // a durable copy has no legal placement
+	KindConflict    = ErrorKind(errcode.Conflict)    // the state differs from what the call assumed
+)
+
+// GetErrorKind returns the cause of an error from this package, or 0 for nil.
+func GetErrorKind(err error) ErrorKind { return ErrorKind(errcode.Get(err)) }
+
+// maxConfirmationTime bounds the read that confirms a refusal, which a partition would block.
+const maxConfirmationTime = 2 * time.Second
+
+// lookUp calls read with the consistency of a local lookup, and a context that ends at the timeout.
+func lookUp[Reply any](ctx context.Context, c *Client, read func(context.Context, *pb.Consistency) (Reply, error)) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	reply, err := read(ctx, c.positions.getConsistency())
+	if c.shouldConfirm(err) {
+		ctx, cancel := context.WithTimeout(ctx, maxConfirmationTime)
+		defer cancel()
+		if confirmed, confirmErr := read(ctx, &pb.Consistency{Linearizable: true}); errcode.Get(confirmErr) != errcode.Unavailable {
+			return confirmed, confirmErr
+		}
+	}
+	return reply, err
+}
+
+func (c *Client) shouldConfirm(err error) bool {
+	return c.options.ConfirmRefusals && (errcode.Get(err) == errcode.NotFound || errcode.Get(err) == errcode.Denied)
+}
+
+// toNanos converts an optional time for the wire, where 0 means absent.
+func toNanos(optional time.Time) int64 {
+	if optional.IsZero() {
+		return 0
+	}
+	// Sub saturates outside the years 1678 to 2262, where UnixNano is undefined.
+	return max(int64(optional.Sub(time.Unix(0, 0))), 1)
+}
+
+func fromNanos(nanos int64) time.Time {
+	if nanos == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, nanos)
+}

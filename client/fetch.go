@@ -1,0 +1,164 @@
+package client
+
+import (
+	"context"
+	"io"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/fetch"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// progressInterval is the period of FetchOptions.ReportProgress.
+const progressInterval = 100 * time.Millisecond
+
+// Source restricts where content is read.
+type Source string
+
+// SourceAuto, the default, prefers the origin and reads the rest from the durable copy.
+const (
+	SourceAuto    Source = "auto"
+	SourceOrigin  Source = "origin"
+	SourceDurable Source = "durable"
+)
+
+func (s Source) parse() (fetch.Source, error) {
+	switch s {
+	case "", SourceAuto:
+		return fetch.SourceAuto, nil
+	case SourceOrigin:
+		return fetch.SourceOrigin, nil
+	case SourceDurable:
+		return fetch.SourceDurable, nil
+	default:
+		return 0, errcode.New(errcode.Invalid, "source %q is not %q, %q or %q", s, SourceAuto, SourceOrigin, SourceDurable)
+	}
+}
+
+// FetchOptions configure Fetch.
+type FetchOptions struct {
+	Source Source
+	// At, if set, selects the versions that were protected at that time.
+	At time.Time
+	// Overwrite replaces existing files that differ.
+	Overwrite bool
+	// ReportProgress, if set, is called periodically with the totals so far.
+	ReportProgress func(FetchResult)
+	// ReportFailure, if set, is called for each entry that fails.
+	ReportFailure func(FileFailure)
+}
+
+// FetchResult counts files and symbolic links; directories are counted only when they fail.
+type FetchResult struct {
+	// FileCount and TotalBytes cover the files that are now correct, including the SkippedCount
+	// that already were.
+	FileCount, TotalBytes     uint64
+	SkippedCount, FailedCount uint64
+	// The verified bytes by where they came from. PresentBytes were already in the output directory.
+	OriginBytes, DurableBytes, PresentBytes uint64
+	// The planned totals grow while the listing arrives.
+	PlannedFileCount, PlannedBytes uint64
+}
+
+func toFetchResult(counters *fetch.Counters) FetchResult {
+	return FetchResult{
+		FileCount: counters.FileCount.Load(), TotalBytes: counters.TotalBytes.Load(),
+		SkippedCount: counters.SkippedCount.Load(), FailedCount: counters.FailedCount.Load(),
+		OriginBytes: counters.OriginBytes.Load(), DurableBytes: counters.DurableBytes.Load(), PresentBytes: counters.PresentBytes.Load(),
+		PlannedFileCount: counters.PlannedFileCount.Load(), PlannedBytes: counters.PlannedBytes.Load(),
+	}
+}
+
+// Fetch writes each entry of target to outputDirectory, under its full path in target.Name, with its
+// mode and modification time. A file appears under that name only when complete and verified, and
+// nothing is written through a symbolic link. Fetch skips correct files and resumes partial ones.
+//
+// If some entries fail, the others are completed. The error then has the kind that the failures
+// share, or KindOther. The result is valid even with an error.
+func (c *Client) Fetch(ctx context.Context, target Target, outputDirectory string, options FetchOptions) (FetchResult, error) {
+	source, err := options.Source.parse()
+	if err == nil {
+		err = target.validate()
+	}
+	if err == nil && outputDirectory == "" {
+		err = errcode.New(errcode.Invalid, "the output directory is empty")
+	}
+	if err != nil {
+		return FetchResult{}, err
+	}
+	counters, failures := &fetch.Counters{}, &failureSummary{report: options.ReportFailure}
+	if options.ReportProgress != nil {
+		defer startTicker(func() { options.ReportProgress(toFetchResult(counters)) })()
+	}
+	err = c.engine.FetchDirectory(ctx, fetch.DirectoryRequest{
+		Query:  &pb.ResolveFetchRequest{Name: target.Name, Path: []byte(target.Path), AtNs: toNanos(options.At)},
+		Source: source, OutputDirectory: outputDirectory, Overwrite: options.Overwrite, Counters: counters, ReportFailure: failures.add,
+	})
+	return toFetchResult(counters), failures.getError(err)
+}
+
+// startTicker calls report every progressInterval until stop returns.
+func startTicker(report func()) (stop func()) {
+	ticker, stopped := time.NewTicker(progressInterval), make(chan struct{})
+	var running sync.WaitGroup
+	running.Go(func() {
+		for {
+			select {
+			case <-ticker.C:
+				report()
+			case <-stopped:
+				return
+			}
+		}
+	})
+	return func() {
+		ticker.Stop()
+		close(stopped)
+		running.Wait()
+	}
+}
+
+// File is one version of a file. Every read of it returns that version or an error, whatever has
+// changed since, and is authorized anew. It holds no resources, and is safe for concurrent use.
+type File struct {
+	Entry
+	engine  *fetch.Engine
+	version *fetch.Version
+	source  fetch.Source
+}
+
+// OpenOptions configure OpenFile.
+type OpenOptions struct {
+	Source Source
+	// At, if set, selects the version that was protected at that time.
+	At time.Time
+}
+
+// OpenFile resolves target to its current version, or in a project to the pinned one.
+func (c *Client) OpenFile(ctx context.Context, target Target, options OpenOptions) (*File, error) {
+	source, err := options.Source.parse()
+	if err == nil {
+		err = target.validate()
+	}
+	if err != nil {
+		return nil, err
+	}
+	version, err := c.engine.Resolve(ctx, &pb.ResolveFetchRequest{Name: target.Name, Path: []byte(target.Path), AtNs: toNanos(options.At)})
+	if err != nil {
+		return nil, err
+	}
+	return &File{Entry: toEntry(version.Entry), engine: c.engine, version: version, source: source}, nil
+}
+
+// ToEnd is the length of a range that extends to the end of the file.
+const ToEnd = math.MaxUint64
+
+// WriteRange writes at most length bytes from offset to output, and returns their number. Only
+// verified bytes are written: after an error, they are a prefix of the range. An offset greater than
+// the file's size is an error.
+func (f *File) WriteRange(ctx context.Context, output io.Writer, offset, length uint64) (uint64, error) {
+	return f.engine.ReadRange(ctx, f.version, f.source, offset, length, output)
+}

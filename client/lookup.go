@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"io/fs"
+	"iter"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/names"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/watchdog"
+)
+
+// EntryType is the kind of an entry.
+type EntryType string
+
+// The kinds of entries. The content of a symbolic link is its target.
+const (
+	TypeFile      EntryType = "file"
+	TypeDirectory EntryType = "directory"
+	TypeSymlink   EntryType = "symlink"
+)
+
+// Entry is one version of a file, or a directory.
+type Entry struct {
+	Path string
+	Type EntryType
+	Size uint64
+	// Hash is the BLAKE3 hash of the content in hexadecimal, and empty for a directory.
+	Hash string
+	// Mode and ModificationTime are zero for a directory that has entries.
+	Mode             fs.FileMode
+	ModificationTime time.Time
+	// Durable is set if this version has a saved durable copy.
+	Durable bool
+	// Superseded is set if the origin no longer has this version.
+	Superseded bool
+	// These describe the durable copy, and are zero where they do not apply.
+	Region                                string
+	ProtectTime, RetainUntil, DeleteAfter time.Time
+}
+
+func toEntry(entry *pb.Entry) Entry {
+	file := entry.GetFile()
+	converted := Entry{
+		Path: string(entry.GetPath()), Type: TypeFile, Size: file.GetSize(), Hash: hex.EncodeToString(file.GetHash()),
+		Mode: fs.FileMode(file.GetMode()) & fs.ModePerm, Durable: entry.GetDurable(), Superseded: entry.GetSuperseded(),
+		Region: entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),
+		RetainUntil: fromNanos(entry.GetRetainUntilNs()), DeleteAfter: fromNanos(entry.GetDeleteAfterNs()),
+	}
+	if len(file.GetHash()) > 0 {
+		converted.ModificationTime = time.Unix(0, file.GetMtimeNs())
+	}
+	switch file.GetType() {
+	case pb.EntryType_ENTRY_TYPE_DIRECTORY:
+		converted.Type, converted.Hash = TypeDirectory, ""
+	case pb.EntryType_ENTRY_TYPE_SYMLINK:
+		converted.Type = TypeSymlink
+	}
+	return converted
+}
+
+// Stat looks up one entry at the nearest replica. The second result is an upper bound of how far
+// that replica lags.
+func (c *Client) Stat(ctx context.Context, target Target) (Entry, time.Duration, error) {
+	if err := target.validate(); err != nil {
+		return Entry{}, 0, err
+	}
+	reply, err := lookUp(ctx, c, func(ctx context.Context, consistency *pb.Consistency) (*pb.StatResponse, error) {
+		return c.catalog.Stat(ctx, &pb.StatRequest{Name: target.Name, Path: []byte(target.Path), Consistency: consistency})
+	})
+	if err != nil {
+		return Entry{}, 0, err
+	}
+	return toEntry(reply.GetEntry()), time.Duration(reply.GetStalenessNs()), nil
+}
+
+// ListOptions select the entries of a listing.
+type ListOptions struct {
+	// Recursive lists the whole subtree, in which only empty directories are entries.
+	Recursive bool
+	// Versions adds the durable copies of changed and deleted files.
+	Versions bool
+	// StartAfter omits the entries up to and including this path.
+	StartAfter string
+	// Linearizable makes the listing reflect every change that was committed before the call.
+	Linearizable bool
+}
+
+var errStopped = errors.New("the caller stopped the iteration")
+
+// List yields the entries of target in byte order of their paths, in bounded memory. An error is
+// the last value.
+func (c *Client) List(ctx context.Context, target Target, options ListOptions) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		startAfter, consistency := []byte(options.StartAfter), c.positions.getConsistency()
+		consistency.Linearizable = options.Linearizable
+		open := func(ctx context.Context) (pb.Catalog_ListClient, error) {
+			return c.catalog.List(ctx, &pb.ListRequest{
+				Name: target.Name, Path: []byte(target.Path), Consistency: consistency,
+				Recursive: options.Recursive, IncludeVersions: options.Versions, StartAfter: startAfter,
+			})
+		}
+		visit := func(page *pb.ListPage) error {
+			for _, entry := range page.GetEntries() {
+				if !yield(toEntry(entry), nil) {
+					return errStopped
+				}
+			}
+			if len(page.GetResumeAfter()) > 0 {
+				startAfter = page.GetResumeAfter()
+			}
+			return nil
+		}
+		err := target.validate()
+		if err == nil {
+			err = watchdog.ReadStream(ctx, c.options.Timeout, open, visit)
+		}
+		if c.shouldConfirm(err) && !consistency.Linearizable {
+			if _, _, statErr := c.Stat(ctx, target); statErr == nil {
+				consistency.Linearizable = true
+				err = watchdog.ReadStream(ctx, c.options.Timeout, open, visit)
+			}
+		}
+		if err != nil && !errors.Is(err, errStopped) {
+			yield(Entry{}, err)
+		}
+	}
+}
+
+// Collection is a published directory.
+type Collection struct {
+	Name string
+	// Owner is NAME@SITE.
+	Owner string
+	// Root is the directory on the agent's machine. Only the owner sees it.
+	Root        string
+	Region      string
+	Unpublished bool
+}
+
+func toCollection(collection *pb.Collection) Collection {
+	return Collection{
+		Name: collection.GetName(), Owner: collection.GetOwner(), Root: string(collection.GetRoot()),
+		Region: collection.GetRegion(), Unpublished: collection.GetUnpublished(),
+	}
+}
+
+// ListNames returns the collections that the user owns and the projects that the user may read.
+func (c *Client) ListNames(ctx context.Context) ([]Collection, []Project, error) {
+	reply, err := lookUp(ctx, c, func(ctx context.Context, consistency *pb.Consistency) (*pb.ListNamesResponse, error) {
+		return c.catalog.ListNames(ctx, consistency)
+	})
+	var collections []Collection
+	for _, collection := range reply.GetCollections() {
+		collections = append(collections, toCollection(collection))
+	}
+	var projects []Project
+	for _, project := range reply.GetProjects() {
+		projects = append(projects, toProject(project))
+	}
+	return collections, projects, err
+}
+
+func (c *Client) getName(ctx context.Context, name string) (*pb.NameInfo, error) {
+	if err := names.ValidateName(name); err != nil {
+		return nil, err
+	}
+	return lookUp(ctx, c, func(ctx context.Context, consistency *pb.Consistency) (*pb.NameInfo, error) {
+		return c.catalog.GetName(ctx, &pb.GetNameRequest{Name: name, Consistency: consistency})
+	})
+}

@@ -1,0 +1,124 @@
+package client
+
+import (
+	"context"
+	"encoding/hex"
+	"io"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/content"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/names"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/watchdog"
+)
+
+// Unpublish empties the index of a collection. Its originals and durable copies stay intact.
+func (c *Client) Unpublish(ctx context.Context, collection string) error {
+	return c.changeName(ctx, c.catalog.UnpublishCollection, &pb.ChangeNameRequest{Name: collection})
+}
+
+// Transfer makes newOwner, NAME@SITE, the owner of a collection or project.
+func (c *Client) Transfer(ctx context.Context, name, newOwner string) error {
+	if err := validateText("user", newOwner); err != nil {
+		return err
+	}
+	return c.changeName(ctx, c.catalog.TransferName, &pb.ChangeNameRequest{Name: name, NewOwner: newOwner})
+}
+
+func (c *Client) changeName(
+	ctx context.Context, call func(context.Context, *pb.ChangeNameRequest, ...grpc.CallOption) (*pb.ChangeNameResponse, error), request *pb.ChangeNameRequest,
+) error {
+	if err := names.ValidateName(request.GetName()); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	request.RequestId = newRequestID()
+	reply, err := call(ctx, request)
+	if err != nil {
+		return err
+	}
+	return c.positions.record(reply.GetPositions())
+}
+
+var manifestEscaper = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
+
+// WriteManifest writes one line for each regular file of project, in the format that
+// `b3sum --check` reads in the output directory of a fetch. It returns the number of lines, and the
+// BLAKE3 hash of the manifest in hexadecimal.
+func (c *Client) WriteManifest(ctx context.Context, project string, output io.Writer) (fileCount uint64, manifestHash string, err error) {
+	if _, err := c.GetProject(ctx, project); err != nil {
+		return 0, "", err
+	}
+	hasher := content.NewHasher()
+	output = io.MultiWriter(hasher, output)
+	for entry, err := range c.List(ctx, Target{Name: project}, ListOptions{Recursive: true, Linearizable: true}) {
+		if err != nil {
+			return 0, "", err
+		}
+		if entry.Type != TypeFile {
+			continue
+		}
+		line := entry.Hash + "  " + manifestEscaper.Replace(entry.Path) + "\n"
+		if strings.Contains(line, `\`) {
+			line = `\` + line
+		}
+		if _, err := io.WriteString(output, line); err != nil {
+			return 0, "", err
+		}
+		fileCount++
+	}
+	hash := hasher.Sum()
+	return fileCount, hex.EncodeToString(hash[:]), nil
+}
+
+// AuditRecord is one change of a name, or one authorized read through it.
+type AuditRecord struct {
+	Time time.Time
+	// User is NAME@SITE, and empty for the expiry of a grant.
+	User   string
+	Action string
+	// Paths may be a prefix of the affected paths; OmittedPathCount is the number of others.
+	Paths            []string
+	OmittedPathCount uint64
+	// TargetUser and Role describe a grant, revocation or transfer.
+	TargetUser, Role string
+	// Site authorized the read.
+	Site string
+}
+
+// ReadAudit passes the records of name since a time to visit, in time order. It returns the sites
+// whose records of reads are missing because they are unreachable.
+func (c *Client) ReadAudit(ctx context.Context, name string, since time.Time, visit func(AuditRecord) error) (unreachableSites []string, err error) {
+	if err := names.ValidateName(name); err != nil {
+		return nil, err
+	}
+	hasVisited := false
+	open := func(ctx context.Context) (pb.Catalog_ReadAuditClient, error) {
+		if hasVisited {
+			return nil, errcode.New(errcode.Other, "the connection broke while the audit log of %q was read; the records so far are incomplete", name)
+		}
+		return c.catalog.ReadAudit(ctx, &pb.ReadAuditRequest{Name: name, SinceNs: toNanos(since)})
+	}
+	err = watchdog.ReadStream(ctx, c.options.Timeout, open, func(page *pb.AuditPage) error {
+		hasVisited, unreachableSites = true, append(unreachableSites, page.GetUnreachableSites()...)
+		for _, record := range page.GetRecords() {
+			converted := AuditRecord{
+				Time: fromNanos(record.GetTimeNs()), User: record.GetUser(), Action: record.GetAction(), OmittedPathCount: record.GetOmittedPathCount(),
+				TargetUser: record.GetTargetUser(), Role: record.GetRole(), Site: record.GetSite(),
+			}
+			for _, path := range record.GetPaths() {
+				converted.Paths = append(converted.Paths, string(path))
+			}
+			if err := visit(converted); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return unreachableSites, err
+}

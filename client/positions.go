@@ -1,0 +1,95 @@
+package client
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// positionsDirectory is the subdirectory of a profile that holds its log positions. Its name has the
+// format's version.
+const positionsDirectory = "positions-v1"
+
+// positionStore holds the log position of the latest write in each Raft group. Lookups send them,
+// so that a replica answers only once it has applied those writes.
+//
+// On disk, each position is an empty file named GROUP-INDEX, and the greatest index of a group
+// counts. A writer creates its file before it removes smaller ones, so concurrent processes need no
+// lock and never lose a position.
+type positionStore struct {
+	// directory is empty if the positions are kept only in memory.
+	directory string
+
+	mutex   sync.Mutex
+	indexes map[uint32]uint64
+}
+
+func newPositionStore(profileDirectory string) *positionStore {
+	s := &positionStore{indexes: map[uint32]uint64{}}
+	if profileDirectory != "" {
+		s.directory = filepath.Join(profileDirectory, positionsDirectory)
+		s.mergeFiles()
+	}
+	return s
+}
+
+// mergeFiles raises s.indexes to the positions on disk, and removes the files that are outdated.
+func (s *positionStore) mergeFiles() {
+	// A missing directory means that the profile has written nothing.
+	entries, _ := os.ReadDir(s.directory)
+	found := map[uint32]uint64{}
+	for _, entry := range entries {
+		var group uint32
+		var index uint64
+		if _, err := fmt.Sscanf(entry.Name(), "%d-%d", &group, &index); err != nil {
+			continue
+		}
+		if previous, ok := found[group]; ok {
+			_ = os.Remove(s.getPath(group, min(previous, index))) // An outdated file is harmless.
+		}
+		found[group] = max(found[group], index)
+		s.indexes[group] = max(s.indexes[group], index)
+	}
+}
+
+func (s *positionStore) getPath(group uint32, index uint64) string {
+	return filepath.Join(s.directory, fmt.Sprintf("%d-%d", group, index))
+}
+
+// record adds the positions of a committed write.
+func (s *positionStore) record(positions []*pb.Position) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var paths []string
+	for _, position := range positions {
+		if position.GetIndex() > s.indexes[position.GetGroup()] {
+			s.indexes[position.GetGroup()] = position.GetIndex()
+			paths = append(paths, s.getPath(position.GetGroup(), position.GetIndex()))
+		}
+	}
+	if s.directory == "" || len(paths) == 0 {
+		return nil
+	}
+	err := os.MkdirAll(s.directory, 0o700)
+	for i := 0; i < len(paths) && err == nil; i++ {
+		err = os.WriteFile(paths[i], nil, 0o600)
+	}
+	if err != nil {
+		return fmt.Errorf("the change is committed, but the profile cannot record it, so the next lookup may not show it yet: %w", err)
+	}
+	s.mergeFiles()
+	return nil
+}
+
+func (s *positionStore) getConsistency() *pb.Consistency {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	consistency := &pb.Consistency{}
+	for group, index := range s.indexes {
+		consistency.MinPositions = append(consistency.MinPositions, &pb.Position{Group: group, Index: index})
+	}
+	return consistency
+}

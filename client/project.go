@@ -1,0 +1,236 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/names"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// A longer list of paths is sent in several requests, each of which takes effect atomically.
+const (
+	maxRequestPathCount = 8192
+	maxRequestPathSize  = 1 << 20
+)
+
+// Role is what a grant permits.
+type Role string
+
+// A reader fetches. A manager also grants and revokes.
+const (
+	RoleReader  Role = "reader"
+	RoleManager Role = "manager"
+)
+
+// Grant gives one user access to a project.
+type Grant struct {
+	// User is NAME@SITE.
+	User string
+	// Role is RoleReader if empty.
+	Role Role
+	// Expiry is zero for a grant that never expires.
+	Expiry time.Time
+}
+
+// Project is a set of pinned file versions with the grants to read them.
+type Project struct {
+	Name, Owner string
+	// Version grows with every change.
+	Version uint64
+	Frozen  bool
+	// Grants and Collections are set only by GetProject.
+	Grants      []Grant
+	Collections []string
+}
+
+func toProject(project *pb.Project) Project {
+	converted := Project{Name: project.GetName(), Owner: project.GetOwner(), Version: project.GetVersion(), Frozen: project.GetFrozen()}
+	for _, grant := range project.GetGrants() {
+		role := RoleReader
+		if grant.GetRole() == pb.GrantRole_GRANT_ROLE_MANAGER {
+			role = RoleManager
+		}
+		converted.Grants = append(converted.Grants, Grant{User: grant.GetUser(), Role: role, Expiry: fromNanos(grant.GetExpiresNs())})
+	}
+	return converted
+}
+
+// GetProject returns a project with its grants.
+func (c *Client) GetProject(ctx context.Context, name string) (Project, error) {
+	info, err := c.getName(ctx, name)
+	if err != nil {
+		return Project{}, err
+	}
+	if info.GetProject() == nil {
+		return Project{}, errcode.New(errcode.NotFound, "%q is a collection, not a project", name)
+	}
+	project := toProject(info.GetProject())
+	for _, collection := range info.GetCollections() {
+		project.Collections = append(project.Collections, collection.GetName())
+	}
+	return project, nil
+}
+
+type projectCall func(context.Context, *pb.ProjectRequest, ...grpc.CallOption) (*pb.ProjectResponse, error)
+
+func newRequestID() []byte {
+	requestID := make([]byte, 16)
+	_, _ = rand.Read(requestID) // It never fails.
+	return requestID
+}
+
+// changeProject makes one mutation, which takes effect at most once however often it is retried.
+func (c *Client) changeProject(ctx context.Context, call projectCall, request *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	if err := names.ValidateName(request.GetProject()); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	request.RequestId = newRequestID()
+	reply, err := call(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return reply, c.positions.record(reply.GetPositions())
+}
+
+// guardCall makes call carry the version that project has now. A grant or addition then fails if a
+// revocation commits in between, so that a delayed request cannot restore access.
+//
+// Version 0 is valid until the first revocation, so it is tried while the version is being read.
+// The read ends with ctx.
+func (c *Client) guardCall(ctx context.Context, project string, call projectCall) projectCall {
+	getVersion := sync.OnceValues(func() (uint64, error) {
+		ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+		defer cancel()
+		info, err := c.catalog.GetName(ctx, &pb.GetNameRequest{Name: project, Consistency: &pb.Consistency{Linearizable: true}})
+		return info.GetProject().GetVersion(), err
+	})
+	var version uint64
+	return func(ctx context.Context, request *pb.ProjectRequest, options ...grpc.CallOption) (*pb.ProjectResponse, error) {
+		go func() { _, _ = getVersion() }()
+		request.ReadVersion = version
+		reply, err := call(ctx, request, options...)
+		if version > 0 || errcode.Get(err) != errcode.Conflict {
+			return reply, err
+		}
+		if version, err = getVersion(); err != nil {
+			return nil, err
+		}
+		request.RequestId, request.ReadVersion = newRequestID(), version
+		return call(ctx, request, options...)
+	}
+}
+
+// CreateProject creates an empty project that the user owns.
+func (c *Client) CreateProject(ctx context.Context, name string) (Project, error) {
+	reply, err := c.changeProject(ctx, c.catalog.CreateProject, &pb.ProjectRequest{Project: name})
+	return toProject(reply.GetProject()), err
+}
+
+// ItemOptions configure AddFiles and RemoveFiles.
+type ItemOptions struct {
+	// At, if set, makes AddFiles pin the versions that were protected at that time.
+	At time.Time
+	// ReportFailure, if set, is called for each path that selects no file. The others take effect.
+	ReportFailure func(FileFailure)
+}
+
+// AddFiles pins the current versions of the files beneath targets, which name the user's own
+// collections, and returns their number.
+func (c *Client) AddFiles(ctx context.Context, project string, targets []Target, options ItemOptions) (fileCount uint64, err error) {
+	paths := make([]*pb.ProjectPath, len(targets))
+	for i, target := range targets {
+		if err := target.validate(); err != nil {
+			return 0, err
+		}
+		paths[i] = &pb.ProjectPath{Collection: target.Name, Path: []byte(target.Path)}
+	}
+	return c.changeItems(ctx, c.guardCall(ctx, project, c.catalog.AddItems), project, paths, options)
+}
+
+// RemoveFiles revokes the files beneath paths, each COLLECTION or COLLECTION/PATH, and returns their
+// number.
+func (c *Client) RemoveFiles(ctx context.Context, project string, paths []string, options ItemOptions) (fileCount uint64, err error) {
+	converted := make([]*pb.ProjectPath, len(paths))
+	for i, projectPath := range paths {
+		collection, path := names.SplitProjectPath([]byte(projectPath))
+		if err := (Target{Name: collection, Path: string(path)}).validate(); err != nil {
+			return 0, errcode.New(errcode.Invalid, "%q is not of the form COLLECTION/PATH: %w", projectPath, err)
+		}
+		converted[i] = &pb.ProjectPath{Collection: collection, Path: path}
+	}
+	return c.changeItems(ctx, c.catalog.RemoveItems, project, converted, options)
+}
+
+func (c *Client) changeItems(ctx context.Context, call projectCall, project string, paths []*pb.ProjectPath, options ItemOptions) (fileCount uint64, err error) {
+	failures := &failureSummary{report: options.ReportFailure}
+	for len(paths) > 0 && err == nil {
+		pathCount := 0
+		for size := 0; pathCount < min(len(paths), maxRequestPathCount) && size < maxRequestPathSize; pathCount++ {
+			size += len(paths[pathCount].GetPath())
+		}
+		var reply *pb.ProjectResponse
+		reply, err = c.changeProject(ctx, call, &pb.ProjectRequest{Project: project, Paths: paths[:pathCount], AtNs: toNanos(options.At)})
+		for _, failure := range reply.GetFailures() {
+			failures.add(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
+		}
+		fileCount, paths = fileCount+reply.GetFileCount(), paths[pathCount:]
+	}
+	return fileCount, failures.getError(err)
+}
+
+// UpdateFiles pins the current version of each of the user's files in project that has changed, and
+// returns their number.
+func (c *Client) UpdateFiles(ctx context.Context, project string) (fileCount uint64, err error) {
+	reply, err := c.changeProject(ctx, c.guardCall(ctx, project, c.catalog.UpdateItems), &pb.ProjectRequest{Project: project})
+	return reply.GetFileCount(), err
+}
+
+// FreezeProject makes the file list of project immutable.
+func (c *Client) FreezeProject(ctx context.Context, project string) error {
+	_, err := c.changeProject(ctx, c.guardCall(ctx, project, c.catalog.FreezeProject), &pb.ProjectRequest{Project: project})
+	return err
+}
+
+// validateText rejects what a protobuf string cannot hold.
+func validateText(parameter string, values ...string) error {
+	for _, value := range values {
+		if !utf8.ValidString(value) {
+			return errcode.New(errcode.Invalid, "%s %q is not valid UTF-8", parameter, value)
+		}
+	}
+	return nil
+}
+
+// AddGrant gives grant.User access to project, or changes that user's role and expiry.
+func (c *Client) AddGrant(ctx context.Context, project string, grant Grant) error {
+	role, ok := map[Role]pb.GrantRole{"": pb.GrantRole_GRANT_ROLE_READER, RoleReader: pb.GrantRole_GRANT_ROLE_READER, RoleManager: pb.GrantRole_GRANT_ROLE_MANAGER}[grant.Role]
+	if !ok {
+		return errcode.New(errcode.Invalid, "role %q is neither %q nor %q", grant.Role, RoleReader, RoleManager)
+	}
+	if err := validateText("user", grant.User); err != nil {
+		return err
+	}
+	_, err := c.changeProject(ctx, c.guardCall(ctx, project, c.catalog.AddGrant), &pb.ProjectRequest{
+		Project: project, Grant: &pb.Grant{User: grant.User, Role: role, ExpiresNs: toNanos(grant.Expiry)},
+	})
+	return err
+}
+
+// RevokeGrant ends the access of user to project. Once it has returned nil, no new fetch by that
+// user succeeds at any site.
+func (c *Client) RevokeGrant(ctx context.Context, project, user string) error {
+	err := validateText("user", user)
+	if err == nil {
+		_, err = c.changeProject(ctx, c.catalog.RevokeGrant, &pb.ProjectRequest{Project: project, Grant: &pb.Grant{User: user}})
+	}
+	return err
+}

@@ -1,0 +1,133 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/names"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// ProtectOptions configure Protect.
+type ProtectOptions struct {
+	// Region narrows the collection's legal region.
+	Region string
+	// RetainUntil, if set, is the time before which the copies cannot be released.
+	RetainUntil time.Time
+	// ReportProgress, if set, is called with the totals so far.
+	ReportProgress func(ProtectResult)
+	// ReportFailure, if set, is called for each entry that could not be saved.
+	ReportFailure func(FileFailure)
+}
+
+// ProtectResult counts what a call has newly saved.
+type ProtectResult struct {
+	FileCount, TotalBytes, StripeCount uint64
+	// StoredBytes is the size of the fragments on disk, with parity.
+	StoredBytes uint64
+	FailedCount uint64
+	// PlannedBytes and SentBytes measure progress.
+	PlannedBytes, SentBytes uint64
+}
+
+// Protect makes durable copies of the files of target that have none, and returns once they are
+// saved. Only a collection's owner may protect its files; another owner's unprotected file in a
+// project is a failure. Failures of single entries are handled as by Fetch.
+func (c *Client) Protect(ctx context.Context, target Target, options ProtectOptions) (ProtectResult, error) {
+	if err := errors.Join(target.validate(), validateText("region", options.Region)); err != nil {
+		return ProtectResult{}, err
+	}
+	info, err := c.getName(ctx, target.Name)
+	if err != nil {
+		return ProtectResult{}, err
+	}
+	collections := info.GetCollections()
+	if info.GetProject() != nil && target.Path != "" {
+		selected, _ := names.SplitProjectPath([]byte(target.Path))
+		collections = slices.DeleteFunc(collections, func(collection *pb.Collection) bool { return collection.GetName() != selected })
+		if len(collections) == 0 {
+			return ProtectResult{}, errcode.New(errcode.NotFound, "%q does not exist in %q", target.Path, target.Name)
+		}
+	}
+	run := &protectRun{client: c, target: target, options: options, failures: failureSummary{report: options.ReportFailure}}
+	visitedAgents := map[[2]string]bool{}
+	var firstErr error
+	for _, collection := range collections {
+		agent := [2]string{collection.GetAgentSite(), collection.GetAgentName()}
+		if collection.GetOwner() != c.GetUser() {
+			firstErr = cmp.Or(firstErr, run.checkForeignCollection(ctx, collection))
+		} else if !visitedAgents[agent] {
+			visitedAgents[agent] = true
+			firstErr = cmp.Or(firstErr, run.callAgent(ctx, collection))
+		}
+	}
+	run.result.FailedCount = run.failures.count
+	return run.result, run.failures.getError(firstErr)
+}
+
+// protectRun is the state of one call of Protect.
+type protectRun struct {
+	client   *Client
+	target   Target
+	options  ProtectOptions
+	result   ProtectResult
+	failures failureSummary
+}
+
+// checkForeignCollection fails the selected files of another owner that have no durable copy, so
+// that success always means that the whole target is saved.
+func (r *protectRun) checkForeignCollection(ctx context.Context, collection *pb.Collection) error {
+	refusal := errcode.New(errcode.Denied, "only the owner of collection %q, %s, may protect it", collection.GetName(), collection.GetOwner())
+	if collection.GetName() == r.target.Name {
+		return refusal
+	}
+	selected := Target{Name: r.target.Name, Path: cmp.Or(r.target.Path, collection.GetName())}
+	for entry, err := range r.client.List(ctx, selected, ListOptions{Recursive: true}) {
+		if r.target.Path == "" && errcode.Get(err) == errcode.NotFound {
+			break // Every file of the collection has been removed from the project.
+		} else if err != nil {
+			return err
+		}
+		if !entry.Durable {
+			r.failures.add([]byte(entry.Path), refusal)
+		}
+	}
+	return nil
+}
+
+// callAgent saves the target's files in all collections of the agent of collection.
+func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection) error {
+	request := &pb.ProtectRequest{Name: r.target.Name, Path: []byte(r.target.Path), Region: r.options.Region, RetainUntilNs: toNanos(r.options.RetainUntil)}
+	earlierFailures := &failureSummary{count: r.failures.count, first: r.failures.first, code: r.failures.code}
+	var earlier ProtectResult
+	return agentCall[pb.ProtectProgress]{
+		site: collection.GetAgentSite(), name: collection.GetAgentName(),
+		open: func(ctx context.Context, agent pb.AgentClient) (pb.Agent_ProtectClient, error) {
+			// Each attempt tries every unsaved file, so its failures replace those of the last.
+			earlier = r.result
+			r.failures.count, r.failures.first, r.failures.code = earlierFailures.count, earlierFailures.first, earlierFailures.code
+			return agent.Protect(ctx, request)
+		},
+		visit: func(progress *pb.ProtectProgress) (uint64, error) {
+			for _, failure := range progress.GetFailures() {
+				r.failures.add(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
+			}
+			r.result = ProtectResult{
+				FileCount: earlier.FileCount + progress.GetFileCount(), TotalBytes: earlier.TotalBytes + progress.GetTotalBytes(),
+				StripeCount: earlier.StripeCount + progress.GetStripeCount(), StoredBytes: earlier.StoredBytes + progress.GetStoredBytes(),
+				PlannedBytes: earlier.TotalBytes + progress.GetPlannedBytes(), SentBytes: earlier.TotalBytes + progress.GetSentBytes(),
+				FailedCount: r.failures.count,
+			}
+			if r.options.ReportProgress != nil {
+				r.options.ReportProgress(r.result)
+			}
+			work := progress.GetSentBytes() + progress.GetPlannedBytes() + progress.GetStripeCount() + progress.GetFileCount() + r.failures.count
+			return work, r.client.positions.record(progress.GetPositions())
+		},
+		getDurableWork: func() uint64 { return r.result.FileCount },
+	}.run(ctx, r.client)
+}

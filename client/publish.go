@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/names"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// PublishOptions configure Publish.
+type PublishOptions struct {
+	// Excludes are glob patterns. If there are none, those of the last call apply.
+	Excludes []string
+	// Region is the legal region of durable copies. The default is the site's.
+	Region string
+	// DryRun counts the changes without making them.
+	DryRun bool
+	// ConfirmDeletions applies deletions that are otherwise withheld because a file system may be
+	// unmounted.
+	ConfirmDeletions bool
+	// ReportProgress, if set, is called with the totals so far.
+	ReportProgress func(PublishResult)
+	// ReportFailure, if set, is called for each entry that could not be indexed.
+	ReportFailure func(FileFailure)
+	// ReportWarning, if set, is called for each skipped entry that is not a failure, such as a file
+	// that is still being written.
+	ReportWarning func(FileFailure)
+}
+
+// PublishResult counts files and symbolic links.
+type PublishResult struct {
+	// FileCount and TotalBytes cover the whole collection.
+	FileCount, TotalBytes                   uint64
+	ChangedCount, SkippedCount, FailedCount uint64
+	HashedBytes                             uint64
+	// Created is set if the collection is new.
+	Created bool
+}
+
+// Publish indexes directory in place through the profile's agent, and returns once the index is
+// committed. A relative directory is resolved on this machine. Publishing again sends only the
+// differences. Failures of single entries are handled as by Fetch.
+func (c *Client) Publish(ctx context.Context, directory, collection string, options PublishOptions) (PublishResult, error) {
+	if err := errors.Join(names.ValidateName(collection), validateText("exclude pattern", options.Excludes...), validateText("region", options.Region)); err != nil {
+		return PublishResult{}, err
+	}
+	if directory == "" {
+		return PublishResult{}, errcode.New(errcode.Invalid, "the directory to publish is empty")
+	}
+	if c.profile.AgentName == "" {
+		return PublishResult{}, errcode.New(errcode.Other, "the profile of %s has no agent; create one with 'fedstore agent enroll'", c.GetUser())
+	}
+	root, err := filepath.Abs(directory)
+	if err != nil {
+		return PublishResult{}, err
+	}
+	request := &pb.PublishRequest{
+		Name: collection, Root: []byte(root), Excludes: options.Excludes, Region: options.Region,
+		DryRun: options.DryRun, ConfirmDeletions: options.ConfirmDeletions,
+	}
+	var result PublishResult
+	var earlierChangedCount uint64
+	var failures *failureSummary
+	err = agentCall[pb.PublishProgress]{
+		site: c.profile.Principal.Site, name: c.profile.AgentName,
+		open: func(ctx context.Context, agent pb.AgentClient) (pb.Agent_PublishClient, error) {
+			// Each attempt scans everything, so its failures replace the earlier ones.
+			failures = &failureSummary{report: options.ReportFailure}
+			if !options.DryRun {
+				earlierChangedCount = result.ChangedCount
+			}
+			return agent.Publish(ctx, request)
+		},
+		visit: func(progress *pb.PublishProgress) (uint64, error) {
+			for _, failure := range progress.GetFailures() {
+				failures.add(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
+			}
+			for _, warning := range progress.GetWarnings() {
+				if options.ReportWarning != nil {
+					options.ReportWarning(FileFailure{Path: string(warning.GetPath()), Err: errcode.FromFailure(warning.GetFailure())})
+				}
+			}
+			result = PublishResult{
+				FileCount: progress.GetFileCount(), TotalBytes: progress.GetTotalBytes(), ChangedCount: earlierChangedCount + progress.GetChangedCount(),
+				SkippedCount: progress.GetSkippedCount(), FailedCount: failures.count, HashedBytes: progress.GetHashedBytes(),
+				Created: result.Created || progress.GetCreated(),
+			}
+			if options.ReportProgress != nil {
+				options.ReportProgress(result)
+			}
+			work := progress.GetWorkCount() + progress.GetHashedBytes() + progress.GetFileCount() + progress.GetChangedCount()
+			return work, c.positions.record(progress.GetPositions())
+		},
+		// The counts do not tell which changes were committed.
+		getDurableWork: func() uint64 { return 0 },
+	}.run(ctx, c)
+	if err != nil {
+		return result, err
+	}
+	return result, failures.getError(nil)
+}

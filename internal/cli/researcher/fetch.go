@@ -1,0 +1,62 @@
+package researcher
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/client"
+)
+
+func addSourceFlags(subcommand *cobra.Command, source *client.Source, at *timeFlag) {
+	subcommand.Flags().StringVar((*string)(source), "source", string(client.SourceAuto), "auto, origin or durable")
+	subcommand.Flags().Var(at, "at", "read the versions that were protected at this time")
+}
+
+func (c commands) newFetchCommand() *cobra.Command {
+	var options client.FetchOptions
+	fetch := c.newTargetCommand("fetch NAME:PATH OUTPUT_DIR", "Download verified files; again, resume", 2,
+		func(ctx context.Context, user *client.Client, target client.Target, rest []string) error {
+			progress := c.startProgress("fetch")
+			options.ReportFailure = progress.messages.printFailure
+			options.ReportProgress = func(result client.FetchResult) {
+				progress.update(result.OriginBytes+result.DurableBytes+result.PresentBytes, result.PlannedBytes,
+					fmt.Sprintf("%s / %s", humanize.Comma(int64(result.FileCount)), formatCount(result.PlannedFileCount, "file")))
+			}
+			result, err := user.Fetch(ctx, target, rest[0], options)
+			progress.stop()
+			return c.printOutcome(err, result.PlannedFileCount+result.FailedCount > 0, map[string]any{
+				"file_count": result.FileCount, "total_bytes": result.TotalBytes, "failed_count": result.FailedCount,
+				"skipped_count": result.SkippedCount, "origin_bytes": result.OriginBytes, "durable_bytes": result.DurableBytes,
+			}, fmt.Sprintf("Fetched %s, %s: %s from the origin, %s from fragments, %s already present",
+				formatCount(result.FileCount, "file"), humanize.IBytes(result.TotalBytes),
+				humanize.IBytes(result.OriginBytes), humanize.IBytes(result.DurableBytes), humanize.IBytes(result.PresentBytes)))
+		})
+	addSourceFlags(fetch, &options.Source, (*timeFlag)(&options.At))
+	fetch.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace existing files that differ")
+	return fetch
+}
+
+func (c commands) newCatCommand() *cobra.Command {
+	var options client.OpenOptions
+	var offset, length uint64
+	var cat *cobra.Command
+	cat = c.newTargetCommand("cat NAME:PATH", "Write verified bytes of one file to standard output", 1,
+		func(ctx context.Context, user *client.Client, target client.Target, _ []string) error {
+			file, err := user.OpenFile(ctx, target, options)
+			if err != nil {
+				return err
+			}
+			if !cat.Flags().Changed("length") {
+				length = client.ToEnd
+			}
+			_, err = file.WriteRange(ctx, c.Stdout, offset, length)
+			return err
+		})
+	addSourceFlags(cat, &options.Source, (*timeFlag)(&options.At))
+	cat.Flags().Uint64Var(&offset, "offset", 0, "first byte")
+	cat.Flags().Uint64Var(&length, "length", 0, "greatest number of bytes (default: to the end)")
+	return cat
+}

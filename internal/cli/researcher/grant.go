@@ -1,0 +1,134 @@
+package researcher
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/errcode"
+)
+
+func describeGrant(grant client.Grant) string {
+	if grant.Expiry.IsZero() {
+		return fmt.Sprintf("%s (%s)", grant.User, grant.Role)
+	}
+	return fmt.Sprintf("%s (%s, until %s)", grant.User, grant.Role, grant.Expiry.UTC().Format(time.RFC3339))
+}
+
+// lifetimeFlag is a positive duration, which may also be a number of days such as 30d.
+type lifetimeFlag time.Duration
+
+func (l *lifetimeFlag) Set(text string) error {
+	duration, err := time.ParseDuration(text)
+	if days, found := strings.CutSuffix(text, "d"); found {
+		var dayCount uint64
+		dayCount, err = strconv.ParseUint(days, 10, 16)
+		duration = time.Duration(dayCount) * 24 * time.Hour
+	}
+	if err != nil || duration <= 0 {
+		return fmt.Errorf("expected a positive duration such as 90m, 12h or 30d")
+	}
+	*l = lifetimeFlag(duration)
+	return nil
+}
+
+func (l *lifetimeFlag) String() string { return time.Duration(*l).String() }
+func (*lifetimeFlag) Type() string     { return "duration" }
+
+func (c commands) newGrantCommand() *cobra.Command {
+	var grant client.Grant
+	var lifetime lifetimeFlag
+	subcommand := c.newCommand("grant PROJECT USER", "Give NAME@SITE access to a project", cobra.ExactArgs(2),
+		func(ctx context.Context, user *client.Client, arguments []string) error {
+			if grant.User = arguments[1]; lifetime > 0 {
+				grant.Expiry = time.Now().Add(time.Duration(lifetime))
+			}
+			if err := user.AddGrant(ctx, arguments[0], grant); err != nil {
+				return err
+			}
+			return c.PrintResult(struct {
+				Name string `json:"name"`
+				grantJSON
+			}{arguments[0], grantJSON{User: grant.User, Role: grant.Role, Expires: formatTime(grant.Expiry)}},
+				command.EscapeText(arguments[0]+": granted to "+describeGrant(grant)))
+		})
+	subcommand.Flags().StringVar((*string)(&grant.Role), "role", string(client.RoleReader), "reader, or manager, who also grants and revokes")
+	subcommand.Flags().Var(&lifetime, "expires", "revoke the grant after this long, such as 12h or 30d")
+	return subcommand
+}
+
+func (c commands) newRevokeCommand() *cobra.Command {
+	return c.newCommand("revoke PROJECT USER", "End a user's access; no new fetch succeeds afterwards", cobra.ExactArgs(2),
+		func(ctx context.Context, user *client.Client, arguments []string) error {
+			if err := user.RevokeGrant(ctx, arguments[0], arguments[1]); err != nil {
+				return err
+			}
+			return c.PrintResult(map[string]any{"name": arguments[0], "user": arguments[1]}, command.EscapeText(arguments[0]+": revoked from "+arguments[1]))
+		})
+}
+
+func (c commands) newTransferCommand() *cobra.Command {
+	return c.newCommand("transfer NAME USER", "Change the owner of a collection or project", cobra.ExactArgs(2),
+		func(ctx context.Context, user *client.Client, arguments []string) error {
+			if err := user.Transfer(ctx, arguments[0], arguments[1]); err != nil {
+				return err
+			}
+			return c.PrintResult(map[string]any{"name": arguments[0], "owner": arguments[1]}, command.EscapeText(arguments[0]+": now owned by "+arguments[1]))
+		})
+}
+
+type auditJSON struct {
+	Time   string   `json:"time"`
+	User   string   `json:"user"`
+	Action string   `json:"action"`
+	Paths  []string `json:"paths"`
+	// PathsHex parallels Paths, and is present if one of them is not valid UTF-8.
+	PathsHex         []string `json:"paths_hex,omitempty"`
+	OmittedPathCount uint64   `json:"omitted_path_count,omitempty"`
+	TargetUser       string   `json:"target_user,omitempty"`
+	Role             string   `json:"role,omitempty"`
+	Site             string   `json:"site,omitempty"`
+}
+
+func (c commands) printAuditRecord(record client.AuditRecord) error {
+	value := auditJSON{
+		Time: formatTime(record.Time), User: record.User, Action: record.Action, Paths: append([]string{}, record.Paths...),
+		OmittedPathCount: record.OmittedPathCount, TargetUser: record.TargetUser, Role: record.Role, Site: record.Site,
+	}
+	if slices.ContainsFunc(record.Paths, func(path string) bool { return getPathHex(path) != "" }) {
+		for _, path := range record.Paths {
+			value.PathsHex = append(value.PathsHex, fmt.Sprintf("%x", path))
+		}
+	}
+	subject := strings.TrimSpace(record.TargetUser + " " + record.Role)
+	if len(record.Paths) > 0 {
+		subject = strconv.Quote(record.Paths[0])
+		if otherCount := uint64(len(record.Paths)-1) + record.OmittedPathCount; otherCount > 0 {
+			subject += " and " + formatCount(otherCount, "other path")
+		}
+	}
+	text := fmt.Sprintf("%s  %-20s  %-14s  %s", record.Time.UTC().Format(time.RFC3339), cmp.Or(record.User, "-"), record.Action, subject)
+	return c.PrintResult(value, command.EscapeText(strings.TrimSpace(text)))
+}
+
+func (c commands) newAuditCommand() *cobra.Command {
+	var since time.Time
+	audit := c.newCommand("audit NAME", "Show grants, revocations and authorized reads", cobra.ExactArgs(1),
+		func(ctx context.Context, user *client.Client, arguments []string) error {
+			unreachableSites, err := user.ReadAudit(ctx, arguments[0], since, c.printAuditRecord)
+			if err == nil && len(unreachableSites) > 0 {
+				return errcode.New(errcode.Unavailable, "the reads authorized at these unreachable sites are missing: %s", strings.Join(unreachableSites, ", "))
+			}
+			return err
+		})
+	audit.Flags().Var((*timeFlag)(&since), "since", "omit records before this time")
+	return audit
+}

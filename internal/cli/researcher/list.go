@@ -1,0 +1,215 @@
+package researcher
+
+import (
+	"bufio"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/content"
+	"github.com/fedstore/fedstore/internal/errcode"
+)
+
+// entryJSON is one line of a listing.
+type entryJSON struct {
+	Path        string           `json:"path"`
+	PathHex     string           `json:"path_hex,omitempty"`
+	Type        client.EntryType `json:"type"`
+	Size        uint64           `json:"size"`
+	Hash        string           `json:"hash"`
+	Durable     bool             `json:"durable"`
+	State       string           `json:"state"`
+	Mode        string           `json:"mode,omitempty"`
+	Mtime       string           `json:"mtime,omitempty"`
+	Region      string           `json:"region,omitempty"`
+	ProtectedAt string           `json:"protected_at,omitempty"`
+	RetainUntil string           `json:"retain_until,omitempty"`
+	DeleteAfter string           `json:"delete_after,omitempty"`
+	StalenessMs *int64           `json:"staleness_ms,omitempty"`
+}
+
+func toEntryJSON(entry client.Entry) entryJSON {
+	converted := entryJSON{
+		Path: entry.Path, PathHex: getPathHex(entry.Path), Type: entry.Type, Size: entry.Size, Hash: entry.Hash,
+		Durable: entry.Durable, State: "current", Mtime: formatTime(entry.ModificationTime), Region: entry.Region,
+		ProtectedAt: formatTime(entry.ProtectTime), RetainUntil: formatTime(entry.RetainUntil), DeleteAfter: formatTime(entry.DeleteAfter),
+	}
+	if entry.Superseded {
+		converted.State = "superseded"
+	}
+	if converted.Mtime != "" {
+		converted.Mode = fmt.Sprintf("%04o", uint32(entry.Mode))
+	}
+	return converted
+}
+
+func formatPath(entry client.Entry) string {
+	if entry.Type == client.TypeDirectory {
+		return command.EscapeText(entry.Path) + "/"
+	}
+	return command.EscapeText(entry.Path)
+}
+
+func formatLongEntry(entry client.Entry) string {
+	mode, modificationTime, flags := "?????????", "", []byte("--")
+	if !entry.ModificationTime.IsZero() {
+		mode, modificationTime = entry.Mode.String()[1:], entry.ModificationTime.Format("2006-01-02 15:04")
+	}
+	if entry.Durable {
+		flags[0] = 'D'
+	}
+	if entry.Superseded {
+		flags[1] = 'S'
+	}
+	typeLetter := map[client.EntryType]string{client.TypeFile: "-", client.TypeDirectory: "d", client.TypeSymlink: "l"}[entry.Type]
+	return fmt.Sprintf("%s%s %s %13d %16s %-12.12s %s", typeLetter, mode, flags, entry.Size, modificationTime, entry.Hash, formatPath(entry))
+}
+
+// listing selects and formats the entries of ls and find.
+type listing struct {
+	options client.ListOptions
+	isLong  bool
+	// matches is nil to select every entry.
+	matches func(client.Entry) bool
+}
+
+func (c commands) printListing(ctx context.Context, user *client.Client, target client.Target, selected listing) error {
+	output, buffered := bufio.NewWriterSize(c.Stdout, 64<<10), *c.Environment
+	buffered.Stdout = output
+	for entry, err := range user.List(ctx, target, selected.options) {
+		switch {
+		case err != nil || selected.matches != nil && !selected.matches(entry):
+		case c.JSON:
+			err = buffered.PrintJSON(toEntryJSON(entry))
+		case selected.isLong:
+			_, err = fmt.Fprintln(output, formatLongEntry(entry))
+		default:
+			_, err = fmt.Fprintln(output, formatPath(entry))
+		}
+		if err != nil {
+			_ = output.Flush() // The first error is the one to report.
+			return err
+		}
+	}
+	return output.Flush()
+}
+
+func (c commands) newListCommand() *cobra.Command {
+	var selected listing
+	list := c.newCommand("ls [NAME:PATH]", "List files, or your collections and projects", cobra.MaximumNArgs(1),
+		func(ctx context.Context, user *client.Client, arguments []string) error {
+			if len(arguments) == 0 {
+				return c.printNames(ctx, user)
+			}
+			target, err := client.ParseTarget(arguments[0])
+			if err != nil {
+				return err
+			}
+			// Versions of one path differ only in the long columns.
+			selected.isLong = selected.isLong || selected.options.Versions
+			return c.printListing(ctx, user, target, selected)
+		})
+	list.Flags().BoolVarP(&selected.options.Recursive, "recursive", "r", false, "list the whole subtree")
+	list.Flags().BoolVarP(&selected.isLong, "long", "l", false, "show mode, D (durable), S (superseded), size, mtime and hash")
+	list.Flags().BoolVar(&selected.options.Versions, "versions", false, "include durable copies of changed and deleted files")
+	return list
+}
+
+func (c commands) printNames(ctx context.Context, user *client.Client) error {
+	collections, projects, err := user.ListNames(ctx)
+	printName := func(kind, name, owner string, value map[string]any) {
+		value["name"], value["type"], value["owner"] = name, kind, owner
+		if err == nil {
+			err = c.PrintResult(value, fmt.Sprintf("%-10s  %-24s  %s", kind, command.EscapeText(name), command.EscapeText(owner)))
+		}
+	}
+	for _, collection := range collections {
+		printName("collection", collection.Name, collection.Owner, map[string]any{"root": collection.Root, "region": collection.Region, "unpublished": collection.Unpublished})
+	}
+	for _, project := range projects {
+		printName("project", project.Name, project.Owner, map[string]any{"frozen": project.Frozen})
+	}
+	return err
+}
+
+func (c commands) newStatCommand() *cobra.Command {
+	return c.newTargetCommand("stat NAME:PATH", "Look up one file or directory", 1,
+		func(ctx context.Context, user *client.Client, target client.Target, _ []string) error {
+			entry, staleness, err := user.Stat(ctx, target)
+			if err != nil {
+				return err
+			}
+			value := toEntryJSON(entry)
+			value.StalenessMs = new(staleness.Milliseconds())
+			var lines []string
+			for _, field := range [][2]string{
+				{"path", value.Path}, {"type", string(value.Type)}, {"size", fmt.Sprint(value.Size)}, {"hash", value.Hash},
+				{"mode", value.Mode}, {"mtime", value.Mtime}, {"state", value.State}, {"durable", fmt.Sprint(value.Durable)},
+				{"region", value.Region}, {"protected at", value.ProtectedAt}, {"retain until", value.RetainUntil}, {"delete after", value.DeleteAfter},
+			} {
+				if field[1] != "" {
+					lines = append(lines, fmt.Sprintf("%-13s %s", field[0]+":", command.EscapeText(field[1])))
+				}
+			}
+			return c.PrintResult(value, strings.Join(lines, "\n"))
+		})
+}
+
+// filter holds the conditions of find. A zero field matches every entry.
+type filter struct {
+	namePattern, hash string
+	minSize           command.ByteSize
+	newerThan         time.Time
+}
+
+func (f *filter) validate() error {
+	if _, err := path.Match(f.namePattern, ""); errors.Is(err, path.ErrBadPattern) {
+		return errcode.New(errcode.Invalid, "--name %q is not a valid pattern", f.namePattern)
+	}
+	if decoded, err := hex.DecodeString(f.hash); f.hash != "" && (err != nil || len(decoded) != content.HashSize) {
+		return errcode.New(errcode.Invalid, "--hash %q is not %d hexadecimal digits", f.hash, 2*content.HashSize)
+	}
+	return nil
+}
+
+func (f *filter) matches(entry client.Entry) bool {
+	if f.namePattern != "" {
+		subject := entry.Path
+		if !strings.Contains(f.namePattern, "/") {
+			subject = path.Base(subject)
+		}
+		if isMatch, _ := path.Match(f.namePattern, subject); !isMatch {
+			return false
+		}
+	}
+	return entry.Size >= uint64(f.minSize) && (f.hash == "" || strings.EqualFold(f.hash, entry.Hash)) &&
+		(f.newerThan.IsZero() || entry.ModificationTime.After(f.newerThan))
+}
+
+func (c commands) newFindCommand() *cobra.Command {
+	conditions := &filter{}
+	selected := listing{options: client.ListOptions{Recursive: true}, matches: conditions.matches}
+	find := c.newTargetCommand("find NAME:[PATH]", "List the files that meet all conditions", 1,
+		func(ctx context.Context, user *client.Client, target client.Target, _ []string) error {
+			if err := conditions.validate(); err != nil {
+				return err
+			}
+			return c.printListing(ctx, user, target, selected)
+		})
+	flags := find.Flags()
+	flags.StringVar(&conditions.namePattern, "name", "", "`GLOB` for the file name, or for the whole path if it has a slash")
+	flags.Var(&conditions.minSize, "min-size", "least size, such as 4096 or 1GiB")
+	flags.Var((*timeFlag)(&conditions.newerThan), "newer", "modified after this date")
+	flags.StringVar(&conditions.hash, "hash", "", "BLAKE3 hash of the content")
+	flags.BoolVarP(&selected.isLong, "long", "l", false, "show the columns of ls -l")
+	flags.BoolVar(&selected.options.Versions, "versions", false, "include durable copies of changed and deleted files")
+	return find
+}

@@ -1,0 +1,77 @@
+package researcher
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/client"
+)
+
+func (c commands) newPublishCommand() *cobra.Command {
+	var name string
+	var options client.PublishOptions
+	publish := c.newCommand("publish DIR --name COLLECTION", "Index a directory in place; again, send only what changed", cobra.ExactArgs(1),
+		func(ctx context.Context, user *client.Client, arguments []string) error {
+			progress := c.startProgress("publish")
+			options.ReportFailure, options.ReportWarning = progress.messages.printFailure, progress.messages.printWarning
+			options.ReportProgress = func(result client.PublishResult) {
+				progress.update(result.HashedBytes, result.TotalBytes, formatCount(result.FileCount, "file"))
+			}
+			result, err := user.Publish(ctx, arguments[0], name, options)
+			progress.stop()
+			verb := "Published"
+			if options.DryRun {
+				verb = "Would publish"
+			} else if result.Created {
+				c.PrintMessage("The file names of %s are replicated to every site. Their content stays in place.", name)
+			}
+			return c.printOutcome(err, result.FailedCount > 0, map[string]any{
+				"name": name, "file_count": result.FileCount, "total_bytes": result.TotalBytes,
+				"changed_count": result.ChangedCount, "skipped_count": result.SkippedCount, "failed_count": result.FailedCount,
+			}, fmt.Sprintf("%s %s: %s, %s; %d changed, %d skipped", verb, name,
+				formatCount(result.FileCount, "file"), humanize.IBytes(result.TotalBytes), result.ChangedCount, result.SkippedCount))
+		})
+	flags := publish.Flags()
+	flags.StringVar(&name, "name", "", "name of the collection")
+	flags.StringArrayVar(&options.Excludes, "exclude", nil, "skip paths that match `GLOB`; repeatable, and remembered for rescans")
+	flags.StringVar(&options.Region, "region", "", "legal region of durable copies (default: the site's)")
+	flags.BoolVar(&options.DryRun, "dry-run", false, "count the changes without making them")
+	flags.BoolVar(&options.ConfirmDeletions, "confirm-deletions", false, "apply deletions that look like an unmounted file system")
+	cobra.CheckErr(publish.MarkFlagRequired("name"))
+	return publish
+}
+
+func (c commands) newUnpublishCommand() *cobra.Command {
+	return c.newCommand("unpublish COLLECTION", "Remove a collection from the index; originals and durable copies stay", cobra.ExactArgs(1),
+		func(ctx context.Context, user *client.Client, arguments []string) error {
+			if err := user.Unpublish(ctx, arguments[0]); err != nil {
+				return err
+			}
+			return c.PrintResult(map[string]any{"name": arguments[0]}, "Unpublished "+arguments[0])
+		})
+}
+
+func (c commands) newProtectCommand() *cobra.Command {
+	var options client.ProtectOptions
+	protect := c.newTargetCommand("protect NAME:PATH", "Save durable copies at partner sites; again, save only what is new", 1,
+		func(ctx context.Context, user *client.Client, target client.Target, _ []string) error {
+			progress := c.startProgress("protect")
+			options.ReportFailure = progress.messages.printFailure
+			options.ReportProgress = func(result client.ProtectResult) {
+				progress.update(min(result.SentBytes, result.PlannedBytes), result.PlannedBytes, formatCount(result.FileCount, "file")+" saved")
+			}
+			result, err := user.Protect(ctx, target, options)
+			progress.stop()
+			return c.printOutcome(err, result.FileCount+result.FailedCount > 0, map[string]any{
+				"file_count": result.FileCount, "total_bytes": result.TotalBytes, "stripe_count": result.StripeCount,
+				"stored_bytes": result.StoredBytes, "failed_count": result.FailedCount,
+			}, fmt.Sprintf("Saved %s, %s, in %s that store %s", formatCount(result.FileCount, "new file"),
+				humanize.IBytes(result.TotalBytes), formatCount(result.StripeCount, "stripe"), humanize.IBytes(result.StoredBytes)))
+		})
+	protect.Flags().StringVar(&options.Region, "region", "", "narrow the collection's legal region")
+	protect.Flags().Var((*timeFlag)(&options.RetainUntil), "retain-until", "refuse to release the copies before this date")
+	return protect
+}

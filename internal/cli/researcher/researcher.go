@@ -1,0 +1,110 @@
+// Package researcher implements the commands that publish, share, protect and fetch data. They
+// parse arguments and print results; package client does the work.
+package researcher
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/cli/command"
+)
+
+// commands builds the subcommands.
+type commands struct {
+	*command.Environment
+}
+
+// AddCommands adds the researchers' commands to root.
+func AddCommands(root *cobra.Command, environment *command.Environment) {
+	c := commands{environment}
+	root.AddCommand(
+		c.newPublishCommand(), c.newUnpublishCommand(), c.newProtectCommand(),
+		c.newListCommand(), c.newStatCommand(), c.newFindCommand(),
+		c.newGrantCommand(), c.newRevokeCommand(), c.newTransferCommand(), c.newAuditCommand(),
+		c.newFetchCommand(), c.newCatCommand(),
+	)
+	command.GetGroup(root, "project", "Build projects from specific files").AddCommand(
+		c.newProjectCreateCommand(), c.newProjectShowCommand(), c.newProjectAddCommand(), c.newProjectRemoveCommand(),
+		c.newProjectUpdateCommand(), c.newProjectFreezeCommand(), c.newProjectManifestCommand(),
+	)
+}
+
+// action is the body of a command.
+type action func(ctx context.Context, user *client.Client, arguments []string) error
+
+// newCommand returns a command that runs body with the profile's client.
+func (c commands) newCommand(usage, summary string, checkArguments cobra.PositionalArgs, body action) *cobra.Command {
+	return &cobra.Command{
+		Use: usage, Short: summary, Args: checkArguments,
+		RunE: func(subcommand *cobra.Command, arguments []string) error {
+			user, err := client.Open(c.ProfileDirectory, client.Options{Timeout: c.Timeout, ConfirmRefusals: true})
+			if err != nil {
+				return err
+			}
+			defer user.Close()
+			return body(subcommand.Context(), user, arguments)
+		},
+	}
+}
+
+// newTargetCommand is newCommand for argumentCount arguments, of which the first is NAME:PATH.
+func (c commands) newTargetCommand(
+	usage, summary string, argumentCount int, body func(ctx context.Context, user *client.Client, target client.Target, rest []string) error,
+) *cobra.Command {
+	var target client.Target
+	parseTarget := func(_ *cobra.Command, arguments []string) (err error) {
+		target, err = client.ParseTarget(arguments[0])
+		return err
+	}
+	return c.newCommand(usage, summary, cobra.MatchAll(cobra.ExactArgs(argumentCount), parseTarget),
+		func(ctx context.Context, user *client.Client, arguments []string) error {
+			return body(ctx, user, target, arguments[1:])
+		})
+}
+
+// timeFlag is a flag value that holds a date or a time.
+type timeFlag time.Time
+
+func (t *timeFlag) Set(text string) error {
+	for _, layout := range []string{time.RFC3339Nano, "2006-01-02T15:04:05", time.DateTime, time.DateOnly} {
+		if parsed, err := time.ParseInLocation(layout, text, time.Local); err == nil {
+			*t = timeFlag(parsed)
+			return nil
+		}
+	}
+	return fmt.Errorf("expected a date such as 2030-01-31, or a time such as 2030-01-31T12:00:00Z")
+}
+
+func (t *timeFlag) String() string { return formatTime(time.Time(*t)) }
+func (*timeFlag) Type() string     { return "time" }
+
+// formatTime returns RFC 3339 in UTC, or "" for the zero time.
+func formatTime(optional time.Time) string {
+	if optional.IsZero() {
+		return ""
+	}
+	return optional.UTC().Format(time.RFC3339Nano)
+}
+
+// getPathHex returns the path_hex field of path, which is empty if JSON can hold path itself.
+func getPathHex(path string) string {
+	if utf8.ValidString(path) {
+		return ""
+	}
+	return hex.EncodeToString([]byte(path))
+}
+
+// formatCount returns count with noun, in the plural unless count is 1.
+func formatCount(count uint64, noun string) string {
+	if count == 1 {
+		return "1 " + noun
+	}
+	return humanize.Comma(int64(count)) + " " + noun + "s"
+}

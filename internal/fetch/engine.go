@@ -1,0 +1,100 @@
+// Package fetch transfers file versions from their origin or from their durable copy.
+//
+// Every block is verified against the indexed hash before it is passed on. The origin is preferred;
+// whatever it does not deliver, because it is dead, silent or changed, is read from fragments. The
+// failure of one file does not stop others. Memory is bounded whatever the number and size of files.
+//
+// Work is divided into jobs, each a run of files in path order. A job alternates between an origin
+// phase and a fragment phase until no file can advance. Jobs run concurrently and share windows of
+// outstanding bytes, which keep the link full across their boundaries.
+package fetch
+
+import (
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/keyclient"
+	"github.com/fedstore/fedstore/internal/pack"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/stripereader"
+	"github.com/fedstore/fedstore/internal/watchdog"
+)
+
+// maxSilence is the time without a byte after which a request is abandoned and retried.
+const maxSilence = 10 * time.Second
+
+// PageStream is the reply of Catalog.ResolveFetch.
+type PageStream interface {
+	Recv() (*pb.FetchPage, error)
+}
+
+// Federation is the set of calls that a fetch makes. Each is authorized by the node that serves it.
+type Federation interface {
+	ResolveFetch(ctx context.Context, request *pb.ResolveFetchRequest) (PageStream, error)
+	// OpenOrigin returns the response of the collection's agent. failureCount is the number of
+	// earlier failures of that agent, and selects among its gateways.
+	OpenOrigin(ctx context.Context, collection *pb.Collection, failureCount int, request *pb.ReadOriginRequest) (io.ReadCloser, error)
+	// IsSiteDown reports whether the federation has noticed that site is down.
+	IsSiteDown(site string) bool
+	OpenGroup(ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error)
+	GetPackSeeds(ctx context.Context, epoch *pb.KeyEpoch, name string, stripeIDs []uint64) (map[uint64]pack.Seed, error)
+	GetFileKeys(ctx context.Context, epoch *pb.KeyEpoch, name string, capsules []keyclient.FileCapsule) ([]keyclient.KeyResult, error)
+}
+
+// Source restricts where content is read.
+type Source int
+
+// The sources of content.
+const (
+	SourceAuto Source = iota
+	SourceOrigin
+	SourceDurable
+)
+
+// Engine runs transfers for one reader. It is safe for concurrent use, and remembers which agents
+// and stores are slow or down. It keeps no key or authorization between transfers.
+type Engine struct {
+	federation Federation
+	// timeout bounds the time without progress.
+	timeout time.Duration
+	stripes *stripereader.Reader
+
+	mutex  sync.Mutex
+	agents map[agentID]*agentState
+}
+
+// NewEngine returns an Engine whose transfers fail after timeout without progress.
+func NewEngine(federation Federation, timeout time.Duration) *Engine {
+	return &Engine{federation: federation, timeout: timeout, stripes: stripereader.New(), agents: map[agentID]*agentState{}}
+}
+
+func (e *Engine) getSilenceTimeout() time.Duration { return min(maxSilence, e.timeout) }
+
+// Counters are the running totals of a transfer. Directories are counted only when they fail.
+type Counters struct {
+	// The planned totals grow as the listing arrives.
+	PlannedFileCount, PlannedBytes atomic.Uint64
+	// FileCount and TotalBytes cover the files that are complete, whether written or skipped.
+	FileCount, TotalBytes     atomic.Uint64
+	SkippedCount, FailedCount atomic.Uint64
+	// The verified bytes by where they came from. PresentBytes were already in the output directory.
+	OriginBytes, DurableBytes, PresentBytes atomic.Uint64
+}
+
+// transfer is the state that the jobs of one Fetch or Read share.
+type transfer struct {
+	*Engine
+	query    *pb.ResolveFetchRequest
+	source   Source
+	counters *Counters
+	progress watchdog.Clock
+	// abort ends all jobs, because the reader has lost access.
+	abort context.CancelCauseFunc
+	// hasStalled is set once a job has timed out. Later jobs try each source once, so that a long
+	// listing does not multiply the timeout.
+	hasStalled atomic.Bool
+	seeds      seedCache
+}

@@ -1,0 +1,177 @@
+package fetch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/watchdog"
+)
+
+// maxDenialRetryCount bounds the passes that repeat a denied fragment read. A store checks one file
+// of a stripe, so the removal of that file from a project also denies the others.
+const maxDenialRetryCount = 3
+
+// job transfers a run of files.
+type job struct {
+	*transfer
+	ctx context.Context
+	// files are the unfinished files in path order.
+	files []*file
+	// startAfter is the path that precedes the first file in the listing.
+	startAfter []byte
+	manifests  map[uint64]*pb.Stripe
+	keyEpoch   *pb.KeyEpoch
+	// reportFailure is called once for each file that fails.
+	reportFailure func(f *file, err error)
+	// hasAdvanced is set when a block is delivered, and cleared before each pass.
+	hasAdvanced      atomic.Bool
+	denialRetryCount int
+}
+
+// run returns when every file is complete or has been reported as failed.
+func (j *job) run(ctx context.Context) {
+	var stop context.CancelFunc
+	j.ctx, stop = j.progress.Watch(ctx, j.timeout)
+	defer stop()
+	// A source can send bytes in every pass and still never complete a block.
+	var advanceTime time.Time
+	for passIndex := 0; ; passIndex++ {
+		j.readOrigins(passIndex)
+		j.readStripes()
+		if j.hasAdvanced.Swap(false) || passIndex == 0 {
+			advanceTime = time.Now()
+		}
+		if slices.ContainsFunc(j.files, (*file).needsRefresh) && j.ctx.Err() == nil {
+			j.refreshListing()
+		}
+		j.removeFinishedFiles()
+		if len(j.files) == 0 {
+			return
+		}
+		cause := watchdog.WaitBeforeRetry(j.ctx, passIndex)
+		if cause == nil && (time.Since(advanceTime) > j.timeout || j.hasStalled.Load() && j.hasTriedAll()) {
+			cause = errcode.New(errcode.Unavailable, "no progress for %s", j.timeout)
+		}
+		if cause != nil {
+			j.hasStalled.Store(true)
+			for _, f := range j.files {
+				j.fail(f, watchdog.AddDetail(cause, f.getError()))
+			}
+			return
+		}
+	}
+}
+
+// hasTriedAll reports whether every source of every file has failed.
+func (j *job) hasTriedAll() bool {
+	return !slices.ContainsFunc(j.files, func(f *file) bool { return f.originErr == nil || f.durableErr == nil })
+}
+
+// removeFinishedFiles drops the files that are complete, and fails those that have no source left.
+func (j *job) removeFinishedFiles() {
+	j.files = slices.DeleteFunc(j.files, func(f *file) bool {
+		if f.canUse(&f.originErr) || f.canUse(&f.durableErr) {
+			return false
+		}
+		if !f.isComplete {
+			j.fail(f, f.getError())
+		}
+		return true
+	})
+}
+
+// fail keeps the partial file only if a later fetch can resume it.
+func (j *job) fail(f *file, err error) {
+	if code := errcode.Get(err); code == errcode.Unavailable || code == errcode.Other {
+		f.sink.Suspend()
+	} else {
+		f.sink.Discard()
+	}
+	j.reportFailure(f, err)
+}
+
+// suspendFiles closes the incomplete files after a phase, so that descriptors do not accumulate
+// while the job waits.
+func (j *job) suspendFiles() {
+	for _, f := range j.files {
+		f.sink.Suspend()
+	}
+}
+
+// needsRefresh reports whether f's failure may come from a revocation or an outdated manifest.
+func (f *file) needsRefresh() bool {
+	if f.isComplete || f.sinkErr != nil {
+		return false
+	}
+	return isRefusal(f.originErr) || errcode.Get(f.durableErr) == errcode.Unavailable || isRefusal(f.durableErr) && !errors.Is(f.durableErr, errNoDurableCopy)
+}
+
+func isRefusal(err error) bool {
+	return errcode.Get(err) == errcode.Denied || errcode.Get(err) == errcode.NotFound
+}
+
+var errEndOfRange = errors.New("end of the requested part of the listing")
+
+// refreshListing resolves the job's paths again. It takes the current manifests and key epoch, which
+// repair and resharing change, and ends the transfer if the reader has lost access altogether. The
+// versions that the job transfers never change.
+func (j *job) refreshListing() {
+	listed, manifests, remaining := map[*file]bool{}, maps.Clone(j.manifests), j.files
+	err := j.listPages(j.ctx, j.getSilenceTimeout(), j.startAfter, func(page *pb.FetchPage) error {
+		for _, stripe := range page.GetStripes() {
+			manifests[stripe.GetId()] = stripe
+		}
+		j.manifests = manifests
+		if page.GetKeyEpoch() != nil {
+			j.keyEpoch = page.GetKeyEpoch()
+		}
+		for _, entry := range page.GetEntries() {
+			for ; len(remaining) > 0 && bytes.Compare(remaining[0].entry.GetPath(), entry.GetPath()) <= 0; remaining = remaining[1:] {
+				known := remaining[0].entry
+				listed[remaining[0]] = bytes.Equal(known.GetPath(), entry.GetPath()) && bytes.Equal(known.GetFile().GetHash(), entry.GetFile().GetHash())
+			}
+		}
+		if len(remaining) == 0 {
+			return errEndOfRange
+		}
+		return nil
+	})
+	if isRefusal(err) {
+		j.abort(err)
+	}
+	if err != nil && !errors.Is(err, errEndOfRange) {
+		return
+	}
+	hasRetried := false
+	for _, f := range j.files {
+		f.isUnlisted = !listed[f]
+		if listed[f] && errcode.Get(f.durableErr) == errcode.Denied && j.denialRetryCount < maxDenialRetryCount {
+			f.durableErr, hasRetried = nil, true
+		}
+	}
+	if hasRetried {
+		j.denialRetryCount++
+	}
+}
+
+// listPages passes the pages of the transfer's listing to visit, and resumes a broken stream.
+func (t *transfer) listPages(ctx context.Context, timeout time.Duration, startAfter []byte, visit func(*pb.FetchPage) error) error {
+	open := func(ctx context.Context) (PageStream, error) {
+		return t.federation.ResolveFetch(ctx, &pb.ResolveFetchRequest{
+			Name: t.query.GetName(), Path: t.query.GetPath(), AtNs: t.query.GetAtNs(), StartAfter: startAfter,
+		})
+	}
+	return watchdog.ReadStream(ctx, timeout, open, func(page *pb.FetchPage) error {
+		if entries := page.GetEntries(); len(entries) > 0 {
+			startAfter = entries[len(entries)-1].GetPath()
+		}
+		return visit(page)
+	})
+}

@@ -1,0 +1,161 @@
+package fetch
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/keyclient"
+	"github.com/fedstore/fedstore/internal/pack"
+	"github.com/fedstore/fedstore/internal/stripereader"
+)
+
+const (
+	// keyRequestTimeout bounds one request to the key holders, after which the origin is tried again.
+	keyRequestTimeout = 30 * time.Second
+	// maxCachedSeedCount bounds the seeds that a transfer keeps.
+	maxCachedSeedCount = 1024
+)
+
+// seedCache holds the pack seeds of one transfer, whose jobs often share a stripe. It bypasses no
+// revocation, because each read of ciphertext is authorized by its store.
+type seedCache struct {
+	mutex sync.Mutex
+	seeds map[uint64]*pack.Seed
+}
+
+func (c *seedCache) get(stripeID uint64) *pack.Seed {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.seeds[stripeID]
+}
+
+func (c *seedCache) put(stripeID uint64, seed *pack.Seed) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.seeds == nil || len(c.seeds) >= maxCachedSeedCount {
+		c.seeds = map[uint64]*pack.Seed{}
+	}
+	c.seeds[stripeID] = seed
+}
+
+// planSeedRequests sets getSeed of each task. Tasks share a request up to the number of records in
+// one full stripe, since a holder checks the entitlement to each record.
+func (j *job) planSeedRequests(tasks []*stripeTask) {
+	var unknown []*stripeTask
+	for _, task := range tasks {
+		if seed := j.seeds.get(task.stripeID); seed != nil {
+			task.getSeed = func() (*pack.Seed, error) { return seed, nil }
+		} else {
+			unknown = append(unknown, task)
+		}
+	}
+	epoch := j.keyEpoch
+	for len(unknown) > 0 {
+		var stripeIDs []uint64
+		getSeeds := sync.OnceValues(func() (map[uint64]pack.Seed, error) {
+			ctx, cancel := context.WithTimeout(j.ctx, keyRequestTimeout)
+			defer cancel()
+			return j.federation.GetPackSeeds(ctx, epoch, j.query.GetName(), stripeIDs)
+		})
+		for recordCount := 0; len(unknown) > 0 && len(stripeIDs) < maxConcurrentStripeCount && recordCount < pack.MaxItemCount/2; unknown = unknown[1:] {
+			task := unknown[0]
+			stripeIDs, recordCount = append(stripeIDs, task.stripeID), recordCount+len(task.records)
+			task.getSeed = func() (*pack.Seed, error) {
+				seeds, err := getSeeds()
+				if seed, ok := seeds[task.stripeID]; ok {
+					j.seeds.put(task.stripeID, &seed)
+					return &seed, nil
+				}
+				return nil, err
+			}
+		}
+	}
+}
+
+// unwrapKeys obtains the key of each record in batch. A record whose key is refused fails. A capsule
+// that is damaged or outside the batch is read separately.
+func (t *stripeTask) unwrapKeys(batch *stripereader.Batch, segments []segment) error {
+	var inBatch []int
+	var elsewhere []*record
+	var previous *record
+	for _, rangeIndex := range batch.Indexes {
+		current := segments[rangeIndex]
+		if current.record == previous || current.key.Load() != nil || !current.file.canUse(&current.file.durableErr) {
+			continue
+		}
+		if previous = current.record; current.hasCapsule() {
+			inBatch = append(inBatch, rangeIndex)
+		} else {
+			elsewhere = append(elsewhere, current.record)
+		}
+	}
+	damaged, err := t.unwrapCapsules(batch, inBatch, func(rangeIndex int) *record { return segments[rangeIndex].record })
+	if err != nil {
+		return err
+	}
+	for _, rangeIndex := range damaged {
+		elsewhere = append(elsewhere, segments[rangeIndex].record)
+	}
+	t.readCapsules(elsewhere)
+	return nil
+}
+
+// readCapsules obtains the keys of records by reading their capsules alone.
+func (t *stripeTask) readCapsules(records []*record) {
+	if len(records) == 0 {
+		return
+	}
+	slices.SortFunc(records, compareRecords)
+	ranges := make([]stripereader.Range, len(records))
+	for i, next := range records {
+		ranges[i] = stripereader.Range{Offset: next.extent.GetOffset(), Size: pack.CapsuleSize}
+	}
+	request := t.newRequest(ranges, func(batch *stripereader.Batch) error {
+		damaged, err := t.unwrapCapsules(batch, batch.Indexes, func(rangeIndex int) *record { return records[rangeIndex] })
+		for _, rangeIndex := range damaged {
+			batch.Reject(rangeIndex)
+		}
+		return err
+	})
+	request.Nested = true
+	err := t.stripes.Read(t.ctx, request)
+	for _, next := range records {
+		if err != nil && t.ctx.Err() == nil && next.key.Load() == nil {
+			next.file.recordError(&next.file.durableErr, err)
+		}
+	}
+}
+
+// unwrapCapsules asks the key holders to open the capsules that start the ranges rangeIndexes of
+// batch. It returns the ranges whose capsule is damaged.
+func (t *stripeTask) unwrapCapsules(batch *stripereader.Batch, rangeIndexes []int, getRecord func(rangeIndex int) *record) (damaged []int, err error) {
+	if len(rangeIndexes) == 0 {
+		return nil, nil
+	}
+	capsules := make([]keyclient.FileCapsule, len(rangeIndexes))
+	for i, rangeIndex := range rangeIndexes {
+		current := getRecord(rangeIndex)
+		capsules[i] = keyclient.FileCapsule{File: current.file.entry.GetFile(), Extent: current.extent, Capsule: bytes.Clone(batch.GetData(rangeIndex)[:pack.CapsuleSize])}
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, keyRequestTimeout)
+	defer cancel()
+	results, err := t.federation.GetFileKeys(ctx, t.keyEpoch, t.query.GetName(), capsules)
+	if err != nil {
+		return nil, err
+	}
+	for i, result := range results {
+		switch current := getRecord(rangeIndexes[i]); errcode.Get(result.Err) {
+		case errcode.OK:
+			current.key.Store(&result.Key)
+		case errcode.Corrupt:
+			damaged = append(damaged, rangeIndexes[i])
+		default:
+			current.file.recordError(&current.file.durableErr, result.Err)
+		}
+	}
+	return damaged, nil
+}

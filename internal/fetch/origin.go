@@ -1,0 +1,221 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fedstore/fedstore/internal/content"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/origin"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+const (
+	// originWindowSize bounds the bytes requested from one agent but not yet received. A request
+	// waits up to five round trips for its first byte: 600 ms at 1 Gbit/s is 72 MiB. Responses are
+	// streamed, so the window costs no memory.
+	originWindowSize = 96 << 20
+	// maxBatchSize and maxBatchRunCount bound one request, which is one authorization.
+	maxBatchSize     = 16 << 20
+	maxBatchRunCount = 1024
+	// maxBatchPathSize keeps a request below origin.MaxRequestSize.
+	maxBatchPathSize = 2 << 20
+	// minRunWeight is the share of the window that a tiny file takes. It bounds the requests, and so
+	// the connections, to one agent.
+	minRunWeight = 8 << 10
+	// maxConcurrentAgentCount bounds the agents that one job reads at once.
+	maxConcurrentAgentCount = 16
+	// fallbackSilence is the time without a byte from an agent after which its files are read from
+	// fragments. It exceeds the five round trips of a first request on a 300 ms path.
+	fallbackSilence = 1500 * time.Millisecond
+	// agentAvoidance is how long a failed agent is passed over for files that have a durable copy.
+	agentAvoidance = 30 * time.Second
+)
+
+type agentID struct{ site, name string }
+
+// agentState is what an Engine knows of one agent.
+type agentState struct {
+	window *semaphore.Weighted
+	// failureTime is in Unix nanoseconds, and 0 after a success.
+	failureTime  atomic.Int64
+	failureCount atomic.Int64
+}
+
+func (e *Engine) getAgent(id agentID) *agentState {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.agents[id] == nil {
+		e.agents[id] = &agentState{window: semaphore.NewWeighted(originWindowSize)}
+	}
+	return e.agents[id]
+}
+
+// readOrigins is the origin phase of a pass.
+func (j *job) readOrigins(passIndex int) {
+	filesByAgent := map[agentID][]*file{}
+	for _, f := range j.files {
+		if f.canUse(&f.originErr) {
+			id := agentID{f.collection.GetAgentSite(), f.collection.GetAgentName()}
+			filesByAgent[id] = append(filesByAgent[id], f)
+		}
+	}
+	var running errgroup.Group
+	running.SetLimit(maxConcurrentAgentCount)
+	for id, files := range filesByAgent {
+		agent := j.getAgent(id)
+		if passIndex == 0 && (j.federation.IsSiteDown(id.site) || time.Since(time.Unix(0, agent.failureTime.Load())) < agentAvoidance) {
+			files = slices.DeleteFunc(files, (*file).hasFallback)
+		}
+		running.Go(func() error {
+			j.readAgent(agent, files)
+			return nil
+		})
+	}
+	_ = running.Wait()
+	j.suspendFiles()
+}
+
+// hasFallback reports whether f has a durable copy that has not failed.
+func (f *file) hasFallback() bool { return f.durableErr == nil }
+
+// originBatch is one request.
+type originBatch struct {
+	runs []*pb.BlockRun
+	// files holds the file of each run.
+	files            []*file
+	weight, pathSize int64
+}
+
+func getRunWeight(size uint64) int64 { return max(int64(size), minRunWeight) }
+
+// splitBatches divides the missing blocks of files into requests.
+func splitBatches(files []*file) iter.Seq[*originBatch] {
+	return func(yield func(*originBatch) bool) {
+		batch := &originBatch{}
+		for _, f := range files {
+			version := f.entry.GetFile()
+			for nextBlock := f.firstBlock; f.canUse(&f.originErr); {
+				firstBlock, blockCount := f.findMissingRun(nextBlock, f.endBlock)
+				if blockCount == 0 {
+					break
+				}
+				blockCount = min(blockCount, uint64(maxBatchSize-batch.weight+content.BlockSize-1)/content.BlockSize)
+				nextBlock = firstBlock + blockCount
+				batch.runs = append(batch.runs, &pb.BlockRun{File: version, FirstBlock: firstBlock, BlockCount: blockCount})
+				batch.files = append(batch.files, f)
+				batch.weight += getRunWeight(min(version.GetSize(), nextBlock*content.BlockSize) - firstBlock*content.BlockSize)
+				batch.pathSize += int64(len(version.GetPath()))
+				if batch.weight >= maxBatchSize || len(batch.runs) >= maxBatchRunCount || batch.pathSize >= maxBatchPathSize {
+					if !yield(batch) {
+						return
+					}
+					batch = &originBatch{}
+				}
+			}
+		}
+		if len(batch.runs) > 0 {
+			yield(batch)
+		}
+	}
+}
+
+// readAgent requests the missing blocks of files from their agent. The first request that fails as
+// a whole ends the phase, so that the fragment phase gets all that is left in one piece.
+func (j *job) readAgent(agent *agentState, files []*file) {
+	ctx, cancel := context.WithCancelCause(j.ctx)
+	defer cancel(nil)
+	silenceTimeout := j.getSilenceTimeout()
+	if slices.ContainsFunc(files, (*file).hasFallback) {
+		silenceTimeout = min(fallbackSilence, silenceTimeout/2)
+	}
+	failureCount := agent.failureCount.Load()
+	var running sync.WaitGroup
+	for batch := range splitBatches(files) {
+		if agent.window.Acquire(ctx, batch.weight) != nil {
+			break
+		}
+		// Another job found the agent dead while this one waited for the window.
+		if agent.failureCount.Load() != failureCount && !slices.ContainsFunc(files, func(f *file) bool { return !f.hasFallback() }) {
+			agent.window.Release(batch.weight)
+			break
+		}
+		running.Go(func() {
+			if err := j.readBatch(ctx, agent, batch, silenceTimeout); err != nil && ctx.Err() == nil {
+				if errcode.Get(err) == errcode.Unavailable && agent.failureCount.CompareAndSwap(failureCount, failureCount+1) {
+					agent.failureTime.Store(time.Now().UnixNano())
+				}
+				collection := batch.files[0].collection
+				cancel(fmt.Errorf("origin %s@%s: %w", collection.GetAgentName(), collection.GetAgentSite(), err))
+			}
+			// The window is released last, so that its waiters see the failure.
+			agent.window.Release(batch.weight)
+		})
+	}
+	running.Wait()
+	if ctx.Err() != nil && j.ctx.Err() == nil {
+		for _, f := range files {
+			f.recordError(&f.originErr, context.Cause(ctx))
+		}
+	}
+}
+
+// readBatch makes one request. It releases the window as blocks arrive, and reduces batch.weight by
+// as much: requests that share a link would otherwise end together and leave it idle.
+func (j *job) readBatch(ctx context.Context, agent *agentState, batch *originBatch, silenceTimeout time.Duration) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(silenceTimeout, func() { cancel(errcode.New(errcode.Unavailable, "no response for %s", silenceTimeout)) })
+	defer timer.Stop()
+
+	request := &pb.ReadOriginRequest{Name: j.query.GetName(), Runs: batch.runs}
+	body, err := j.federation.OpenOrigin(ctx, batch.files[0].collection, int(agent.failureCount.Load()), request)
+	if err == nil {
+		defer body.Close()
+		err = origin.ReadResponse(&timedReader{body: body, timer: timer, timeout: silenceTimeout, transfer: j.transfer}, request,
+			func(runIndex int, blockIndex uint64, data []byte) error {
+				weight := min(getRunWeight(uint64(len(data))), batch.weight)
+				batch.weight -= weight
+				agent.window.Release(weight)
+				j.deliver(batch.files[runIndex], blockIndex, data, &j.counters.OriginBytes)
+				return nil
+			},
+			func(runIndex int, err error) {
+				batch.files[runIndex].recordError(&batch.files[runIndex].originErr, err)
+			})
+	}
+	if err == nil {
+		agent.failureTime.Store(0)
+	} else if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// timedReader runs timer only while it waits for the network, so that a slow local disk is not
+// taken for a silent agent.
+type timedReader struct {
+	body     io.Reader
+	timer    *time.Timer
+	timeout  time.Duration
+	transfer *transfer
+}
+
+func (r *timedReader) Read(buffer []byte) (int, error) {
+	r.timer.Reset(r.timeout)
+	size, err := r.body.Read(buffer)
+	r.timer.Stop()
+	if size > 0 {
+		r.transfer.progress.ReportProgress()
+	}
+	return size, err
+}
