@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/cli/operator"
 	"github.com/fedstore/fedstore/internal/cli/researcher"
 	"github.com/fedstore/fedstore/internal/cli/simulator"
 )
@@ -11,5 +12,6 @@ import (
 // commandSets add the subcommands.
 var commandSets = []func(*cobra.Command, *command.Environment){
 	researcher.AddCommands,
+	operator.AddCommands,
 	simulator.AddCommands,
 }

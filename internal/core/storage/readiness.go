@@ -104,10 +104,13 @@ func checkQuorums(onlineSites []string, groups []consensus.GroupStatus, epoch *p
 	return nil
 }
 
+// getHolderSites returns the sites that have a share of epoch.
 func getHolderSites(epoch *pb.KeyEpoch) []string {
 	var sites []string
 	for _, holder := range epoch.GetHolders() {
-		sites = append(sites, holder.Site)
+		if !holder.ShareMissing {
+			sites = append(sites, holder.Site)
+		}
 	}
 	return sites
 }
