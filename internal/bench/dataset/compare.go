@@ -20,7 +20,9 @@ func CompareTrees(expectedRoot, actualRoot string) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	expectedErr := walkTree(expectedRoot, func(path string) error {
-		group.Go(func() error { return compareEntries(filepath.Join(expectedRoot, path), filepath.Join(actualRoot, path)) })
+		group.Go(func() error {
+			return compareEntries(filepath.Join(expectedRoot, path), filepath.Join(actualRoot, path))
+		})
 		return nil
 	})
 	actualErr := walkTree(actualRoot, func(path string) error {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/fedstore/fedstore/internal/bench/indexload"
 	"github.com/fedstore/fedstore/internal/sim"
 )
 
@@ -31,6 +32,8 @@ type Result struct {
 	// LinkLimitSeconds and TurnaroundRatio are 0 when either link is unshaped.
 	LinkLimitSeconds float64 `json:"link_limit_seconds"`
 	TurnaroundRatio  float64 `json:"turnaround_ratio"`
+	// Load is set if background load ran; the phases then include its traffic and the cores' CPU time for it.
+	Load *indexload.Result `json:"load,omitempty"`
 }
 
 func (p *Phase) addUsage(before, after sim.Status) {
@@ -71,6 +74,9 @@ func (r Result) String() string {
 	text := fmt.Sprintf("%-8s %7.2f s  %8s across sites  %6.1f CPU-s\n%d files, %d bytes; %d bytes stored (%.3fx) in %d stripes",
 		"total", r.Seconds, humanize.Bytes(r.CrossSiteBytes), r.CPUSeconds,
 		r.FileCount, r.TotalBytes, r.StoredBytes, float64(r.StoredBytes)/float64(max(r.TotalBytes, 1)), r.StripeCount)
+	if r.Load != nil {
+		text += "\nbackground load: " + r.Load.String()
+	}
 	if r.TurnaroundRatio > 0 {
 		text += fmt.Sprintf("\nturnaround ratio %.3f (link limit %.2f s)", r.TurnaroundRatio, r.LinkLimitSeconds)
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/bench/dataset"
+	"github.com/fedstore/fedstore/internal/bench/indexload"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/sim"
 )
@@ -32,6 +33,8 @@ type Job struct {
 	OutputDirectory string
 	// Seed selects the disks that are wiped.
 	Seed uint64
+	// Load, if set, runs during the whole job.
+	Load *indexload.Load
 	// ReportPhase and ReportEvent are called as the job proceeds.
 	ReportPhase func(Phase)
 	ReportEvent func(string)
@@ -41,6 +44,18 @@ type Job struct {
 
 // Run executes the job on the running federation, of which it destroys two sites.
 func (j *Job) Run(ctx context.Context) (Result, error) {
+	if j.Load == nil {
+		return j.runPhases(ctx)
+	}
+	stop, loadResult := make(chan struct{}), make(chan indexload.Result)
+	go func() { loadResult <- j.Load.Run(ctx, stop) }()
+	result, err := j.runPhases(ctx)
+	close(stop)
+	result.Load = new(<-loadResult)
+	return result, err
+}
+
+func (j *Job) runPhases(ctx context.Context) (Result, error) {
 	topology, err := j.Federation.GetTopology()
 	if err != nil {
 		return Result{}, err
@@ -142,6 +157,9 @@ func (j *Job) destroySitesAndDisks(ctx context.Context, origin, collaborator str
 		return fmt.Errorf("no site besides %s and %s is a voter", origin, collaborator)
 	}
 	voter := slices.MaxFunc(voters, func(a, b string) int { return health.Leaders[a] - health.Leaders[b] })
+	if j.Load != nil {
+		j.Load.ExcludeSites(origin, voter)
+	}
 	status, err := j.Federation.GetStatus()
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/internal/bench/dataset"
+	"github.com/fedstore/fedstore/internal/bench/indexload"
 	"github.com/fedstore/fedstore/internal/bench/turnaround"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/errcode"
@@ -28,6 +29,7 @@ type mainJobOptions struct {
 	seed           uint64
 	topologyPath   string
 	keep           bool
+	withLoad       bool
 }
 
 func newMainJobCommand(options *mainJobOptions, name, summary string) *cobra.Command {
@@ -54,6 +56,7 @@ func newTurnaroundCommand(environment *command.Environment) *cobra.Command {
 	flags.UintVar(&options.smallFileCount, "file-count", 0, "number of the shape's small files")
 	flags.Uint64Var(&options.seed, "seed", 0, "seed of the dataset and of the wiped disks (default: random)")
 	flags.StringVar(&options.topologyPath, "topology", "", "topology file (default: 14 sites)")
+	flags.BoolVar(&options.withLoad, "load", false, "run 20,000 lookups/s and 5 s bursts of 5,000 changes/s meanwhile")
 	return subcommand
 }
 
@@ -126,6 +129,14 @@ func (o *mainJobOptions) runMainJob(ctx context.Context) (err error) {
 				_, _ = fmt.Fprintln(o.environment.Stdout, phase)
 			}
 		},
+	}
+	if o.withLoad {
+		loadOptions := defaultLoad
+		loadOptions.BurstDuration = 5 * time.Second
+		if job.Load, err = indexload.Prepare(ctx, federation, loadOptions); err != nil {
+			return err
+		}
+		defer job.Load.Close()
 	}
 	result, err := job.Run(ctx)
 	if err != nil {
