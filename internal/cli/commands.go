@@ -6,6 +6,7 @@ import (
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/cli/operator"
 	"github.com/fedstore/fedstore/internal/cli/researcher"
+	"github.com/fedstore/fedstore/internal/cli/setup"
 	"github.com/fedstore/fedstore/internal/cli/simulator"
 )
 
@@ -13,5 +14,6 @@ import (
 var commandSets = []func(*cobra.Command, *command.Environment){
 	researcher.AddCommands,
 	operator.AddCommands,
+	setup.AddCommands,
 	simulator.AddCommands,
 }

@@ -39,6 +39,9 @@ type Node struct {
 	AllowSharedDevice bool `toml:"allow_shared_device,omitempty"`
 	// PublishRoots are the directories beneath which an agent may publish.
 	PublishRoots []string `toml:"publish_roots,omitempty,multiline"`
+	// MetricsAddress is the HOST:PORT of a plain HTTP server, without authentication, for /metrics,
+	// /healthz and /debug/pprof/. It is off by default.
+	MetricsAddress string `toml:"metrics_address,omitempty"`
 	// LogLevel is debug, info (the default), warn or error.
 	LogLevel string `toml:"log_level,omitempty"`
 }
@@ -102,6 +105,7 @@ func (n *Node) Validate(path string) error {
 		{"state_directories", n.StateDirectories, validateDirectories(n.StateDirectories)},
 		{"disks", n.Disks, validateIf(n.Role == identity.RoleStore, n.Disks, validateDirectories)},
 		{"publish_roots", n.PublishRoots, validateIf(isAgent, n.PublishRoots, validateDirectories)},
+		{"metrics_address", n.MetricsAddress, validateIf(n.MetricsAddress != "", n.MetricsAddress, validateListenAddress)},
 		{"log_level", n.LogLevel, logLevelError},
 	} {
 		if check.err != nil {

@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fedstore/fedstore/internal/config"
 	"github.com/fedstore/fedstore/internal/coreclient"
@@ -31,6 +34,10 @@ type Runtime struct {
 	Core        *coreclient.Connection
 	State       *statedir.Store
 	Logger      *slog.Logger
+	// Metrics is served at /metrics of the metrics address.
+	Metrics *prometheus.Registry
+
+	isServing atomic.Bool
 }
 
 // Open loads the node's credentials and cached directory. It opens no connection.
@@ -70,6 +77,7 @@ func NewRuntime(configuration *config.Node, credentials *identity.Credentials, t
 		Core:        coreclient.New(dialer, trust, configuration.Site),
 		State:       statedir.New(configuration.StateDirectories...),
 		Logger:      logger,
+		Metrics:     prometheus.NewRegistry(),
 	}, nil
 }
 

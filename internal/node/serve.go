@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/enrollment"
@@ -37,6 +39,13 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
 			return fmt.Errorf("listen_address = %q: %w", r.Config.ListenAddress, err)
 		}
 		defer listener.Close()
+	}
+	if r.Config.MetricsAddress != "" {
+		stop, err := r.startMetricsServer()
+		if err != nil {
+			return err
+		}
+		defer stop()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
@@ -72,6 +81,7 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
 		defer listener.Close()
 	}
 	r.Logger.Info("serving", "address", listener.Addr().String())
+	r.isServing.Store(true)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.Server.Serve(groupContext, listener) })
 	group.Go(func() error { return service(groupContext) })
@@ -96,6 +106,7 @@ func (r *Runtime) waitForAdmission(ctx context.Context) bool {
 
 func (r *Runtime) repairMirrors(ctx context.Context) {
 	isHealthy := true
+	mirrored := promauto.With(r.Metrics).NewGauge(prometheus.GaugeOpts{Name: "fedstore_keys_mirrored", Help: "1 if the node's keys are on every metadata disk."})
 	for ; ctx.Err() == nil; sleep(ctx, mirrorRepairInterval) {
 		err := r.State.Repair()
 		if err != nil && isHealthy {
@@ -103,7 +114,11 @@ func (r *Runtime) repairMirrors(ctx context.Context) {
 		} else if err == nil && !isHealthy {
 			r.Logger.Info("the node's keys are on every metadata disk again")
 		}
-		isHealthy = err == nil
+		if isHealthy = err == nil; isHealthy {
+			mirrored.Set(1)
+		} else {
+			mirrored.Set(0)
+		}
 	}
 }
 

@@ -32,6 +32,17 @@ const (
 
 // ValidateSite checks the fields that a site chooses for itself.
 func ValidateSite(site *pb.Site) error {
+	if err := ValidateSiteSettings(site); err != nil {
+		return err
+	}
+	if size := len(site.CaCertificate); size < 1 || size > maxCertificateSize {
+		return errcode.New(errcode.Invalid, "the authority certificate of site %s has %d bytes, expected 1 to %d", site.Name, size, maxCertificateSize)
+	}
+	return nil
+}
+
+// ValidateSiteSettings is ValidateSite without the authority.
+func ValidateSiteSettings(site *pb.Site) error {
 	if err := identity.ValidateName("site", site.GetName()); err != nil {
 		return err
 	}
@@ -41,7 +52,6 @@ func ValidateSite(site *pb.Site) error {
 	}{
 		{"regions", len(site.Regions), maxRegionCount},
 		{"gateway addresses", len(site.GatewayAddresses), maxGatewayCount},
-		{"bytes of authority certificate", len(site.CaCertificate), maxCertificateSize},
 	} {
 		if bound.actual < 1 || bound.actual > bound.limit {
 			return errcode.New(errcode.Invalid, "site %s has %d %s, expected 1 to %d", site.Name, bound.actual, bound.field, bound.limit)

@@ -1,0 +1,130 @@
+package setup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/config"
+	"github.com/fedstore/fedstore/internal/enrollment"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/profile"
+	"github.com/fedstore/fedstore/internal/statedir"
+)
+
+func newAgentEnrollCommand(environment *command.Environment) *cobra.Command {
+	agent := &config.Node{Version: config.FormatVersion, Role: identity.RoleAgent}
+	var configPath string
+	subcommand := &cobra.Command{
+		Use:   "enroll",
+		Short: "Create an agent on this machine that publishes your files",
+		Long:  "Create an agent on this machine that publishes your files, and make the profile use it. Enrolling one of your\nagents' names again, for example after its state was lost, keeps that agent's collections.",
+		Args:  cobra.NoArgs,
+		RunE: runWithProfile(environment, func(ctx context.Context, user *profile.Profile, _ []string) error {
+			agent.Site, agent.Proxy, agent.NoProxy = user.Principal.Site, user.Proxy, user.NoProxy
+			if agent.Name == "" {
+				hostName, _ := os.Hostname() // Without one, the user's name suffices.
+				agent.Name = getDefaultAgentName(user.Principal.Name, hostName)
+			}
+			if err := prepareAgent(configPath, agent); err != nil {
+				return err
+			}
+			credentials, directory, err := enrollment.EnrollAgent(ctx, user.Dialer, user.Trust, agent.GetPrincipal())
+			if err != nil {
+				return err
+			}
+			if err := installNode(configPath, agent, credentials, directory); err != nil {
+				return err
+			}
+			if err := selectAgent(user, agent.Name); err != nil {
+				return err
+			}
+			return environment.PrintResult(map[string]string{"agent": agent.Name, "config_file": configPath},
+				fmt.Sprintf("Enrolled agent %s. Start it:\n  fedstore serve agent --config %s", agent.Name, command.EscapeText(configPath)))
+		}),
+	}
+	flags := subcommand.Flags()
+	flags.StringArrayVar(&agent.PublishRoots, "publish-root", nil, "directory beneath which the agent may publish (repeatable)")
+	flags.StringArrayVar(&agent.StateDirectories, "state-dir", nil, "directory for the agent's key and hash cache; a second one mirrors the key")
+	flags.StringVar(&configPath, "config", "", "configuration file to write")
+	flags.StringVar(&agent.Name, "name", "", "name of the agent, unique at your site (default: USER-HOST)")
+	flags.StringVar(&agent.MetricsAddress, "metrics-address", "", "HOST:PORT of the agent's unauthenticated metrics server")
+	markRequired(subcommand, "publish-root", "state-dir", "config")
+	return subcommand
+}
+
+// getDefaultAgentName returns USER-HOST without the host's domain, reduced to a valid name.
+func getDefaultAgentName(userName, hostName string) string {
+	hostName, _, _ = strings.Cut(strings.ToLower(hostName), ".")
+	name := strings.Map(func(c rune) rune {
+		if identity.ValidateName("agent", "a"+string(c)) != nil {
+			return '-'
+		}
+		return c
+	}, userName+"-"+hostName)
+	return name[:min(len(name), identity.MaxNameSize)]
+}
+
+// prepareAgent validates the agent's configuration and creates its state directories.
+func prepareAgent(configPath string, agent *config.Node) error {
+	if err := errors.Join(makeAbsolute(agent.PublishRoots), makeAbsolute(agent.StateDirectories)); err != nil {
+		return err
+	}
+	if err := identity.ValidateName("agent", agent.Name); err != nil {
+		return err
+	}
+	if err := agent.Validate(configPath); err != nil {
+		return err
+	}
+	for _, root := range agent.PublishRoots {
+		if _, err := statDirectory("--publish-root", root); err != nil {
+			return err
+		}
+	}
+	if err := requireNewConfig(configPath, agent); err != nil {
+		return err
+	}
+	for _, directory := range agent.StateDirectories {
+		existing, err := identity.LoadCredentials(statedir.New(directory))
+		if err == nil && existing.GetPrincipal() != agent.GetPrincipal() {
+			return errcode.New(errcode.Conflict, "--state-dir %q belongs to %s; choose another directory", directory, existing.GetPrincipal())
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			err = os.MkdirAll(directory, 0o700)
+		}
+		if err != nil {
+			return errcode.New(errcode.Invalid, "--state-dir: %w", err)
+		}
+	}
+	return nil
+}
+
+func selectAgent(user *profile.Profile, name string) error {
+	settings := user.Settings
+	settings.AgentName = name
+	return profile.SaveSettings(user.Directory, settings)
+}
+
+func newAgentUseCommand(environment *command.Environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "use NAME",
+		Short: "Publish through one of your agents that was enrolled with another profile",
+		Args:  cobra.ExactArgs(1),
+		RunE: runWithProfile(environment, func(_ context.Context, user *profile.Profile, arguments []string) error {
+			if err := identity.ValidateName("agent", arguments[0]); err != nil {
+				return err
+			}
+			if err := selectAgent(user, arguments[0]); err != nil {
+				return err
+			}
+			return environment.PrintResult(map[string]string{"agent": arguments[0]}, fmt.Sprintf("This profile now publishes through agent %s.", arguments[0]))
+		}),
+	}
+}

@@ -1,0 +1,100 @@
+package setup
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/core"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/kv"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+const defaultRepairGracePeriod = 24 * time.Hour
+
+func newInitCommand(environment *command.Environment) *cobra.Command {
+	var flags siteFlags
+	var siteName string
+	var gracePeriod time.Duration
+	var shardCount uint32
+	subcommand := &cobra.Command{
+		Use:   "init",
+		Short: "Create a federation with this site as its first member",
+		Long:  "Create a federation with this site as its first member. It labels the disks, writes the configuration of the\nsite's core, gateway and store, and creates the administrator's profile in --profile.",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			if gracePeriod <= 0 {
+				return errcode.New(errcode.Invalid, "--repair-grace-period is %s, expected a positive duration", gracePeriod)
+			}
+			plan, err := flags.planInstallation(environment, siteName)
+			if err == nil {
+				err = plan.requireEmptyState()
+			}
+			if err != nil {
+				return err
+			}
+			founding := &pb.Directory{FederationId: strings.ToLower(rand.Text()), IndexShardCount: shardCount, RepairGracePeriodNs: int64(gracePeriod), Sites: []*pb.Site{plan.site}}
+			if err := createFederation(plan, founding); err != nil {
+				return errors.Join(err, plan.eraseState())
+			}
+			return environment.PrintResult(map[string]any{"federation_id": founding.FederationId, "site": siteName, "config_files": plan.getConfigPaths()},
+				fmt.Sprintf("Created a federation with site %s. %s", siteName, plan.formatNextSteps()))
+		},
+	}
+	flags.register(subcommand)
+	subcommand.Flags().StringVar(&siteName, "site", "", "name of this site")
+	subcommand.Flags().DurationVar(&gracePeriod, "repair-grace-period", defaultRepairGracePeriod, "how long a site may be unreachable before it is lost and its fragments are rebuilt")
+	subcommand.Flags().Uint32Var(&shardCount, "index-shards", membership.DefaultShardCount, "number of index shards, which cannot change later")
+	markRequired(subcommand, "site")
+	return subcommand
+}
+
+func createFederation(plan *installation, founding *pb.Directory) error {
+	authority, err := identity.NewAuthority(plan.site.Name)
+	if err != nil {
+		return err
+	}
+	plan.site.CaCertificate = authority.GetCertificate().Raw
+	creation := &pb.MembershipCommand{Command: &pb.MembershipCommand_CreateFederation{CreateFederation: founding}}
+	// A trial run validates the command and yields the directory to cache. Its version is 0, so
+	// the replica's own replaces it.
+	trial := kv.NewMemory()
+	if _, err := membership.Apply(trial, kv.LogEntry{TimeNanos: time.Now().UnixNano()}, creation); err != nil {
+		return err
+	}
+	directory, err := membership.GetDirectory(trial)
+	if err != nil {
+		return err
+	}
+	encoded, err := membership.EncodeCommand(creation)
+	if err != nil {
+		return err
+	}
+	if err := plan.labelDisks(); err != nil {
+		return err
+	}
+	if err := plan.saveAuthority(authority); err != nil {
+		return err
+	}
+	replica := core.NewReplicaConfig(directory.Sites[0], directory.IndexShardCount, plan.core.StateDirectories, slog.New(slog.DiscardHandler))
+	for _, path := range replica.Directories {
+		if err := os.MkdirAll(path, 0o700); err != nil {
+			return err
+		}
+	}
+	if err := consensus.Bootstrap(replica, [][]byte{encoded}); err != nil {
+		return fmt.Errorf("create the metadata replica: %w", err)
+	}
+	return plan.writeFiles(authority, directory)
+}

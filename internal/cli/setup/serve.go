@@ -1,0 +1,72 @@
+package setup
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/internal/agent"
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/config"
+	"github.com/fedstore/fedstore/internal/core"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/gateway"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/node"
+	"github.com/fedstore/fedstore/internal/store"
+)
+
+var constructors = map[identity.Role]node.Constructor{
+	identity.RoleCore:    core.New,
+	identity.RoleGateway: gateway.New,
+	identity.RoleStore:   store.New,
+	identity.RoleAgent:   agent.New,
+}
+
+func newServeCommand(environment *command.Environment) *cobra.Command {
+	var configPath string
+	subcommand := &cobra.Command{
+		Use:       "serve core|gateway|store|agent",
+		Short:     "Run one node until it is interrupted",
+		Long:      "Run one node until it is interrupted. It logs to standard error, as JSON with --json.",
+		Args:      cobra.ExactArgs(1),
+		ValidArgs: []string{"core", "gateway", "store", "agent"},
+		RunE: func(subcommand *cobra.Command, arguments []string) error {
+			role := identity.Role(arguments[0])
+			if constructors[role] == nil {
+				return errcode.New(errcode.Invalid, "role %q is not one of %q", role, config.NodeRoles)
+			}
+			configuration, err := config.LoadNode(configPath)
+			if err != nil {
+				return err
+			}
+			if configuration.Role != role {
+				return config.NewKeyError(configPath, "role", configuration.Role, fmt.Errorf("expected %q, as on the command line", role))
+			}
+			logger, err := newLogger(environment, configuration)
+			if err != nil {
+				return err
+			}
+			runtime, err := node.Open(configuration, logger)
+			if err != nil {
+				return fmt.Errorf("%s: %w", configPath, err)
+			}
+			defer runtime.Close()
+			return runtime.Serve(subcommand.Context(), constructors[role])
+		},
+	}
+	subcommand.Flags().StringVar(&configPath, "config", "", "the node's configuration file")
+	markRequired(subcommand, "config")
+	return subcommand
+}
+
+func newLogger(environment *command.Environment, configuration *config.Node) (*slog.Logger, error) {
+	level, err := configuration.GetLogLevel()
+	options := &slog.HandlerOptions{Level: level}
+	var handler slog.Handler = slog.NewTextHandler(environment.Stderr, options)
+	if environment.JSON {
+		handler = slog.NewJSONHandler(environment.Stderr, options)
+	}
+	return slog.New(handler).With("node", configuration.GetPrincipal().GetAddress()), err
+}

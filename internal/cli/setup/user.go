@@ -1,0 +1,181 @@
+package setup
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/enrollment"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/profile"
+	"github.com/fedstore/fedstore/internal/statedir"
+)
+
+// pendingKeyFile holds the key of a login that has not completed.
+const pendingKeyFile = "pending-key"
+
+// parseUserName accepts NAME, or NAME@SITE for the administrator's own site.
+func parseUserName(admin *profile.Profile, text string) (string, error) {
+	name, site, hasSite := strings.Cut(text, "@")
+	if hasSite && site != admin.Principal.Site {
+		return "", errcode.New(errcode.Denied, "%s cannot manage user %.160q of another site", admin.Principal, text)
+	}
+	return name, identity.ValidateName("user", name)
+}
+
+func printUser(environment *command.Environment, user *pb.User) error {
+	text := user.Address
+	if user.Disabled {
+		text += " (disabled)"
+	}
+	return environment.PrintResult(map[string]any{"user": user.Address, "disabled": user.Disabled}, text)
+}
+
+func newUserAddCommand(environment *command.Environment) *cobra.Command {
+	var lifetime time.Duration
+	subcommand := &cobra.Command{
+		Use:   "add NAME",
+		Short: "Create a user and print a single-use token for 'fedstore login'",
+		Long:  "Create a user and print a single-use token for 'fedstore login'. For an existing user, it prints a token for\nanother machine, which replaces any unused one.",
+		Args:  cobra.ExactArgs(1),
+		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, arguments []string) error {
+			name, err := parseUserName(admin, arguments[0])
+			if err != nil {
+				return err
+			}
+			token, err := newToken(ctx, admin, enrollment.UserToken, name)
+			if err != nil {
+				return err
+			}
+			request := &pb.AddUserRequest{Name: name, TokenPublicKey: token.GetPublicKey(), LifetimeNs: int64(lifetime)}
+			if _, err := pb.NewMembershipClient(admin.Core).AddUser(ctx, request); err != nil {
+				return err
+			}
+			return printToken(environment, token, lifetime, "fedstore login --token-file FILE")
+		}),
+	}
+	registerLifetimeFlag(subcommand, &lifetime)
+	return subcommand
+}
+
+func newUserListCommand(environment *command.Environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the users of your site",
+		Args:  cobra.NoArgs,
+		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, _ []string) error {
+			users, err := pb.NewMembershipClient(admin.Core).ListUsers(ctx, &pb.Empty{})
+			for err == nil {
+				var user *pb.User
+				if user, err = users.Recv(); err == nil {
+					err = printUser(environment, user)
+				}
+			}
+			if errors.Is(err, io.EOF) {
+				return nil
+			}
+			return err
+		}),
+	}
+}
+
+func newUserDisableCommand(environment *command.Environment) *cobra.Command {
+	return newUserStateCommand(environment, "disable NAME", "Revoke all access of a user and the user's agents", &pb.SetUserDisabledRequest{Disabled: true})
+}
+
+func newUserEnableCommand(environment *command.Environment) *cobra.Command {
+	return newUserStateCommand(environment, "enable NAME", "Restore the access of a disabled user", &pb.SetUserDisabledRequest{Disabled: false})
+}
+
+func newUserStateCommand(environment *command.Environment, usage, summary string, request *pb.SetUserDisabledRequest) *cobra.Command {
+	return &cobra.Command{
+		Use:   usage,
+		Short: summary,
+		Args:  cobra.ExactArgs(1),
+		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, arguments []string) (err error) {
+			if request.Name, err = parseUserName(admin, arguments[0]); err != nil {
+				return err
+			}
+			core := pb.NewMembershipClient(admin.Core)
+			user, err := core.GetUser(ctx, &pb.GetUserRequest{Name: request.Name})
+			if err != nil {
+				return err
+			}
+			request.ExpectedVersion = user.Version
+			if user, err = core.SetUserDisabled(ctx, request); err != nil {
+				return err
+			}
+			return printUser(environment, user)
+		}),
+	}
+}
+
+func newLoginCommand(environment *command.Environment) *cobra.Command {
+	var proxy proxyFlags
+	var tokenFile string
+	subcommand := &cobra.Command{
+		Use:   "login",
+		Short: "Create your profile with a token from your site's administrator",
+		Args:  cobra.NoArgs,
+		RunE: func(subcommand *cobra.Command, _ []string) error {
+			if err := requireNewProfile(environment); err != nil {
+				return err
+			}
+			token, err := readToken(subcommand, tokenFile, enrollment.UserToken)
+			if err != nil {
+				return err
+			}
+			ctx, cancel := environment.WithTimeout(subcommand.Context())
+			defer cancel()
+			directory := profile.ResolveDirectory(environment.ProfileDirectory)
+			user, err := createUserProfile(ctx, directory, token, proxy)
+			if err != nil {
+				return err
+			}
+			return environment.PrintResult(map[string]string{"user": user.GetAddress(), "profile": directory},
+				fmt.Sprintf("Logged in as %s. The profile is in %s.", user.GetAddress(), command.EscapeText(directory)))
+		},
+	}
+	proxy.register(subcommand)
+	subcommand.Flags().StringVar(&tokenFile, "token-file", "", "file with the output of 'fedstore user add', or - for standard input")
+	markRequired(subcommand, "token-file")
+	return subcommand
+}
+
+// createUserProfile saves the key before it uses the token, so that an interrupted login can be
+// repeated with the same token.
+func createUserProfile(ctx context.Context, directory string, token *enrollment.Token, flags proxyFlags) (user identity.Principal, _ error) {
+	proxy, err := flags.parse()
+	if err != nil {
+		return user, err
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return user, fmt.Errorf("create profile: %w", err)
+	}
+	state := statedir.New(directory)
+	seed, err := state.Read(pendingKeyFile)
+	if err != nil || len(seed) != ed25519.SeedSize {
+		seed = identity.NewKey().Seed()
+		if err := state.Write(pendingKeyFile, seed); err != nil {
+			return user, err
+		}
+	}
+	credentials, federation, err := enrollment.EnrollUser(ctx, token, ed25519.NewKeyFromSeed(seed), proxy)
+	if err != nil {
+		return user, err
+	}
+	if err := profile.Create(directory, flags.getSettings(), credentials, federation); err != nil {
+		return user, err
+	}
+	return credentials.GetPrincipal(), state.Remove(pendingKeyFile)
+}
