@@ -5,10 +5,10 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/keyholder"
 	"github.com/fedstore/fedstore/internal/node"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/relay"
@@ -23,5 +23,5 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	pb.RegisterEnrollmentServer(runtime.Server, &enrollment{runtime: runtime, authority: authority, core: pb.NewMembershipClient(runtime.Core)})
 	runtime.Server.SetPublic(pb.Enrollment_EnrollUser_FullMethodName, pb.Enrollment_RenewCertificate_FullMethodName)
 	runtime.Server.SetRelay(relay.NewHub(runtime.Principal.Site))
-	return func(ctx context.Context) error { <-ctx.Done(); return nil }, nil
+	return keyholder.New(runtime)
 }
