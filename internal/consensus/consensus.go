@@ -1,0 +1,125 @@
+// Package consensus replicates the metadata state machines of a federation, one Raft group each,
+// on the cores of all sites.
+//
+// A proposal that returns a result is on the disks of a majority of its group's voters. It is
+// applied at most once, and after the proposals that its node accepted earlier. A read that
+// follows WaitLinearizable sees every proposal that returned before that call. Clocks affect only
+// timeouts. Groups are independent: a backlog in one does not delay the access group.
+//
+// Package protocol makes the decisions and package storage keeps the data. This package connects
+// them to goroutines, time and gRPC.
+package consensus
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
+	"github.com/fedstore/fedstore/internal/consensus/storage"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/kv"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+// GroupID numbers a Raft group.
+type GroupID = uint32
+
+// The groups that precede the index shards.
+const (
+	AccessGroup     GroupID = 0
+	DurabilityGroup GroupID = 1
+)
+
+// GetIndexGroup returns the group of an index shard.
+func GetIndexGroup(shard uint32) GroupID { return 2 + shard }
+
+const (
+	// MaxCommandSize bounds one command, in bytes.
+	MaxCommandSize = protocol.MaxCommandSize
+	// MaxRequestIDSize bounds Proposal.RequestID, in bytes.
+	MaxRequestIDSize = 1024
+
+	defaultCacheBytes             = 512 << 20
+	defaultRetainedLogBytes       = 32 << 20
+	defaultSnapshotBytesPerSecond = 105_000_000 // 84% of 1 Gbit/s
+)
+
+// Config describes a site's replica.
+type Config struct {
+	Site   string
+	SiteID uint32
+	// Directories has one directory per metadata disk. Each holds a full copy, in "raft".
+	Directories []string
+	// Machines is indexed by GroupID.
+	Machines []kv.ApplyFunc
+	// Dialer may be nil if the directory never lists another site.
+	Dialer *transport.Dialer
+	Logger *slog.Logger
+
+	// The remaining fields have defaults for zero.
+
+	// CacheBytes bounds the block cache and the memtables together.
+	CacheBytes int64
+	// RetainedLogBytes is how much of each group's applied log stays for replicas that lag.
+	RetainedLogBytes uint64
+	// SnapshotBytesPerSecond bounds the compressed snapshots that this node sends, in total.
+	SnapshotBytesPerSecond int
+}
+
+// openStore fills in the defaults of config and opens its directories.
+func openStore(config *Config) (*storage.Store, error) {
+	if config.SiteID == 0 || len(config.Directories) == 0 || len(config.Machines) == 0 || len(config.Machines) > storage.MaxGroupCount {
+		return nil, errcode.New(errcode.Invalid, "a replica needs a site ID, a directory and 1 to %d groups; got site ID %d, directories %q and %d groups",
+			storage.MaxGroupCount, config.SiteID, config.Directories, len(config.Machines))
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
+	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
+	config.SnapshotBytesPerSecond = cmp.Or(config.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
+	return storage.Open(storage.Options{
+		FS: vfs.Default, Directories: config.Directories, SiteID: config.SiteID, CacheBytes: config.CacheBytes, Logger: config.Logger,
+	})
+}
+
+// Bootstrap creates a federation in empty directories, with config.Site as the only voter of every
+// group and accessCommands applied to the access group. No node may be running on them.
+func Bootstrap(config Config, accessCommands [][]byte) (err error) {
+	store, err := openStore(&config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	if stored, err := store.LoadGroup(AccessGroup); err != nil {
+		return err
+	} else if store.RaftID != 0 || stored.Applied != nil {
+		return errcode.New(errcode.Conflict, "the directories %q already hold metadata", config.Directories)
+	}
+	raftID, now := store.DrawRaftID(), time.Now().UnixNano()
+	for group, machine := range config.Machines {
+		state := protocol.MakeInitialState(raftID, now)
+		err := store.UpdateState(GroupID(group), func(spaces protocol.Spaces) (*pb.RaftAppliedState, error) {
+			for i := 0; GroupID(group) == AccessGroup && i < len(accessCommands); i++ {
+				state.Index++
+				if _, err := machine(spaces.Machine, kv.LogEntry{Index: state.GetIndex(), TimeNanos: now, Command: accessCommands[i]}); err != nil {
+					return nil, fmt.Errorf("apply initial command %d: %w", i, err)
+				}
+			}
+			return state, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for group := range config.Machines {
+		if err := store.FlushState(GroupID(group)); err != nil {
+			return err
+		}
+	}
+	return store.SaveRaftID(raftID)
+}

@@ -1,0 +1,135 @@
+package consensus
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
+	"github.com/fedstore/fedstore/internal/consensus/storage"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/kv"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// groupState is what the goroutines of a node share about one group.
+type groupState struct {
+	node    *Node
+	id      GroupID
+	reader  kv.Reader
+	applies *queue[protocol.ApplyTask]
+	applier *protocol.Applier // used only by the consumer of applies
+
+	// appliedIndex is stored after the state is visible to readers.
+	appliedIndex atomic.Uint64
+	confirmedAt  atomic.Int64 // protocol.Status.ConfirmedAt
+	isLeader     atomic.Bool
+	// isReceiving states that a snapshot is being received.
+	isReceiving atomic.Bool
+	// openReads is the batch that new reads join, or nil. The loop removes it before it starts it.
+	openReads atomic.Pointer[readBatch]
+	// startedReads is used only by the loop.
+	startedReads []*readBatch
+
+	mutex  sync.Mutex
+	status protocol.Status
+	// appliedSignal is closed when appliedIndex advances; nil while nobody waits.
+	appliedSignal chan struct{}
+}
+
+func newGroupState(n *Node, id GroupID, applied *pb.RaftAppliedState) *groupState {
+	g := &groupState{
+		node: n, id: id, reader: n.store.GetReader(id), applies: newQueue[protocol.ApplyTask](),
+		applier: protocol.NewApplier(n.config.Machines[id], applied), status: protocol.Status{Membership: applied.GetMembership()},
+	}
+	g.appliedIndex.Store(applied.GetIndex())
+	return g
+}
+
+// getGroup checks a group number that may come from a request.
+func (n *Node) getGroup(id GroupID) (*groupState, error) {
+	if int(id) >= len(n.groups) {
+		return nil, errcode.New(errcode.Invalid, "metadata group %d does not exist: there are %d", id, len(n.groups))
+	}
+	return n.groups[id], nil
+}
+
+func (g *groupState) publishStatus(status protocol.Status) {
+	g.mutex.Lock()
+	g.status = status
+	g.mutex.Unlock()
+	g.isLeader.Store(status.IsLeader)
+	g.confirmedAt.Store(int64(status.ConfirmedAt))
+}
+
+func (g *groupState) runApplyTasks(tasks []protocol.ApplyTask) error {
+	for len(tasks) > 0 {
+		count, run := 1, g.installSnapshot
+		if tasks[0].Snapshot == nil {
+			for run = g.applyEntries; count < len(tasks) && tasks[count].Snapshot == nil; {
+				count++
+			}
+		}
+		task := protocol.ApplyTask{Group: g.id, Snapshot: tasks[0].Snapshot}
+		for _, merged := range tasks[:count] {
+			task.Entries = append(task.Entries, merged.Entries...)
+		}
+		state, outcomes, err := run(task)
+		if err != nil {
+			return err
+		}
+		g.publishApplied(state.GetIndex())
+		g.node.reportEvent(func() { g.node.replica.ReportApplied(task, state, outcomes) })
+		tasks = tasks[count:]
+	}
+	return nil
+}
+
+func (g *groupState) applyEntries(task protocol.ApplyTask) (state *pb.RaftAppliedState, outcomes []*pb.RaftOutcome, err error) {
+	err = g.node.store.UpdateState(g.id, func(spaces protocol.Spaces) (*pb.RaftAppliedState, error) {
+		state, outcomes, err = g.applier.Apply(spaces, task.Entries)
+		return state, err
+	})
+	return state, outcomes, err
+}
+
+func (g *groupState) installSnapshot(task protocol.ApplyTask) (*pb.RaftAppliedState, []*pb.RaftOutcome, error) {
+	snapshot := task.Snapshot.(*storage.IncomingSnapshot)
+	defer snapshot.Discard()
+	g.applier = protocol.NewApplier(g.node.config.Machines[g.id], snapshot.State)
+	return snapshot.State, nil, snapshot.Install()
+}
+
+func (g *groupState) publishApplied(index uint64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.appliedIndex.Store(index)
+	if g.appliedSignal != nil {
+		close(g.appliedSignal)
+		g.appliedSignal = nil
+	}
+}
+
+// WaitApplied returns once the local state of group includes the entry at index.
+func (n *Node) WaitApplied(ctx context.Context, group GroupID, index uint64) error {
+	g, err := n.getGroup(group)
+	for err == nil && g.appliedIndex.Load() < index {
+		g.mutex.Lock()
+		if g.appliedSignal == nil {
+			g.appliedSignal = make(chan struct{})
+		}
+		signal, appliedIndex := g.appliedSignal, g.appliedIndex.Load()
+		g.mutex.Unlock()
+		if appliedIndex >= index {
+			break
+		}
+		select {
+		case <-signal:
+		case <-n.stopped:
+			err = errStopped
+		case <-ctx.Done():
+			err = errcode.New(errcode.Unavailable, "metadata group %d at site %q has applied index %d, not yet %d: %w", group, n.config.Site, appliedIndex, index, ctx.Err())
+		}
+	}
+	return err
+}

@@ -1,0 +1,154 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+const (
+	// maxLaneQueueBytes is above the append windows of 8 index groups, so a lane overflows only
+	// when its peer has stopped reading. Each envelope counts at least minEnvelopeBytes.
+	maxLaneQueueBytes = 64 << 20
+	minEnvelopeBytes  = 4 << 10
+
+	minStreamRetryDelay = 25 * time.Millisecond
+	maxStreamRetryDelay = time.Second
+)
+
+// connectionNames gives the TCP connection of each lane. Access and durability share one, on which
+// HTTP/2 interleaves their streams.
+var connectionNames = [protocol.LaneCount]string{"raft-control", "raft-entries", "raft-entries", "raft-index"}
+
+// link is the outbound side of the connection to another site's core.
+type link struct {
+	target transport.Target
+	lanes  [protocol.LaneCount]*lane
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// lane sends envelopes in order on one stream, and reopens that when it breaks.
+type lane struct {
+	node        *Node
+	siteID      uint32
+	number      protocol.Lane
+	connection  *grpc.ClientConn
+	sends       *queue[protocol.Send]
+	queuedBytes atomic.Int64
+	// hasLost states that envelopes were dropped and the replica has not been told.
+	hasLost atomic.Bool
+}
+
+// applyDirectory passes the current directory to the replica, and opens and closes links to match.
+func (n *Node) applyDirectory(ctx context.Context) {
+	directory := n.directory.Load()
+	n.replica.SetDirectory(directory)
+	for _, site := range directory.GetSites() {
+		current, target := n.links[site.GetId()], transport.GetCoreTarget(site)
+		isPeer := site.GetId() != n.config.SiteID && site.GetState() != pb.SiteState_SITE_STATE_LOST && target.Address != "" && n.config.Dialer != nil
+		if current != nil && (!isPeer || current.target != target) {
+			current.cancel()
+			delete(n.links, site.GetId())
+		}
+		if isPeer && n.links[site.GetId()] == nil {
+			if err := n.openLink(ctx, site.GetId(), target); err != nil {
+				n.config.Logger.Warn("cannot connect to a core", "site", site.GetName(), "error", err)
+			}
+		}
+	}
+}
+
+func (n *Node) openLink(ctx context.Context, siteID uint32, target transport.Target) error {
+	l := &link{target: target}
+	for number, name := range connectionNames {
+		connection, err := n.config.Dialer.GetConnection(target, name)
+		if err != nil {
+			return err
+		}
+		l.lanes[number] = &lane{node: n, siteID: siteID, number: protocol.Lane(number), connection: connection, sends: newQueue[protocol.Send]()}
+	}
+	l.ctx, l.cancel = context.WithCancel(ctx)
+	for _, opened := range l.lanes {
+		n.tasks.Go(func() { opened.runStreams(l.ctx) })
+	}
+	n.links[siteID] = l
+	return nil
+}
+
+func getQueuedBytes(send protocol.Send) int64 { return int64(max(send.SizeBytes, minEnvelopeBytes)) }
+
+func (l *lane) queueEnvelope(send protocol.Send) {
+	if l.queuedBytes.Add(getQueuedBytes(send)) > maxLaneQueueBytes {
+		l.dropEnvelopes()
+	}
+	l.sends.pushItems(send)
+}
+
+func (l *lane) dropEnvelopes() {
+	for _, send := range l.sends.takeItems() {
+		l.queuedBytes.Add(-getQueuedBytes(send))
+		l.hasLost.Store(true)
+	}
+}
+
+func (l *lane) runStreams(ctx context.Context) {
+	for delay := minStreamRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxStreamRetryDelay) {
+		startedAt := time.Now()
+		err := l.runStream(ctx)
+		l.node.config.Logger.Debug("a Raft stream ended", "site_id", l.siteID, "lane", l.number, "error", err)
+		l.hasLost.Store(true)
+		if time.Since(startedAt) > maxStreamRetryDelay {
+			delay = minStreamRetryDelay
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
+	}
+}
+
+// runStream opens a stream and sends on it until it fails.
+func (l *lane) runStream(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stream, err := pb.NewRaftClient(l.connection).SendEnvelopes(ctx, grpc.WaitForReady(true))
+	if err != nil {
+		return err
+	}
+	// The peer answers only to end the stream, so this notices the end of an idle one.
+	l.node.tasks.Go(func() { cancel(errors.Join(io.EOF, stream.RecvMsg(&pb.Empty{}))) })
+	l.dropEnvelopes() // they are as old as the outage
+	l.reportLoss()
+	var bootTable *pb.CoreBootTable
+	err = l.sends.consumeItems(ctx, func(sends []protocol.Send) (err error) {
+		l.reportLoss()
+		for _, send := range sends {
+			if send.Envelope.GetBootTable() == bootTable {
+				send.Envelope.BootTable = nil
+			} else {
+				bootTable = send.Envelope.GetBootTable()
+			}
+			if err == nil {
+				err = stream.Send(send.Envelope)
+			}
+			l.queuedBytes.Add(-getQueuedBytes(send))
+		}
+		return err
+	})
+	return errors.Join(err, context.Cause(ctx))
+}
+
+func (l *lane) reportLoss() {
+	if l.hasLost.Swap(false) {
+		l.node.reportEvent(func() { l.node.replica.ReportLoss(l.siteID, l.number) })
+	}
+}

@@ -1,0 +1,148 @@
+package mirrorfs
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// copyMode selects the files that copyTree copies. Tables are written once, front to back, so
+// within one generation two tables with the same name and size are equal.
+type copyMode int
+
+const (
+	copyOnlyTables copyMode = iota // while the source changes
+	copyEverything                 // the source must not change
+)
+
+func isMirrorFile(name string) bool { return strings.HasPrefix(name, labelName) }
+
+func (f *FS) syncDirectory(path string) error {
+	directory, err := f.base.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (f *FS) removeLabel(root string) error {
+	if err := f.base.Remove(f.base.PathJoin(root, labelName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return f.syncDirectory(root)
+}
+
+// clearRoot removes the label, then every file but the lock.
+func (f *FS) clearRoot(root string) error {
+	if err := f.removeLabel(root); err != nil {
+		return err
+	}
+	return f.removeOthers(root, nil)
+}
+
+// removeOthers removes the entries of directory that are not in names.
+func (f *FS) removeOthers(directory string, names []string) error {
+	existing, err := f.base.List(directory)
+	slices.Sort(names)
+	for _, name := range existing {
+		if _, found := slices.BinarySearch(names, name); !found && !isMirrorFile(name) {
+			err = errors.Join(err, f.base.RemoveAll(f.base.PathJoin(directory, name)))
+		}
+	}
+	return err
+}
+
+// copyAtOpen makes target equal to source. After a crash they differ in what was not synced.
+func (f *FS) copyAtOpen(source, target *member, isSameGeneration bool) error {
+	prepare := f.clearRoot
+	if isSameGeneration {
+		prepare = f.removeLabel
+	}
+	if err := prepare(target.root); err != nil {
+		return err
+	}
+	return f.copyTree(source.root, target.root, copyEverything)
+}
+
+// rebuildMember adds root to the mirror. Changes wait only while the write-ahead logs and the
+// tables of the last moments are copied.
+func (f *FS) rebuildMember(root string) (err error) {
+	target, err := f.lockMember(root)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			_ = target.lock.Close()
+		}
+	}()
+	source := f.getMembers()[0]
+	if err := f.clearRoot(root); err != nil {
+		return err
+	}
+	for range 2 {
+		if err := f.copyTree(source.root, root, copyOnlyTables); err != nil {
+			return err
+		}
+	}
+	f.changeMutex.Lock()
+	defer f.changeMutex.Unlock()
+	if err := errors.Join(f.copyTree(source.root, root, copyEverything), f.checkMember(source)); err != nil {
+		return err
+	}
+	f.labelMutex.Lock()
+	defer f.labelMutex.Unlock()
+	return f.setMembers(append(slices.Clone(f.getMembers()), target))
+}
+
+func (f *FS) copyTree(source, target string, mode copyMode) error {
+	names, err := f.base.List(source)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(f.base.MkdirAll(target, 0o700), f.removeOthers(target, names)); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if isMirrorFile(name) {
+			continue
+		}
+		err := f.copyEntry(f.base.PathJoin(source, name), f.base.PathJoin(target, name), mode)
+		if err != nil && (mode == copyEverything || !errors.Is(err, fs.ErrNotExist)) {
+			return err
+		}
+	}
+	return f.syncDirectory(target)
+}
+
+func (f *FS) copyEntry(source, target string, mode copyMode) error {
+	info, err := f.base.Stat(source)
+	if err != nil {
+		return err
+	}
+	if info.IsDir() {
+		return f.copyTree(source, target, mode)
+	}
+	if strings.HasSuffix(source, ".sst") {
+		if existing, err := f.base.Stat(target); err == nil && existing.Size() == info.Size() {
+			return nil
+		}
+	} else if mode == copyOnlyTables {
+		return nil
+	}
+	input, err := f.base.Open(source)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	output, err := f.base.Create(target, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(output, input)
+	return errors.Join(err, output.Sync(), output.Close())
+}

@@ -1,0 +1,314 @@
+// Package mirrorfs is a Pebble file system that keeps every file in one directory per disk.
+//
+// A write, sync or rename returns once every member has done it. A member that fails while another
+// succeeds is dropped, and the change is recorded on the remaining members before the operation
+// returns, so the directory with the newest label always has everything that was synced. Check
+// adds a dropped member again, with a full copy, while the file system is in use.
+package mirrorfs
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	labelName          = "MIRROR"
+	temporaryLabelName = "MIRROR.new"
+	lockName           = "MIRROR.lock"
+	formatVersion      = 1
+	// stampInterval is the age from which a copy of one member is recognized as stale.
+	stampInterval = 30 * time.Second
+	// rebuildInterval separates attempts to rebuild a member, which may be a failing disk.
+	rebuildInterval = 5 * time.Second
+)
+
+// label marks a complete member.
+type label struct {
+	FormatVersion int `json:"format_version"`
+	// Generation changes with the set of members and at every Open.
+	Generation int64 `json:"generation"`
+	// Stamp increases with every label written. It is Unix time unless the clock went back.
+	Stamp int64 `json:"stamp"`
+}
+
+// member is one directory while it is part of the mirror.
+type member struct {
+	root string
+	lock io.Closer
+}
+
+// FS implements vfs.FS. Names are relative to the members' roots.
+type FS struct {
+	base   vfs.FS
+	roots  []string
+	logger *slog.Logger
+	// members is never empty and is replaced on a change. Reads use the first.
+	members atomic.Pointer[[]*member]
+	// changeMutex is held for reading by operations that change files, and for writing to add a member.
+	changeMutex sync.RWMutex
+	// labelMutex guards label and changes of members.
+	labelMutex  sync.Mutex
+	label       label
+	lastRebuild time.Time // used only by Check
+}
+
+// Open makes every usable root a copy of the one with the newest label. A root is usable if its
+// parent directory exists. If none has a label, the file system starts empty.
+func Open(base vfs.FS, roots []string, logger *slog.Logger) (*FS, error) {
+	f := &FS{base: base, roots: roots, logger: logger}
+	var usable []*member
+	var failures []error
+	labels := map[*member]label{}
+	closeAll := func(err error) (*FS, error) {
+		for _, m := range usable {
+			_ = m.lock.Close()
+		}
+		return nil, err
+	}
+	for _, root := range roots {
+		m, err := f.lockMember(root)
+		if errors.Is(err, errLocked) {
+			return closeAll(err)
+		} else if err != nil {
+			logger.Warn("a metadata disk is unusable", "directory", root, "error", err)
+			failures = append(failures, err)
+			continue
+		}
+		usable = append(usable, m)
+		if labels[m], err = f.readLabel(root); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			failures = append(failures, err)
+		}
+		if version := labels[m].FormatVersion; version > formatVersion {
+			return closeAll(fmt.Errorf("%q has mirror format %d; this program reads up to %d", root, version, formatVersion))
+		}
+	}
+	if len(usable) == 0 {
+		return nil, fmt.Errorf("none of the metadata directories %q is usable: %w", roots, errors.Join(failures...))
+	}
+	source := usable[0]
+	for _, m := range usable {
+		if labels[m].Stamp > labels[source].Stamp {
+			source = m
+		}
+	}
+	if f.label = labels[source]; f.label.Stamp == 0 {
+		// Files without a label are an incomplete copy. An unreadable label may hide a complete one.
+		if i := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, errUnreadableLabel) }); i >= 0 {
+			return closeAll(failures[i])
+		}
+		if err := f.clearRoot(source.root); err != nil {
+			return closeAll(err)
+		}
+	}
+	members := []*member{source}
+	for _, m := range usable {
+		if m == source {
+			continue
+		}
+		if err := f.copyAtOpen(source, m, labels[m].Generation == f.label.Generation); err != nil {
+			logger.Warn("a metadata disk could not be mirrored", "directory", m.root, "error", err)
+			_ = m.lock.Close()
+			continue
+		}
+		members = append(members, m)
+	}
+	if err := f.setMembers(members); err != nil {
+		return closeAll(err)
+	}
+	return f, nil
+}
+
+var (
+	errLocked          = errors.New("another core is using it")
+	errUnreadableLabel = errors.New("unreadable label")
+)
+
+func (f *FS) lockMember(root string) (*member, error) {
+	if _, err := f.base.Stat(f.base.PathDir(root)); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(f.base.MkdirAll(root, 0o700), f.syncDirectory(f.base.PathDir(root))); err != nil {
+		return nil, err
+	}
+	lock, err := f.base.Lock(f.base.PathJoin(root, lockName))
+	if _, isPathError := errors.AsType[*fs.PathError](err); err != nil && !isPathError {
+		return nil, fmt.Errorf("lock %q: %w: %w", root, errLocked, err)
+	}
+	return &member{root: root, lock: lock}, err
+}
+
+func (f *FS) readLabel(root string) (label, error) {
+	var result label
+	file, err := f.base.Open(f.base.PathJoin(root, labelName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return label{}, err
+	} else if err == nil {
+		err = errors.Join(json.NewDecoder(file).Decode(&result), file.Close())
+	}
+	if err != nil {
+		return label{}, fmt.Errorf("%w in %q; empty that directory to rejoin from other sites: %w", errUnreadableLabel, root, err)
+	}
+	return result, nil
+}
+
+func (f *FS) writeLabel(root string) error {
+	content, err := json.Marshal(f.label)
+	if err != nil {
+		return err
+	}
+	temporaryPath := f.base.PathJoin(root, temporaryLabelName)
+	file, err := f.base.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(f.base.Rename(temporaryPath, f.base.PathJoin(root, labelName)), f.syncDirectory(root))
+}
+
+// setMembers labels members with a new generation and installs those that took the label. It
+// requires labelMutex unless f is not yet shared.
+func (f *FS) setMembers(members []*member) error {
+	f.label.FormatVersion, f.label.Stamp = formatVersion, max(f.label.Stamp+1, time.Now().UnixNano())
+	f.label.Generation = f.label.Stamp
+	for i, m := range members {
+		if err := f.writeLabel(m.root); err != nil && len(members) == 1 {
+			return fmt.Errorf("label the last metadata directory %q: %w", m.root, err)
+		} else if err != nil {
+			f.releaseMember(m, err)
+			return f.setMembers(slices.Delete(slices.Clone(members), i, i+1))
+		}
+	}
+	f.members.Store(&members)
+	return nil
+}
+
+func (f *FS) releaseMember(m *member, cause error) {
+	f.logger.Error("a metadata disk failed; continuing on the others", "directory", m.root, "error", cause)
+	_ = f.base.Remove(f.base.PathJoin(m.root, labelName)) // the newer labels supersede it anyway
+	_ = m.lock.Close()
+}
+
+func (f *FS) getMembers() []*member { return *f.members.Load() }
+
+// dropMember removes failed from the mirror. It returns cause if that is the last member.
+func (f *FS) dropMember(failed *member, cause error) error {
+	f.labelMutex.Lock()
+	defer f.labelMutex.Unlock()
+	members := f.getMembers()
+	if !slices.Contains(members, failed) {
+		return nil
+	}
+	// A directory that was emptied accepts some operations, but must not be labelled as complete.
+	remaining := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m == failed || f.verifyLabel(m) != nil })
+	if len(remaining) == 0 {
+		return cause
+	}
+	for _, m := range members {
+		if !slices.Contains(remaining, m) {
+			defer f.releaseMember(m, cause)
+		}
+	}
+	return f.setMembers(remaining)
+}
+
+// DropReadMember removes the member that serves reads, because it returned corrupt data.
+func (f *FS) DropReadMember(cause error) error { return f.dropMember(f.getMembers()[0], cause) }
+
+// GetMemberCount returns the number of disks that hold every file.
+func (f *FS) GetMemberCount() int { return len(f.getMembers()) }
+
+// CheckMembers drops members whose directory has vanished or was replaced, which writes to open
+// files do not reveal. It fails if no member is left.
+func (f *FS) CheckMembers() error {
+	for _, m := range f.getMembers() {
+		if err := f.checkMember(m); err != nil {
+			if err = f.dropMember(m, err); err != nil {
+				return fmt.Errorf("the last metadata disk failed: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+// Check calls CheckMembers and rebuilds missing members. Calls must not overlap.
+func (f *FS) Check() error {
+	if err := f.CheckMembers(); err != nil {
+		return err
+	}
+	for _, root := range f.roots {
+		isMember := slices.ContainsFunc(f.getMembers(), func(m *member) bool { return m.root == root })
+		if isMember || time.Since(f.lastRebuild) < rebuildInterval {
+			continue
+		}
+		if _, err := f.base.Stat(f.base.PathDir(root)); err != nil {
+			continue
+		}
+		if err := f.rebuildMember(root); err != nil {
+			f.lastRebuild = time.Now()
+			f.logger.Warn("a metadata disk could not be rebuilt", "directory", root, "error", err)
+		} else {
+			f.logger.Info("rebuilt the metadata mirror", "directory", root)
+		}
+	}
+	return f.renewStamp(stampInterval)
+}
+
+func (f *FS) checkMember(m *member) error {
+	f.labelMutex.Lock()
+	defer f.labelMutex.Unlock()
+	return f.verifyLabel(m)
+}
+
+// verifyLabel requires labelMutex.
+func (f *FS) verifyLabel(m *member) error {
+	actual, err := f.readLabel(m.root)
+	if err == nil && actual != f.label {
+		return fmt.Errorf("%q has label %+v, expected %+v", m.root, actual, f.label)
+	}
+	return err
+}
+
+// renewStamp rewrites labels that are older than maxAge.
+func (f *FS) renewStamp(maxAge time.Duration) error {
+	f.labelMutex.Lock()
+	defer f.labelMutex.Unlock()
+	members, now := f.getMembers(), time.Now().UnixNano()
+	if len(members) == 1 || time.Duration(now-f.label.Stamp).Abs() < maxAge {
+		return nil
+	}
+	f.label.Stamp = max(f.label.Stamp+1, now)
+	for i, m := range members {
+		// A directory without its label was replaced, and must not be labelled as complete.
+		_, err := f.readLabel(m.root)
+		if err == nil {
+			err = f.writeLabel(m.root)
+		}
+		if err != nil {
+			f.releaseMember(m, err)
+			return f.setMembers(slices.Delete(slices.Clone(members), i, i+1))
+		}
+	}
+	return nil
+}
+
+// Close releases the directories. Every file must be closed.
+func (f *FS) Close() error {
+	err := f.renewStamp(0)
+	for _, m := range f.getMembers() {
+		err = errors.Join(err, m.lock.Close())
+	}
+	return err
+}

@@ -1,0 +1,275 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
+	"github.com/fedstore/fedstore/internal/consensus/storage"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+const (
+	// maxQueuedEventCount is also the most events that share one batch of effects.
+	maxQueuedEventCount = 1024
+	mirrorCheckInterval = time.Second
+)
+
+var errStopped = errcode.New(errcode.Unavailable, "the core is stopping")
+
+// Node is a site's replica of every group. Its methods are safe for concurrent use.
+type Node struct {
+	config    Config
+	store     *storage.Store
+	groups    []*groupState
+	startedAt time.Time
+
+	// events are functions that the loop runs. Only they may use the fields up to the blank line.
+	events  chan func()
+	replica *protocol.Replica
+	links   map[uint32]*link
+
+	stopped         chan struct{} // closed when the loop ends
+	directory       atomic.Pointer[pb.Directory]
+	directorySignal chan struct{}
+	readSignal      chan struct{}
+	writes          *queue[protocol.LogWrite]
+	flushes         *queue[GroupID]
+	snapshotLimiter *rate.Limiter
+	snapshotSlots   chan struct{}
+	// tasks counts the goroutines of links and snapshot transfers.
+	tasks sync.WaitGroup
+	// storeMutex is held for reading by handlers that use the store, and for writing by Close.
+	storeMutex sync.RWMutex
+
+	peers atomic.Pointer[[]protocol.PeerStatus]
+}
+
+// Open opens the replica in config.Directories. If they are empty, the node joins every group as
+// a learner under a new Raft ID. The caller then calls Register, SetDirectory, Run and Close.
+func Open(config Config) (*Node, error) {
+	store, err := openStore(&config)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config: config, store: store, startedAt: time.Now().Add(-time.Nanosecond),
+		events: make(chan func(), maxQueuedEventCount), links: map[uint32]*link{}, stopped: make(chan struct{}),
+		directorySignal: make(chan struct{}, 1), readSignal: make(chan struct{}, 1),
+		writes: newQueue[protocol.LogWrite](), flushes: newQueue[GroupID](),
+		snapshotLimiter: rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotBurstBytes),
+		snapshotSlots:   make(chan struct{}, maxIndexSnapshotCount),
+	}
+	if err := n.loadReplica(); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return n, nil
+}
+
+func (n *Node) loadReplica() (err error) {
+	options := protocol.Options{
+		IsNew: n.store.RaftID == 0, Log: n.store, RetainedLogBytes: n.config.RetainedLogBytes, UnixNanos: time.Now().UnixNano(),
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.config.Logger,
+	}
+	for id := range GroupID(len(n.config.Machines)) {
+		stored, err := n.store.LoadGroup(id)
+		if err != nil {
+			return err
+		}
+		if options.IsNew && stored.Applied != nil {
+			return errcode.New(errcode.Invalid, "the directories %q hold an interrupted `fedstore init`; empty them and run it again", n.config.Directories)
+		}
+		options.Groups = append(options.Groups, stored)
+		n.groups = append(n.groups, newGroupState(n, id, stored.Applied))
+	}
+	if options.IsNew {
+		if err := n.store.SaveRaftID(n.store.DrawRaftID()); err != nil {
+			return err
+		}
+	}
+	options.RaftID = n.store.RaftID
+	if options.BootTable, err = n.store.LoadBootTable(); err != nil {
+		return err
+	}
+	n.replica, err = protocol.NewReplica(options)
+	return err
+}
+
+// Register registers the Raft service.
+func (n *Node) Register(registrar grpc.ServiceRegistrar) {
+	pb.RegisterRaftServer(registrar, server{node: n})
+}
+
+// SetDirectory sets the peers and the target voters, unless directory is older than the current
+// one. Leaders converge every group on it. The caller must not modify it afterwards.
+func (n *Node) SetDirectory(directory *pb.Directory) {
+	for {
+		current := n.directory.Load()
+		if directory == nil || directory.GetVersion() < current.GetVersion() {
+			return
+		}
+		if n.directory.CompareAndSwap(current, directory) {
+			raiseSignal(n.directorySignal)
+			return
+		}
+	}
+}
+
+// TrustDisk lets a restarted node vote without the answers of enough other voters, for when those
+// are gone for good. If its disk is in fact an old copy, committed entries can be lost.
+func (n *Node) TrustDisk(ctx context.Context) error {
+	return n.submitEvent(ctx, func() { n.replica.TrustDisk() })
+}
+
+// Run replicates until ctx ends or storage fails. It may be called once.
+func (n *Node) Run(ctx context.Context) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.Go(func() error { n.runLoop(ctx); return nil })
+	workers.Go(func() error { return n.writes.consumeItems(ctx, n.writeLog) })
+	workers.Go(func() error { return n.flushes.consumeItems(ctx, n.flushStates) })
+	workers.Go(func() error { return n.checkMirror(ctx) })
+	for _, g := range n.groups {
+		workers.Go(func() error { return g.applies.consumeItems(ctx, g.runApplyTasks) })
+	}
+	defer n.tasks.Wait()
+	return workers.Wait()
+}
+
+// Close releases the directories. Run must have returned, and readers and views must be out of use.
+func (n *Node) Close() error {
+	n.storeMutex.Lock()
+	defer n.storeMutex.Unlock()
+	return n.store.Close()
+}
+
+// submitEvent queues event for the loop.
+func (n *Node) submitEvent(ctx context.Context, event func()) error {
+	select {
+	case n.events <- event:
+		return nil
+	default:
+	}
+	select {
+	case n.events <- event:
+		return nil
+	case <-n.stopped:
+		return errStopped
+	case <-ctx.Done():
+		return errcode.New(errcode.Unavailable, "the core is overloaded: %w", ctx.Err())
+	}
+}
+
+// reportEvent queues the completion of an effect, which is moot once the loop has ended.
+func (n *Node) reportEvent(event func()) { _ = n.submitEvent(context.Background(), event) }
+
+// runLoop feeds the replica and starts its effects. It waits for neither disk writes nor the network.
+func (n *Node) runLoop(ctx context.Context) {
+	defer close(n.stopped)
+	ticker, reads := time.NewTicker(protocol.TickInterval), newReadScheduler(n)
+	defer ticker.Stop()
+	event := func() { n.applyDirectory(ctx) }
+	for {
+		now := time.Now()
+		n.replica.SetTime(now.Sub(n.startedAt), now.UnixNano())
+		event()
+		for range len(n.events) {
+			(<-n.events)()
+		}
+		reads.startRounds(now)
+		n.startEffects(ctx, n.replica.TakeEffects())
+		select {
+		case <-ctx.Done():
+			return
+		case event = <-n.events:
+		case <-ticker.C:
+			event = n.tickReplica
+		case <-n.directorySignal:
+			event = func() { n.applyDirectory(ctx) }
+		case <-n.readSignal:
+			event = func() {}
+		}
+	}
+}
+
+func (n *Node) tickReplica() {
+	n.replica.Tick()
+	n.peers.Store(new(n.replica.GetPeers()))
+}
+
+func (n *Node) startEffects(ctx context.Context, effects protocol.Effects) {
+	n.writes.pushItems(effects.Writes...)
+	for _, send := range effects.Sends {
+		if l := n.links[send.SiteID]; l != nil {
+			l.lanes[send.Lane].queueEnvelope(send)
+		}
+	}
+	for _, task := range effects.Applies {
+		n.groups[task.Group].applies.pushItems(task)
+	}
+	n.flushes.pushItems(effects.Flushes...)
+	for _, task := range effects.Snapshots {
+		n.startSnapshot(ctx, task)
+	}
+	for _, status := range effects.Statuses {
+		n.groups[status.Group].publishStatus(status)
+	}
+	for _, completion := range effects.Completions {
+		completion.Handle.(*Future).complete(completion.Result)
+	}
+	for _, result := range effects.Reads {
+		n.groups[result.Group].finishReads(result)
+	}
+}
+
+// writeLog commits, with one fsync, everything that was queued during the previous one.
+func (n *Node) writeLog(writes []protocol.LogWrite) error {
+	if err := n.store.WriteLog(writes); err != nil {
+		return err
+	}
+	count := len(writes)
+	n.reportEvent(func() { n.replica.ReportWritten(count) })
+	return nil
+}
+
+func (n *Node) flushStates(groups []GroupID) error {
+	indexes := make([]uint64, len(groups))
+	for i, group := range groups {
+		indexes[i] = n.GetAppliedIndex(group)
+	}
+	// Groups of one lane share a database.
+	var isFlushed [protocol.LaneCount]bool
+	for i, group := range groups {
+		if lane := protocol.GetLane(group); !isFlushed[lane] {
+			if err := n.store.FlushState(group); err != nil {
+				return err
+			}
+			isFlushed[lane] = true
+		}
+		n.reportEvent(func() { n.replica.ReportFlushed(group, indexes[i]) })
+	}
+	return nil
+}
+
+func (n *Node) checkMirror(ctx context.Context) error {
+	ticker := time.NewTicker(mirrorCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			if err := n.store.Mirror.Check(); err != nil {
+				return err
+			}
+		}
+	}
+}

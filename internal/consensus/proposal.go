@@ -1,0 +1,119 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// Proposal is a command for one group. The node copies its slices.
+type Proposal struct {
+	Group GroupID
+	// RequestID is for callers that retry, perhaps at another node. Within protocol.RequestRetention,
+	// further proposals with the same ID get the first one's result and change nothing.
+	RequestID []byte
+	Command   []byte
+}
+
+// Result is the outcome of a command. Index is also set when the state machine rejected it.
+type Result struct {
+	Index uint64
+	// Value must not be modified.
+	Value []byte
+}
+
+// Future is the pending result of a proposal.
+type Future struct {
+	node   *Node
+	done   chan struct{}
+	result Result
+	err    error
+
+	// Only the loop uses these.
+	sequence     uint64
+	stopWatching func() bool
+}
+
+// Propose commits a command and returns its result; a rejection is the state machine's error. It
+// follows leader changes by itself. After errcode.Unavailable the command may still be applied.
+// The local state need not include the command yet: see WaitApplied.
+func (n *Node) Propose(ctx context.Context, proposal Proposal) (Result, error) {
+	return n.ProposeAsync(ctx, proposal).Wait(ctx)
+}
+
+// ProposeAsync starts Propose. The commands of successive calls for one group are applied in that
+// order. When ctx ends, the node stops retransmitting the command.
+func (n *Node) ProposeAsync(ctx context.Context, proposal Proposal) *Future {
+	future := &Future{node: n, done: make(chan struct{})}
+	err := n.validateProposal(ctx, proposal)
+	if err == nil {
+		queued := protocol.Proposal{Group: proposal.Group, RequestID: bytes.Clone(proposal.RequestID), Handle: future}
+		if queued.Body, queued.IsCompressed = protocol.CompressCommand(proposal.Command); !queued.IsCompressed {
+			queued.Body = bytes.Clone(queued.Body)
+		}
+		err = n.submitEvent(ctx, func() { future.start(ctx, queued) })
+	}
+	if err != nil {
+		future.err = err
+		close(future.done)
+	}
+	return future
+}
+
+func (n *Node) validateProposal(ctx context.Context, proposal Proposal) error {
+	if size := len(proposal.Command); size == 0 || size > MaxCommandSize {
+		return errcode.New(errcode.Invalid, "a metadata command has %d bytes; it must have 1 to %d", size, MaxCommandSize)
+	}
+	if size := len(proposal.RequestID); size > MaxRequestIDSize {
+		return errcode.New(errcode.Invalid, "a request ID has %d bytes; the limit is %d", size, MaxRequestIDSize)
+	}
+	if ctx.Err() != nil {
+		return makeCommitError(ctx)
+	}
+	_, err := n.getGroup(proposal.Group)
+	return err
+}
+
+func makeCommitError(ctx context.Context) error {
+	return errcode.New(errcode.Unavailable, "wait for the metadata change to commit: %w", ctx.Err())
+}
+
+func (f *Future) start(ctx context.Context, proposal protocol.Proposal) {
+	n, group := f.node, proposal.Group
+	f.sequence = n.replica.Propose(proposal)
+	f.stopWatching = context.AfterFunc(ctx, func() {
+		n.reportEvent(func() {
+			if n.replica.CancelProposal(group, f.sequence) {
+				f.err = makeCommitError(ctx)
+				close(f.done)
+			}
+		})
+	})
+}
+
+func (f *Future) complete(result *pb.RaftResult) {
+	f.stopWatching()
+	f.result, f.err = Result{Index: result.GetIndex(), Value: result.GetValue()}, errcode.FromFailure(result.GetFailure())
+	close(f.done)
+}
+
+// Wait returns the result, as Propose does. It may be called more than once.
+func (f *Future) Wait(ctx context.Context) (Result, error) {
+	var err error
+	select {
+	case <-f.done:
+	case <-f.node.stopped:
+		err = errStopped
+	case <-ctx.Done():
+		err = makeCommitError(ctx)
+	}
+	select {
+	case <-f.done:
+		return f.result, f.err
+	default:
+		return Result{}, err
+	}
+}

@@ -1,0 +1,193 @@
+package protocol
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/kv"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+const (
+	// RequestRetention is how long, in log time, a request ID is remembered at least.
+	RequestRetention = time.Hour
+	// maxExpiriesPerCommand is above 1, so that expiry outpaces recording.
+	maxExpiriesPerCommand = 16
+
+	resultPrefix = 'r' // request ID -> pb.RaftResult
+	expiryPrefix = 'e' // log index -> time, request ID
+)
+
+// Applier applies one group's committed entries to its state machine, each command at most once
+// and in its proposer's order. It is not safe for concurrent use.
+type Applier struct {
+	machine kv.ApplyFunc
+	state   *pb.RaftAppliedState
+	// results holds, by site, the results that the proposer may still ask for again, by ascending
+	// sequence. They are not replicated: losing them changes no state, only a duplicate's answer.
+	results map[uint32][]*pb.RaftOutcome
+}
+
+// Spaces are the two key spaces of a group within one transaction.
+type Spaces struct {
+	Machine  kv.Writer
+	Requests kv.Writer
+}
+
+// NewApplier returns an applier whose key spaces are at state, which is nil if they are empty.
+func NewApplier(machine kv.ApplyFunc, state *pb.RaftAppliedState) *Applier {
+	return &Applier{machine: machine, state: state, results: map[uint32][]*pb.RaftOutcome{}}
+}
+
+// Apply applies entries, which follow the current state. The caller must store the returned state
+// atomically with the writes to spaces. After an error the applier is unusable.
+func (a *Applier) Apply(spaces Spaces, entries []*raftpb.Entry) (*pb.RaftAppliedState, []*pb.RaftOutcome, error) {
+	previous := a.state
+	a.state = &pb.RaftAppliedState{
+		Index: previous.GetIndex(), TimeNs: previous.GetTimeNs(), Membership: previous.GetMembership(), Sessions: slices.Clone(previous.GetSessions()),
+		RequestExpiryIndex: previous.GetRequestExpiryIndex(), RequestExpiryNs: previous.GetRequestExpiryNs(),
+	}
+	var outcomes []*pb.RaftOutcome
+	for _, entry := range entries {
+		if entry.GetIndex() != a.state.GetIndex()+1 {
+			return nil, nil, fmt.Errorf("apply entry %d: the state is at index %d", entry.GetIndex(), a.state.GetIndex())
+		}
+		a.state.Index, a.state.Term = entry.GetIndex(), entry.GetTerm()
+		var err error
+		if entry.GetType() == raftpb.EntryConfChangeV2 {
+			_, a.state.Membership, err = decodeMembershipChange(entry)
+		} else if len(entry.GetData()) > 0 {
+			var outcome *pb.RaftOutcome
+			outcome, err = a.applyCommand(spaces, entry.GetData())
+			outcomes = append(outcomes, outcome)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+		}
+	}
+	return a.state, outcomes, nil
+}
+
+// applyCommand runs a command if it is the next of its session.
+func (a *Applier) applyCommand(spaces Spaces, data []byte) (*pb.RaftOutcome, error) {
+	command := &pb.RaftCommand{}
+	if err := proto.Unmarshal(data, command); err != nil {
+		return nil, err
+	}
+	siteID := command.GetSiteId()
+	outcome := &pb.RaftOutcome{Group: command.GetGroup(), SiteId: siteID, Boot: command.GetBoot(), Sequence: command.GetSequence(), Attempt: command.GetAttempt()}
+	i, found := slices.BinarySearchFunc(a.state.GetSessions(), siteID, func(s *pb.RaftSession, id uint32) int { return cmp.Compare(s.GetSiteId(), id) })
+	if !found {
+		a.state.Sessions = slices.Insert(a.state.Sessions, i, &pb.RaftSession{SiteId: siteID})
+	}
+	session := a.state.Sessions[i]
+	if command.GetBoot() > session.GetBoot() {
+		session = &pb.RaftSession{SiteId: siteID, Boot: command.GetBoot()}
+		a.state.Sessions[i] = session
+		delete(a.results, siteID)
+	}
+	switch {
+	case command.GetBoot() < session.GetBoot():
+		outcome.Result = makeUnknownResult("a later boot of its proposer has superseded it")
+	case command.GetSequence() <= session.GetSequence():
+		outcome.Result = a.findResult(siteID, command.GetSequence())
+	case command.GetPreviousSequence() <= session.GetSequence():
+		a.state.Sessions[i] = &pb.RaftSession{SiteId: siteID, Boot: command.GetBoot(), Sequence: command.GetSequence()}
+		a.state.TimeNs = max(a.state.GetTimeNs(), command.GetTimeNs())
+		var err error
+		if outcome.Result, err = a.runRequest(spaces, command); err != nil {
+			return nil, err
+		}
+		results := a.results[siteID]
+		for len(results) > 0 && results[0].GetSequence() < command.GetOldestSequence() {
+			results[0], results = nil, results[1:]
+		}
+		a.results[siteID] = append(results, outcome)
+	}
+	return outcome, nil
+}
+
+func makeUnknownResult(reason string) *pb.RaftResult {
+	return &pb.RaftResult{Failure: errcode.ToFailure(errcode.New(errcode.Unavailable, "the result of the command is unknown: %s", reason))}
+}
+
+func (a *Applier) findResult(siteID uint32, sequence uint64) *pb.RaftResult {
+	results := a.results[siteID]
+	i, found := slices.BinarySearchFunc(results, sequence, func(o *pb.RaftOutcome, s uint64) int { return cmp.Compare(o.GetSequence(), s) })
+	if !found {
+		return makeUnknownResult("it was applied before this replica started or caught up")
+	}
+	return results[i].GetResult()
+}
+
+// runRequest returns the recorded result of the command's request ID, or runs and records it.
+// A rejection as Unavailable is not recorded, because it invites a retry.
+func (a *Applier) runRequest(spaces Spaces, command *pb.RaftCommand) (*pb.RaftResult, error) {
+	requestID := command.GetRequestId()
+	if len(requestID) == 0 {
+		return a.runMachine(spaces.Machine, command)
+	}
+	if err := a.expireRequests(spaces.Requests); err != nil {
+		return nil, err
+	}
+	resultKey, result := append([]byte{resultPrefix}, requestID...), &pb.RaftResult{}
+	if found, err := kv.GetMessage(spaces.Requests, resultKey, result); found || err != nil {
+		return result, err
+	}
+	result, err := a.runMachine(spaces.Machine, command)
+	if err != nil || errcode.Code(result.GetFailure().GetCode()) == errcode.Unavailable {
+		return result, err
+	}
+	expiry := binary.BigEndian.AppendUint64(nil, uint64(a.state.GetTimeNs()+int64(RequestRetention)))
+	return result, errors.Join(
+		kv.SetMessage(spaces.Requests, resultKey, result),
+		spaces.Requests.Set(makeExpiryKey(a.state.GetIndex()), append(expiry, resultKey...)))
+}
+
+func makeExpiryKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{expiryPrefix}, index)
+}
+
+// expireRequests deletes some of the request records that are older than RequestRetention.
+func (a *Applier) expireRequests(requests kv.Writer) error {
+	if a.state.GetTimeNs() < a.state.GetRequestExpiryNs() {
+		return nil
+	}
+	remainingCount := maxExpiriesPerCommand
+	return kv.ScanRange(requests, makeExpiryKey(a.state.GetRequestExpiryIndex()), makeExpiryKey(math.MaxUint64), func(key, value []byte) error {
+		a.state.RequestExpiryIndex, a.state.RequestExpiryNs = binary.BigEndian.Uint64(key[1:]), int64(binary.BigEndian.Uint64(value))
+		if remainingCount == 0 || a.state.GetTimeNs() < a.state.GetRequestExpiryNs() {
+			return kv.ErrStopScan
+		}
+		remainingCount--
+		return errors.Join(requests.Delete(value[8:]), requests.Delete(key))
+	})
+}
+
+func (a *Applier) runMachine(tx kv.Writer, command *pb.RaftCommand) (*pb.RaftResult, error) {
+	body, err := command.GetBody(), error(nil)
+	if command.GetCompressed() {
+		// A machine may return part of its command, so the buffer is not reused.
+		if body, err = Decompress(nil, body); err != nil {
+			err = errcode.New(errcode.Invalid, "decompress command: %v", err)
+		}
+	}
+	result := &pb.RaftResult{Index: a.state.GetIndex()}
+	if err == nil {
+		result.Value, err = a.machine(tx, kv.LogEntry{Index: a.state.GetIndex(), TimeNanos: a.state.GetTimeNs(), Command: body})
+	}
+	if _, isRejection := errors.AsType[*errcode.Error](err); isRejection {
+		result.Value, result.Failure = nil, errcode.ToFailure(err)
+		return result, nil
+	}
+	return result, err
+}

@@ -1,0 +1,241 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+const (
+	// caughtUpHeartbeats is the age of the commit index that a replica must hold to count as caught up.
+	caughtUpHeartbeats = 6
+	// transferTimeoutHeartbeats bounds the time for which a leader transfer holds commands back.
+	transferTimeoutHeartbeats = 4
+)
+
+// leadership is a leader's state within one term.
+type leadership struct {
+	heartbeatCount int
+	// recentCommits holds the commit index at each of the last heartbeats.
+	recentCommits [caughtUpHeartbeats]uint64
+	// changeIndex is an index that must be applied before the next membership change.
+	changeIndex uint64
+	// stableHeartbeats counts the heartbeats since the last membership change or leader transfer.
+	stableHeartbeats int
+}
+
+func (g *group) tickLeader() {
+	if !g.isLeader() || g.raft.BasicStatus().RaftState != raft.StateLeader {
+		// Heartbeat responses of a voter leave at the heartbeat period.
+		if p := g.replica.getMember(g.leaderID); p != nil && isVoter(g.getVoterSet(), g.replica.options.RaftID) {
+			p.isControlDue = true
+		}
+		return
+	}
+	state := &g.leadership
+	state.recentCommits[state.heartbeatCount%caughtUpHeartbeats] = g.log.commit
+	state.heartbeatCount++
+	state.stableHeartbeats++
+	if state.stableHeartbeats >= transferTimeoutHeartbeats && g.raft.BasicStatus().LeadTransferee != raft.None {
+		g.raft.TransferLeader(g.replica.options.RaftID) // aborts the transfer
+		state.stableHeartbeats = 0
+	}
+	g.raft.Tick()
+	g.isDirty = true
+	g.convergeMembership()
+}
+
+// isCaughtUp reports whether raftID is active and holds what was committed a second ago.
+func (g *group) isCaughtUp(raftID uint64) bool {
+	progress := g.getProgress(raftID)
+	return g.replica.isMemberActive(raftID) && progress.State == tracker.StateReplicate &&
+		progress.Match >= g.leadership.recentCommits[g.leadership.heartbeatCount%caughtUpHeartbeats]
+}
+
+// isCurrentMember reports whether raftID belongs to a site that is not lost and has not since
+// started with an empty disk.
+func (r *Replica) isCurrentMember(raftID uint64) bool {
+	if GetSiteID(raftID) == r.siteID {
+		return raftID == r.options.RaftID && !r.isLost
+	}
+	p := r.getPeer(GetSiteID(raftID))
+	return p != nil && (p.boot == nil || p.boot.GetRaftId() == raftID)
+}
+
+// convergeMembership proposes the next step towards the directory: the target voters, and a
+// learner at every other site.
+func (g *group) convergeMembership() {
+	status := g.raft.BasicStatus()
+	// An applied entry of this term shows that no change of an earlier leader is pending.
+	if status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None || g.applied.GetTerm() != status.GetTerm() ||
+		g.applied.GetIndex() < g.leadership.changeIndex || !g.isDirectoryCurrent() {
+		return
+	}
+	if len(g.getVoterSet().GetOutgoingVoters()) > 0 {
+		g.leaveJointMembership()
+	} else if voters := g.chooseVoters(); !slices.Equal(voters, g.getVoterSet().GetVoters()) {
+		g.enterJointMembership(voters)
+	} else {
+		g.changeLearner()
+	}
+}
+
+// isDirectoryCurrent reports whether the directory is as new as the one behind the last change.
+// Following an older one would undo that change.
+func (g *group) isDirectoryCurrent() bool {
+	return len(g.replica.targetVoters) > 0 && g.replica.directoryVersion >= g.applied.GetMembership().GetDirectoryVersion()
+}
+
+// chooseVoters returns the target voters that are ready. Other current voters fill in for those
+// that are not. It returns the current voters if the choice would have no active majority.
+func (g *group) chooseVoters() []uint64 {
+	r, membership := g.replica, g.applied.GetMembership()
+	current := membership.GetVoterSet().GetVoters()
+	var voters, substitutes []uint64
+	for _, id := range slices.Concat(current, membership.GetLearners()) {
+		isTarget, isCurrentVoter := slices.Contains(r.targetVoters, GetSiteID(id)), slices.Contains(current, id)
+		if !r.isCurrentMember(id) {
+			continue
+		}
+		if isTarget && (isCurrentVoter || g.isCaughtUp(id)) {
+			voters = append(voters, id)
+		} else if isCurrentVoter && r.isMemberActive(id) {
+			substitutes = slices.Insert(substitutes, 0, id)
+		} else if isCurrentVoter {
+			substitutes = append(substitutes, id)
+		}
+	}
+	voters = append(voters, substitutes[:min(len(substitutes), max(len(r.targetVoters)-len(voters), 0))]...)
+	activeCount := 0
+	for _, id := range voters {
+		if r.isMemberActive(id) {
+			activeCount++
+		}
+	}
+	if activeCount < getMajority(len(voters)) {
+		return current
+	}
+	slices.Sort(voters)
+	return voters
+}
+
+func makeChange(changeType raftpb.ConfChangeType, raftID uint64) *raftpb.ConfChangeSingle {
+	return &raftpb.ConfChangeSingle{Type: &changeType, NodeId: &raftID}
+}
+
+func (g *group) enterJointMembership(voters []uint64) {
+	membership := g.applied.GetMembership()
+	outgoing := membership.GetVoterSet().GetVoters()
+	next := &pb.RaftMembership{
+		VoterSet: &pb.RaftVoterSet{Voters: voters, OutgoingVoters: outgoing},
+		Learners: slices.DeleteFunc(slices.Clone(membership.GetLearners()), func(id uint64) bool { return slices.Contains(voters, id) }),
+	}
+	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()}
+	for _, id := range voters {
+		if !slices.Contains(outgoing, id) {
+			change.Changes = append(change.Changes, makeChange(raftpb.ConfChangeAddNode, id))
+		}
+	}
+	for _, id := range outgoing {
+		if !slices.Contains(voters, id) {
+			change.Changes = append(change.Changes, makeChange(raftpb.ConfChangeAddLearnerNode, id))
+			next.NextLearners = append(next.NextLearners, id)
+		}
+	}
+	g.proposeMembership(change, next)
+}
+
+// leaveJointMembership ends the joint configuration, or first hands over to an incoming voter.
+func (g *group) leaveJointMembership() {
+	membership := g.applied.GetMembership()
+	voters := membership.GetVoterSet().GetVoters()
+	if !slices.Contains(voters, g.replica.options.RaftID) {
+		// The successor must have applied the joint configuration, which takes a heartbeat or two.
+		ready := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return !g.isCaughtUp(id) })
+		if len(ready) > 0 && g.leadership.stableHeartbeats >= 2 {
+			g.transferLeadership(ready[g.replica.options.Random.IntN(len(ready))])
+		}
+		return
+	}
+	g.proposeMembership(&raftpb.ConfChangeV2{}, &pb.RaftMembership{
+		VoterSet: &pb.RaftVoterSet{Voters: voters},
+		Learners: slices.Sorted(slices.Values(slices.Concat(membership.GetLearners(), membership.GetNextLearners()))),
+	})
+}
+
+// changeLearner adds one active peer that is not a member, or removes one obsolete learner.
+func (g *group) changeLearner() {
+	r, set, learners := g.replica, g.getVoterSet(), g.applied.GetMembership().GetLearners()
+	propose := func(changeType raftpb.ConfChangeType, raftID uint64, nextLearners []uint64) {
+		change := &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{makeChange(changeType, raftID)}}
+		g.proposeMembership(change, &pb.RaftMembership{VoterSet: set, Learners: nextLearners})
+	}
+	for _, p := range r.peers {
+		id := p.boot.GetRaftId()
+		if i, isLearner := slices.BinarySearch(learners, id); p.isActive() && !isLearner && !isVoter(set, id) {
+			propose(raftpb.ConfChangeAddLearnerNode, id, slices.Insert(slices.Clone(learners), i, id))
+			return
+		}
+	}
+	for i, id := range learners {
+		if !r.isCurrentMember(id) {
+			propose(raftpb.ConfChangeRemoveNode, id, slices.Delete(slices.Clone(learners), i, i+1))
+			return
+		}
+	}
+}
+
+// proposeMembership appends change, whose result is next.
+func (g *group) proposeMembership(change *raftpb.ConfChangeV2, next *pb.RaftMembership) {
+	next.DirectoryVersion = g.replica.directoryVersion
+	var err error
+	if change.Context, err = proto.Marshal(next); err != nil {
+		panic(err) // the message has no field that can be invalid
+	}
+	g.processReady()
+	if g.raft.ProposeConfChange(change) == nil {
+		g.leadership.changeIndex, g.leadership.stableHeartbeats = g.log.lastIndex+1, 0
+	}
+	g.isDirty = true
+}
+
+// decodeMembershipChange returns the change in entry and the membership that results from it.
+func decodeMembershipChange(entry *raftpb.Entry) (*raftpb.ConfChangeV2, *pb.RaftMembership, error) {
+	change, membership := &raftpb.ConfChangeV2{}, &pb.RaftMembership{}
+	err := proto.Unmarshal(entry.GetData(), change)
+	if err == nil {
+		err = proto.Unmarshal(change.GetContext(), membership)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("decode membership change at index %d: %w", entry.GetIndex(), err)
+	}
+	if set := membership.GetVoterSet(); set != nil && set.GetIndex() == 0 {
+		set.Index, set.Term = entry.GetIndex(), entry.GetTerm()
+	}
+	return change, membership, nil
+}
+
+// applyMembershipChanges passes the changes among applied entries to raft, and reports whether
+// there were any. A snapshot that raft has restored meanwhile already includes them.
+func (g *group) applyMembershipChanges(entries []*raftpb.Entry) (hasChanged bool) {
+	for _, entry := range entries {
+		if entry.GetType() != raftpb.EntryConfChangeV2 || entry.GetIndex() <= g.snapshots.installingIndex {
+			continue
+		}
+		change, membership, err := decodeMembershipChange(entry)
+		if err == nil {
+			err = g.raft.ApplyConfChange(change).Equivalent(toConfState(membership))
+		}
+		if err != nil {
+			panic(fmt.Errorf("group %d, index %d: %w", g.id, entry.GetIndex(), err))
+		}
+		hasChanged = true
+	}
+	return hasChanged
+}

@@ -1,0 +1,117 @@
+package protocol
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// EncodeEntry returns the wire and disk form of entry, which shares its data.
+func EncodeEntry(entry *raftpb.Entry) *pb.RaftEntry {
+	return &pb.RaftEntry{Term: entry.GetTerm(), ChangesMembership: entry.GetType() == raftpb.EntryConfChangeV2, Data: entry.GetData()}
+}
+
+// DecodeEntry is the inverse of EncodeEntry.
+func DecodeEntry(index uint64, encoded *pb.RaftEntry) *raftpb.Entry {
+	entry := &raftpb.Entry{Index: &index, Term: &encoded.Term, Data: encoded.GetData()}
+	if encoded.GetChangesMembership() {
+		entry.Type = raftpb.EntryConfChangeV2.Enum()
+	}
+	return entry
+}
+
+// sendMessage queues a message of raft for a peer. Messages that only show liveness wait for the
+// next envelope, so that an idle pair of cores exchanges few envelopes, whatever the group count.
+func (g *group) sendMessage(message *raftpb.Message) {
+	r := g.replica
+	p := r.getMember(message.GetTo())
+	if p == nil {
+		return
+	}
+	encoded := &pb.RaftMessage{
+		Group: g.id, Type: int32(message.GetType()), Term: message.GetTerm(), LogTerm: message.GetLogTerm(), Index: message.GetIndex(),
+		Commit: message.GetCommit(), Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.GetContext(),
+	}
+	lane, sizeBytes, isDue := ControlLane, 0, true
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		lane, isDue = GetLane(g.id), false
+		for _, entry := range message.GetEntries() {
+			encoded.Entries = append(encoded.Entries, EncodeEntry(entry))
+			sizeBytes += getEntrySize(entry)
+		}
+	case raftpb.MsgHeartbeat:
+		if !isVoter(g.getVoterSet(), message.GetTo()) && r.tickCount%pingTicks != 0 {
+			return
+		}
+	case raftpb.MsgHeartbeatResp:
+		// A follower without an entry of this term waits for the probe that the response triggers.
+		isDue = g.log.getLastPosition().term != message.GetTerm()
+	case raftpb.MsgAppResp:
+		if acknowledged := (position{message.GetTerm(), message.GetIndex()}); !message.GetReject() {
+			isDue, g.acknowledged = acknowledged != g.acknowledged, acknowledged
+		}
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		g.postponeCampaign(message)
+	default:
+	}
+	envelope := r.getOutbox(p, lane, sizeBytes)
+	envelope.Messages = append(envelope.Messages, encoded)
+	p.isControlDue = p.isControlDue || isDue
+}
+
+// receiveMessage passes a peer's message to raft unless the restart rule forbids it.
+func (g *group) receiveMessage(p *peer, encoded *pb.RaftMessage) {
+	if !g.recovery.canAcknowledge() || encoded.GetTerm() == 0 {
+		return
+	}
+	message := &raftpb.Message{
+		Type: raftpb.MessageType(encoded.GetType()).Enum(), From: new(p.boot.GetRaftId()), To: &g.replica.options.RaftID,
+		Term: &encoded.Term, LogTerm: &encoded.LogTerm, Index: &encoded.Index, Commit: &encoded.Commit,
+		Reject: &encoded.Reject, RejectHint: &encoded.RejectHint,
+	}
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		for i, entry := range encoded.GetEntries() {
+			message.Entries = append(message.Entries, DecodeEntry(encoded.GetIndex()+1+uint64(i), entry))
+		}
+		g.recordLeaderContact(encoded.GetTerm())
+	case raftpb.MsgHeartbeat:
+		// The leader bounds Commit by what this replica once acknowledged, which an old disk may
+		// lack. A log that ends in the leader's term is a prefix of the leader's log.
+		message.Commit = nil
+		if last := g.log.getLastPosition(); last.term == encoded.GetTerm() {
+			message.Commit = new(min(encoded.GetCommit(), last.index))
+		}
+		g.recordLeaderContact(encoded.GetTerm())
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if !g.recovery.canVote(encoded.GetTerm(), position{encoded.GetLogTerm(), encoded.GetIndex()}) {
+			return
+		}
+		message.Context = encoded.GetContext()
+	case raftpb.MsgTimeoutNow:
+		if g.recovery.isActive {
+			return
+		}
+	case raftpb.MsgAppResp:
+		if g.hasLostEntries(message) {
+			g.restartTerm("a replica lost entries that it had acknowledged")
+			return
+		}
+	case raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	default:
+		return
+	}
+	g.step(message)
+}
+
+// hasLostEntries reports whether response rejects the index that its sender had acknowledged.
+// Raft never lowers that index within a term, so the sender could not catch up.
+func (g *group) hasLostEntries(response *raftpb.Message) bool {
+	if !response.GetReject() || !g.isLeader() || response.GetTerm() != g.raft.BasicStatus().GetTerm() {
+		return false
+	}
+	progress := g.getProgress(response.GetFrom())
+	return progress.State == tracker.StateProbe && progress.Match > 0 && response.GetIndex() == progress.Match
+}

@@ -1,0 +1,113 @@
+package protocol
+
+import (
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// recovery implements the restart rule. A restarted replica cannot know that its disk is current,
+// so it may have forgotten votes and acknowledgements. Each one that took effect was part of a
+// majority, so answers that intersect every majority bound them:
+//
+//   - it acknowledges nothing before its term is at least termFloor;
+//   - it votes only in terms above termFloor, for logs that end at or after logFloor;
+//   - it neither campaigns nor answers reads before its own log ends at or after logFloor.
+//
+// Those that have not taken effect yet never will: the answerers attach the new boot to their own
+// votes and acknowledgements, and discardPromises then drops them.
+type recovery struct {
+	isActive bool
+	answers  survey
+	// hasFloors states that the answers have sufficed. The floors then only fall.
+	hasFloors bool
+	termFloor uint64
+	logFloor  position
+}
+
+func (r *recovery) canAcknowledge() bool { return !r.isActive || r.hasFloors }
+
+func (r *recovery) canVote(term uint64, candidate position) bool {
+	return r.canAcknowledge() && term > r.termFloor && (!r.isActive || comparePositions(candidate, r.logFloor) >= 0)
+}
+
+func (g *group) startRecovery() {
+	g.recovery = recovery{isActive: true, answers: survey{}, termFloor: math.MaxUint64, logFloor: position{term: math.MaxUint64}}
+	g.updateRecoveryFloors()
+}
+
+func (g *group) sendRecoveryQuery(p *peer) {
+	if g.recovery.isActive {
+		g.sendQuery(p, recoveryRound)
+	}
+}
+
+// sendRecoveryQueries asks again, also those that have answered: an uncommitted entry that raised
+// logFloor may have been replaced.
+func (g *group) sendRecoveryQueries() {
+	for _, p := range g.replica.peers {
+		g.sendRecoveryQuery(p)
+	}
+}
+
+func (g *group) receiveRecoveryAnswer(p *peer, answer *pb.RaftAnswer) {
+	if !g.recovery.isActive {
+		return
+	}
+	// Every answer since the start is a valid bound, so the lowest counts.
+	if earlier := g.recovery.answers[p.boot.GetRaftId()]; earlier != nil {
+		answer = proto.CloneOf(answer)
+		answer.Term = min(answer.GetTerm(), earlier.GetTerm())
+		if comparePositions(getLastKey(earlier), getLastKey(answer)) < 0 {
+			answer.LastTerm, answer.LastIndex = earlier.GetLastTerm(), earlier.GetLastIndex()
+		}
+	}
+	g.recovery.answers[p.boot.GetRaftId()] = answer
+	g.updateRecoveryFloors()
+}
+
+func (g *group) updateRecoveryFloors() {
+	state := &g.recovery
+	if !state.isActive {
+		return
+	}
+	// getCount is the number of other voters that meet every majority in a voter besides this one.
+	getCount := func(voters []uint64) int {
+		if len(voters) == 1 && slices.Contains(voters, g.replica.options.RaftID) {
+			return 0
+		}
+		return len(voters) - getMajority(len(voters)) + 1
+	}
+	base, electorates := state.answers.getElectorates(g.getVoterSet(), g.log.voterSets)
+	termBound, isSufficient := state.answers.findBound(electorates, getCount, getTermKey)
+	if !isSufficient {
+		return
+	}
+	logBound, _ := state.answers.findBound(electorates, getCount, getLastKey)
+	// Decisions of earlier voter sets precede base.
+	logBound = slices.MaxFunc([]position{logBound, {base.GetTerm(), base.GetIndex()}}, comparePositions)
+	state.termFloor = min(state.termFloor, max(termBound.term, base.GetTerm()))
+	state.logFloor = slices.MinFunc([]position{state.logFloor, logBound}, comparePositions)
+	state.hasFloors, g.isDirty = true, true
+	g.raiseTerm(state.termFloor)
+}
+
+// finishRecovery ends the recovery once the log has caught up.
+func (g *group) finishRecovery() {
+	if state := &g.recovery; state.isActive && state.hasFloors && comparePositions(g.log.getLastPosition(), state.logFloor) >= 0 {
+		*state = recovery{termFloor: state.termFloor}
+	}
+}
+
+// TrustDisk ends the recovery of every group without the answers that it waits for. If the disk
+// is in fact old, committed entries can be lost.
+func (r *Replica) TrustDisk() {
+	for _, g := range r.groups {
+		if g.recovery.isActive {
+			g.recovery, g.isDirty = recovery{}, true
+		}
+	}
+}

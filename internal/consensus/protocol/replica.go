@@ -1,0 +1,164 @@
+// Package protocol is the replication logic of one core, for all Raft groups. It has no
+// goroutines, clock, global randomness or I/O: the caller feeds a Replica events, takes its
+// Effects, performs them and reports their completion. The same inputs give the same effects.
+//
+// Messages may be lost, delayed, duplicated or reordered. The package guarantees that a command
+// applies at most once and in its proposer's order, that a read index covers every command
+// committed before the read started, and that one voter at a time may restart from an old disk
+// without losing a committed entry.
+package protocol
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// TickInterval is the period at which the caller invokes Tick. Timeouts count ticks, so that a
+// process that was descheduled does not blame its peers for the silence.
+const TickInterval = 50 * time.Millisecond
+
+const (
+	heartbeatTicks = 3                  // leader to voters
+	pingTicks      = 3 * heartbeatTicks // leader to learners, and any core to any other
+	// maintenanceTicks is the period of log compaction and of saving the commit index.
+	maintenanceTicks = 2 * pingTicks
+)
+
+// LogReader reads entries whose write has been reported.
+type LogReader interface {
+	// ReadEntries returns a non-empty prefix of [low, high) of at most maxBytes, or one entry.
+	ReadEntries(group uint32, low, high, maxBytes uint64) ([]*raftpb.Entry, error)
+}
+
+// StoredGroup is what the disk holds for one group. Both fields are nil on an empty disk.
+type StoredGroup struct {
+	Log     *pb.RaftLogState
+	Applied *pb.RaftAppliedState
+}
+
+// Options describes a replica at its start.
+type Options struct {
+	RaftID uint64
+	// IsNew states that RaftID was drawn in this boot, so that it has never voted or acknowledged.
+	IsNew     bool
+	BootTable *pb.CoreBootTable
+	Groups    []StoredGroup
+	Log       LogReader
+	// RetainedLogBytes is how much of each group's applied log stays for replicas that lag.
+	RetainedLogBytes uint64
+	UnixNanos        int64
+	Random           *rand.Rand
+	Logger           *slog.Logger
+}
+
+// Replica is one core's member of every group. It is not safe for concurrent use.
+type Replica struct {
+	options Options
+	siteID  uint32
+	groups  []*group
+	effects Effects
+
+	now       time.Duration // monotonic, positive
+	unixNanos int64
+	tickCount uint64
+
+	boot *pb.CoreBoot
+	// bootTable is immutable and is replaced on a change. It includes boot.
+	bootTable, durableBootTable *pb.CoreBootTable
+	peers                       []*peer // sites that are not lost, by ascending site ID
+	directoryVersion            uint64
+	targetVoters                []uint32
+	isLost                      bool // the directory lists this site as lost
+	quorumRoundTrip             time.Duration
+
+	// writes holds what follows each LogWrite that has not been reported, in order.
+	writes []*pendingWrite
+}
+
+// MakeRaftID returns the Raft ID of a site's core whose disk was empty when it drew incarnation.
+func MakeRaftID(siteID, incarnation uint32) uint64 { return uint64(siteID)<<32 | uint64(incarnation) }
+
+// GetSiteID returns the site of raftID.
+func GetSiteID(raftID uint64) uint32 { return uint32(raftID >> 32) }
+
+// NewReplica returns a replica that knows no peers until SetDirectory.
+func NewReplica(options Options) (*Replica, error) {
+	r := &Replica{options: options, siteID: GetSiteID(options.RaftID), now: 1, unixNanos: options.UnixNanos, bootTable: options.BootTable}
+	r.boot = &pb.CoreBoot{RaftId: options.RaftID, Number: max(uint64(max(options.UnixNanos, 0)), findBoot(r.bootTable, r.siteID).GetNumber()+1)}
+	r.recordBoot(r.boot)
+	for id, stored := range options.Groups {
+		g, err := newGroup(r, uint32(id), stored)
+		if err != nil {
+			return nil, fmt.Errorf("start group %d: %w", id, err)
+		}
+		r.groups = append(r.groups, g)
+	}
+	return r, nil
+}
+
+// SetTime sets the clocks for the following calls. monotonic must be positive and never decrease.
+func (r *Replica) SetTime(monotonic time.Duration, unixNanos int64) {
+	r.now, r.unixNanos = monotonic, unixNanos
+}
+
+// Tick advances every timeout by TickInterval.
+func (r *Replica) Tick() {
+	r.tickCount++
+	isPingTick := r.tickCount%pingTicks == 0
+	for _, p := range r.peers {
+		p.tick(isPingTick)
+	}
+	for _, g := range r.groups {
+		g.tickElection()
+		g.tickProposals()
+		g.tickReads(isPingTick)
+		if r.tickCount%heartbeatTicks == 0 {
+			g.tickLeader()
+			g.sendRecoveryQueries()
+		}
+		if r.tickCount%maintenanceTicks == 0 {
+			g.maintainLog()
+		}
+	}
+	if isPingTick {
+		r.quorumRoundTrip = r.measureQuorumRoundTrip()
+		r.balanceLeaders()
+	}
+}
+
+// TakeEffects returns what the calls since the last TakeEffects require.
+func (r *Replica) TakeEffects() Effects {
+	for _, g := range r.groups {
+		if g.isDirty {
+			g.processReady()
+			r.effects.Statuses = append(r.effects.Statuses, g.getStatus())
+		}
+	}
+	for _, p := range r.peers {
+		r.flushEnvelopes(p)
+	}
+	effects := r.effects
+	r.effects = Effects{}
+	return effects
+}
+
+// getGroup returns nil for a group number that a peer sent and that does not exist.
+func (r *Replica) getGroup(id uint32) *group {
+	if int(id) >= len(r.groups) {
+		return nil
+	}
+	return r.groups[id]
+}
+
+// MakeInitialState returns the state of a new group whose only voter is raftID. Its index is not 0,
+// so that every other replica starts from a snapshot.
+func MakeInitialState(raftID uint64, unixNanos int64) *pb.RaftAppliedState {
+	voterSet := &pb.RaftVoterSet{Index: 1, Term: 1, Voters: []uint64{raftID}}
+	return &pb.RaftAppliedState{Index: 1, Term: 1, TimeNs: unixNanos, Membership: &pb.RaftMembership{VoterSet: voterSet}}
+}

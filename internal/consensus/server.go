@@ -1,0 +1,62 @@
+package consensus
+
+import (
+	"context"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+// server implements pb.RaftServer.
+type server struct {
+	pb.UnimplementedRaftServer
+	node *Node
+}
+
+// authorizeCore returns the site ID of the caller if that is the core of another site that is not lost.
+func (n *Node) authorizeCore(ctx context.Context) (uint32, error) {
+	caller, err := transport.RequirePeer(ctx, identity.RoleCore)
+	if err != nil {
+		return 0, err
+	}
+	for _, site := range n.directory.Load().GetSites() {
+		if site.GetName() != caller.Site || site.GetId() == n.config.SiteID {
+			continue
+		}
+		if site.GetState() == pb.SiteState_SITE_STATE_LOST {
+			return 0, errcode.New(errcode.Denied, "site %q is lost and cannot take part in consensus", caller.Site)
+		}
+		return site.GetId(), nil
+	}
+	return 0, errcode.New(errcode.Denied, "site %q is not a peer in the directory of site %q", caller.Site, n.config.Site)
+}
+
+// SendEnvelopes passes a peer's envelopes to the replica.
+func (s server) SendEnvelopes(stream pb.Raft_SendEnvelopesServer) error {
+	n, ctx, directory := s.node, stream.Context(), s.node.directory.Load()
+	siteID, err := n.authorizeCore(ctx)
+	if err != nil {
+		return err
+	}
+	for isControlLane := false; ; {
+		envelope, err := stream.Recv()
+		if err != nil {
+			if isControlLane {
+				n.reportEvent(func() { n.replica.ReportDisconnected(siteID) })
+			}
+			return err
+		}
+		if current := n.directory.Load(); current != directory {
+			if _, err := n.authorizeCore(ctx); err != nil {
+				return err
+			}
+			directory = current
+		}
+		isControlLane = envelope.GetSentNs() != 0
+		if err := n.submitEvent(ctx, func() { n.replica.Receive(siteID, envelope) }); err != nil {
+			return err
+		}
+	}
+}

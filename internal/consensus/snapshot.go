@@ -1,0 +1,186 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
+	"github.com/fedstore/fedstore/internal/consensus/storage"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+const (
+	// maxIndexSnapshotCount bounds the index snapshots that a node sends at a time. Those of access
+	// and durability never wait.
+	maxIndexSnapshotCount = 8
+	snapshotBurstBytes    = 1 << 20
+	// snapshotRetryDelay follows a failed transfer.
+	snapshotRetryDelay = 250 * time.Millisecond
+	// snapshotConnectionName keeps index snapshots from delaying entries.
+	snapshotConnectionName = "raft-snapshot"
+)
+
+// startSnapshot sends a snapshot in the background. Only the loop calls it.
+func (n *Node) startSnapshot(ctx context.Context, task protocol.SnapshotTask) {
+	l := n.links[task.SiteID]
+	n.tasks.Go(func() {
+		err := errcode.New(errcode.Unavailable, "the site has no address")
+		if l != nil {
+			err = n.sendSnapshot(l, task.Header)
+		}
+		if err != nil && ctx.Err() == nil {
+			n.config.Logger.Warn("a snapshot was not delivered", "group", task.Header.GetGroup(), "site", n.getSiteName(task.SiteID), "error", errcode.FromRPC(err))
+			time.Sleep(snapshotRetryDelay)
+		}
+		n.reportEvent(func() { n.replica.ReportSnapshotSent(task, err) })
+	})
+}
+
+func (n *Node) sendSnapshot(l *link, header *pb.RaftSnapshotHeader) (err error) {
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	group := header.GetGroup()
+	connection := l.lanes[protocol.GetLane(group)].connection
+	if protocol.GetLane(group) == protocol.IndexLane {
+		select {
+		case n.snapshotSlots <- struct{}{}:
+			defer func() { <-n.snapshotSlots }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if connection, err = n.config.Dialer.GetConnection(l.target, snapshotConnectionName); err != nil {
+			return err
+		}
+	}
+	stream, err := pb.NewRaftClient(connection).SendSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	// Send returns io.EOF when the receiver has ended the call; its reason follows.
+	if err := n.sendState(ctx, stream, header); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	_, err = stream.CloseAndRecv()
+	return err
+}
+
+func (n *Node) sendState(ctx context.Context, stream pb.Raft_SendSnapshotClient, header *pb.RaftSnapshotHeader) error {
+	view, err := n.store.OpenView(header.GetGroup())
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	header.FormatVersion, header.State = storage.FormatVersion, view.State
+	if err := stream.Send(&pb.RaftSnapshotChunk{Header: header}); err != nil {
+		return err
+	}
+	err = view.ScanChunks(func(chunk []byte) error {
+		frame := protocol.Compress(nil, chunk)
+		// The access group is small, and a new replica needs it first.
+		for remaining := len(frame); remaining > 0 && header.GetGroup() != AccessGroup; remaining -= snapshotBurstBytes {
+			if err := n.snapshotLimiter.WaitN(ctx, min(remaining, snapshotBurstBytes)); err != nil {
+				return err
+			}
+		}
+		return stream.Send(&pb.RaftSnapshotChunk{Pairs: frame})
+	})
+	if err != nil {
+		return err
+	}
+	return stream.Send(&pb.RaftSnapshotChunk{IsLast: true})
+}
+
+// SendSnapshot receives a snapshot and offers it to the replica.
+func (s server) SendSnapshot(stream pb.Raft_SendSnapshotServer) error {
+	n := s.node
+	siteID, err := n.authorizeCore(stream.Context())
+	if err != nil {
+		return err
+	}
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	header := first.GetHeader()
+	g, err := n.getGroup(header.GetGroup())
+	if err != nil {
+		return err
+	}
+	if err := n.validateSnapshotHeader(siteID, header); err != nil {
+		return err
+	}
+	if !g.isReceiving.CompareAndSwap(false, true) {
+		return errcode.New(errcode.Conflict, "site %q is already receiving a snapshot of group %d", n.config.Site, g.id)
+	}
+	defer g.isReceiving.Store(false)
+	n.storeMutex.RLock()
+	defer n.storeMutex.RUnlock()
+	select {
+	case <-n.stopped:
+		return errStopped
+	default:
+	}
+	snapshot := n.store.BeginSnapshot(g.id, header.GetState())
+	if err := n.receiveState(stream, snapshot); err != nil {
+		snapshot.Discard()
+		return err
+	}
+	// From here the snapshot belongs to the loop. If that stops, the next Open removes its files.
+	isAccepted := make(chan bool, 1)
+	n.reportEvent(func() { isAccepted <- n.replica.ReceiveSnapshot(header, snapshot) })
+	select {
+	case <-n.stopped:
+		return errStopped
+	case accepted := <-isAccepted:
+		if !accepted {
+			snapshot.Discard()
+			return errcode.New(errcode.Conflict, "site %q has no use for the snapshot at index %d", n.config.Site, header.GetState().GetIndex())
+		}
+	}
+	// The acknowledgement follows the installation. Answering earlier would invite another snapshot.
+	if err := n.WaitApplied(stream.Context(), g.id, header.GetState().GetIndex()); err != nil {
+		return err
+	}
+	return stream.SendAndClose(&pb.Empty{})
+}
+
+func (n *Node) validateSnapshotHeader(siteID uint32, header *pb.RaftSnapshotHeader) error {
+	switch {
+	case header.GetFormatVersion() != storage.FormatVersion:
+		return errcode.New(errcode.Invalid, "the snapshot has format %d; site %q reads format %d", header.GetFormatVersion(), n.config.Site, storage.FormatVersion)
+	case protocol.GetSiteID(header.GetSender().GetRaftId()) != siteID || len(header.GetState().GetMembership().GetVoterSet().GetVoters()) == 0:
+		return errcode.New(errcode.Invalid, "the snapshot from site ID %d names sender %x or has no voters", siteID, header.GetSender().GetRaftId())
+	case header.GetReceiverId() != n.store.RaftID:
+		return errcode.New(errcode.Conflict, "the snapshot is for Raft ID %x, but site %q now has %x", header.GetReceiverId(), n.config.Site, n.store.RaftID)
+	}
+	return nil
+}
+
+func (n *Node) receiveState(stream pb.Raft_SendSnapshotServer, snapshot *storage.IncomingSnapshot) error {
+	var pairs []byte
+	for {
+		chunk, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return errcode.New(errcode.Invalid, "the snapshot ended before its last chunk")
+		} else if err != nil {
+			return err
+		}
+		if chunk.GetIsLast() {
+			return snapshot.Finish()
+		}
+		if pairs, err = protocol.Decompress(pairs[:0], chunk.GetPairs()); err != nil {
+			return errcode.New(errcode.Invalid, "decompress a snapshot chunk: %v", err)
+		}
+		if err := snapshot.AddChunk(pairs); err != nil {
+			return err
+		}
+		select {
+		case <-n.stopped:
+			return errStopped
+		default:
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
+	"github.com/fedstore/fedstore/internal/kv"
+)
+
+// unconfirmedStaleness is the staleness of a state that has not been confirmed since the start.
+const unconfirmedStaleness = 365 * 24 * time.Hour
+
+// GroupStatus describes a group as this node knows it. The names are those of sites, sorted.
+type GroupStatus struct {
+	// Leader is "" if none is known.
+	Leader string
+	// Voters has the incoming voters during a change. Learners then includes the outgoing ones.
+	Voters, Learners []string
+	// IsChanging states that a change of voters is in progress, which needs both majorities.
+	IsChanging bool
+	// IsRecovering states that this node has restarted and may not vote yet.
+	IsRecovering                    bool
+	Term, CommitIndex, AppliedIndex uint64
+}
+
+// PeerStatus describes the link to another site's core. Its fields are zero until that is heard.
+type PeerStatus struct {
+	LastHeard time.Time
+	RoundTrip time.Duration
+}
+
+// View is the state of one group at one index.
+type View struct {
+	kv.Reader
+	AppliedIndex uint64
+
+	release   func() error
+	closeOnce sync.Once
+}
+
+// Close releases the view. Its iterators must be closed.
+func (v *View) Close() {
+	v.closeOnce.Do(func() { _ = v.release() }) // releasing a Pebble snapshot cannot fail
+}
+
+// failedReader reports the error that prevented a view.
+type failedReader struct{ err error }
+
+func (r failedReader) Get([]byte) ([]byte, bool, error)             { return nil, false, r.err }
+func (r failedReader) NewIterator(_, _ []byte) (kv.Iterator, error) { return nil, r.err }
+
+// OpenView returns the current state of group. The caller must close it.
+func (n *Node) OpenView(group GroupID) *View {
+	view, err := n.store.OpenView(n.groups[group].id)
+	if err != nil {
+		return &View{Reader: failedReader{err}, release: func() error { return nil }}
+	}
+	return &View{Reader: view, AppliedIndex: view.State.GetIndex(), release: view.Close}
+}
+
+// GetGroupCount returns the number of groups. Methods without an error result require a group below it.
+func (n *Node) GetGroupCount() int { return len(n.groups) }
+
+// GetReader returns a reader of the live state of group. Successive calls on it may see different indexes.
+func (n *Node) GetReader(group GroupID) kv.Reader { return n.groups[group].reader }
+
+// GetAppliedIndex returns an index that the local state of group includes.
+func (n *Node) GetAppliedIndex(group GroupID) uint64 { return n.groups[group].appliedIndex.Load() }
+
+// IsLeader reports whether this node believes that it leads group.
+func (n *Node) IsLeader(group GroupID) bool { return n.groups[group].isLeader.Load() }
+
+// GetStaleness returns a duration such that the local state of group has every command committed
+// earlier than that. A connected node that keeps up stays below half a second plus a round trip.
+func (n *Node) GetStaleness(group GroupID) time.Duration {
+	confirmedAt := time.Duration(n.groups[group].confirmedAt.Load())
+	if confirmedAt == 0 {
+		return unconfirmedStaleness
+	}
+	return time.Since(n.startedAt) - confirmedAt
+}
+
+// GetMirrorCount returns the number of disks that currently hold this node's log and state.
+func (n *Node) GetMirrorCount() int { return n.store.Mirror.GetMemberCount() }
+
+// GetStatus returns the status of group.
+func (n *Node) GetStatus(group GroupID) GroupStatus {
+	g := n.groups[group]
+	g.mutex.Lock()
+	status := g.status
+	g.mutex.Unlock()
+	membership, appliedIndex := status.Membership, g.appliedIndex.Load()
+	result := GroupStatus{
+		Voters:     n.getSiteNames(membership.GetVoterSet().GetVoters()),
+		Learners:   n.getSiteNames(slices.Concat(membership.GetLearners(), membership.GetNextLearners())),
+		IsChanging: len(membership.GetVoterSet().GetOutgoingVoters()) > 0, IsRecovering: status.IsRecovering,
+		Term: status.Term, CommitIndex: max(status.CommitIndex, appliedIndex), AppliedIndex: appliedIndex,
+	}
+	if status.LeaderID != 0 {
+		result.Leader = n.getSiteName(protocol.GetSiteID(status.LeaderID))
+	}
+	return result
+}
+
+func (n *Node) getSiteName(siteID uint32) string {
+	if siteID == n.config.SiteID {
+		return n.config.Site
+	}
+	for _, site := range n.directory.Load().GetSites() {
+		if site.GetId() == siteID {
+			return site.GetName()
+		}
+	}
+	return fmt.Sprintf("#%d", siteID)
+}
+
+func (n *Node) getSiteNames(raftIDs []uint64) []string {
+	var names []string
+	for _, id := range raftIDs {
+		names = append(names, n.getSiteName(protocol.GetSiteID(id)))
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// GetPeers returns the other sites that are not lost, by name. Connected cores hear each other
+// about twice a second.
+func (n *Node) GetPeers() map[string]PeerStatus {
+	result := map[string]PeerStatus{}
+	if peers := n.peers.Load(); peers != nil {
+		for _, peer := range *peers {
+			status := PeerStatus{RoundTrip: peer.RoundTrip}
+			if peer.HeardAt != 0 {
+				status.LastHeard = n.startedAt.Add(peer.HeardAt)
+			}
+			result[n.getSiteName(peer.SiteID)] = status
+		}
+	}
+	return result
+}
