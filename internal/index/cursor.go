@@ -2,7 +2,6 @@ package index
 
 import (
 	"bytes"
-	"encoding/binary"
 
 	"github.com/fedstore/fedstore/internal/kv"
 	"github.com/fedstore/fedstore/internal/names"
@@ -156,13 +155,12 @@ func (c *ItemCursor) FindHash(path []byte) ([]byte, error) {
 
 // readStages consumes the items with the current path and reports whether one is visible.
 func (c *ItemCursor) readStages() bool {
-	key := c.iterator.Key()
-	c.path = append(c.path[:0], key[c.prefixSize:len(key)-itemSuffixSize]...)
+	path, _ := splitItemKey(c.iterator.Key()[c.prefixSize:])
+	c.path = append(c.path[:0], path...)
 	c.target = names.AppendSuccessor(c.target[:c.prefixSize], c.path)
 	c.version = 0
 	for ; c.isBehind(); c.valid = c.iterator.Next() {
-		key = c.iterator.Key()
-		stageID := binary.BigEndian.Uint64(key[len(key)-8:])
+		_, stageID := splitItemKey(c.iterator.Key())
 		if version := c.visibility.GetItemVersion(stageID, c.collectionID, c.path); version > c.version {
 			c.version, c.value = version, append(c.value[:0], c.iterator.Value()...)
 		}

@@ -22,6 +22,7 @@ const (
 	prefixEntry       = 'e' // collection ID, path -> packed version
 	prefixItem        = 'i' // project ID, collection ID, path, 0x00, stage ID -> packed version
 	prefixPublisher   = 'p' // publisher ID -> IndexPublisherState
+	prefixPruneMark   = 'q' // project ID, collection ID -> IndexPruneMark
 )
 
 // keyCapacity fits most keys without reallocation.
@@ -50,7 +51,9 @@ func Apply(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 		_, err := advanceIncarnation(tx, variant.ClearCollection)
 		return nil, err
 	case *pb.IndexCommand_StageItems:
-		return stageItems(tx, variant.StageItems)
+		return stageItems(tx, entry, variant.StageItems)
+	case *pb.IndexCommand_PruneItems:
+		return nil, pruneItems(tx, variant.PruneItems)
 	default:
 		return nil, errcode.New(errcode.Invalid, "index command %d has an unknown type", entry.Index)
 	}

@@ -19,21 +19,34 @@ const MaxStageBytes = 2 << 20
 // itemSuffixSize is the size of the separator and stage ID that end an item's key.
 const itemSuffixSize = 1 + 8
 
+func appendItemKey(keyPrefix, path []byte, stageID uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(append(keyPrefix, path...), 0), stageID)
+}
+
+// splitItemKey is the inverse of appendItemKey, for a key without its prefix.
+func splitItemKey(key []byte) (path []byte, stageID uint64) {
+	return key[:len(key)-itemSuffixSize], binary.BigEndian.Uint64(key[len(key)-8:])
+}
+
 // GetItemSize returns an upper bound on the bytes that an item with path occupies.
 func GetItemSize(path []byte) int {
 	return 1 + 8 + 8 + len(path) + itemSuffixSize + maxPackedSize
 }
 
-func stageItems(tx kv.Writer, stage *pb.IndexStage) ([]byte, error) {
+func stageItems(tx kv.Writer, entry kv.LogEntry, stage *pb.IndexStage) ([]byte, error) {
 	for _, file := range stage.Files {
 		if err := validateFile(file); err != nil {
 			return nil, err
 		}
 	}
+	mark := &pb.IndexPruneMark{ProjectId: stage.ProjectId, CollectionId: stage.CollectionId, LogIndex: entry.Index, TimeNs: entry.TimeNanos}
+	if err := kv.SetMessage(tx, makeKey(prefixPruneMark, stage.ProjectId, stage.CollectionId), mark); err != nil {
+		return nil, err
+	}
 	key := makeKey(prefixItem, stage.ProjectId, stage.CollectionId)
 	prefixSize := len(key)
 	setItem := func(path, value []byte) error {
-		key = binary.BigEndian.AppendUint64(append(append(key[:prefixSize], path...), 0), stage.StageId)
+		key = appendItemKey(key[:prefixSize], path, stage.StageId)
 		return tx.Set(key, value)
 	}
 	var value []byte

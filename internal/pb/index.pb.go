@@ -30,6 +30,7 @@ type IndexCommand struct {
 	//	*IndexCommand_ApplyChanges
 	//	*IndexCommand_ClearCollection
 	//	*IndexCommand_StageItems
+	//	*IndexCommand_PruneItems
 	Command       isIndexCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -108,6 +109,15 @@ func (x *IndexCommand) GetStageItems() *IndexStage {
 	return nil
 }
 
+func (x *IndexCommand) GetPruneItems() *IndexPruning {
+	if x != nil {
+		if x, ok := x.Command.(*IndexCommand_PruneItems); ok {
+			return x.PruneItems
+		}
+	}
+	return nil
+}
+
 type isIndexCommand_Command interface {
 	isIndexCommand_Command()
 }
@@ -130,6 +140,10 @@ type IndexCommand_StageItems struct {
 	StageItems *IndexStage `protobuf:"bytes,4,opt,name=stage_items,json=stageItems,proto3,oneof"`
 }
 
+type IndexCommand_PruneItems struct {
+	PruneItems *IndexPruning `protobuf:"bytes,5,opt,name=prune_items,json=pruneItems,proto3,oneof"`
+}
+
 func (*IndexCommand_BeginEpoch) isIndexCommand_Command() {}
 
 func (*IndexCommand_ApplyChanges) isIndexCommand_Command() {}
@@ -137,6 +151,8 @@ func (*IndexCommand_ApplyChanges) isIndexCommand_Command() {}
 func (*IndexCommand_ClearCollection) isIndexCommand_Command() {}
 
 func (*IndexCommand_StageItems) isIndexCommand_Command() {}
+
+func (*IndexCommand_PruneItems) isIndexCommand_Command() {}
 
 type IndexPublisherState struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -398,6 +414,7 @@ func (x *IndexRun) GetEnd() []byte {
 }
 
 // IndexStage creates items of a project, which stay invisible until access publishes the stage.
+// It also marks the items of the project and collection for pruning.
 type IndexStage struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	ProjectId    uint64                 `protobuf:"varint,1,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
@@ -521,6 +538,138 @@ func (x *IndexStageResult) GetRuns() []*IndexStageResult_Run {
 	return nil
 }
 
+// IndexPruneMark says that some items of a project and collection may have become invisible.
+type IndexPruneMark struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ProjectId    uint64                 `protobuf:"varint,1,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
+	CollectionId uint64                 `protobuf:"varint,2,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	// The entry that last set the mark.
+	LogIndex      uint64 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	TimeNs        int64  `protobuf:"varint,4,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexPruneMark) Reset() {
+	*x = IndexPruneMark{}
+	mi := &file_fedstore_v1_index_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexPruneMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexPruneMark) ProtoMessage() {}
+
+func (x *IndexPruneMark) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_index_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexPruneMark.ProtoReflect.Descriptor instead.
+func (*IndexPruneMark) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_index_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *IndexPruneMark) GetProjectId() uint64 {
+	if x != nil {
+		return x.ProjectId
+	}
+	return 0
+}
+
+func (x *IndexPruneMark) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *IndexPruneMark) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *IndexPruneMark) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+// IndexPruning deletes items that can never become visible again.
+type IndexPruning struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mark  *IndexPruneMark        `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	Items []*IndexPruning_Item   `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
+	// Also deletes the mark, unless it has been set again.
+	IsLast        bool `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexPruning) Reset() {
+	*x = IndexPruning{}
+	mi := &file_fedstore_v1_index_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexPruning) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexPruning) ProtoMessage() {}
+
+func (x *IndexPruning) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_index_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexPruning.ProtoReflect.Descriptor instead.
+func (*IndexPruning) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_index_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *IndexPruning) GetMark() *IndexPruneMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *IndexPruning) GetItems() []*IndexPruning_Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *IndexPruning) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
 type IndexStageResult_Run struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ItemCount uint64                 `protobuf:"varint,1,opt,name=item_count,json=itemCount,proto3" json:"item_count,omitempty"`
@@ -535,7 +684,7 @@ type IndexStageResult_Run struct {
 
 func (x *IndexStageResult_Run) Reset() {
 	*x = IndexStageResult_Run{}
-	mi := &file_fedstore_v1_index_proto_msgTypes[7]
+	mi := &file_fedstore_v1_index_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +696,7 @@ func (x *IndexStageResult_Run) String() string {
 func (*IndexStageResult_Run) ProtoMessage() {}
 
 func (x *IndexStageResult_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_index_proto_msgTypes[7]
+	mi := &file_fedstore_v1_index_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,18 +740,72 @@ func (x *IndexStageResult_Run) GetResumeStart() []byte {
 	return nil
 }
 
+type IndexPruning_Item struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	StageId       uint64                 `protobuf:"varint,2,opt,name=stage_id,json=stageId,proto3" json:"stage_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexPruning_Item) Reset() {
+	*x = IndexPruning_Item{}
+	mi := &file_fedstore_v1_index_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexPruning_Item) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexPruning_Item) ProtoMessage() {}
+
+func (x *IndexPruning_Item) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_index_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexPruning_Item.ProtoReflect.Descriptor instead.
+func (*IndexPruning_Item) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_index_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *IndexPruning_Item) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *IndexPruning_Item) GetStageId() uint64 {
+	if x != nil {
+		return x.StageId
+	}
+	return 0
+}
+
 var File_fedstore_v1_index_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/index.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\x86\x02\n" +
+	"\x17fedstore/v1/index.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xc4\x02\n" +
 	"\fIndexCommand\x12!\n" +
 	"\vbegin_epoch\x18\x01 \x01(\x04H\x00R\n" +
 	"beginEpoch\x12@\n" +
 	"\rapply_changes\x18\x02 \x01(\v2\x19.fedstore.v1.IndexChangesH\x00R\fapplyChanges\x12J\n" +
 	"\x10clear_collection\x18\x03 \x01(\v2\x1d.fedstore.v1.IndexIncarnationH\x00R\x0fclearCollection\x12:\n" +
 	"\vstage_items\x18\x04 \x01(\v2\x17.fedstore.v1.IndexStageH\x00R\n" +
-	"stageItemsB\t\n" +
+	"stageItems\x12<\n" +
+	"\vprune_items\x18\x05 \x01(\v2\x19.fedstore.v1.IndexPruningH\x00R\n" +
+	"pruneItemsB\t\n" +
 	"\acommand\"\x85\x01\n" +
 	"\x13IndexPublisherState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
@@ -638,7 +841,20 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\n" +
 	"file_count\x18\x02 \x01(\x04R\tfileCount\x12\x1c\n" +
 	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x12!\n" +
-	"\fresume_start\x18\x04 \x01(\fR\vresumeStartB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
+	"\fresume_start\x18\x04 \x01(\fR\vresumeStart\"\x8a\x01\n" +
+	"\x0eIndexPruneMark\x12\x1d\n" +
+	"\n" +
+	"project_id\x18\x01 \x01(\x04R\tprojectId\x12#\n" +
+	"\rcollection_id\x18\x02 \x01(\x04R\fcollectionId\x12\x1b\n" +
+	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x12\x17\n" +
+	"\atime_ns\x18\x04 \x01(\x03R\x06timeNs\"\xc5\x01\n" +
+	"\fIndexPruning\x12/\n" +
+	"\x04mark\x18\x01 \x01(\v2\x1b.fedstore.v1.IndexPruneMarkR\x04mark\x124\n" +
+	"\x05items\x18\x02 \x03(\v2\x1e.fedstore.v1.IndexPruning.ItemR\x05items\x12\x17\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\x1a5\n" +
+	"\x04Item\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x19\n" +
+	"\bstage_id\x18\x02 \x01(\x04R\astageIdB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_index_proto_rawDescOnce sync.Once
@@ -652,7 +868,7 @@ func file_fedstore_v1_index_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_index_proto_rawDescData
 }
 
-var file_fedstore_v1_index_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fedstore_v1_index_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fedstore_v1_index_proto_goTypes = []any{
 	(*IndexCommand)(nil),         // 0: fedstore.v1.IndexCommand
 	(*IndexPublisherState)(nil),  // 1: fedstore.v1.IndexPublisherState
@@ -661,21 +877,27 @@ var file_fedstore_v1_index_proto_goTypes = []any{
 	(*IndexRun)(nil),             // 4: fedstore.v1.IndexRun
 	(*IndexStage)(nil),           // 5: fedstore.v1.IndexStage
 	(*IndexStageResult)(nil),     // 6: fedstore.v1.IndexStageResult
-	(*IndexStageResult_Run)(nil), // 7: fedstore.v1.IndexStageResult.Run
-	(*FileVersion)(nil),          // 8: fedstore.v1.FileVersion
+	(*IndexPruneMark)(nil),       // 7: fedstore.v1.IndexPruneMark
+	(*IndexPruning)(nil),         // 8: fedstore.v1.IndexPruning
+	(*IndexStageResult_Run)(nil), // 9: fedstore.v1.IndexStageResult.Run
+	(*IndexPruning_Item)(nil),    // 10: fedstore.v1.IndexPruning.Item
+	(*FileVersion)(nil),          // 11: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_index_proto_depIdxs = []int32{
-	3, // 0: fedstore.v1.IndexCommand.apply_changes:type_name -> fedstore.v1.IndexChanges
-	2, // 1: fedstore.v1.IndexCommand.clear_collection:type_name -> fedstore.v1.IndexIncarnation
-	5, // 2: fedstore.v1.IndexCommand.stage_items:type_name -> fedstore.v1.IndexStage
-	4, // 3: fedstore.v1.IndexStage.runs:type_name -> fedstore.v1.IndexRun
-	8, // 4: fedstore.v1.IndexStage.files:type_name -> fedstore.v1.FileVersion
-	7, // 5: fedstore.v1.IndexStageResult.runs:type_name -> fedstore.v1.IndexStageResult.Run
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3,  // 0: fedstore.v1.IndexCommand.apply_changes:type_name -> fedstore.v1.IndexChanges
+	2,  // 1: fedstore.v1.IndexCommand.clear_collection:type_name -> fedstore.v1.IndexIncarnation
+	5,  // 2: fedstore.v1.IndexCommand.stage_items:type_name -> fedstore.v1.IndexStage
+	8,  // 3: fedstore.v1.IndexCommand.prune_items:type_name -> fedstore.v1.IndexPruning
+	4,  // 4: fedstore.v1.IndexStage.runs:type_name -> fedstore.v1.IndexRun
+	11, // 5: fedstore.v1.IndexStage.files:type_name -> fedstore.v1.FileVersion
+	9,  // 6: fedstore.v1.IndexStageResult.runs:type_name -> fedstore.v1.IndexStageResult.Run
+	7,  // 7: fedstore.v1.IndexPruning.mark:type_name -> fedstore.v1.IndexPruneMark
+	10, // 8: fedstore.v1.IndexPruning.items:type_name -> fedstore.v1.IndexPruning.Item
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_index_proto_init() }
@@ -689,6 +911,7 @@ func file_fedstore_v1_index_proto_init() {
 		(*IndexCommand_ApplyChanges)(nil),
 		(*IndexCommand_ClearCollection)(nil),
 		(*IndexCommand_StageItems)(nil),
+		(*IndexCommand_PruneItems)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -696,7 +919,7 @@ func file_fedstore_v1_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_index_proto_rawDesc), len(file_fedstore_v1_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

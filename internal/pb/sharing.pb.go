@@ -70,7 +70,7 @@ func (GrantRole) EnumDescriptor() ([]byte, []int) {
 // SharingCommand changes collections, projects or grants.
 type SharingCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// NAME@SITE of the authenticated user. Empty for expire_grants.
+	// NAME@SITE of the authenticated user. Empty for expire_grants and abandon_stages.
 	User string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	// The collection or project.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
@@ -88,6 +88,7 @@ type SharingCommand struct {
 	//	*SharingCommand_ExpireGrants
 	//	*SharingCommand_FreezeProject
 	//	*SharingCommand_TransferName
+	//	*SharingCommand_AbandonStages
 	Command       isSharingCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -241,6 +242,15 @@ func (x *SharingCommand) GetTransferName() string {
 	return ""
 }
 
+func (x *SharingCommand) GetAbandonStages() *AbandonedStages {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_AbandonStages); ok {
+			return x.AbandonStages
+		}
+	}
+	return nil
+}
+
 type isSharingCommand_Command interface {
 	isSharingCommand_Command()
 }
@@ -287,6 +297,10 @@ type SharingCommand_TransferName struct {
 	TransferName string `protobuf:"bytes,13,opt,name=transfer_name,json=transferName,proto3,oneof"`
 }
 
+type SharingCommand_AbandonStages struct {
+	AbandonStages *AbandonedStages `protobuf:"bytes,14,opt,name=abandon_stages,json=abandonStages,proto3,oneof"`
+}
+
 func (*SharingCommand_RegisterCollection) isSharingCommand_Command() {}
 
 func (*SharingCommand_UnpublishCollection) isSharingCommand_Command() {}
@@ -306,6 +320,8 @@ func (*SharingCommand_ExpireGrants) isSharingCommand_Command() {}
 func (*SharingCommand_FreezeProject) isSharingCommand_Command() {}
 
 func (*SharingCommand_TransferName) isSharingCommand_Command() {}
+
+func (*SharingCommand_AbandonStages) isSharingCommand_Command() {}
 
 // SharingResult is the result of a SharingCommand. project omits its grants.
 type SharingResult struct {
@@ -592,6 +608,59 @@ func (x *ProjectStage) GetOmittedPathCount() uint64 {
 	return 0
 }
 
+// AbandonedStages can no longer be published, so their items may be deleted.
+type AbandonedStages struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ProjectId     uint64                 `protobuf:"varint,1,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
+	StageIds      []uint64               `protobuf:"varint,2,rep,packed,name=stage_ids,json=stageIds,proto3" json:"stage_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonedStages) Reset() {
+	*x = AbandonedStages{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonedStages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonedStages) ProtoMessage() {}
+
+func (x *AbandonedStages) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonedStages.ProtoReflect.Descriptor instead.
+func (*AbandonedStages) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AbandonedStages) GetProjectId() uint64 {
+	if x != nil {
+		return x.ProjectId
+	}
+	return 0
+}
+
+func (x *AbandonedStages) GetStageIds() []uint64 {
+	if x != nil {
+		return x.StageIds
+	}
+	return nil
+}
+
 type ProjectRemoval struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Paths         []*ProjectPath         `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
@@ -601,7 +670,7 @@ type ProjectRemoval struct {
 
 func (x *ProjectRemoval) Reset() {
 	*x = ProjectRemoval{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[5]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +682,7 @@ func (x *ProjectRemoval) String() string {
 func (*ProjectRemoval) ProtoMessage() {}
 
 func (x *ProjectRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[5]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +695,7 @@ func (x *ProjectRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectRemoval.ProtoReflect.Descriptor instead.
 func (*ProjectRemoval) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProjectRemoval) GetPaths() []*ProjectPath {
@@ -647,7 +716,7 @@ type ProjectItemChange struct {
 
 func (x *ProjectItemChange) Reset() {
 	*x = ProjectItemChange{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +728,7 @@ func (x *ProjectItemChange) String() string {
 func (*ProjectItemChange) ProtoMessage() {}
 
 func (x *ProjectItemChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +741,7 @@ func (x *ProjectItemChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectItemChange.ProtoReflect.Descriptor instead.
 func (*ProjectItemChange) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProjectItemChange) GetStageId() uint64 {
@@ -712,7 +781,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +793,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +806,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Collection) GetId() uint64 {
@@ -836,7 +905,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +917,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +930,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Grant) GetUser() string {
@@ -908,7 +977,7 @@ type Project struct {
 
 func (x *Project) Reset() {
 	*x = Project{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +989,7 @@ func (x *Project) String() string {
 func (*Project) ProtoMessage() {}
 
 func (x *Project) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1002,7 @@ func (x *Project) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Project.ProtoReflect.Descriptor instead.
 func (*Project) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Project) GetId() uint64 {
@@ -1016,7 +1085,7 @@ type ProjectItemChange_Removal struct {
 
 func (x *ProjectItemChange_Removal) Reset() {
 	*x = ProjectItemChange_Removal{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1097,7 @@ func (x *ProjectItemChange_Removal) String() string {
 func (*ProjectItemChange_Removal) ProtoMessage() {}
 
 func (x *ProjectItemChange_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1110,7 @@ func (x *ProjectItemChange_Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectItemChange_Removal.ProtoReflect.Descriptor instead.
 func (*ProjectItemChange_Removal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{6, 0}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *ProjectItemChange_Removal) GetCollectionId() uint64 {
@@ -1062,7 +1131,7 @@ var File_fedstore_v1_sharing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xba\x05\n" +
+	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\x81\x06\n" +
 	"\x0eSharingCommand\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1077,7 +1146,8 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	" \x01(\tH\x00R\vrevokeGrant\x129\n" +
 	"\rexpire_grants\x18\v \x01(\v2\x12.fedstore.v1.EmptyH\x00R\fexpireGrants\x12;\n" +
 	"\x0efreeze_project\x18\f \x01(\v2\x12.fedstore.v1.EmptyH\x00R\rfreezeProject\x12%\n" +
-	"\rtransfer_name\x18\r \x01(\tH\x00R\ftransferNameB\t\n" +
+	"\rtransfer_name\x18\r \x01(\tH\x00R\ftransferName\x12E\n" +
+	"\x0eabandon_stages\x18\x0e \x01(\v2\x1c.fedstore.v1.AbandonedStagesH\x00R\rabandonStagesB\t\n" +
 	"\acommand\"\xb1\x01\n" +
 	"\rSharingResult\x127\n" +
 	"\n" +
@@ -1107,7 +1177,11 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
 	"file_count\x18\x04 \x01(\x04R\tfileCount\x12\x14\n" +
 	"\x05paths\x18\x05 \x03(\fR\x05paths\x12,\n" +
-	"\x12omitted_path_count\x18\x06 \x01(\x04R\x10omittedPathCount\"@\n" +
+	"\x12omitted_path_count\x18\x06 \x01(\x04R\x10omittedPathCount\"M\n" +
+	"\x0fAbandonedStages\x12\x1d\n" +
+	"\n" +
+	"project_id\x18\x01 \x01(\x04R\tprojectId\x12\x1b\n" +
+	"\tstage_ids\x18\x02 \x03(\x04R\bstageIds\"@\n" +
 	"\x0eProjectRemoval\x12.\n" +
 	"\x05paths\x18\x01 \x03(\v2\x18.fedstore.v1.ProjectPathR\x05paths\"\xb6\x01\n" +
 	"\x11ProjectItemChange\x12\x19\n" +
@@ -1167,7 +1241,7 @@ func file_fedstore_v1_sharing_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_sharing_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_sharing_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fedstore_v1_sharing_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fedstore_v1_sharing_proto_goTypes = []any{
 	(GrantRole)(0),                    // 0: fedstore.v1.GrantRole
 	(*SharingCommand)(nil),            // 1: fedstore.v1.SharingCommand
@@ -1175,37 +1249,39 @@ var file_fedstore_v1_sharing_proto_goTypes = []any{
 	(*CollectionOptions)(nil),         // 3: fedstore.v1.CollectionOptions
 	(*ProjectPath)(nil),               // 4: fedstore.v1.ProjectPath
 	(*ProjectStage)(nil),              // 5: fedstore.v1.ProjectStage
-	(*ProjectRemoval)(nil),            // 6: fedstore.v1.ProjectRemoval
-	(*ProjectItemChange)(nil),         // 7: fedstore.v1.ProjectItemChange
-	(*Collection)(nil),                // 8: fedstore.v1.Collection
-	(*Grant)(nil),                     // 9: fedstore.v1.Grant
-	(*Project)(nil),                   // 10: fedstore.v1.Project
-	(*ProjectItemChange_Removal)(nil), // 11: fedstore.v1.ProjectItemChange.Removal
-	(*Empty)(nil),                     // 12: fedstore.v1.Empty
-	(*Position)(nil),                  // 13: fedstore.v1.Position
+	(*AbandonedStages)(nil),           // 6: fedstore.v1.AbandonedStages
+	(*ProjectRemoval)(nil),            // 7: fedstore.v1.ProjectRemoval
+	(*ProjectItemChange)(nil),         // 8: fedstore.v1.ProjectItemChange
+	(*Collection)(nil),                // 9: fedstore.v1.Collection
+	(*Grant)(nil),                     // 10: fedstore.v1.Grant
+	(*Project)(nil),                   // 11: fedstore.v1.Project
+	(*ProjectItemChange_Removal)(nil), // 12: fedstore.v1.ProjectItemChange.Removal
+	(*Empty)(nil),                     // 13: fedstore.v1.Empty
+	(*Position)(nil),                  // 14: fedstore.v1.Position
 }
 var file_fedstore_v1_sharing_proto_depIdxs = []int32{
 	3,  // 0: fedstore.v1.SharingCommand.register_collection:type_name -> fedstore.v1.CollectionOptions
-	12, // 1: fedstore.v1.SharingCommand.unpublish_collection:type_name -> fedstore.v1.Empty
-	12, // 2: fedstore.v1.SharingCommand.create_project:type_name -> fedstore.v1.Empty
+	13, // 1: fedstore.v1.SharingCommand.unpublish_collection:type_name -> fedstore.v1.Empty
+	13, // 2: fedstore.v1.SharingCommand.create_project:type_name -> fedstore.v1.Empty
 	5,  // 3: fedstore.v1.SharingCommand.publish_stage:type_name -> fedstore.v1.ProjectStage
-	6,  // 4: fedstore.v1.SharingCommand.remove_items:type_name -> fedstore.v1.ProjectRemoval
-	9,  // 5: fedstore.v1.SharingCommand.add_grant:type_name -> fedstore.v1.Grant
-	12, // 6: fedstore.v1.SharingCommand.expire_grants:type_name -> fedstore.v1.Empty
-	12, // 7: fedstore.v1.SharingCommand.freeze_project:type_name -> fedstore.v1.Empty
-	8,  // 8: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
-	10, // 9: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
-	13, // 10: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
-	4,  // 11: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
-	11, // 12: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
-	0,  // 13: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
-	9,  // 14: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
-	13, // 15: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	7,  // 4: fedstore.v1.SharingCommand.remove_items:type_name -> fedstore.v1.ProjectRemoval
+	10, // 5: fedstore.v1.SharingCommand.add_grant:type_name -> fedstore.v1.Grant
+	13, // 6: fedstore.v1.SharingCommand.expire_grants:type_name -> fedstore.v1.Empty
+	13, // 7: fedstore.v1.SharingCommand.freeze_project:type_name -> fedstore.v1.Empty
+	6,  // 8: fedstore.v1.SharingCommand.abandon_stages:type_name -> fedstore.v1.AbandonedStages
+	9,  // 9: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
+	11, // 10: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
+	14, // 11: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
+	4,  // 12: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
+	12, // 13: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	0,  // 14: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
+	10, // 15: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
+	14, // 16: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_sharing_proto_init() }
@@ -1225,6 +1301,7 @@ func file_fedstore_v1_sharing_proto_init() {
 		(*SharingCommand_ExpireGrants)(nil),
 		(*SharingCommand_FreezeProject)(nil),
 		(*SharingCommand_TransferName)(nil),
+		(*SharingCommand_AbandonStages)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1232,7 +1309,7 @@ func file_fedstore_v1_sharing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_sharing_proto_rawDesc), len(file_fedstore_v1_sharing_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

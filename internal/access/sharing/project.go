@@ -72,6 +72,11 @@ func (m *mutation) publishStage(stage *pb.ProjectStage) (*pb.SharingResult, erro
 	if err := CheckReadVersion(project, m.command.ReadVersion); err != nil {
 		return nil, err
 	}
+	if _, isAbandoned, err := m.tx.Get(makeKey(tableAbandoned, project.Id, stage.Id)); err != nil {
+		return nil, err
+	} else if isAbandoned {
+		return nil, errcode.New(errcode.Conflict, "the addition to project %q stalled and was abandoned: run it again", project.Name)
+	}
 	for _, id := range stage.CollectionIds {
 		collection, err := GetCollection(m.tx, id)
 		if err != nil {
@@ -96,6 +101,16 @@ func (m *mutation) publishStage(stage *pb.ProjectStage) (*pb.SharingResult, erro
 	result, err := m.saveProject(project, &pb.AuditRecord{Action: "add", Paths: stage.Paths, OmittedPathCount: stage.OmittedPathCount})
 	result.FileCount = stage.FileCount
 	return result, err
+}
+
+// abandonStages prevents the publication of stages. It does not affect a published one.
+func (m *mutation) abandonStages(stages *pb.AbandonedStages) error {
+	for _, stageID := range stages.StageIds {
+		if err := m.tx.Set(makeKey(tableAbandoned, stages.ProjectId, stageID), nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // MergePosition returns positions with the index of position's group raised to at least its own.

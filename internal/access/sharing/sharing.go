@@ -32,6 +32,7 @@ const (
 	tableName       = 'n' // name -> ID
 	tableProject    = 'p' // project ID -> Project, without grants
 	tableUser       = 'u' // user, 0x00, name -> empty
+	tableAbandoned  = 'x' // project ID, stage ID -> empty
 )
 
 func makeKey(table byte, ids ...uint64) []byte {
@@ -69,6 +70,9 @@ func Apply(tx kv.Writer, entry kv.LogEntry, command *pb.SharingCommand) ([]byte,
 func (m *mutation) applyCommand() (*pb.SharingResult, error) {
 	if m.command.GetExpireGrants() != nil {
 		return &pb.SharingResult{}, m.expireGrants()
+	}
+	if stages := m.command.GetAbandonStages(); stages != nil {
+		return &pb.SharingResult{}, m.abandonStages(stages)
 	}
 	if err := names.ValidateName(m.command.GetName()); err != nil {
 		return nil, err

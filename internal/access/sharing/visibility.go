@@ -2,6 +2,7 @@ package sharing
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/fedstore/fedstore/internal/kv"
 	"github.com/fedstore/fedstore/internal/names"
@@ -17,6 +18,9 @@ type Visibility struct {
 	removalVersions map[uint64]map[string]uint64
 	recordCount     int
 }
+
+// LatestVersion makes LoadVisibility use the latest version that its reader has.
+const LatestVersion = math.MaxUint64 - 1
 
 // LoadVisibility returns the visibility of a version of a project, which reader must have reached.
 func LoadVisibility(reader kv.Reader, projectID, version uint64) (*Visibility, error) {
@@ -63,6 +67,9 @@ func (v *Visibility) GetRemovalVersion(collectionID uint64, path []byte) uint64 
 	}
 	return latest
 }
+
+// IsPublished reports whether the stage with stageID has been published.
+func (v *Visibility) IsPublished(stageID uint64) bool { return v.stageVersions[stageID] != 0 }
 
 // IgnoreRemovals returns the visibility that the project would have if nothing had been removed.
 func (v *Visibility) IgnoreRemovals() *Visibility { return &Visibility{stageVersions: v.stageVersions} }

@@ -12,19 +12,14 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fedstore/fedstore/internal/access/sharing"
 	"github.com/fedstore/fedstore/internal/audit"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/node"
 	"github.com/fedstore/fedstore/internal/pb"
 )
-
-// maintenanceInterval is how often the access leader looks for expired grants.
-const maintenanceInterval = time.Second
 
 type server struct {
 	pb.UnimplementedCatalogServer
@@ -40,8 +35,13 @@ type server struct {
 	missedIndexes []atomic.Uint64
 }
 
-// New registers the services on runtime.Server. The returned service expires grants.
+// New registers the services on runtime.Server. The returned service expires grants and prunes
+// project items.
 func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
+	return registerServer(runtime, replica).runMaintenance, nil
+}
+
+func registerServer(runtime *node.Runtime, replica *consensus.Node) *server {
 	s := &server{
 		runtime:       runtime,
 		replica:       replica,
@@ -51,37 +51,7 @@ func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
 	}
 	pb.RegisterCatalogServer(runtime.Server, s)
 	pb.RegisterPublishingServer(runtime.Server, s)
-	return s.runMaintenance, nil
-}
-
-func (s *server) runMaintenance(ctx context.Context) error {
-	defer s.auditLog.Close()
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
-		if !s.replica.IsLeader(consensus.AccessGroup) {
-			continue
-		}
-		if err := s.expireGrants(ctx); err != nil && ctx.Err() == nil {
-			s.runtime.Logger.Warn("cannot expire grants", "error", err)
-		}
-	}
-}
-
-func (s *server) expireGrants(ctx context.Context) error {
-	expired, err := sharing.HasExpiredGrant(s.replica.GetReader(consensus.AccessGroup), time.Now().UnixNano())
-	if !expired {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, maxConsensusWait)
-	defer cancel()
-	_, _, err = s.proposeSharing(ctx, nil, &pb.SharingCommand{Command: &pb.SharingCommand_ExpireGrants{ExpireGrants: &pb.Empty{}}})
-	return err
+	return s
 }
 
 // retryableRequest is a mutation whose retries carry the same request ID.
@@ -127,4 +97,12 @@ func (s *server) proposeSharing(ctx context.Context, message retryableRequest, c
 func newIndexProposal(shard uint32, command *pb.IndexCommand) (consensus.Proposal, error) {
 	encoded, err := proto.Marshal(command)
 	return consensus.Proposal{Group: consensus.GetIndexGroup(shard), Command: encoded}, err
+}
+
+func (s *server) proposeIndex(ctx context.Context, shard uint32, command *pb.IndexCommand) error {
+	proposal, err := newIndexProposal(shard, command)
+	if err == nil {
+		_, err = s.replica.Propose(ctx, proposal)
+	}
+	return err
 }

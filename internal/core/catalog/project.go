@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 
 	"github.com/fedstore/fedstore/internal/access/sharing"
 	"github.com/fedstore/fedstore/internal/consensus"
@@ -101,6 +102,9 @@ func (r *request) removeItems(ctx context.Context, message *pb.ProjectRequest) (
 		return nil, err
 	}
 	for _, collection := range collections {
+		if slices.ContainsFunc(selectors, func(selected *selector) bool { return selected.collectionName == collection.Name }) {
+			r.markForPruning(project, collection)
+		}
 		for _, selected := range selectors {
 			if selected.collectionName != collection.Name {
 				continue
@@ -183,9 +187,5 @@ func (s *server) UnpublishCollection(ctx context.Context, message *pb.ChangeName
 // clearCollection deletes the entries of the collection's earlier incarnations.
 func (s *server) clearCollection(ctx context.Context, collection *pb.Collection) error {
 	target := &pb.IndexIncarnation{CollectionId: collection.Id, Incarnation: collection.Incarnation}
-	proposal, err := newIndexProposal(collection.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_ClearCollection{ClearCollection: target}})
-	if err == nil {
-		_, err = s.replica.Propose(ctx, proposal)
-	}
-	return err
+	return s.proposeIndex(ctx, collection.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_ClearCollection{ClearCollection: target}})
 }
