@@ -1,0 +1,235 @@
+package fetch
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/content"
+	"github.com/fedstore/fedstore/internal/content/contenttest"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/keyclient"
+	"github.com/fedstore/fedstore/internal/names"
+	"github.com/fedstore/fedstore/internal/origin"
+	"github.com/fedstore/fedstore/internal/pack"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/stripereader/stripetest"
+)
+
+var (
+	errRefused = errcode.New(errcode.Unavailable, "connection refused")
+	errRevoked = errcode.New(errcode.Denied, "access revoked")
+)
+
+// fakeFederation serves real origin responses and real encrypted stripes from memory. Collection 1
+// is at site "origin", and collection 2 at site "other", whose agent never fails.
+type fakeFederation struct {
+	source contenttest.Source
+	// entries are in path order.
+	entries []*pb.Entry
+	// data holds the indexed content by path, and served what the agent reads.
+	data, served map[string][]byte
+	stripes      map[uint64]*stripetest.Stripe
+	seed         pack.Seed
+	refusesSeeds bool
+	// wrapOrigin, if set, replaces the response of the agent at "origin".
+	wrapOrigin func(ctx context.Context, response []byte) (io.Reader, error)
+	// authorize, if set, is called for each request, with the file of a fragment read.
+	authorize func(call string, file *pb.FileVersion) error
+
+	mutex      sync.Mutex
+	callCounts map[string]int
+}
+
+func newFakeFederation() *fakeFederation {
+	return &fakeFederation{
+		data: map[string][]byte{}, served: map[string][]byte{}, stripes: map[uint64]*stripetest.Stripe{},
+		seed: pack.NewSeed(), callCounts: map[string]int{},
+	}
+}
+
+// addFile must be called in path order.
+func (f *fakeFederation) addFile(collectionID uint64, path string, size int) *pb.Entry {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8(content.Sum([]byte(path))).Read(data)
+	f.data[path], f.served[path] = data, bytes.Clone(data)
+	version := f.source.AddFile(collectionID, path, f.served[path])
+	version.Mode = 0o644
+	f.entries = append(f.entries, &pb.Entry{Path: []byte(path), File: version})
+	return f.entries[len(f.entries)-1]
+}
+
+func newCapsule(file *pb.FileVersion, extent *pb.Extent) []byte {
+	hash := content.Sum(pack.AppendFileLabel(nil, file, extent))
+	return bytes.Repeat(hash[:], pack.CapsuleSize)[:pack.CapsuleSize]
+}
+
+// protect packs all entries so far into stripes of about stripeSize bytes.
+func (f *fakeFederation) protect(t *testing.T, stripeSize int) {
+	var payload []byte
+	stripeID := uint64(1)
+	flush := func() {
+		if len(payload) > 0 {
+			f.stripes[stripeID] = stripetest.Encode(stripeID, &pb.Layout{DataGroupCount: 4, DataFragmentCount: 2}, payload)
+			payload, stripeID = nil, stripeID+1
+		}
+	}
+	for _, entry := range f.entries {
+		version := entry.GetFile()
+		reader, err := f.source.OpenFile(t.Context(), version)
+		require.NoError(t, err)
+		for nextBlock, blockCount := uint64(0), content.GetBlockCount(version.GetSize()); nextBlock < blockCount; {
+			extent := &pb.Extent{
+				StripeId: stripeID, Offset: uint64(len(payload)), FirstBlock: nextBlock,
+				BlockCount: min(blockCount-nextBlock, uint64((stripeSize-len(payload))/content.BlockSize+1)),
+			}
+			entry.Extents, payload = append(entry.Extents, extent), append(payload, newCapsule(version, extent)...)
+			cipher := pack.NewCipher(pack.DeriveKey(f.seed, version, extent), extent)
+			for range extent.GetBlockCount() {
+				frame := make([]byte, content.GetFrameSize(version.GetSize(), nextBlock))
+				require.NoError(t, reader.ReadFrame(nextBlock, frame))
+				payload, nextBlock = cipher.SealFrame(payload, frame, nextBlock), nextBlock+1
+			}
+			if len(payload) >= stripeSize {
+				flush()
+			}
+		}
+		require.NoError(t, reader.Close())
+	}
+	flush()
+}
+
+func (f *fakeFederation) setFault(fault stripetest.Fault, groupIndexes ...int) {
+	for _, stripe := range f.stripes {
+		stripe.SetFault(fault, groupIndexes...)
+	}
+}
+
+func (f *fakeFederation) getFragmentSizes() (requestedSize, payloadSize int64) {
+	for _, stripe := range f.stripes {
+		requestedSize, payloadSize = requestedSize+stripe.RequestedSize.Load(), payloadSize+int64(stripe.Manifest.GetPayloadSize())
+	}
+	return requestedSize, payloadSize
+}
+
+// beginCall counts and authorizes a call.
+func (f *fakeFederation) beginCall(call string, file *pb.FileVersion) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.callCounts[call]++; f.authorize == nil {
+		return nil
+	}
+	return f.authorize(call, file)
+}
+
+type fakePageStream struct {
+	federation *fakeFederation
+	entries    []*pb.Entry
+}
+
+func (s *fakePageStream) Recv() (*pb.FetchPage, error) {
+	if err := s.federation.beginCall("page", nil); err != nil {
+		return nil, err
+	}
+	if len(s.entries) == 0 {
+		return nil, io.EOF
+	}
+	page := &pb.FetchPage{
+		Entries:     s.entries[:min(len(s.entries), 100)],
+		Collections: []*pb.Collection{{Id: 1, AgentSite: "origin", AgentName: "agent"}, {Id: 2, AgentSite: "other", AgentName: "agent"}},
+	}
+	for _, stripe := range s.federation.stripes {
+		page.Stripes = append(page.Stripes, stripe.Manifest)
+	}
+	s.entries = s.entries[len(page.Entries):]
+	return page, nil
+}
+
+func (f *fakeFederation) ResolveFetch(_ context.Context, request *pb.ResolveFetchRequest) (PageStream, error) {
+	err := f.beginCall("resolve", nil)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return &fakePageStream{federation: f, entries: slices.DeleteFunc(slices.Clone(f.entries), func(entry *pb.Entry) bool {
+		return !names.IsWithin(entry.GetPath(), request.GetPath()) || bytes.Compare(entry.GetPath(), request.GetStartAfter()) <= 0
+	})}, err
+}
+
+func (*fakeFederation) IsSiteDown(string) bool { return false }
+
+func (f *fakeFederation) OpenOrigin(ctx context.Context, collection *pb.Collection, _ int, request *pb.ReadOriginRequest) (io.ReadCloser, error) {
+	if err := f.beginCall("origin", nil); err != nil {
+		return nil, err
+	}
+	var response bytes.Buffer
+	if err := origin.WriteResponse(ctx, &response, request, &f.source, nil); err != nil {
+		return nil, err
+	}
+	if f.wrapOrigin == nil || collection.GetAgentSite() != "origin" {
+		return io.NopCloser(&response), nil
+	}
+	body, err := f.wrapOrigin(ctx, response.Bytes())
+	return io.NopCloser(body), err
+}
+
+type silentReader struct{ ctx context.Context }
+
+func (r silentReader) Read([]byte) (int, error) {
+	<-r.ctx.Done()
+	return 0, r.ctx.Err()
+}
+
+// originFaults are values of wrapOrigin.
+var originFaults = map[string]func(context.Context, []byte) (io.Reader, error){
+	"dead":   func(context.Context, []byte) (io.Reader, error) { return nil, errRefused },
+	"silent": func(ctx context.Context, _ []byte) (io.Reader, error) { return silentReader{ctx}, nil },
+	"dead in mid-response": func(_ context.Context, response []byte) (io.Reader, error) {
+		return io.MultiReader(bytes.NewReader(response[:len(response)/2]), iotest.ErrReader(errRefused)), nil
+	},
+	"silent in mid-response": func(ctx context.Context, response []byte) (io.Reader, error) {
+		return io.MultiReader(bytes.NewReader(response[:len(response)/2]), silentReader{ctx}), nil
+	},
+	"wrong bytes": func(_ context.Context, response []byte) (io.Reader, error) {
+		response[len(response)/2]++
+		return bytes.NewReader(response), nil
+	},
+}
+
+func (f *fakeFederation) OpenGroup(ctx context.Context, _ *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error) {
+	if err := f.beginCall("group", request.GetFile()); err != nil {
+		return nil, err
+	}
+	return f.stripes[request.GetStripeId()].Open(ctx, int(request.GetGroupIndex()), request.GetRanges())
+}
+
+func (f *fakeFederation) GetPackSeeds(_ context.Context, _ *pb.KeyEpoch, _ string, stripeIDs []uint64) (map[uint64]pack.Seed, error) {
+	if err := f.beginCall("seeds", nil); err != nil || f.refusesSeeds {
+		return nil, err
+	}
+	seeds := map[uint64]pack.Seed{}
+	for _, stripeID := range stripeIDs {
+		seeds[stripeID] = f.seed
+	}
+	return seeds, nil
+}
+
+func (f *fakeFederation) GetFileKeys(_ context.Context, _ *pb.KeyEpoch, _ string, capsules []keyclient.FileCapsule) ([]keyclient.KeyResult, error) {
+	if err := f.beginCall("keys", nil); err != nil {
+		return nil, err
+	}
+	results := make([]keyclient.KeyResult, len(capsules))
+	for i, capsule := range capsules {
+		if bytes.Equal(capsule.Capsule, newCapsule(capsule.File, capsule.Extent)) {
+			results[i].Key = pack.DeriveKey(f.seed, capsule.File, capsule.Extent)
+		} else {
+			results[i].Err = errcode.New(errcode.Corrupt, "damaged capsule")
+		}
+	}
+	return results, nil
+}

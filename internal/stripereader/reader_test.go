@@ -1,0 +1,212 @@
+package stripereader
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/stripereader/stripetest"
+)
+
+// The tests run in synctest bubbles, so that hedging does not depend on the machine's load.
+
+var defaultLayout = &pb.Layout{DataGroupCount: 8, DataFragmentCount: 8}
+
+func newPayload(size int) []byte {
+	payload := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(payload)
+	return payload
+}
+
+// coverPayload divides size bytes into ranges that are not aligned with cells.
+func coverPayload(size int) []Range {
+	const rangeSize = 256<<10 + 433
+	var ranges []Range
+	for offset := 0; offset < size; offset += rangeSize {
+		ranges = append(ranges, Range{Offset: uint64(offset), Size: min(rangeSize, size-offset)})
+	}
+	return ranges
+}
+
+// readRanges authenticates by comparison with payload, and returns how often each range was accepted.
+func readRanges(reader *Reader, stripe *stripetest.Stripe, payload []byte, ranges []Range) ([]int32, error) {
+	counts := make([]int32, len(ranges))
+	err := reader.Read(context.Background(), Request{
+		Stripe: stripe.Manifest, Ranges: ranges, Open: stripe.Open, SilenceTimeout: 10 * time.Second,
+		Visit: func(batch *Batch) error {
+			for _, rangeIndex := range batch.Indexes {
+				if bytes.Equal(batch.GetData(rangeIndex), payload[ranges[rangeIndex].Offset:ranges[rangeIndex].getEnd()]) {
+					atomic.AddInt32(&counts[rangeIndex], 1)
+				} else {
+					batch.Reject(rangeIndex)
+				}
+			}
+			return nil
+		},
+	})
+	return counts, err
+}
+
+func requireAllRead(t require.TestingT, reader *Reader, stripe *stripetest.Stripe, payload []byte, ranges []Range) {
+	counts, err := readRanges(reader, stripe, payload, ranges)
+	require.NoError(t, err)
+	for rangeIndex, count := range counts {
+		require.EqualValues(t, 1, count, "range %d", rangeIndex)
+	}
+}
+
+func TestSpanSetMatchesBitmap(t *testing.T) {
+	const unit = maxGapSize + 1
+	drawSet := func(t *rapid.T, label string) (spanSet, uint16) {
+		var set spanSet
+		bitmap := rapid.Uint16().Draw(t, label)
+		for bit := range uint64(16) {
+			if bitmap>>bit&1 == 1 {
+				set = set.add(span{bit * unit, (bit + 1) * unit})
+			}
+		}
+		return set, bitmap
+	}
+	toBitmap := func(set spanSet) (bitmap uint16) {
+		for _, next := range set {
+			bitmap |= uint16(1<<(next.end/unit) - 1<<(next.start/unit))
+		}
+		return bitmap
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		left, leftBitmap := drawSet(t, "left")
+		right, rightBitmap := drawSet(t, "right")
+		require.Equal(t, leftBitmap|rightBitmap, toBitmap(left.unite(right)))
+		require.Equal(t, leftBitmap&^rightBitmap, toBitmap(left.subtract(right)))
+	})
+}
+
+func TestAnyTwoFaultsAreDecodedAround(t *testing.T) {
+	payloads := newPayload(3 << 20)
+	rapid.Check(t, func(t *rapid.T) {
+		layout := &pb.Layout{DataGroupCount: rapid.Uint32Range(2, 8).Draw(t, "k"), DataFragmentCount: rapid.Uint32Range(1, 8).Draw(t, "r")}
+		payload := payloads[:rapid.IntRange(1, len(payloads)).Draw(t, "payloadSize")]
+		stripe := stripetest.Encode(1, layout, payload)
+		for range 2 {
+			stripe.SetFault(stripetest.Fault(rapid.IntRange(0, int(stripetest.Corrupt)).Draw(t, "fault")), rapid.IntRange(0, len(stripe.Groups)-1).Draw(t, "group"))
+		}
+		var ranges []Range
+		for offset := 0; len(ranges) < 40; {
+			offset += rapid.IntRange(0, 200_000).Draw(t, "gap")
+			if offset >= len(payload) {
+				break
+			}
+			size := min(rapid.IntRange(1, 300_000).Draw(t, "size"), len(payload)-offset)
+			ranges, offset = append(ranges, Range{Offset: uint64(offset), Size: size}), offset+size
+		}
+		rapid.SyncTest(t, func(t *rapid.T) { requireAllRead(t, New(), stripe, payload, ranges) })
+	})
+}
+
+func TestWholeStripeCostsItsSizeWithEveryPairOfSitesDead(t *testing.T) {
+	// The payload has two chunks, and a range that lies in both.
+	payload := newPayload(maxChunkSize + 1<<20)
+	stripe := stripetest.Encode(1, defaultLayout, payload)
+	for first := range stripe.Groups {
+		for second := range first + 1 {
+			stripe.RequestedSize.Store(0)
+			stripe.SetFault(stripetest.Dead, first, second)
+			synctest.Test(t, func(t *testing.T) { requireAllRead(t, New(), stripe, payload, coverPayload(len(payload))) })
+			require.EqualValues(t, len(payload), stripe.RequestedSize.Load(), "groups %d and %d", first, second)
+			stripe.SetFault(stripetest.Healthy, first, second)
+		}
+	}
+}
+
+func TestManySmallRangesSpanChunks(t *testing.T) {
+	payload := newPayload(2 << 20)
+	stripe := stripetest.Encode(1, &pb.Layout{DataGroupCount: 2, DataFragmentCount: 1}, payload)
+	stripe.SetFault(stripetest.Corrupt, 0)
+	var ranges []Range
+	for offset := 0; offset+331 <= len(payload); offset += 331 {
+		ranges = append(ranges, Range{Offset: uint64(offset), Size: 331})
+	}
+	synctest.Test(t, func(t *testing.T) { requireAllRead(t, New(), stripe, payload, ranges) })
+}
+
+func TestSmallRangeReadsOnlyItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		payload, ranges := newPayload(8<<20), []Range{{Offset: 4<<20 + 100, Size: 4096}}
+		stripe := stripetest.Encode(1, defaultLayout, payload)
+		stripe.SetFault(stripetest.Dead, 3, 4)
+		requireAllRead(t, New(), stripe, payload, ranges)
+		require.EqualValues(t, 4096, stripe.RequestedSize.Swap(0))
+
+		stripe.SetFault(stripetest.Healthy, 3)
+		stripe.SetFault(stripetest.Dead, 0)
+		requireAllRead(t, New(), stripe, payload, ranges)
+		require.EqualValues(t, 8*4096, stripe.RequestedSize.Load())
+	})
+}
+
+func TestSlowAndSilentStoresDelayOnlyTheFirstRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		payload, reader := newPayload(4<<20), New()
+		stripe := stripetest.Encode(1, defaultLayout, payload)
+		stripe.SetFault(stripetest.Slow, 1)
+		stripe.SetFault(stripetest.Silent, 5)
+		start := time.Now()
+		requireAllRead(t, reader, stripe, payload, coverPayload(len(payload)))
+		require.Less(t, time.Since(start), time.Second)
+		start = time.Now()
+		requireAllRead(t, reader, stripe, payload, coverPayload(len(payload)))
+		require.Zero(t, time.Since(start))
+	})
+}
+
+func TestBeyondToleranceDeliversWhatSurvives(t *testing.T) {
+	payload := newPayload(4 << 20)
+	const sliceSize = 512 << 10
+	ranges := []Range{{Offset: 10, Size: 100}, {Offset: 3*sliceSize - 50, Size: 100}, {Offset: 5 * sliceSize, Size: 100}}
+	for fault, expected := range map[stripetest.Fault]errcode.Code{
+		stripetest.Dead: errcode.Unavailable, stripetest.Silent: errcode.Unavailable,
+		stripetest.Corrupt: errcode.Corrupt, stripetest.Denying: errcode.Denied,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			stripe := stripetest.Encode(1, defaultLayout, payload)
+			stripe.SetFault(fault, 0, 1, 2)
+			counts, err := readRanges(New(), stripe, payload, ranges)
+			require.Equal(t, expected, errcode.Get(err), "%v", err)
+			require.Equal(t, []int32{0, 0, 1}, counts)
+		})
+	}
+}
+
+func TestVisitErrorEndsTheReadAndFreesTheBounds(t *testing.T) {
+	payload, reader, expected := newPayload(maxChunkSize+1<<20), New(), errors.New("disk full")
+	stripe := stripetest.Encode(1, defaultLayout, payload)
+	err := reader.Read(t.Context(), Request{
+		Stripe: stripe.Manifest, Ranges: coverPayload(len(payload)), Open: stripe.Open, SilenceTimeout: time.Minute,
+		Visit: func(*Batch) error { return expected },
+	})
+	require.ErrorIs(t, err, expected)
+	require.True(t, reader.memory.TryAcquire(memorySize))
+	require.Eventually(t, func() bool { return reader.window.TryAcquire(windowSize) }, time.Minute, time.Millisecond)
+}
+
+func TestInvalidRequestsAreRefused(t *testing.T) {
+	payload := newPayload(1000)
+	stripe := stripetest.Encode(1, defaultLayout, payload)
+	for _, ranges := range [][]Range{{{0, 0}}, {{999, 2}}, {{0, 10}, {9, 10}}, {{1<<64 - 1, 2}}} {
+		_, err := readRanges(New(), stripe, payload, ranges)
+		require.ErrorContains(t, err, "empty or outside")
+	}
+	stripe.Manifest.FormatVersion++
+	_, err := readRanges(New(), stripe, payload, []Range{{0, 1}})
+	require.ErrorContains(t, err, "version")
+}
