@@ -199,7 +199,7 @@ func (m *attemptMonitor) checkLiveness(ctx context.Context) error {
 	}
 	m.probe(ctx)
 	if m.observeStream(); ctx.Err() != nil {
-		return nil
+		return nil //nolint:nilerr // the upload has ended and has its own result
 	}
 	site := m.attempt.getGroup().GetSite()
 	if silence := time.Since(m.lastContact); silence >= silenceTimeout && m.upload.getSummary().contactCount >= len(m.upload.attempts)/2 {

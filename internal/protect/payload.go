@@ -1,6 +1,7 @@
 package protect
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sort"
@@ -189,11 +190,12 @@ func (e *recordEncoder) encodeBlock(ctx context.Context, blockIndex uint64, targ
 		state.CompareAndSwap(blockUnread, blockZeroed)
 	}
 	if state.Load() != blockZeroed {
-		if err := e.readFrame(ctx, blockIndex, frame); err == nil {
+		switch err := e.readFrame(ctx, blockIndex, frame); {
+		case err == nil:
 			state.CompareAndSwap(blockUnread, blockSealed)
-		} else if ctx.Err() != nil {
-			return context.Cause(ctx)
-		} else {
+		case ctx.Err() != nil || errors.Is(err, context.Canceled):
+			return cmp.Or(context.Cause(ctx), err) // the file is not at fault
+		default:
 			if file.hasFailed.CompareAndSwap(false, true) {
 				e.payload.reportFailure(file.version, err)
 			}

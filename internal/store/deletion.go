@@ -82,7 +82,7 @@ func (s *server) deleteFromDisk(ctx context.Context, diskID uint64, deletions []
 }
 
 // deleteFragment stops any upload of the deletion's generation and removes its file, but not the
-// file of a newer generation.
+// file of another generation.
 func (s *server) deleteFragment(ctx context.Context, target *disk, deletion *pb.FragmentDeletion) error {
 	release, err := s.locks.acquire(ctx, deletion.GetStripeId(), &stripeLock{generation: deletion.GetGeneration()})
 	if err != nil {
@@ -97,7 +97,7 @@ func (s *server) deleteFragment(ctx context.Context, target *disk, deletion *pb.
 	case errcode.Get(err) == errcode.Corrupt: // unreadable, whichever generation wrote it
 	case err != nil:
 		return err
-	case header.Generation > deletion.GetGeneration():
+	case header.Generation != deletion.GetGeneration():
 		return nil
 	}
 	if err := s.disks.files.Remove(path); err != nil {

@@ -1,12 +1,12 @@
 package store
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,8 +17,12 @@ import (
 	"github.com/fedstore/fedstore/internal/transport"
 )
 
-// maxReadRequestSize fits storeclient.MaxRangeCount ranges of 14 bytes and the longest path.
-const maxReadRequestSize = 1 << 20
+const (
+	// maxReadRequestSize fits storeclient.MaxRangeCount ranges of 14 bytes and the longest path.
+	maxReadRequestSize = 1 << 20
+	// gatherSize is below a cell, so whole cells bypass the buffer.
+	gatherSize = 32 << 10
+)
 
 // handleRead serves ranges of a group stream.
 func (s *server) handleRead(writer http.ResponseWriter, httpRequest *http.Request) error {
@@ -27,9 +31,7 @@ func (s *server) handleRead(writer http.ResponseWriter, httpRequest *http.Reques
 	if err != nil {
 		return err
 	}
-	controller := http.NewResponseController(writer)
 	request := &pb.ReadGroupRequest{}
-	_ = controller.SetReadDeadline(time.Now().Add(peerTimeout))
 	encoded, err := io.ReadAll(http.MaxBytesReader(writer, httpRequest.Body, maxReadRequestSize))
 	if err == nil {
 		err = proto.Unmarshal(encoded, request)
@@ -37,7 +39,6 @@ func (s *server) handleRead(writer http.ResponseWriter, httpRequest *http.Reques
 	if err != nil {
 		return errcode.New(errcode.Invalid, "decode read request: %w", err)
 	}
-	_ = controller.SetReadDeadline(time.Time{})
 	stripe, err := s.authorizeRead(ctx, peer, request)
 	if err != nil {
 		return err
@@ -86,26 +87,22 @@ func (s *server) sendRanges(writer http.ResponseWriter, location groupLocation, 
 	reader := newGroupReader(s.disks, location)
 	defer reader.close()
 	defer s.reportDamage(reader)
-	controller, isStarted := http.NewResponseController(writer), false
+	writer.Header().Set("Content-Length", strconv.FormatUint(totalSize, 10))
+	// Each write is a system call, so short ranges are gathered.
+	output := bufio.NewWriterSize(writer, gatherSize)
 	for _, byteRange := range ranges {
 		for offset, end := byteRange.GetOffset(), byteRange.GetOffset()+byteRange.GetLength(); offset < end; {
 			data, err := reader.read(offset, end)
 			if err != nil {
 				return err
 			}
-			if !isStarted {
-				writer.Header().Set("Content-Length", strconv.FormatUint(totalSize, 10))
-				writer.Header().Set("Content-Type", "application/octet-stream")
-				isStarted = true
-			}
-			_ = controller.SetWriteDeadline(time.Now().Add(peerTimeout))
-			if _, err := writer.Write(data); err != nil {
+			if _, err := output.Write(data); err != nil {
 				return fmt.Errorf("send offset %d of group %d of stripe %d: %w", offset, location.groupIndex, location.stripeID, err)
 			}
 			offset += uint64(len(data))
 		}
 	}
-	return nil
+	return output.Flush()
 }
 
 // validateRanges returns the total size of ranges, which must be ascending, disjoint and within groupSize.

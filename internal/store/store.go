@@ -28,8 +28,6 @@ const (
 	reportInterval = 2 * time.Second
 	// coreTimeout bounds a call to the cores, with its retries. It covers an election.
 	coreTimeout = 20 * time.Second
-	// peerTimeout bounds the wait for a client to send one cell, or to receive one row.
-	peerTimeout = 60 * time.Second
 )
 
 // server is the state of a running store.

@@ -17,6 +17,9 @@ import (
 	"github.com/fedstore/fedstore/internal/transport"
 )
 
+// interruptInterval repeats an interruption, because the transport extends the read deadline by itself.
+const interruptInterval = 50 * time.Millisecond
+
 // uploadRequest is the path of an upload, with its sender.
 type uploadRequest struct {
 	peer                                       identity.Principal
@@ -131,30 +134,14 @@ func (s *server) validateReservation(request uploadRequest, response *pb.GetStri
 
 // receiveRows passes the whole group stream in body to group.
 func receiveRows(ctx context.Context, controller *http.ResponseController, body io.Reader, group *groupWriter, lock *stripeLock) error {
-	interrupted := make(chan struct{})
-	stopInterrupt := context.AfterFunc(ctx, func() {
-		_ = controller.SetReadDeadline(time.Now())
-		close(interrupted)
-	})
-	defer func() {
-		if !stopInterrupt() {
-			<-interrupted // the controller must not be used after the handler returns
-		} else {
-			_ = controller.SetReadDeadline(time.Time{})
-		}
-	}()
+	defer interruptReadsWhenDone(ctx, controller)()
 	geometry := group.location.geometry
 	buffer := getRowBuffer(geometry)
 	defer putRowBuffer(geometry, buffer)
-	var deadlineUpdate time.Time
 	for rowIndex := range geometry.GetRowCount() {
 		cellSize := geometry.GetRow(rowIndex).CellSize
 		cells := (*buffer)[:cellSize*geometry.GetDataFragmentCount()]
 		for offset := 0; offset < len(cells); offset += cellSize {
-			if now := time.Now(); now.Sub(deadlineUpdate) > time.Second {
-				deadlineUpdate = now
-				_ = controller.SetReadDeadline(now.Add(peerTimeout))
-			}
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
@@ -168,6 +155,27 @@ func receiveRows(ctx context.Context, controller *http.ResponseController, body 
 		}
 	}
 	return nil
+}
+
+// interruptReadsWhenDone makes reads of a request body fail from the end of ctx until stop is called.
+func interruptReadsWhenDone(ctx context.Context, controller *http.ResponseController) (stop func()) {
+	stopped, finished := make(chan struct{}), make(chan struct{})
+	cancelInterrupt := context.AfterFunc(ctx, func() {
+		defer close(finished)
+		for {
+			_ = controller.SetReadDeadline(time.Now())
+			select {
+			case <-stopped:
+				return
+			case <-time.After(interruptInterval):
+			}
+		}
+	})
+	return func() {
+		if close(stopped); !cancelInterrupt() {
+			<-finished // the controller must not be used after the handler returns
+		}
+	}
 }
 
 // handleUploadStatus tells an uploader how far its upload is.
