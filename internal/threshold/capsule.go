@@ -121,33 +121,43 @@ func (k *PublicKey) AppendCapsule(dst []byte, secret *Secret, label []byte) []by
 	context.hashToScalar(&randomness, domainRandomness, secret[:])
 	context.hashToScalar(&nonce, domainProofNonce, secret[:])
 
-	generator, secondGenerator := getGeneratorTable(), getSecondGeneratorTable()
-	encodings := encodePoints(curve.multiplyBases(
-		[]*baseTable{generator, secondGenerator, k.table, generator, secondGenerator},
-		[]*edwards25519.Scalar{&randomness, &randomness, &randomness, &nonce, &nonce}))
-	rG, rH, rY, sG, sH := encodings[0][:], encodings[1][:], encodings[2][:], encodings[3][:], encodings[4][:]
+	var points [capsulePointCount]projectivePoint
+	multiplyCapsuleBases(&points, k.table, &randomness, &nonce)
+	var encodings [capsulePointCount][pointSize]byte
+	encodePoints(encodings[:], points[:])
 
 	var capsule [CapsuleSize]byte
-	mask := context.hashToBytes(domainMask, rY)
+	mask := context.hashToBytes(domainMask, encodings[sharedPointIndex][:])
 	subtle.XORBytes(capsule[maskedOffset:tagOffset], secret[:], mask[:])
-	tag := context.hashToBytes(domainTag, rY, capsule[maskedOffset:tagOffset])
+	tag := context.hashToBytes(domainTag, encodings[sharedPointIndex][:], capsule[maskedOffset:tagOffset])
 	copy(capsule[tagOffset:pointOffset], tag[:])
-	copy(capsule[pointOffset:], rG)
-	copy(capsule[secondPointOffset:], rH)
-	challenge := context.hashToBytes(domainChallenge, capsule[:challengeOffset], sG, sH)
+	copy(capsule[pointOffset:], encodings[pointIndex][:])
+	copy(capsule[secondPointOffset:], encodings[secondPointIndex][:])
+	challenge := context.hashToBytes(domainChallenge, capsule[:challengeOffset],
+		encodings[commitmentIndex][:], encodings[secondCommitmentIndex][:])
 	copy(capsule[challengeOffset:responseOffset], challenge[:])
-	response := parseShortScalar(challenge[:challengeSize])
+	response := parseChallenge(challenge[:challengeSize])
 	copy(capsule[responseOffset:], response.MultiplyAdd(&response, &randomness, &nonce).Bytes())
 	return append(dst, capsule[:]...)
 }
 
-// openCapsule returns the secret in capsule, given the encoding of rY, or nil if the tag differs.
-func openCapsule(context *labelContext, capsule, sharedPoint []byte) *Secret {
+// parseChallenge returns the scalar of challengeSize little-endian bytes.
+func parseChallenge(challenge []byte) (scalar edwards25519.Scalar) {
+	var padded [scalarSize]byte
+	copy(padded[:challengeSize], challenge)
+	if _, err := scalar.SetCanonicalBytes(padded[:]); err != nil {
+		panic(err) // 128 bits are below the group order
+	}
+	return scalar
+}
+
+// openCapsule returns the secret in capsule, given the encoding of rY, and whether the tag matches.
+func openCapsule(context *labelContext, capsule, sharedPoint []byte) (secret Secret, valid bool) {
 	tag := context.hashToBytes(domainTag, sharedPoint, capsule[maskedOffset:tagOffset])
 	if subtle.ConstantTimeCompare(tag[:tagSize], capsule[tagOffset:pointOffset]) != 1 {
-		return nil
+		return secret, false
 	}
-	secret, mask := new(Secret), context.hashToBytes(domainMask, sharedPoint)
+	mask := context.hashToBytes(domainMask, sharedPoint)
 	subtle.XORBytes(secret[:], capsule[maskedOffset:tagOffset], mask[:])
-	return secret
+	return secret, true
 }

@@ -4,6 +4,8 @@ import (
 	"math/big"
 	"slices"
 
+	"filippo.io/edwards25519"
+
 	"github.com/fedstore/fedstore/internal/errcode"
 )
 
@@ -11,7 +13,7 @@ import (
 type Combiner struct {
 	publicKey []byte
 	// coefficients are the quorum's Lagrange coefficients times (holderCount-1)!.
-	coefficients []digits
+	coefficients []shortScalar
 }
 
 // NewCombiner returns the combiner of shareIndexes, which must name a threshold of distinct holders.
@@ -23,8 +25,8 @@ func (s *Sharing) NewCombiner(shareIndexes []uint32) (*Combiner, error) {
 	return &Combiner{publicKey: s.publicKey, coefficients: getCoefficients(s.holderCount, shareIndexes)}, nil
 }
 
-func getCoefficients(holderCount int, shareIndexes []uint32) []digits {
-	coefficients := make([]digits, len(shareIndexes))
+func getCoefficients(holderCount int, shareIndexes []uint32) []shortScalar {
+	coefficients := make([]shortScalar, len(shareIndexes))
 	for i, own := range shareIndexes {
 		// The denominator divides own! * (holderCount-1-own)!, which divides (holderCount-1)!.
 		numerator, denominator := new(big.Int).MulRange(1, int64(holderCount-1)), big.NewInt(1)
@@ -39,15 +41,6 @@ func getCoefficients(holderCount int, shareIndexes []uint32) []digits {
 	return coefficients
 }
 
-func convertInteger(value *big.Int) digits {
-	magnitude := value.Bytes()
-	slices.Reverse(magnitude)
-	if value.Sign() < 0 {
-		return newDigits(magnitude).negateDigits()
-	}
-	return newDigits(magnitude)
-}
-
 // Opening is a capsule with one partial from each holder of a quorum, in the quorum's order.
 type Opening struct {
 	LabelledCapsule
@@ -57,24 +50,36 @@ type Opening struct {
 // Combine returns the secret of each opening. It is nil if the capsule, the label or any partial is
 // wrong: a wrong secret is never returned.
 func (c *Combiner) Combine(openings []Opening) []*Secret {
-	termCount := len(c.coefficients)
-	encodings := make([][]byte, len(openings)*termCount)
+	var indexes []int
+	var sharedPoints []projectivePoint
+	partials := make([]edwards25519.Point, len(c.coefficients))
 	for i, opening := range openings {
-		if len(opening.Capsule) == CapsuleSize && len(opening.Partials) == termCount {
-			copy(encodings[i*termCount:], opening.Partials)
+		if len(opening.Capsule) == CapsuleSize && parsePoints(partials, opening.Partials) {
+			sum := sumShortMultiples(c.coefficients, partials)
+			indexes = append(indexes, i)
+			sharedPoints = append(sharedPoints, toProjective(sum.MultByCofactor(&sum)))
 		}
 	}
-	partials, valid := curve.decodePoints(encodings)
-	sharedPoints := curve.sumMultiples(termCount, slices.Repeat(c.coefficients, len(openings)), partials)
-	for i := range sharedPoints {
-		sharedPoints[i].MultByCofactor(&sharedPoints[i])
-	}
+	encodings := make([][pointSize]byte, len(sharedPoints))
+	encodePoints(encodings, sharedPoints)
 	secrets := make([]*Secret, len(openings))
-	for i, sharedPoint := range encodePoints(sharedPoints) {
-		if !slices.Contains(valid[i*termCount:][:termCount], false) {
-			context := newLabelContext(c.publicKey, openings[i].Label)
-			secrets[i] = openCapsule(&context, openings[i].Capsule, sharedPoint[:])
+	for position, i := range indexes {
+		context := newLabelContext(c.publicKey, openings[i].Label)
+		if secret, valid := openCapsule(&context, openings[i].Capsule, encodings[position][:]); valid {
+			secrets[i] = &secret
 		}
 	}
 	return secrets
+}
+
+func parsePoints(points []edwards25519.Point, encodings [][]byte) bool {
+	if len(encodings) != len(points) {
+		return false
+	}
+	for i, encoding := range encodings {
+		if _, err := points[i].SetBytes(encoding); err != nil {
+			return false
+		}
+	}
+	return true
 }

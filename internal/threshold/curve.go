@@ -2,7 +2,7 @@ package threshold
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
+	"crypto/subtle"
 	"sync"
 
 	"filippo.io/edwards25519"
@@ -15,27 +15,6 @@ const (
 	multipleCount = 8
 )
 
-// arithmetic is the batched curve arithmetic that dominates the cost of a capsule. All
-// implementations return the same points.
-type arithmetic interface {
-	// decodePoints returns the identity, and false in valid, for each encoding that is not a point.
-	decodePoints(encodings [][]byte) (points []edwards25519.Point, valid []bool)
-	// multiplyBases returns scalars[i] times the base of tables[i], in constant time. tables has at
-	// most maxBaseCount distinct elements.
-	multiplyBases(tables []*baseTable, scalars []*edwards25519.Scalar) []edwards25519.Point
-	// multiplyPoints returns scalar times each point, in constant time.
-	multiplyPoints(scalar *edwards25519.Scalar, points []edwards25519.Point) []edwards25519.Point
-	// sumMultiples returns, for each run of termCount elements, the sum of factors[i] * points[i].
-	// Its time grows with the length of the factors, which must be public. The library's routines
-	// double 256 times however short the factors are.
-	sumMultiples(termCount int, factors []digits, points []edwards25519.Point) []edwards25519.Point
-}
-
-// maxBaseCount covers the two generators and the public key.
-const maxBaseCount = 3
-
-var curve = selectArithmetic()
-
 // projectivePoint is the point (x/z, y/z).
 type projectivePoint struct{ x, y, z field.Element }
 
@@ -45,9 +24,6 @@ type tableEntry struct{ sum, difference, product field.Element }
 // baseTable holds (j+1) * 16^i * base at [i][j].
 type baseTable struct {
 	entries [digitCount][multipleCount]tableEntry
-	// vectorRows is a transposed copy of entries, made on first use by the vector arithmetic.
-	vectorRows     *[digitCount]vectorEntry
-	vectorRowsOnce sync.Once
 }
 
 var (
@@ -65,11 +41,12 @@ func deriveSecondGenerator() *edwards25519.Point {
 	}
 }
 
-// curveConstant is d = -121665/121666.
-var curveConstant = func() *field.Element {
-	constant := new(field.Element).Mult32(new(field.Element).One(), 121666)
-	return constant.Negate(constant.Mult32(constant.Invert(constant), 121665))
-}()
+// getDoubledCurveConstant returns 2d, where d = -121665/121666.
+func getDoubledCurveConstant() *field.Element {
+	one := new(field.Element).One()
+	constant := new(field.Element).Mult32(one, 121666)
+	return constant.Negate(constant.Mult32(constant.Invert(constant), 2*121665))
+}
 
 func hasPrimeOrder(point *edwards25519.Point) bool {
 	// The scalar -1 is the group order minus 1, so sum is the point times the order.
@@ -105,26 +82,12 @@ func normalizePoints(points []projectivePoint) {
 	}
 }
 
-// encodePoints returns the RFC 8032 encoding of each point.
-func encodePoints(points []edwards25519.Point) [][pointSize]byte {
-	affine := make([]projectivePoint, len(points))
+// encodePoints writes the RFC 8032 encoding of each point and overwrites points.
+func encodePoints(encodings [][pointSize]byte, points []projectivePoint) {
+	normalizePoints(points)
 	for i := range points {
-		affine[i] = toProjective(&points[i])
-	}
-	normalizePoints(affine)
-	encodings := make([][pointSize]byte, len(points))
-	for i := range affine {
-		copy(encodings[i][:], affine[i].y.Bytes())
-		encodings[i][pointSize-1] |= byte(affine[i].x.IsNegative() << 7)
-	}
-	return encodings
-}
-
-// setCoordinates sets point to the result of a computation, which is on the curve unless the code
-// or the processor is faulty.
-func setCoordinates(point *edwards25519.Point, x, y, z, t *field.Element) {
-	if _, err := point.SetExtendedCoordinates(x, y, z, t); err != nil {
-		panic(err)
+		copy(encodings[i][:], points[i].y.Bytes())
+		encodings[i][pointSize-1] |= byte(points[i].x.IsNegative() << 7)
 	}
 }
 
@@ -140,7 +103,7 @@ func newBaseTable(base *edwards25519.Point) *baseTable {
 	}
 	normalizePoints(points)
 	table := new(baseTable)
-	doubledConstant := new(field.Element).Add(curveConstant, curveConstant)
+	doubledConstant := getDoubledCurveConstant()
 	for i := range points {
 		point, entry := &points[i], &table.entries[i/multipleCount][i%multipleCount]
 		entry.sum.Add(&point.y, &point.x)
@@ -150,42 +113,82 @@ func newBaseTable(base *edwards25519.Point) *baseTable {
 	return table
 }
 
-// digits is an integer in base 16 with digits from -8 to 8, least significant first.
-type digits []int8
-
-// newDigits converts a little-endian magnitude in constant time. The result has two digits per
-// byte and one for the carry, which is 0 for a scalar.
-func newDigits(magnitude []byte) digits {
-	result := make(digits, 2*len(magnitude)+1)
-	for i, value := range magnitude {
-		result[2*i], result[2*i+1] = int8(value&15), int8(value>>4)
+// getDigits returns the digits of scalar, least significant first.
+func getDigits(scalar *edwards25519.Scalar) (digits [digitCount]int8) {
+	for i, value := range scalar.Bytes() {
+		digits[2*i], digits[2*i+1] = int8(value&15), int8(value>>4)
 	}
-	for i := range len(result) - 1 {
-		carry := (result[i] + 8) >> 4
-		result[i] -= carry << 4
-		result[i+1] += carry
+	for i := range digitCount - 1 {
+		carry := (digits[i] + 8) >> 4
+		digits[i] -= carry << 4
+		digits[i+1] += carry
 	}
-	return result
+	return digits
 }
 
-// negateDigits changes the sign of d and returns it.
-func (d digits) negateDigits() digits {
-	for i := range d {
-		d[i] = -d[i]
+// selectEntry sets e to digit times the base of row, and reads every entry whatever the digit.
+func (e *tableEntry) selectEntry(row *[multipleCount]tableEntry, digit int8) {
+	signMask := digit >> 7
+	magnitude := uint8((digit + signMask) ^ signMask)
+	e.sum.One()
+	e.difference.One()
+	e.product.Zero()
+	for i := range row {
+		matches := subtle.ConstantTimeByteEq(magnitude, uint8(i+1))
+		e.sum.Select(&row[i].sum, &e.sum, matches)
+		e.difference.Select(&row[i].difference, &e.difference, matches)
+		e.product.Select(&row[i].product, &e.product, matches)
 	}
-	return d
+	var negated field.Element
+	e.sum.Swap(&e.difference, int(signMask&1))
+	e.product.Select(negated.Negate(&e.product), &e.product, int(signMask&1))
+}
+
+// multiply returns the extended coordinates of the table's base times the scalar with digits.
+func (t *baseTable) multiply(digits *[digitCount]int8) (point projectivePoint, product field.Element) {
+	point.y.One()
+	point.z.One()
+	var entry tableEntry
+	var a, b, c, d, e, f, g, h field.Element
+	for i, digit := range digits {
+		// The complete addition law of Hisil, Wong, Carter and Dawson, with their variable names.
+		entry.selectEntry(&t.entries[i], digit)
+		a.Multiply(a.Subtract(&point.y, &point.x), &entry.difference)
+		b.Multiply(b.Add(&point.y, &point.x), &entry.sum)
+		c.Multiply(&product, &entry.product)
+		d.Add(&point.z, &point.z)
+		e.Subtract(&b, &a)
+		f.Subtract(&d, &c)
+		g.Add(&d, &c)
+		h.Add(&b, &a)
+		point.x.Multiply(&e, &f)
+		point.y.Multiply(&g, &h)
+		point.z.Multiply(&f, &g)
+		product.Multiply(&e, &h)
+	}
+	return point, product
+}
+
+// Indexes of the points that a capsule is made from.
+const (
+	pointIndex            = iota // rG
+	commitmentIndex              // sG
+	secondPointIndex             // rH
+	secondCommitmentIndex        // sH
+	sharedPointIndex             // rY
+	capsulePointCount
+)
+
+func multiplyCapsuleBases(points *[capsulePointCount]projectivePoint, keyTable *baseTable, randomness, nonce *edwards25519.Scalar) {
+	randomnessDigits, nonceDigits := getDigits(randomness), getDigits(nonce)
+	points[pointIndex], _ = getGeneratorTable().multiply(&randomnessDigits)
+	points[commitmentIndex], _ = getGeneratorTable().multiply(&nonceDigits)
+	points[secondPointIndex], _ = getSecondGeneratorTable().multiply(&randomnessDigits)
+	points[secondCommitmentIndex], _ = getSecondGeneratorTable().multiply(&nonceDigits)
+	points[sharedPointIndex], _ = keyTable.multiply(&randomnessDigits)
 }
 
 func newScalar(value uint32) *edwards25519.Scalar {
-	return new(parseShortScalar(binary.LittleEndian.AppendUint32(nil, value)))
-}
-
-// parseShortScalar returns the scalar of at most challengeSize little-endian bytes.
-func parseShortScalar(encoding []byte) (scalar edwards25519.Scalar) {
-	var padded [scalarSize]byte
-	copy(padded[:challengeSize], encoding)
-	if _, err := scalar.SetCanonicalBytes(padded[:]); err != nil {
-		panic(err) // 128 bits are below the group order
-	}
-	return scalar
+	scalar := parseChallenge([]byte{byte(value), byte(value >> 8), byte(value >> 16), byte(value >> 24)})
+	return &scalar
 }

@@ -66,112 +66,46 @@ func TestCapsuleMatchesReference(t *testing.T) {
 	})
 }
 
-// drawAnyPoint also returns points with a component of small order, as a faulty peer may send.
-func drawAnyPoint(t *rapid.T) *edwards25519.Point {
-	if point, err := new(edwards25519.Point).SetBytes(drawEncoding(t)); err == nil {
-		return point
-	}
-	return drawPoint(t)
-}
-
-// drawEncoding favours points of small order, non-canonical encodings and wrong sizes.
-func drawEncoding(t *rapid.T) []byte {
-	if rapid.Bool().Draw(t, "is random") {
-		return new(sha256.Sum256([]byte(rapid.String().Draw(t, "seed"))))[:]
-	}
-	encoding := slices.Repeat([]byte{rapid.SampledFrom([]byte{0, 0xff}).Draw(t, "fill")}, pointSize+1)
-	encoding[0] = rapid.SampledFrom([]byte{0, 1, 2, 3, 0xec, 0xed, 0xee, 0xf0}).Draw(t, "first byte")
-	encoding[pointSize-1] ^= rapid.SampledFrom([]byte{0, 0x80}).Draw(t, "sign")
-	return encoding[:rapid.SampledFrom([]int{pointSize, pointSize, pointSize, 0, pointSize + 1}).Draw(t, "size")]
-}
-
-// checkArithmetic compares the portable and the selected implementation with the expected points.
-func checkArithmetic(t *rapid.T, expected []*edwards25519.Point, compute func(arithmetic) []edwards25519.Point) {
-	for _, implementation := range []arithmetic{portableArithmetic{}, curve} {
-		actual := encodePoints(compute(implementation))
-		require.Len(t, actual, len(expected))
-		for i, point := range expected {
-			require.Equal(t, point.Bytes(), actual[i][:], "%T, point %d", implementation, i)
-		}
-	}
-}
-
-func TestDecodePointsMatchesLibrary(t *testing.T) {
+func TestTableMultiplicationMatchesLibrary(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		encodings := rapid.SliceOfN(rapid.Custom(drawEncoding), 0, 19).Draw(t, "encodings")
-		var expected []*edwards25519.Point
-		expectedValid := []bool{}
-		for _, encoding := range encodings {
-			point := edwards25519.NewIdentityPoint()
-			_, err := point.SetBytes(encoding)
-			expected, expectedValid = append(expected, point), append(expectedValid, err == nil)
+		base, randomness, nonce := drawPoint(t), drawScalar(t), drawScalar(t)
+		var points [capsulePointCount]projectivePoint
+		multiplyCapsuleBases(&points, newBaseTable(base), randomness, nonce)
+		var actual [capsulePointCount][pointSize]byte
+		encodePoints(actual[:], points[:])
+		for index, expected := range map[int]*edwards25519.Point{
+			pointIndex:            new(edwards25519.Point).ScalarBaseMult(randomness),
+			commitmentIndex:       new(edwards25519.Point).ScalarBaseMult(nonce),
+			secondPointIndex:      new(edwards25519.Point).ScalarMult(randomness, secondGenerator),
+			secondCommitmentIndex: new(edwards25519.Point).ScalarMult(nonce, secondGenerator),
+			sharedPointIndex:      new(edwards25519.Point).ScalarMult(randomness, base),
+		} {
+			require.Equal(t, expected.Bytes(), actual[index][:], "point %d", index)
 		}
-		checkArithmetic(t, expected, func(implementation arithmetic) []edwards25519.Point {
-			points, valid := implementation.decodePoints(encodings)
-			require.Equal(t, expectedValid, valid)
-			return points
-		})
 	})
 }
 
-func TestMultiplyBasesMatchesLibrary(t *testing.T) {
+func TestShortMultiplicationMatchesLibrary(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		bases := []*edwards25519.Point{edwards25519.NewGeneratorPoint(), secondGenerator, drawPoint(t)}
-		baseTables := []*baseTable{getGeneratorTable(), getSecondGeneratorTable(), newBaseTable(bases[2])}
-		var tables []*baseTable
-		var scalars []*edwards25519.Scalar
-		var expected []*edwards25519.Point
-		for i, base := range rapid.SliceOfN(rapid.IntRange(0, 2), 0, 19).Draw(t, "bases") {
-			tables, scalars = append(tables, baseTables[base]), append(scalars, drawScalar(t))
-			expected = append(expected, new(edwards25519.Point).ScalarMult(scalars[i], bases[base]))
-		}
-		checkArithmetic(t, expected, func(implementation arithmetic) []edwards25519.Point {
-			return implementation.multiplyBases(tables, scalars)
-		})
-	})
-}
-
-func TestMultiplyPointsMatchesLibrary(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		scalar := drawScalar(t)
+		var scalars []shortScalar
 		var points []edwards25519.Point
-		var expected []*edwards25519.Point
-		for _, point := range rapid.SliceOfN(rapid.Custom(drawAnyPoint), 0, 19).Draw(t, "points") {
-			points, expected = append(points, *point), append(expected, new(edwards25519.Point).ScalarMult(scalar, point))
-		}
-		checkArithmetic(t, expected, func(implementation arithmetic) []edwards25519.Point {
-			return implementation.multiplyPoints(scalar, points)
-		})
-	})
-}
-
-func TestSumMultiplesMatchesLibrary(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		termCount := rapid.IntRange(1, 3).Draw(t, "term count")
-		var factors []digits
-		var points []edwards25519.Point
-		var expected []*edwards25519.Point
-		for range rapid.IntRange(0, 11).Draw(t, "sum count") {
-			sum := edwards25519.NewIdentityPoint()
-			for range termCount {
-				magnitude := rapid.SliceOfN(rapid.OneOf(rapid.Byte(), rapid.Just[byte](0xff)), 0, 40).Draw(t, "magnitude")
-				value, point := new(big.Int).SetBytes(magnitude), drawPoint(t)
-				wide := value.FillBytes(make([]byte, 64))
-				slices.Reverse(wide)
-				scalar, err := new(edwards25519.Scalar).SetUniformBytes(wide)
-				require.NoError(t, err)
-				if rapid.Bool().Draw(t, "negative") {
-					value.Neg(value)
-					scalar.Negate(scalar)
-				}
-				factors, points = append(factors, convertInteger(value)), append(points, *point)
-				sum.Add(sum, new(edwards25519.Point).ScalarMult(scalar, point))
+		expected := edwards25519.NewIdentityPoint()
+		for range rapid.IntRange(1, 4).Draw(t, "term count") {
+			magnitude := rapid.SliceOfN(rapid.OneOf(rapid.Byte(), rapid.Just[byte](0xff)), 0, 40).Draw(t, "magnitude")
+			value, point := new(big.Int).SetBytes(magnitude), drawPoint(t)
+			wide := value.FillBytes(make([]byte, 64))
+			slices.Reverse(wide)
+			scalar, err := new(edwards25519.Scalar).SetUniformBytes(wide)
+			require.NoError(t, err)
+			if rapid.Bool().Draw(t, "negative") {
+				value.Neg(value)
+				scalar.Negate(scalar)
 			}
-			expected = append(expected, sum)
+			scalars, points = append(scalars, convertInteger(value)), append(points, *point)
+			expected.Add(expected, new(edwards25519.Point).ScalarMult(scalar, point))
 		}
-		checkArithmetic(t, expected, func(implementation arithmetic) []edwards25519.Point {
-			return implementation.sumMultiples(termCount, factors, points)
-		})
+		actual := sumShortMultiples(scalars, points)
+		require.Equal(t, expected.Bytes(), actual.Bytes())
 	})
 }
 

@@ -70,47 +70,63 @@ type VerifiedCapsule struct {
 // VerifyCapsules checks that each capsule was made under the federation key for its label. The
 // result is nil for each one that was not.
 func (s *Sharing) VerifyCapsules(capsules []LabelledCapsule) []*VerifiedCapsule {
-	// Each well-formed capsule contributes two elements to the other slices: for G, and for H.
-	var indexes []int
-	var encodings [][]byte
-	var tables []*baseTable
-	var responses []*edwards25519.Scalar
-	var negatedChallenges []digits
-	for i, input := range capsules {
-		capsule := input.Capsule
-		if len(capsule) != CapsuleSize {
-			continue
-		}
-		response, err := new(edwards25519.Scalar).SetCanonicalBytes(capsule[responseOffset:])
-		if err != nil {
-			continue
-		}
-		negatedChallenge := newDigits(capsule[challengeOffset:responseOffset]).negateDigits()
-		indexes = append(indexes, i)
-		encodings = append(encodings, capsule[pointOffset:secondPointOffset], capsule[secondPointOffset:challengeOffset])
-		tables = append(tables, getGeneratorTable(), getSecondGeneratorTable())
-		responses = append(responses, response, response)
-		negatedChallenges = append(negatedChallenges, negatedChallenge, negatedChallenge)
-	}
-
-	// sG = response * G - challenge * rG, and likewise for H.
-	points, valid := curve.decodePoints(encodings)
-	commitments := curve.multiplyBases(tables, responses)
-	for i, multiple := range curve.sumMultiples(1, negatedChallenges, points) {
-		commitments[i].Add(&commitments[i], &multiple)
-	}
-	encoded := encodePoints(commitments)
-
 	verified := make([]*VerifiedCapsule, len(capsules))
+	var indexes []int
+	var commitments []projectivePoint
+	for i, input := range capsules {
+		statement, valid := parseStatement(input.Capsule)
+		if !valid {
+			continue
+		}
+		verified[i] = &VerifiedCapsule{context: newLabelContext(s.publicKey, input.Label)}
+		verified[i].point.MultByCofactor(&statement.points[0])
+		indexes = append(indexes, i)
+		commitments = statement.appendCommitments(commitments)
+	}
+	encodings := make([][pointSize]byte, len(commitments))
+	encodePoints(encodings, commitments)
 	for position, i := range indexes {
-		capsule, context := capsules[i].Capsule, newLabelContext(s.publicKey, capsules[i].Label)
-		expected := context.hashToBytes(domainChallenge, capsule[:challengeOffset], encoded[2*position][:], encoded[2*position+1][:])
-		if valid[2*position] && valid[2*position+1] && bytes.Equal(expected[:challengeSize], capsule[challengeOffset:responseOffset]) {
-			verified[i] = &VerifiedCapsule{context: context}
-			verified[i].point.MultByCofactor(&points[2*position])
+		capsule := capsules[i].Capsule
+		expected := verified[i].context.hashToBytes(domainChallenge, capsule[:challengeOffset], encodings[2*position][:], encodings[2*position+1][:])
+		if !bytes.Equal(expected[:challengeSize], capsule[challengeOffset:responseOffset]) {
+			verified[i] = nil
 		}
 	}
 	return verified
+}
+
+// statement is the decoded proof of a capsule: rG and rH have the same logarithm.
+type statement struct {
+	points    [2]edwards25519.Point
+	challenge []byte
+	response  edwards25519.Scalar
+}
+
+func parseStatement(capsule []byte) (parsed statement, valid bool) {
+	if len(capsule) != CapsuleSize {
+		return parsed, false
+	}
+	_, firstErr := parsed.points[0].SetBytes(capsule[pointOffset:secondPointOffset])
+	_, secondErr := parsed.points[1].SetBytes(capsule[secondPointOffset:challengeOffset])
+	_, responseErr := parsed.response.SetCanonicalBytes(capsule[responseOffset:])
+	parsed.challenge = capsule[challengeOffset:responseOffset]
+	return parsed, firstErr == nil && secondErr == nil && responseErr == nil
+}
+
+// appendCommitments appends sG and sH, each as response * generator - challenge * point.
+func (s *statement) appendCommitments(dst []projectivePoint) []projectivePoint {
+	responseDigits := getDigits(&s.response)
+	negatedChallenge := []shortScalar{newShortScalar(s.challenge, -1)}
+	for i, table := range []*baseTable{getGeneratorTable(), getSecondGeneratorTable()} {
+		point, product := table.multiply(&responseDigits)
+		commitment, err := new(edwards25519.Point).SetExtendedCoordinates(&point.x, &point.y, &point.z, &product)
+		if err != nil {
+			panic(err) // a sum of table entries is on the curve
+		}
+		multiple := sumShortMultiples(negatedChallenge, s.points[i:i+1])
+		dst = append(dst, toProjective(commitment.Add(commitment, &multiple)))
+	}
+	return dst
 }
 
 // Share is one holder's secret in one epoch. It is safe for concurrent use.
@@ -142,11 +158,13 @@ type Partial = [PartialSize]byte
 
 // ComputePartials returns the holder's partial for each capsule.
 func (s *Share) ComputePartials(capsules []*VerifiedCapsule) []Partial {
-	points := make([]edwards25519.Point, len(capsules))
+	points := make([]projectivePoint, len(capsules))
 	for i, capsule := range capsules {
-		points[i] = capsule.point
+		points[i] = toProjective(new(edwards25519.Point).ScalarMult(&s.weighted, &capsule.point))
 	}
-	return encodePoints(curve.multiplyPoints(&s.weighted, points))
+	partials := make([]Partial, len(capsules))
+	encodePoints(partials, points)
+	return partials
 }
 
 // ProvePartial returns a Chaum-Pedersen proof that partial, which ComputePartials returned for
@@ -157,7 +175,7 @@ func (s *Share) ProvePartial(capsule *VerifiedCapsule, partial *Partial) []byte 
 	capsule.context.hashToScalar(&nonce, domainPartialNonce, s.weighted.Bytes(), base, partial[:])
 	digest := capsule.context.hashToBytes(domainPartialChallenge, s.verificationKey, base, partial[:],
 		new(edwards25519.Point).ScalarBaseMult(&nonce).Bytes(), new(edwards25519.Point).ScalarMult(&nonce, &capsule.point).Bytes())
-	response := parseShortScalar(digest[:challengeSize])
+	response := parseChallenge(digest[:challengeSize])
 	return append(digest[:challengeSize], response.MultiplyAdd(&response, &s.weighted, &nonce).Bytes()...)
 }
 
@@ -171,7 +189,7 @@ func (s *Sharing) VerifyPartial(shareIndex uint32, capsule *VerifiedCapsule, par
 	if pointErr != nil || responseErr != nil {
 		return false
 	}
-	negatedChallenge := parseShortScalar(proof[:challengeSize])
+	negatedChallenge := parseChallenge(proof[:challengeSize])
 	negatedChallenge.Negate(&negatedChallenge)
 	verificationKey := s.getVerificationKey(shareIndex)
 	first := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(&negatedChallenge, verificationKey, response)
