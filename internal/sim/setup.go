@@ -15,7 +15,11 @@ import (
 	"github.com/fedstore/fedstore/internal/store"
 )
 
-const userName = "researcher"
+const (
+	userName = "researcher"
+	// The gateway and the store serve metrics on the two ports between these.
+	coreMetricsPort, agentMetricsPort = "7410", "7413"
+)
 
 // memberList holds the admitted sites, whose administrators approve the next ones.
 type memberList struct {
@@ -50,7 +54,8 @@ func (s *state) getProxyFlags(site string) []string {
 func (f *Federation) prepareSite(current *state, site string) ([]string, error) {
 	topology := current.Topology.Sites[current.Topology.findSite(site)]
 	flags := append(current.getProxyFlags(site), "--config-dir", f.getPath("sites", site, "config"),
-		"--host", current.getHost(site), "--pledge", topology.getPledge(), "--allow-shared-device")
+		"--host", current.getHost(site), "--pledge", topology.getPledge(), "--allow-shared-device",
+		"--metrics-address", net.JoinHostPort(current.getHost(site), coreMetricsPort))
 	for _, region := range topology.getRegions() {
 		flags = append(flags, "--region", region)
 	}
@@ -174,7 +179,8 @@ func (f *Federation) enrollUserAndAgent(ctx context.Context, current *state, sit
 	if err := f.enrollUser(ctx, current, site, userName, profile); err != nil {
 		return err
 	}
-	arguments := []string{"agent", "enroll", "--publish-root", current.PublishRoot, "--config", f.getConfigPath(site, "agent")}
+	arguments := []string{"agent", "enroll", "--publish-root", current.PublishRoot, "--config", f.getConfigPath(site, "agent"),
+		"--metrics-address", net.JoinHostPort(current.getHost(site), agentMetricsPort)}
 	for _, disk := range f.getDisks(current, site) {
 		if disk.Holds == HoldsMetadata {
 			arguments = append(arguments, "--state-dir", filepath.Join(disk.Path, "agent"))

@@ -24,6 +24,7 @@ type Status struct {
 // SiteStatus describes one site. Traffic counts from the last start of the simulation.
 type SiteStatus struct {
 	Name         string          `json:"name"`
+	Host         string          `json:"host"`
 	Regions      []string        `json:"regions"`
 	User         string          `json:"user"`
 	UserProfile  string          `json:"user_profile"`
@@ -77,7 +78,7 @@ func (f *Federation) GetStatus() (Status, error) {
 	status := Status{PublishRoot: current.PublishRoot}
 	for _, site := range current.Topology.Sites {
 		siteStatus := SiteStatus{
-			Name: site.Name, Regions: site.getRegions(), User: GetUser(site.Name),
+			Name: site.Name, Host: current.getHost(site.Name), Regions: site.getRegions(), User: GetUser(site.Name),
 			UserProfile: f.GetUserProfile(site.Name), AdminProfile: f.GetAdminProfile(site.Name),
 			Destroyed: slices.Contains(current.Destroyed, site.Name),
 			Disks:     f.getDisks(current, site.Name), Traffic: traffic[site.Name],
