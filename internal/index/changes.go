@@ -22,7 +22,7 @@ func beginEpoch(tx kv.Writer, publisherID uint64) ([]byte, error) {
 }
 
 // applyChanges applies the next batch of a publisher and ignores an earlier one. It rejects a later
-// one with errcode.Unavailable, because a change of leader can reorder proposals.
+// one with errcode.Unavailable, because the publisher resends after a lost proposal.
 func applyChanges(tx kv.Writer, changes *pb.IndexChanges) error {
 	publisherKey := makeKey(prefixPublisher, changes.PublisherId)
 	var state pb.IndexPublisherState

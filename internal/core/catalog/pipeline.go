@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -33,30 +34,14 @@ func (w *publisherWindows) getWindow(publisherID uint64) *semaphore.Weighted {
 	return window.(*semaphore.Weighted)
 }
 
+// pendingBatch has been proposed, and holds windowBytes of its publisher's window.
 type pendingBatch struct {
-	sequence uint64
-	proposal consensus.Proposal
-	// future is guarded by pipeline.mutex.
-	future *consensus.Future
+	sequence    uint64
+	windowBytes int64
+	future      *consensus.Future
 }
 
-func (b *pendingBatch) getWindowBytes() int64 {
-	return int64(min(max(len(b.proposal.Command), windowBytes/maxPendingBatchCount), windowBytes))
-}
-
-// pipeline proposes the batches of one stream without waiting, and acknowledges them in order.
-type pipeline struct {
-	*server
-	window *semaphore.Weighted
-	// arrivals has one element for each of pending, and is closed when the stream has no more.
-	arrivals chan struct{}
-
-	// mutex also orders proposals. Each of pending holds its bytes of window.
-	mutex    sync.Mutex
-	pending  []*pendingBatch
-	isClosed bool
-}
-
+// PublishChanges proposes each batch without waiting for its predecessor, and acknowledges in order.
 func (s *server) PublishChanges(stream grpc.BidiStreamingServer[pb.ChangeBatch, pb.ChangeAcknowledgement]) error {
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
@@ -64,27 +49,32 @@ func (s *server) PublishChanges(stream grpc.BidiStreamingServer[pb.ChangeBatch, 
 	if err != nil {
 		return err
 	}
-	p := &pipeline{server: s, window: s.windows.getWindow(publisher.Id), arrivals: make(chan struct{}, maxPendingBatchCount)}
-	defer p.closePipeline()
-	// The receiver blocks in Recv until this handler returns, so it cannot be waited for.
+	window, pending := s.windows.getWindow(publisher.Id), make(chan pendingBatch, maxPendingBatchCount)
 	var receiveErr error
 	go func() {
-		defer close(p.arrivals)
-		receiveErr = p.receiveBatches(ctx, r, stream.Recv)
+		receiveErr = r.proposeBatches(ctx, stream.Recv, window, pending)
+		close(pending)
+		// Recv blocks until the handler returns, so this goroutine releases what the handler leaves.
+		<-ctx.Done()
+		for batch := range pending {
+			window.Release(batch.windowBytes)
+		}
 	}()
-	for range p.arrivals {
-		acknowledgement, err := p.finishOldestBatch(ctx)
-		if err != nil {
+	for batch := range pending {
+		committed, err := batch.future.Wait(ctx)
+		window.Release(batch.windowBytes)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		if err := stream.Send(acknowledgement); err != nil {
+		position := &pb.Position{Group: consensus.GetIndexGroup(publisher.Shard), Index: committed.Index}
+		if err := stream.Send(&pb.ChangeAcknowledgement{Sequence: batch.sequence, Position: position}); err != nil {
 			return err
 		}
 	}
-	return receiveErr
+	return cmp.Or(receiveErr, ctx.Err())
 }
 
-func (p *pipeline) receiveBatches(ctx context.Context, r *request, receive func() (*pb.ChangeBatch, error)) error {
+func (r *request) proposeBatches(ctx context.Context, receive func() (*pb.ChangeBatch, error), window *semaphore.Weighted, pending chan<- pendingBatch) error {
 	for {
 		message, err := receive()
 		if errors.Is(err, io.EOF) {
@@ -95,26 +85,24 @@ func (p *pipeline) receiveBatches(ctx context.Context, r *request, receive func(
 		}
 		// A stream is long-lived, so each batch is a request of its own.
 		r.confirmedGroups = nil
-		batch, err := r.prepareBatch(ctx, message)
+		proposal, err := r.prepareBatch(ctx, message)
 		if err != nil {
 			return err
 		}
-		if err := p.window.Acquire(ctx, batch.getWindowBytes()); err != nil {
+		weight := int64(min(max(len(proposal.Command), windowBytes/maxPendingBatchCount), windowBytes))
+		if err := window.Acquire(ctx, weight); err != nil {
 			return err
 		}
-		if !p.proposeBatch(ctx, batch) {
-			p.window.Release(batch.getWindowBytes())
-			return nil
-		}
-		p.arrivals <- struct{}{}
+		// The window admits no more batches than the channel holds.
+		pending <- pendingBatch{sequence: message.Sequence, windowBytes: weight, future: r.replica.ProposeAsync(ctx, proposal)}
 	}
 }
 
 // prepareBatch checks that the calling agent may send message, and encodes it.
-func (r *request) prepareBatch(ctx context.Context, message *pb.ChangeBatch) (*pendingBatch, error) {
+func (r *request) prepareBatch(ctx context.Context, message *pb.ChangeBatch) (consensus.Proposal, error) {
 	packed, err := index.PackChanges(message)
 	if err != nil {
-		return nil, err
+		return consensus.Proposal{}, err
 	}
 	changes := &pb.IndexChanges{Epoch: message.Epoch, Sequence: message.Sequence, CollectionId: message.CollectionId, PackedChanges: packed}
 	var shard uint32
@@ -137,53 +125,7 @@ func (r *request) prepareBatch(ctx context.Context, message *pb.ChangeBatch) (*p
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return consensus.Proposal{}, err
 	}
-	proposal, err := newIndexProposal(shard, &pb.IndexCommand{Command: &pb.IndexCommand_ApplyChanges{ApplyChanges: changes}})
-	return &pendingBatch{sequence: message.Sequence, proposal: proposal}, err
-}
-
-// proposeBatch returns false if the pipeline is closed.
-func (p *pipeline) proposeBatch(ctx context.Context, batch *pendingBatch) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !p.isClosed {
-		batch.future = p.replica.ProposeAsync(ctx, batch.proposal)
-		p.pending = append(p.pending, batch)
-	}
-	return !p.isClosed
-}
-
-func (p *pipeline) finishOldestBatch(ctx context.Context) (*pb.ChangeAcknowledgement, error) {
-	p.mutex.Lock()
-	oldest := p.pending[0]
-	p.mutex.Unlock()
-	committed, err := oldest.future.Wait(ctx)
-	if errcode.Get(err) == errcode.Unavailable && ctx.Err() == nil {
-		// A change of leader has put this batch ahead of its predecessor, which has now been applied.
-		// The shard refused the later batches too, so all are proposed again.
-		p.mutex.Lock()
-		for _, batch := range p.pending {
-			batch.future = p.replica.ProposeAsync(ctx, batch.proposal)
-		}
-		p.mutex.Unlock()
-		committed, err = oldest.future.Wait(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	p.mutex.Lock()
-	p.pending[0], p.pending = nil, p.pending[1:]
-	p.mutex.Unlock()
-	p.window.Release(oldest.getWindowBytes())
-	return &pb.ChangeAcknowledgement{Sequence: oldest.sequence, Position: &pb.Position{Group: oldest.proposal.Group, Index: committed.Index}}, nil
-}
-
-func (p *pipeline) closePipeline() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, batch := range p.pending {
-		p.window.Release(batch.getWindowBytes())
-	}
-	p.pending, p.isClosed = nil, true
+	return newIndexProposal(shard, &pb.IndexCommand{Command: &pb.IndexCommand_ApplyChanges{ApplyChanges: changes}})
 }
