@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"iter"
 
@@ -15,6 +16,8 @@ type protectTarget struct {
 	collection *pb.Collection
 	// path is within the requested name, which may be a project.
 	path []byte
+	// conflict is set if an existing copy lacks the requested region or retention.
+	conflict error
 }
 
 // Protect implements pb.AgentServer.
@@ -30,6 +33,7 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 	source := a.newSource()
 	defer source.closeRoots()
 	totals := &pb.ProtectProgress{}
+	var conflict error
 	for _, target := range targets {
 		earlierTotals := totals
 		err := protect.Run(ctx, protect.Job{
@@ -48,8 +52,9 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 		if err != nil {
 			return err
 		}
+		conflict = cmp.Or(conflict, target.conflict)
 	}
-	return nil
+	return conflict
 }
 
 // addProtectCounts adds the counts of earlier jobs to progress, and returns it.
@@ -64,26 +69,26 @@ func addProtectCounts(progress, earlier *pb.ProtectProgress) *pb.ProtectProgress
 }
 
 // findProtectTargets returns at least one target.
-func (a *agent) findProtectTargets(ctx context.Context, request *pb.ProtectRequest) ([]protectTarget, error) {
+func (a *agent) findProtectTargets(ctx context.Context, request *pb.ProtectRequest) ([]*protectTarget, error) {
 	if err := names.ValidatePrefix(request.Path); err != nil {
 		return nil, err
 	}
 	if collection := a.findCollection(request.Name); collection != nil {
-		return []protectTarget{{collection, request.Path}}, nil
+		return []*protectTarget{{collection: collection, path: request.Path}}, nil
 	}
 	info, err := a.catalog.GetName(ctx, &pb.GetNameRequest{Name: request.Name, Consistency: &pb.Consistency{Linearizable: true}})
 	if err != nil {
 		return nil, err
 	}
-	var targets []protectTarget
+	var targets []*protectTarget
 	for _, listed := range info.Collections {
 		collection := a.getCollection(listed.Id)
 		switch {
 		case collection == nil || info.Project == nil:
 		case len(request.Path) == 0:
-			targets = append(targets, protectTarget{collection, []byte(collection.Name)})
+			targets = append(targets, &protectTarget{collection: collection, path: []byte(collection.Name)})
 		case names.IsWithin(request.Path, []byte(collection.Name)):
-			targets = append(targets, protectTarget{collection, request.Path})
+			targets = append(targets, &protectTarget{collection: collection, path: request.Path})
 		}
 	}
 	if len(targets) == 0 {
@@ -93,16 +98,29 @@ func (a *agent) findProtectTargets(ctx context.Context, request *pb.ProtectReque
 }
 
 // listUnsavedFiles iterates over the versions in target that have no durable copy.
-func (a *agent) listUnsavedFiles(ctx context.Context, request *pb.ProtectRequest, target protectTarget) iter.Seq2[*pb.FileVersion, error] {
+func (a *agent) listUnsavedFiles(ctx context.Context, request *pb.ProtectRequest, target *protectTarget) iter.Seq2[*pb.FileVersion, error] {
 	return func(yield func(*pb.FileVersion, error) bool) {
 		for entry, err := range a.listEntries(ctx, request.Name, target.path) {
 			// A project still names a collection after all its items have been removed.
 			if errcode.Get(err) == errcode.NotFound && len(request.Path) == 0 && len(target.path) > 0 {
 				return
 			}
-			if !entry.GetDurable() && !yield(entry.GetFile(), err) {
+			if entry.GetDurable() {
+				target.conflict = cmp.Or(target.conflict, checkExistingCopy(request, target.collection, entry))
+			} else if !yield(entry.GetFile(), err) {
 				return
 			}
 		}
 	}
+}
+
+// checkExistingCopy returns an error unless the durable copy of entry satisfies request.
+func checkExistingCopy(request *pb.ProtectRequest, collection *pb.Collection, entry *pb.Entry) error {
+	if request.Region != "" && request.Region != entry.Region && request.Region != collection.Region {
+		return errcode.New(errcode.Placement, "%q is already saved in region %q and cannot move to region %q", entry.Path, entry.Region, request.Region)
+	}
+	if request.RetainUntilNs > entry.RetainUntilNs {
+		return errcode.New(errcode.Other, "%q is already saved with a shorter retention, which cannot be extended", entry.Path)
+	}
+	return nil
 }
