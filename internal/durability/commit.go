@@ -58,6 +58,9 @@ func (t *transaction) commitStripe(caller sessionCaller, command *pb.CommitStrip
 	if err := t.setValue(encodeKey(prefixItems, stripe.Id), command.Items); err != nil {
 		return err
 	}
+	if err := t.setValue(encodeKey(prefixHashes, stripe.Id), bytes.Join(command.FragmentHashes, nil)); err != nil {
+		return err
+	}
 	if err := t.saveItems(session, stripe, items); err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func (r referenceChanges) addExtents(extents []*pb.Extent, change int64) {
 // applyReferenceChanges updates the stripes, and deletes those that have no reference.
 func (t *transaction) applyReferenceChanges(references referenceChanges) error {
 	for _, stripeID := range slices.Sorted(maps.Keys(references)) {
-		stripe, err := GetStripe(t.tx, stripeID)
+		stripe, err := GetStripeWithoutHashes(t.tx, stripeID)
 		if err != nil {
 			return err
 		}

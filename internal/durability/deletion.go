@@ -16,7 +16,13 @@ import (
 // MaxDeletionBatchSize bounds a listing and a confirmation of deletions, to about 160 KiB.
 const MaxDeletionBatchSize = 4096
 
+// saveStripe removes the fragment hashes from stripe and stores it.
 func (t *transaction) saveStripe(stripe *pb.Stripe) error {
+	for _, group := range stripe.Groups {
+		for _, fragment := range group.Fragments {
+			fragment.Hash = nil
+		}
+	}
 	return t.setMessage(encodeKey(prefixStripe, stripe.Id), stripe)
 }
 
@@ -30,13 +36,13 @@ func (t *transaction) retireGroup(stripe *pb.Stripe, groupIndex uint32, group *p
 
 func (t *transaction) queueDeletions(stripeID uint64, retiredGroups []*pb.GroupPlacement) error {
 	for _, retired := range retiredGroups {
-		storeID := uint64(t.table.GetStore(retired.Group.Site, retired.Group.Store).GetId())
+		store := t.table.GetStore(retired.Group.Site, retired.Group.Store)
 		for fragmentIndex, fragment := range retired.Group.Fragments {
-			if fragment.DiskId == 0 {
+			if placement.GetDisk(store, fragment.DiskId) == nil {
 				continue
 			}
 			deletion := &pb.FragmentDeletion{GroupIndex: retired.GroupIndex, FragmentIndex: uint32(fragmentIndex), LogIndex: retired.LogIndex}
-			if err := t.setMessage(encodeKey(prefixDeletion, storeID, fragment.DiskId, stripeID, retired.Group.Generation), deletion); err != nil {
+			if err := t.setMessage(encodeKey(prefixDeletion, uint64(store.Id), fragment.DiskId, stripeID, retired.Group.Generation), deletion); err != nil {
 				return err
 			}
 		}
@@ -49,6 +55,11 @@ func (t *transaction) deleteStripe(stripe *pb.Stripe) error {
 	fragmentBytes, err := placement.GetFragmentBytes(stripe)
 	if err != nil {
 		return err
+	}
+	for len(stripe.PendingGroups) > 0 {
+		if err := t.abortRepair(stripe, stripe.PendingGroups[0], fragmentBytes); err != nil {
+			return err
+		}
 	}
 	if stripe.State == pb.StripeState_STRIPE_STATE_RESERVED {
 		t.header.ReservedStripeCount--
@@ -65,12 +76,12 @@ func (t *transaction) deleteStripe(stripe *pb.Stripe) error {
 	if err := t.queueDeletions(stripe.Id, stripe.RetiredGroups[firstRetired:]); err != nil {
 		return err
 	}
-	for _, key := range [][]byte{encodeKey(prefixStripe, stripe.Id), encodeKey(prefixItems, stripe.Id), encodeKey(prefixSessionStripe, stripe.SessionId, stripe.Id)} {
-		if err := t.deleteKey(key); err != nil {
+	for _, prefix := range []byte{prefixStripe, prefixHashes, prefixItems} {
+		if err := t.deleteKey(encodeKey(prefix, stripe.Id)); err != nil {
 			return err
 		}
 	}
-	return nil
+	return t.deleteKey(encodeKey(prefixSessionStripe, stripe.SessionId, stripe.Id))
 }
 
 // ListDeletions returns up to maxCount queued deletions of the working disks of store.
@@ -131,7 +142,7 @@ func (t *transaction) confirmDeletions(command *pb.ConfirmDeletionsCommand) erro
 		}
 	}
 	for _, stripeID := range slices.Sorted(maps.Keys(confirmedByStripe)) {
-		stripe, err := GetStripe(t.tx, stripeID)
+		stripe, err := GetStripeWithoutHashes(t.tx, stripeID)
 		if err != nil {
 			return err
 		}

@@ -10,24 +10,31 @@ import (
 )
 
 // The group index lists the committed stripes of each store in the order of their IDs. A value is
-// the group index in one byte, then the disk ID of each fragment. It is also the index of each
+// the group index and damagedFlag in one byte, then the disk ID of each fragment. It is also the index of each
 // disk: a group uses so many of its store's disks that filtering is cheaper than a key per fragment.
 
-func (t *transaction) getStoreID(group *pb.Group) uint32 {
-	return t.table.GetStore(group.Site, group.Store).GetId()
-}
+const damagedFlag = 0x80
 
 func (t *transaction) indexGroup(stripe *pb.Stripe, groupIndex int) error {
 	group := stripe.Groups[groupIndex]
 	value := append(make([]byte, 0, 1+8*len(group.Fragments)), byte(groupIndex))
+	store := t.editStore(group)
+	if group.Damaged {
+		value[0] |= damagedFlag
+		store.DamagedGroupCount++
+	}
 	for _, fragment := range group.Fragments {
 		value = appendNumbers(value, fragment.DiskId)
 	}
-	return t.setValue(encodeKey(prefixStoreGroup, uint64(t.getStoreID(group)), stripe.Id), value)
+	return t.setValue(encodeKey(prefixStoreGroup, uint64(store.Id), stripe.Id), value)
 }
 
 func (t *transaction) unindexGroup(stripe *pb.Stripe, groupIndex int) error {
-	return t.deleteKey(encodeKey(prefixStoreGroup, uint64(t.getStoreID(stripe.Groups[groupIndex])), stripe.Id))
+	store := t.editStore(stripe.Groups[groupIndex])
+	if stripe.Groups[groupIndex].Damaged {
+		store.DamagedGroupCount--
+	}
+	return t.deleteKey(encodeKey(prefixStoreGroup, uint64(store.Id), stripe.Id))
 }
 
 func (t *transaction) indexStripe(stripe *pb.Stripe) error {
@@ -54,8 +61,7 @@ func (t *transaction) unindexStripe(stripe *pb.Stripe) error {
 func (t *transaction) addSharedStripeCounts(stripe *pb.Stripe, change int64) {
 	stores := make([]*pb.StorageStore, len(stripe.Groups))
 	for i, group := range stripe.Groups {
-		stores[i] = t.table.GetStore(group.Site, group.Store)
-		t.changedSites[group.Site] = true
+		stores[i] = t.editStore(group)
 	}
 	for _, store := range stores {
 		for len(store.SharedStripeCounts) <= int(t.header.LastStoreId) {
@@ -84,7 +90,12 @@ type IndexedGroup struct {
 }
 
 // GetGroupIndex returns the position of the group in its stripe.
-func (g IndexedGroup) GetGroupIndex() int { return int(g.value[0]) }
+func (g IndexedGroup) GetGroupIndex() int { return int(g.value[0] &^ damagedFlag) }
+
+// IsReadable is placement.Table.IsReadable for an entry of the index.
+func (g IndexedGroup) IsReadable() bool {
+	return g.value[0]&damagedFlag == 0 && placement.IsStoreOnline(g.Site, g.Store) && g.CountDisks((*pb.StorageDisk).GetFailed) <= 1
+}
 
 // CountDisks returns the number of the group's fragments whose disk satisfies match.
 func (g IndexedGroup) CountDisks(match func(*pb.StorageDisk) bool) int {

@@ -52,7 +52,7 @@ func CountStripes(reader kv.Reader, table *SiteTable) (*pb.StripeCounts, error) 
 
 // isImpaired reports whether some fragment in store may be unavailable.
 func isImpaired(site *pb.StorageSite, store *pb.StorageStore) bool {
-	return !placement.IsStoreOnline(site, store) ||
+	return !placement.IsStoreOnline(site, store) || store.DamagedGroupCount > 0 ||
 		slices.ContainsFunc(store.Disks, func(disk *pb.StorageDisk) bool { return disk.Failed && disk.UsedBytes > 0 })
 }
 
@@ -60,11 +60,10 @@ func isImpaired(site *pb.StorageSite, store *pb.StorageStore) bool {
 func addStripe(counts *pb.StripeCounts, groups []IndexedGroup) {
 	margin, degraded := placement.ParityGroupCount, false
 	for _, group := range groups {
-		failedCount := group.CountDisks((*pb.StorageDisk).GetFailed)
-		if failedCount > 1 || !placement.IsStoreOnline(group.Site, group.Store) {
+		if !group.IsReadable() {
 			margin--
 		}
-		degraded = degraded || failedCount > 0
+		degraded = degraded || group.CountDisks((*pb.StorageDisk).GetFailed) > 0
 	}
 	switch {
 	case margin < 0:

@@ -7,10 +7,12 @@ import "encoding/binary"
 const (
 	prefixHeader        = 'h' // → DurabilityHeader
 	prefixSite          = 's' // SITE → StorageSite
-	prefixStripe        = 'm' // STRIPE → Stripe
+	prefixStripe        = 'm' // STRIPE → Stripe without fragment hashes
+	prefixHashes        = 'f' // STRIPE → the fragment hashes, which no repair changes
 	prefixItems         = 'i' // STRIPE → output of EncodeItems
 	prefixCopy          = 'c' // version → DurableCopy without the fields of the key
 	prefixStoreGroup    = 'g' // STORE STRIPE → group index and disk IDs, for committed stripes
+	prefixRepair        = 'w' // STORE LOG_INDEX STRIPE → group index, for each pending group
 	prefixDeletion      = 'x' // STORE DISK STRIPE GENERATION → FragmentDeletion without the fields of the key
 	prefixSession       = 'e' // SESSION → ProtectSession
 	prefixEndedSession  = 'z' // SESSION → empty

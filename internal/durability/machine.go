@@ -73,6 +73,14 @@ func (t *transaction) executeCommand(command *pb.DurabilityCommand) error {
 		return t.renewSession(caller)
 	case *pb.DurabilityCommand_EndSession:
 		return t.endSession(caller, command.EndSession)
+	case *pb.DurabilityCommand_ReserveRepairs:
+		return t.reserveRepairs(command.ReserveRepairs)
+	case *pb.DurabilityCommand_FinishRepairs:
+		return t.finishRepairs(command.FinishRepairs)
+	case *pb.DurabilityCommand_ReportDamage:
+		return t.reportDamage(command.ReportDamage)
+	case *pb.DurabilityCommand_ChangeDisk:
+		return t.changeDisk(command.ChangeDisk)
 	default:
 		return errcode.New(errcode.Invalid, "durability command is empty")
 	}
@@ -101,6 +109,18 @@ func beginTransaction(tx kv.Writer, entry kv.LogEntry) (*transaction, error) {
 		return nil, err
 	}
 	return &transaction{tx: tx, entry: entry, header: header, table: table, changedSites: map[string]bool{}, result: &pb.DurabilityResult{}}, nil
+}
+
+// editSite returns a site that flushTable will store, or nil.
+func (t *transaction) editSite(name string) *pb.StorageSite {
+	t.changedSites[name] = true
+	return t.table.GetSite(name)
+}
+
+// editStore returns the store of group, which flushTable will store, or nil.
+func (t *transaction) editStore(group *pb.Group) *pb.StorageStore {
+	t.changedSites[group.Site] = true
+	return t.table.GetStore(group.Site, group.Store)
 }
 
 func (t *transaction) setValue(key, value []byte) error {

@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type DiskAction int32
+
+const (
+	DiskAction_DISK_ACTION_EVACUATE          DiskAction = 0
+	DiskAction_DISK_ACTION_CANCEL_EVACUATION DiskAction = 1
+	// Requires an evacuating disk that holds nothing.
+	DiskAction_DISK_ACTION_REMOVE DiskAction = 2
+)
+
+// Enum value maps for DiskAction.
+var (
+	DiskAction_name = map[int32]string{
+		0: "DISK_ACTION_EVACUATE",
+		1: "DISK_ACTION_CANCEL_EVACUATION",
+		2: "DISK_ACTION_REMOVE",
+	}
+	DiskAction_value = map[string]int32{
+		"DISK_ACTION_EVACUATE":          0,
+		"DISK_ACTION_CANCEL_EVACUATION": 1,
+		"DISK_ACTION_REMOVE":            2,
+	}
+)
+
+func (x DiskAction) Enum() *DiskAction {
+	p := new(DiskAction)
+	*p = x
+	return p
+}
+
+func (x DiskAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_fedstore_v1_durability_state_proto_enumTypes[0].Descriptor()
+}
+
+func (DiskAction) Type() protoreflect.EnumType {
+	return &file_fedstore_v1_durability_state_proto_enumTypes[0]
+}
+
+func (x DiskAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskAction.Descriptor instead.
+func (DiskAction) EnumDescriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{0}
+}
+
 type DurabilityHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -31,8 +81,12 @@ type DurabilityHeader struct {
 	LastStoreId          uint32   `protobuf:"varint,5,opt,name=last_store_id,json=lastStoreId,proto3" json:"last_store_id,omitempty"`
 	CommittedStripeCount uint64   `protobuf:"varint,6,opt,name=committed_stripe_count,json=committedStripeCount,proto3" json:"committed_stripe_count,omitempty"`
 	ReservedStripeCount  uint64   `protobuf:"varint,7,opt,name=reserved_stripe_count,json=reservedStripeCount,proto3" json:"reserved_stripe_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	RepairGracePeriodNs  int64    `protobuf:"varint,8,opt,name=repair_grace_period_ns,json=repairGracePeriodNs,proto3" json:"repair_grace_period_ns,omitempty"`
+	// Totals since the federation was founded.
+	RepairedGroupCount uint64 `protobuf:"varint,9,opt,name=repaired_group_count,json=repairedGroupCount,proto3" json:"repaired_group_count,omitempty"`
+	RepairedBytes      uint64 `protobuf:"varint,10,opt,name=repaired_bytes,json=repairedBytes,proto3" json:"repaired_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DurabilityHeader) Reset() {
@@ -114,6 +168,27 @@ func (x *DurabilityHeader) GetReservedStripeCount() uint64 {
 	return 0
 }
 
+func (x *DurabilityHeader) GetRepairGracePeriodNs() int64 {
+	if x != nil {
+		return x.RepairGracePeriodNs
+	}
+	return 0
+}
+
+func (x *DurabilityHeader) GetRepairedGroupCount() uint64 {
+	if x != nil {
+		return x.RepairedGroupCount
+	}
+	return 0
+}
+
+func (x *DurabilityHeader) GetRepairedBytes() uint64 {
+	if x != nil {
+		return x.RepairedBytes
+	}
+	return 0
+}
+
 type StorageDisk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -123,7 +198,10 @@ type StorageDisk struct {
 	UsedBytes uint64 `protobuf:"varint,4,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	Failed    bool   `protobuf:"varint,5,opt,name=failed,proto3" json:"failed,omitempty"`
 	// The file system has too little free space for new fragments.
-	Full          bool `protobuf:"varint,6,opt,name=full,proto3" json:"full,omitempty"`
+	Full          bool  `protobuf:"varint,6,opt,name=full,proto3" json:"full,omitempty"`
+	FailedSinceNs int64 `protobuf:"varint,7,opt,name=failed_since_ns,json=failedSinceNs,proto3" json:"failed_since_ns,omitempty"`
+	// An administrator is removing the disk. It takes no new fragments.
+	Evacuating    bool `protobuf:"varint,8,opt,name=evacuating,proto3" json:"evacuating,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +278,20 @@ func (x *StorageDisk) GetFull() bool {
 	return false
 }
 
+func (x *StorageDisk) GetFailedSinceNs() int64 {
+	if x != nil {
+		return x.FailedSinceNs
+	}
+	return 0
+}
+
+func (x *StorageDisk) GetEvacuating() bool {
+	if x != nil {
+		return x.Evacuating
+	}
+	return false
+}
+
 type StorageStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique in the federation, from 1.
@@ -213,8 +305,17 @@ type StorageStore struct {
 	// Indexed by store ID: the number of committed stripes with a group in both stores. The element
 	// at this store's own ID counts all its stripes.
 	SharedStripeCounts []uint64 `protobuf:"varint,7,rep,packed,name=shared_stripe_counts,json=sharedStripeCounts,proto3" json:"shared_stripe_counts,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	DownSinceNs        int64    `protobuf:"varint,8,opt,name=down_since_ns,json=downSinceNs,proto3" json:"down_since_ns,omitempty"`
+	// Reports of these disks are ignored.
+	RemovedDiskIds    []uint64 `protobuf:"varint,9,rep,packed,name=removed_disk_ids,json=removedDiskIds,proto3" json:"removed_disk_ids,omitempty"`
+	DamagedGroupCount uint64   `protobuf:"varint,10,opt,name=damaged_group_count,json=damagedGroupCount,proto3" json:"damaged_group_count,omitempty"`
+	// Log index of the last entry that marked one of its groups damaged.
+	DamageLogIndex uint64 `protobuf:"varint,11,opt,name=damage_log_index,json=damageLogIndex,proto3" json:"damage_log_index,omitempty"`
+	// The pending groups that it is to receive from other sites, and those that it rebuilds locally.
+	RemoteRepairs *RepairLoad `protobuf:"bytes,12,opt,name=remote_repairs,json=remoteRepairs,proto3" json:"remote_repairs,omitempty"`
+	LocalRepairs  *RepairLoad `protobuf:"bytes,13,opt,name=local_repairs,json=localRepairs,proto3" json:"local_repairs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StorageStore) Reset() {
@@ -296,6 +397,101 @@ func (x *StorageStore) GetSharedStripeCounts() []uint64 {
 	return nil
 }
 
+func (x *StorageStore) GetDownSinceNs() int64 {
+	if x != nil {
+		return x.DownSinceNs
+	}
+	return 0
+}
+
+func (x *StorageStore) GetRemovedDiskIds() []uint64 {
+	if x != nil {
+		return x.RemovedDiskIds
+	}
+	return nil
+}
+
+func (x *StorageStore) GetDamagedGroupCount() uint64 {
+	if x != nil {
+		return x.DamagedGroupCount
+	}
+	return 0
+}
+
+func (x *StorageStore) GetDamageLogIndex() uint64 {
+	if x != nil {
+		return x.DamageLogIndex
+	}
+	return 0
+}
+
+func (x *StorageStore) GetRemoteRepairs() *RepairLoad {
+	if x != nil {
+		return x.RemoteRepairs
+	}
+	return nil
+}
+
+func (x *StorageStore) GetLocalRepairs() *RepairLoad {
+	if x != nil {
+		return x.LocalRepairs
+	}
+	return nil
+}
+
+type RepairLoad struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	GroupCount uint64                 `protobuf:"varint,1,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	// Bytes to receive over the site's link; for local repairs, bytes to write.
+	Bytes         uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairLoad) Reset() {
+	*x = RepairLoad{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairLoad) ProtoMessage() {}
+
+func (x *RepairLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairLoad.ProtoReflect.Descriptor instead.
+func (*RepairLoad) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RepairLoad) GetGroupCount() uint64 {
+	if x != nil {
+		return x.GroupCount
+	}
+	return 0
+}
+
+func (x *RepairLoad) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 type StorageSite struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -304,15 +500,21 @@ type StorageSite struct {
 	PledgeBytes uint64                 `protobuf:"varint,4,opt,name=pledge_bytes,json=pledgeBytes,proto3" json:"pledge_bytes,omitempty"`
 	State       SiteState              `protobuf:"varint,5,opt,name=state,proto3,enum=fedstore.v1.SiteState" json:"state,omitempty"`
 	// Sum of used_bytes over its disks.
-	UsedBytes     uint64          `protobuf:"varint,6,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	Stores        []*StorageStore `protobuf:"bytes,7,rep,name=stores,proto3" json:"stores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UsedBytes            uint64          `protobuf:"varint,6,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	Stores               []*StorageStore `protobuf:"bytes,7,rep,name=stores,proto3" json:"stores,omitempty"`
+	StateSinceNs         int64           `protobuf:"varint,8,opt,name=state_since_ns,json=stateSinceNs,proto3" json:"state_since_ns,omitempty"`
+	RepairBytesPerSecond uint64          `protobuf:"varint,9,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3" json:"repair_bytes_per_second,omitempty"`
+	// Bytes that pending copies and regenerations are to send over its link.
+	RepairSendBytes uint64 `protobuf:"varint,10,opt,name=repair_send_bytes,json=repairSendBytes,proto3" json:"repair_send_bytes,omitempty"`
+	// The part of used_bytes that pending repairs will free.
+	ReleasingBytes uint64 `protobuf:"varint,11,opt,name=releasing_bytes,json=releasingBytes,proto3" json:"releasing_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StorageSite) Reset() {
 	*x = StorageSite{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[3]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +526,7 @@ func (x *StorageSite) String() string {
 func (*StorageSite) ProtoMessage() {}
 
 func (x *StorageSite) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[3]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +539,7 @@ func (x *StorageSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageSite.ProtoReflect.Descriptor instead.
 func (*StorageSite) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StorageSite) GetId() uint32 {
@@ -389,6 +591,34 @@ func (x *StorageSite) GetStores() []*StorageStore {
 	return nil
 }
 
+func (x *StorageSite) GetStateSinceNs() int64 {
+	if x != nil {
+		return x.StateSinceNs
+	}
+	return 0
+}
+
+func (x *StorageSite) GetRepairBytesPerSecond() uint64 {
+	if x != nil {
+		return x.RepairBytesPerSecond
+	}
+	return 0
+}
+
+func (x *StorageSite) GetRepairSendBytes() uint64 {
+	if x != nil {
+		return x.RepairSendBytes
+	}
+	return 0
+}
+
+func (x *StorageSite) GetReleasingBytes() uint64 {
+	if x != nil {
+		return x.ReleasingBytes
+	}
+	return 0
+}
+
 type ProtectSession struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PublisherId uint64                 `protobuf:"varint,1,opt,name=publisher_id,json=publisherId,proto3" json:"publisher_id,omitempty"`
@@ -402,7 +632,7 @@ type ProtectSession struct {
 
 func (x *ProtectSession) Reset() {
 	*x = ProtectSession{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[4]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +644,7 @@ func (x *ProtectSession) String() string {
 func (*ProtectSession) ProtoMessage() {}
 
 func (x *ProtectSession) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[4]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +657,7 @@ func (x *ProtectSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProtectSession.ProtoReflect.Descriptor instead.
 func (*ProtectSession) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProtectSession) GetPublisherId() uint64 {
@@ -462,15 +692,16 @@ func (x *ProtectSession) GetReservedStripeCount() uint32 {
 type SyncSitesCommand struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	DirectoryVersion uint64                 `protobuf:"varint,1,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	// Without used_bytes and stores.
-	Sites         []*StorageSite `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Without counters and stores.
+	Sites               []*StorageSite `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
+	RepairGracePeriodNs int64          `protobuf:"varint,3,opt,name=repair_grace_period_ns,json=repairGracePeriodNs,proto3" json:"repair_grace_period_ns,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SyncSitesCommand) Reset() {
 	*x = SyncSitesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +713,7 @@ func (x *SyncSitesCommand) String() string {
 func (*SyncSitesCommand) ProtoMessage() {}
 
 func (x *SyncSitesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +726,7 @@ func (x *SyncSitesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncSitesCommand.ProtoReflect.Descriptor instead.
 func (*SyncSitesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SyncSitesCommand) GetDirectoryVersion() uint64 {
@@ -512,6 +743,13 @@ func (x *SyncSitesCommand) GetSites() []*StorageSite {
 	return nil
 }
 
+func (x *SyncSitesCommand) GetRepairGracePeriodNs() int64 {
+	if x != nil {
+		return x.RepairGracePeriodNs
+	}
+	return 0
+}
+
 // UpdateStoreCommand registers a store or changes its status.
 type UpdateStoreCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -524,7 +762,7 @@ type UpdateStoreCommand struct {
 
 func (x *UpdateStoreCommand) Reset() {
 	*x = UpdateStoreCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +774,7 @@ func (x *UpdateStoreCommand) String() string {
 func (*UpdateStoreCommand) ProtoMessage() {}
 
 func (x *UpdateStoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +787,7 @@ func (x *UpdateStoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateStoreCommand.ProtoReflect.Descriptor instead.
 func (*UpdateStoreCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UpdateStoreCommand) GetSite() string {
@@ -577,7 +815,7 @@ type ConfirmDeletionsCommand struct {
 
 func (x *ConfirmDeletionsCommand) Reset() {
 	*x = ConfirmDeletionsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +827,7 @@ func (x *ConfirmDeletionsCommand) String() string {
 func (*ConfirmDeletionsCommand) ProtoMessage() {}
 
 func (x *ConfirmDeletionsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +840,7 @@ func (x *ConfirmDeletionsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDeletionsCommand.ProtoReflect.Descriptor instead.
 func (*ConfirmDeletionsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConfirmDeletionsCommand) GetSite() string {
@@ -638,7 +876,7 @@ type ReserveStripesCommand struct {
 
 func (x *ReserveStripesCommand) Reset() {
 	*x = ReserveStripesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +888,7 @@ func (x *ReserveStripesCommand) String() string {
 func (*ReserveStripesCommand) ProtoMessage() {}
 
 func (x *ReserveStripesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +901,7 @@ func (x *ReserveStripesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveStripesCommand.ProtoReflect.Descriptor instead.
 func (*ReserveStripesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReserveStripesCommand) GetRequestId() []byte {
@@ -699,7 +937,7 @@ type ReassignGroupsCommand struct {
 
 func (x *ReassignGroupsCommand) Reset() {
 	*x = ReassignGroupsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +949,7 @@ func (x *ReassignGroupsCommand) String() string {
 func (*ReassignGroupsCommand) ProtoMessage() {}
 
 func (x *ReassignGroupsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +962,7 @@ func (x *ReassignGroupsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassignGroupsCommand.ProtoReflect.Descriptor instead.
 func (*ReassignGroupsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReassignGroupsCommand) GetRequestId() []byte {
@@ -763,7 +1001,7 @@ type CommitStripeCommand struct {
 
 func (x *CommitStripeCommand) Reset() {
 	*x = CommitStripeCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +1013,7 @@ func (x *CommitStripeCommand) String() string {
 func (*CommitStripeCommand) ProtoMessage() {}
 
 func (x *CommitStripeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +1026,7 @@ func (x *CommitStripeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitStripeCommand.ProtoReflect.Descriptor instead.
 func (*CommitStripeCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitStripeCommand) GetStripeId() uint64 {
@@ -835,7 +1073,7 @@ type AbortStripeCommand struct {
 
 func (x *AbortStripeCommand) Reset() {
 	*x = AbortStripeCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +1085,7 @@ func (x *AbortStripeCommand) String() string {
 func (*AbortStripeCommand) ProtoMessage() {}
 
 func (x *AbortStripeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +1098,7 @@ func (x *AbortStripeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortStripeCommand.ProtoReflect.Descriptor instead.
 func (*AbortStripeCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AbortStripeCommand) GetStripeId() uint64 {
@@ -878,7 +1116,7 @@ type RenewSessionCommand struct {
 
 func (x *RenewSessionCommand) Reset() {
 	*x = RenewSessionCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1128,7 @@ func (x *RenewSessionCommand) String() string {
 func (*RenewSessionCommand) ProtoMessage() {}
 
 func (x *RenewSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1141,7 @@ func (x *RenewSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessionCommand.ProtoReflect.Descriptor instead.
 func (*RenewSessionCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{13}
 }
 
 type EndSessionCommand struct {
@@ -916,7 +1154,7 @@ type EndSessionCommand struct {
 
 func (x *EndSessionCommand) Reset() {
 	*x = EndSessionCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1166,7 @@ func (x *EndSessionCommand) String() string {
 func (*EndSessionCommand) ProtoMessage() {}
 
 func (x *EndSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1179,7 @@ func (x *EndSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionCommand.ProtoReflect.Descriptor instead.
 func (*EndSessionCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EndSessionCommand) GetExpiredRenewalIndex() uint64 {
@@ -949,6 +1187,225 @@ func (x *EndSessionCommand) GetExpiredRenewalIndex() uint64 {
 		return x.ExpiredRenewalIndex
 	}
 	return 0
+}
+
+// RepairProposal reserves targets for groups of one committed stripe, all or none.
+type RepairProposal struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StripeId uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
+	// group.generation is that of the placement to replace.
+	Placements    []*GroupPlacement `protobuf:"bytes,2,rep,name=placements,proto3" json:"placements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairProposal) Reset() {
+	*x = RepairProposal{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairProposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairProposal) ProtoMessage() {}
+
+func (x *RepairProposal) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairProposal.ProtoReflect.Descriptor instead.
+func (*RepairProposal) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RepairProposal) GetStripeId() uint64 {
+	if x != nil {
+		return x.StripeId
+	}
+	return 0
+}
+
+func (x *RepairProposal) GetPlacements() []*GroupPlacement {
+	if x != nil {
+		return x.Placements
+	}
+	return nil
+}
+
+// ReserveRepairsCommand skips the proposals that are outdated or illegal.
+type ReserveRepairsCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proposals     []*RepairProposal      `protobuf:"bytes,1,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveRepairsCommand) Reset() {
+	*x = ReserveRepairsCommand{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveRepairsCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveRepairsCommand) ProtoMessage() {}
+
+func (x *ReserveRepairsCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveRepairsCommand.ProtoReflect.Descriptor instead.
+func (*ReserveRepairsCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ReserveRepairsCommand) GetProposals() []*RepairProposal {
+	if x != nil {
+		return x.Proposals
+	}
+	return nil
+}
+
+type ReportDamageCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Store         string                 `protobuf:"bytes,2,opt,name=store,proto3" json:"store,omitempty"`
+	Groups        []*DamagedGroup        `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportDamageCommand) Reset() {
+	*x = ReportDamageCommand{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportDamageCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportDamageCommand) ProtoMessage() {}
+
+func (x *ReportDamageCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportDamageCommand.ProtoReflect.Descriptor instead.
+func (*ReportDamageCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReportDamageCommand) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ReportDamageCommand) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *ReportDamageCommand) GetGroups() []*DamagedGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type ChangeDiskCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	DiskId        uint64                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	Action        DiskAction             `protobuf:"varint,3,opt,name=action,proto3,enum=fedstore.v1.DiskAction" json:"action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeDiskCommand) Reset() {
+	*x = ChangeDiskCommand{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeDiskCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeDiskCommand) ProtoMessage() {}
+
+func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeDiskCommand.ProtoReflect.Descriptor instead.
+func (*ChangeDiskCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ChangeDiskCommand) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ChangeDiskCommand) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *ChangeDiskCommand) GetAction() DiskAction {
+	if x != nil {
+		return x.Action
+	}
+	return DiskAction_DISK_ACTION_EVACUATE
 }
 
 // DurabilityCommand is one entry of the durability group.
@@ -969,6 +1426,10 @@ type DurabilityCommand struct {
 	//	*DurabilityCommand_AbortStripe
 	//	*DurabilityCommand_RenewSession
 	//	*DurabilityCommand_EndSession
+	//	*DurabilityCommand_ReserveRepairs
+	//	*DurabilityCommand_FinishRepairs
+	//	*DurabilityCommand_ReportDamage
+	//	*DurabilityCommand_ChangeDisk
 	Command       isDurabilityCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -976,7 +1437,7 @@ type DurabilityCommand struct {
 
 func (x *DurabilityCommand) Reset() {
 	*x = DurabilityCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1449,7 @@ func (x *DurabilityCommand) String() string {
 func (*DurabilityCommand) ProtoMessage() {}
 
 func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1462,7 @@ func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityCommand.ProtoReflect.Descriptor instead.
 func (*DurabilityCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DurabilityCommand) GetFormatVersion() uint32 {
@@ -1113,6 +1574,42 @@ func (x *DurabilityCommand) GetEndSession() *EndSessionCommand {
 	return nil
 }
 
+func (x *DurabilityCommand) GetReserveRepairs() *ReserveRepairsCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_ReserveRepairs); ok {
+			return x.ReserveRepairs
+		}
+	}
+	return nil
+}
+
+func (x *DurabilityCommand) GetFinishRepairs() *FinishRepairsRequest {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_FinishRepairs); ok {
+			return x.FinishRepairs
+		}
+	}
+	return nil
+}
+
+func (x *DurabilityCommand) GetReportDamage() *ReportDamageCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_ReportDamage); ok {
+			return x.ReportDamage
+		}
+	}
+	return nil
+}
+
+func (x *DurabilityCommand) GetChangeDisk() *ChangeDiskCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_ChangeDisk); ok {
+			return x.ChangeDisk
+		}
+	}
+	return nil
+}
+
 type isDurabilityCommand_Command interface {
 	isDurabilityCommand_Command()
 }
@@ -1153,6 +1650,23 @@ type DurabilityCommand_EndSession struct {
 	EndSession *EndSessionCommand `protobuf:"bytes,12,opt,name=end_session,json=endSession,proto3,oneof"`
 }
 
+type DurabilityCommand_ReserveRepairs struct {
+	ReserveRepairs *ReserveRepairsCommand `protobuf:"bytes,13,opt,name=reserve_repairs,json=reserveRepairs,proto3,oneof"`
+}
+
+type DurabilityCommand_FinishRepairs struct {
+	// The proposer has verified and removed the signatures.
+	FinishRepairs *FinishRepairsRequest `protobuf:"bytes,14,opt,name=finish_repairs,json=finishRepairs,proto3,oneof"`
+}
+
+type DurabilityCommand_ReportDamage struct {
+	ReportDamage *ReportDamageCommand `protobuf:"bytes,15,opt,name=report_damage,json=reportDamage,proto3,oneof"`
+}
+
+type DurabilityCommand_ChangeDisk struct {
+	ChangeDisk *ChangeDiskCommand `protobuf:"bytes,16,opt,name=change_disk,json=changeDisk,proto3,oneof"`
+}
+
 func (*DurabilityCommand_SyncSites) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_UpdateStore) isDurabilityCommand_Command() {}
@@ -1171,19 +1685,29 @@ func (*DurabilityCommand_RenewSession) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_EndSession) isDurabilityCommand_Command() {}
 
+func (*DurabilityCommand_ReserveRepairs) isDurabilityCommand_Command() {}
+
+func (*DurabilityCommand_FinishRepairs) isDurabilityCommand_Command() {}
+
+func (*DurabilityCommand_ReportDamage) isDurabilityCommand_Command() {}
+
+func (*DurabilityCommand_ChangeDisk) isDurabilityCommand_Command() {}
+
 // DurabilityResult is the result of a DurabilityCommand.
 type DurabilityResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The reserved or reassigned stripes.
 	Stripes           []*Stripe `protobuf:"bytes,1,rep,name=stripes,proto3" json:"stripes,omitempty"`
 	StaleGroupIndexes []uint32  `protobuf:"varint,2,rep,packed,name=stale_group_indexes,json=staleGroupIndexes,proto3" json:"stale_group_indexes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Number of the proposals or outcomes of a repair command that were accepted.
+	AcceptedCount uint32 `protobuf:"varint,3,opt,name=accepted_count,json=acceptedCount,proto3" json:"accepted_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DurabilityResult) Reset() {
 	*x = DurabilityResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1719,7 @@ func (x *DurabilityResult) String() string {
 func (*DurabilityResult) ProtoMessage() {}
 
 func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1732,7 @@ func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityResult.ProtoReflect.Descriptor instead.
 func (*DurabilityResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DurabilityResult) GetStripes() []*Stripe {
@@ -1225,11 +1749,18 @@ func (x *DurabilityResult) GetStaleGroupIndexes() []uint32 {
 	return nil
 }
 
+func (x *DurabilityResult) GetAcceptedCount() uint32 {
+	if x != nil {
+		return x.AcceptedCount
+	}
+	return 0
+}
+
 var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
-	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x1afedstore/v1/manifest.proto\"\xb5\x02\n" +
+	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x18fedstore/v1/repair.proto\"\xc3\x03\n" +
 	"\x10DurabilityHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x19\n" +
@@ -1237,7 +1768,11 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0elast_stripe_id\x18\x04 \x01(\x04R\flastStripeId\x12\"\n" +
 	"\rlast_store_id\x18\x05 \x01(\rR\vlastStoreId\x124\n" +
 	"\x16committed_stripe_count\x18\x06 \x01(\x04R\x14committedStripeCount\x122\n" +
-	"\x15reserved_stripe_count\x18\a \x01(\x04R\x13reservedStripeCount\"\xa3\x01\n" +
+	"\x15reserved_stripe_count\x18\a \x01(\x04R\x13reservedStripeCount\x123\n" +
+	"\x16repair_grace_period_ns\x18\b \x01(\x03R\x13repairGracePeriodNs\x120\n" +
+	"\x14repaired_group_count\x18\t \x01(\x04R\x12repairedGroupCount\x12%\n" +
+	"\x0erepaired_bytes\x18\n" +
+	" \x01(\x04R\rrepairedBytes\"\xeb\x01\n" +
 	"\vStorageDisk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -1245,7 +1780,11 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18\x04 \x01(\x04R\tusedBytes\x12\x16\n" +
 	"\x06failed\x18\x05 \x01(\bR\x06failed\x12\x12\n" +
-	"\x04full\x18\x06 \x01(\bR\x04full\"\xe1\x01\n" +
+	"\x04full\x18\x06 \x01(\bR\x04full\x12&\n" +
+	"\x0ffailed_since_ns\x18\a \x01(\x03R\rfailedSinceNs\x12\x1e\n" +
+	"\n" +
+	"evacuating\x18\b \x01(\bR\n" +
+	"evacuating\"\x87\x04\n" +
 	"\fStorageStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1254,7 +1793,19 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"public_key\x18\x04 \x01(\fR\tpublicKey\x12\x12\n" +
 	"\x04down\x18\x05 \x01(\bR\x04down\x12.\n" +
 	"\x05disks\x18\x06 \x03(\v2\x18.fedstore.v1.StorageDiskR\x05disks\x120\n" +
-	"\x14shared_stripe_counts\x18\a \x03(\x04R\x12sharedStripeCounts\"\xee\x01\n" +
+	"\x14shared_stripe_counts\x18\a \x03(\x04R\x12sharedStripeCounts\x12\"\n" +
+	"\rdown_since_ns\x18\b \x01(\x03R\vdownSinceNs\x12(\n" +
+	"\x10removed_disk_ids\x18\t \x03(\x04R\x0eremovedDiskIds\x12.\n" +
+	"\x13damaged_group_count\x18\n" +
+	" \x01(\x04R\x11damagedGroupCount\x12(\n" +
+	"\x10damage_log_index\x18\v \x01(\x04R\x0edamageLogIndex\x12>\n" +
+	"\x0eremote_repairs\x18\f \x01(\v2\x17.fedstore.v1.RepairLoadR\rremoteRepairs\x12<\n" +
+	"\rlocal_repairs\x18\r \x01(\v2\x17.fedstore.v1.RepairLoadR\flocalRepairs\"C\n" +
+	"\n" +
+	"RepairLoad\x12\x1f\n" +
+	"\vgroup_count\x18\x01 \x01(\x04R\n" +
+	"groupCount\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xa0\x03\n" +
 	"\vStorageSite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1263,15 +1814,21 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\x0e2\x16.fedstore.v1.SiteStateR\x05state\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x06 \x01(\x04R\tusedBytes\x121\n" +
-	"\x06stores\x18\a \x03(\v2\x19.fedstore.v1.StorageStoreR\x06stores\"\xb4\x01\n" +
+	"\x06stores\x18\a \x03(\v2\x19.fedstore.v1.StorageStoreR\x06stores\x12$\n" +
+	"\x0estate_since_ns\x18\b \x01(\x03R\fstateSinceNs\x125\n" +
+	"\x17repair_bytes_per_second\x18\t \x01(\x04R\x14repairBytesPerSecond\x12*\n" +
+	"\x11repair_send_bytes\x18\n" +
+	" \x01(\x04R\x0frepairSendBytes\x12'\n" +
+	"\x0freleasing_bytes\x18\v \x01(\x04R\x0ereleasingBytes\"\xb4\x01\n" +
 	"\x0eProtectSession\x12!\n" +
 	"\fpublisher_id\x18\x01 \x01(\x04R\vpublisherId\x12#\n" +
 	"\rrenewal_index\x18\x02 \x01(\x04R\frenewalIndex\x12&\n" +
 	"\x0fretain_until_ns\x18\x03 \x01(\x03R\rretainUntilNs\x122\n" +
-	"\x15reserved_stripe_count\x18\x04 \x01(\rR\x13reservedStripeCount\"o\n" +
+	"\x15reserved_stripe_count\x18\x04 \x01(\rR\x13reservedStripeCount\"\xa4\x01\n" +
 	"\x10SyncSitesCommand\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12.\n" +
-	"\x05sites\x18\x02 \x03(\v2\x18.fedstore.v1.StorageSiteR\x05sites\"Y\n" +
+	"\x05sites\x18\x02 \x03(\v2\x18.fedstore.v1.StorageSiteR\x05sites\x123\n" +
+	"\x16repair_grace_period_ns\x18\x03 \x01(\x03R\x13repairGracePeriodNs\"Y\n" +
 	"\x12UpdateStoreCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12/\n" +
 	"\x05store\x18\x02 \x01(\v2\x19.fedstore.v1.StorageStoreR\x05store\"\x80\x01\n" +
@@ -1301,7 +1858,22 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\"\x15\n" +
 	"\x13RenewSessionCommand\"G\n" +
 	"\x11EndSessionCommand\x122\n" +
-	"\x15expired_renewal_index\x18\x01 \x01(\x04R\x13expiredRenewalIndex\"\x9b\x06\n" +
+	"\x15expired_renewal_index\x18\x01 \x01(\x04R\x13expiredRenewalIndex\"j\n" +
+	"\x0eRepairProposal\x12\x1b\n" +
+	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12;\n" +
+	"\n" +
+	"placements\x18\x02 \x03(\v2\x1b.fedstore.v1.GroupPlacementR\n" +
+	"placements\"R\n" +
+	"\x15ReserveRepairsCommand\x129\n" +
+	"\tproposals\x18\x01 \x03(\v2\x1b.fedstore.v1.RepairProposalR\tproposals\"r\n" +
+	"\x13ReportDamageCommand\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
+	"\x05store\x18\x02 \x01(\tR\x05store\x121\n" +
+	"\x06groups\x18\x03 \x03(\v2\x19.fedstore.v1.DamagedGroupR\x06groups\"q\n" +
+	"\x11ChangeDiskCommand\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
+	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12/\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.DiskActionR\x06action\"\xc2\b\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1318,11 +1890,22 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	" \x01(\v2\x1f.fedstore.v1.AbortStripeCommandH\x00R\vabortStripe\x12G\n" +
 	"\rrenew_session\x18\v \x01(\v2 .fedstore.v1.RenewSessionCommandH\x00R\frenewSession\x12A\n" +
 	"\vend_session\x18\f \x01(\v2\x1e.fedstore.v1.EndSessionCommandH\x00R\n" +
-	"endSessionB\t\n" +
-	"\acommand\"q\n" +
+	"endSession\x12M\n" +
+	"\x0freserve_repairs\x18\r \x01(\v2\".fedstore.v1.ReserveRepairsCommandH\x00R\x0ereserveRepairs\x12J\n" +
+	"\x0efinish_repairs\x18\x0e \x01(\v2!.fedstore.v1.FinishRepairsRequestH\x00R\rfinishRepairs\x12G\n" +
+	"\rreport_damage\x18\x0f \x01(\v2 .fedstore.v1.ReportDamageCommandH\x00R\freportDamage\x12A\n" +
+	"\vchange_disk\x18\x10 \x01(\v2\x1e.fedstore.v1.ChangeDiskCommandH\x00R\n" +
+	"changeDiskB\t\n" +
+	"\acommand\"\x98\x01\n" +
 	"\x10DurabilityResult\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12.\n" +
-	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexesB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
+	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexes\x12%\n" +
+	"\x0eaccepted_count\x18\x03 \x01(\rR\racceptedCount*a\n" +
+	"\n" +
+	"DiskAction\x12\x18\n" +
+	"\x14DISK_ACTION_EVACUATE\x10\x00\x12!\n" +
+	"\x1dDISK_ACTION_CANCEL_EVACUATION\x10\x01\x12\x16\n" +
+	"\x12DISK_ACTION_REMOVE\x10\x02B*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_durability_state_proto_rawDescOnce sync.Once
@@ -1336,55 +1919,74 @@ func file_fedstore_v1_durability_state_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_durability_state_proto_rawDescData
 }
 
-var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_fedstore_v1_durability_state_proto_goTypes = []any{
-	(*DurabilityHeader)(nil),        // 0: fedstore.v1.DurabilityHeader
-	(*StorageDisk)(nil),             // 1: fedstore.v1.StorageDisk
-	(*StorageStore)(nil),            // 2: fedstore.v1.StorageStore
-	(*StorageSite)(nil),             // 3: fedstore.v1.StorageSite
-	(*ProtectSession)(nil),          // 4: fedstore.v1.ProtectSession
-	(*SyncSitesCommand)(nil),        // 5: fedstore.v1.SyncSitesCommand
-	(*UpdateStoreCommand)(nil),      // 6: fedstore.v1.UpdateStoreCommand
-	(*ConfirmDeletionsCommand)(nil), // 7: fedstore.v1.ConfirmDeletionsCommand
-	(*ReserveStripesCommand)(nil),   // 8: fedstore.v1.ReserveStripesCommand
-	(*ReassignGroupsCommand)(nil),   // 9: fedstore.v1.ReassignGroupsCommand
-	(*CommitStripeCommand)(nil),     // 10: fedstore.v1.CommitStripeCommand
-	(*AbortStripeCommand)(nil),      // 11: fedstore.v1.AbortStripeCommand
-	(*RenewSessionCommand)(nil),     // 12: fedstore.v1.RenewSessionCommand
-	(*EndSessionCommand)(nil),       // 13: fedstore.v1.EndSessionCommand
-	(*DurabilityCommand)(nil),       // 14: fedstore.v1.DurabilityCommand
-	(*DurabilityResult)(nil),        // 15: fedstore.v1.DurabilityResult
-	(SiteState)(0),                  // 16: fedstore.v1.SiteState
-	(*FragmentDeletion)(nil),        // 17: fedstore.v1.FragmentDeletion
-	(*Stripe)(nil),                  // 18: fedstore.v1.Stripe
-	(*GroupPlacement)(nil),          // 19: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),    // 20: fedstore.v1.GroupAcknowledgement
+	(DiskAction)(0),                 // 0: fedstore.v1.DiskAction
+	(*DurabilityHeader)(nil),        // 1: fedstore.v1.DurabilityHeader
+	(*StorageDisk)(nil),             // 2: fedstore.v1.StorageDisk
+	(*StorageStore)(nil),            // 3: fedstore.v1.StorageStore
+	(*RepairLoad)(nil),              // 4: fedstore.v1.RepairLoad
+	(*StorageSite)(nil),             // 5: fedstore.v1.StorageSite
+	(*ProtectSession)(nil),          // 6: fedstore.v1.ProtectSession
+	(*SyncSitesCommand)(nil),        // 7: fedstore.v1.SyncSitesCommand
+	(*UpdateStoreCommand)(nil),      // 8: fedstore.v1.UpdateStoreCommand
+	(*ConfirmDeletionsCommand)(nil), // 9: fedstore.v1.ConfirmDeletionsCommand
+	(*ReserveStripesCommand)(nil),   // 10: fedstore.v1.ReserveStripesCommand
+	(*ReassignGroupsCommand)(nil),   // 11: fedstore.v1.ReassignGroupsCommand
+	(*CommitStripeCommand)(nil),     // 12: fedstore.v1.CommitStripeCommand
+	(*AbortStripeCommand)(nil),      // 13: fedstore.v1.AbortStripeCommand
+	(*RenewSessionCommand)(nil),     // 14: fedstore.v1.RenewSessionCommand
+	(*EndSessionCommand)(nil),       // 15: fedstore.v1.EndSessionCommand
+	(*RepairProposal)(nil),          // 16: fedstore.v1.RepairProposal
+	(*ReserveRepairsCommand)(nil),   // 17: fedstore.v1.ReserveRepairsCommand
+	(*ReportDamageCommand)(nil),     // 18: fedstore.v1.ReportDamageCommand
+	(*ChangeDiskCommand)(nil),       // 19: fedstore.v1.ChangeDiskCommand
+	(*DurabilityCommand)(nil),       // 20: fedstore.v1.DurabilityCommand
+	(*DurabilityResult)(nil),        // 21: fedstore.v1.DurabilityResult
+	(SiteState)(0),                  // 22: fedstore.v1.SiteState
+	(*FragmentDeletion)(nil),        // 23: fedstore.v1.FragmentDeletion
+	(*Stripe)(nil),                  // 24: fedstore.v1.Stripe
+	(*GroupPlacement)(nil),          // 25: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),    // 26: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),            // 27: fedstore.v1.DamagedGroup
+	(*FinishRepairsRequest)(nil),    // 28: fedstore.v1.FinishRepairsRequest
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
-	1,  // 0: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
-	16, // 1: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
-	2,  // 2: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
-	3,  // 3: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
-	2,  // 4: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	17, // 5: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	18, // 6: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
-	19, // 7: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	20, // 8: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	5,  // 9: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	6,  // 10: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	7,  // 11: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	8,  // 12: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	9,  // 13: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	10, // 14: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	11, // 15: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	12, // 16: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	13, // 17: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	18, // 18: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	2,  // 0: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
+	4,  // 1: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
+	4,  // 2: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
+	22, // 3: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	3,  // 4: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
+	5,  // 5: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
+	3,  // 6: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
+	23, // 7: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	24, // 8: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	25, // 9: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	26, // 10: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	25, // 11: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	16, // 12: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
+	27, // 13: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	0,  // 14: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	7,  // 15: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	8,  // 16: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	9,  // 17: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	10, // 18: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	11, // 19: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	12, // 20: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	13, // 21: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	14, // 22: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	15, // 23: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	17, // 24: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	28, // 25: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsRequest
+	18, // 26: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	19, // 27: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	24, // 28: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -1395,7 +1997,8 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_durability_proto_init()
 	file_fedstore_v1_manifest_proto_init()
-	file_fedstore_v1_durability_state_proto_msgTypes[14].OneofWrappers = []any{
+	file_fedstore_v1_repair_proto_init()
+	file_fedstore_v1_durability_state_proto_msgTypes[19].OneofWrappers = []any{
 		(*DurabilityCommand_SyncSites)(nil),
 		(*DurabilityCommand_UpdateStore)(nil),
 		(*DurabilityCommand_ConfirmDeletions)(nil),
@@ -1405,19 +2008,24 @@ func file_fedstore_v1_durability_state_proto_init() {
 		(*DurabilityCommand_AbortStripe)(nil),
 		(*DurabilityCommand_RenewSession)(nil),
 		(*DurabilityCommand_EndSession)(nil),
+		(*DurabilityCommand_ReserveRepairs)(nil),
+		(*DurabilityCommand_FinishRepairs)(nil),
+		(*DurabilityCommand_ReportDamage)(nil),
+		(*DurabilityCommand_ChangeDisk)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_state_proto_rawDesc), len(file_fedstore_v1_durability_state_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   16,
+			NumEnums:      1,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_fedstore_v1_durability_state_proto_goTypes,
 		DependencyIndexes: file_fedstore_v1_durability_state_proto_depIdxs,
+		EnumInfos:         file_fedstore_v1_durability_state_proto_enumTypes,
 		MessageInfos:      file_fedstore_v1_durability_state_proto_msgTypes,
 	}.Build()
 	File_fedstore_v1_durability_state_proto = out.File

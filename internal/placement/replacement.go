@@ -6,8 +6,9 @@ import (
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
-// ListReplacements returns the legal new placements of one group of stripe, one per site and best
-// first. They may include the group's present site. It does not charge the table.
+// ListReplacements returns the legal new placements of one group of stripe, one per site and least
+// full first. It omits sites of last resort, such as the present one, unless there is no other. It
+// does not charge the table.
 func (p *Planner) ListReplacements(stripe *pb.Stripe, groupIndex int, fragmentBytes uint64) []*pb.Group {
 	type replacement struct {
 		candidate
@@ -31,11 +32,31 @@ func (p *Planner) ListReplacements(stripe *pb.Stripe, groupIndex int, fragmentBy
 		replacements = append(replacements, replacement{target, diskIDs})
 	}
 	slices.SortFunc(replacements, func(a, b replacement) int { return compareCandidates(a.candidate, b.candidate) })
-	groups := make([]*pb.Group, len(replacements))
-	for i, replacement := range replacements {
-		groups[i] = newGroup(replacement.candidate, replacement.diskIDs)
+	var groups []*pb.Group
+	for _, replacement := range replacements {
+		if replacement.penalty == replacements[0].penalty {
+			groups = append(groups, newGroup(replacement.candidate, replacement.diskIDs))
+		}
 	}
 	return groups
+}
+
+// PlanLocalMove returns one group of stripe with its fragments on failed and evacuating disks moved
+// to other disks of its store, or nil if there are too few. It does not charge the table.
+func (p *Planner) PlanLocalMove(stripe *pb.Stripe, groupIndex int, fragmentBytes uint64) *pb.Group {
+	current := stripe.Groups[groupIndex]
+	target := candidate{site: p.Table.GetSite(current.Site), store: p.Table.GetStore(current.Site, current.Store)}
+	_, _, excludedIDs := selectReplacementStore(target.site, listPlacements(stripe, p.Table), groupIndex, fragmentBytes)
+	diskIDs := make([]uint64, len(current.Fragments))
+	for i, fragment := range current.Fragments {
+		if disk := GetDisk(target.store, fragment.DiskId); !disk.GetFailed() && !disk.GetEvacuating() {
+			diskIDs[i] = fragment.DiskId
+		}
+	}
+	if !p.assignDisks(target.store, diskIDs, excludedIDs, fragmentBytes) {
+		return nil
+	}
+	return newGroup(target, diskIDs)
 }
 
 // selectReplacementStore returns the store of site that may take the group, or nil. If the site may

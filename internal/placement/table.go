@@ -119,5 +119,5 @@ func getFreeBytes(site *pb.StorageSite) uint64 {
 
 // canStore reports whether disk can take a new fragment of fragmentBytes.
 func canStore(disk *pb.StorageDisk, fragmentBytes uint64) bool {
-	return !disk.Failed && !disk.Full && disk.UsedBytes+fragmentBytes <= disk.CapacityBytes
+	return !disk.Failed && !disk.Full && !disk.Evacuating && disk.UsedBytes+fragmentBytes <= disk.CapacityBytes
 }

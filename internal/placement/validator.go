@@ -140,22 +140,27 @@ func validateSharedSite(stripe *pb.Stripe, live, other groupPlacement) error {
 // ReserveGroup charges a new placement of a validated stripe to table. It returns an
 // errcode.Placement error, and changes nothing, unless the site, store and disks can take it.
 func ReserveGroup(table *Table, group *pb.Group, fragmentBytes uint64) error {
-	site, store := table.GetSite(group.Site), table.GetStore(group.Site, group.Store)
-	if site.State != pb.SiteState_SITE_STATE_UP || store.Down {
-		return refuse("store %q of site %q does not accept new fragments", group.Store, group.Site)
-	}
-	var groupBytes uint64
-	for _, fragment := range group.Fragments {
-		if fragment.DiskId == 0 {
-			continue
-		}
-		if !canStore(GetDisk(store, fragment.DiskId), fragmentBytes) {
-			return refuse("disk %d of site %q is failed or has no space for %d bytes", fragment.DiskId, group.Site, fragmentBytes)
-		}
-		groupBytes += fragmentBytes
+	site, groupBytes := table.GetSite(group.Site), fragmentBytes*uint64(len(group.Fragments))
+	if site.State != pb.SiteState_SITE_STATE_UP {
+		return refuse("site %q does not accept new fragments", group.Site)
 	}
 	if groupBytes > getFreeBytes(site) {
 		return refuse("site %q has %d pledged bytes free, and the group needs %d", group.Site, getFreeBytes(site), groupBytes)
+	}
+	return ReserveDisks(table, group, fragmentBytes)
+}
+
+// ReserveDisks is ReserveGroup for fragments that move inside their site, which needs no pledge. It
+// skips fragments with disk ID 0.
+func ReserveDisks(table *Table, group *pb.Group, fragmentBytes uint64) error {
+	store := table.GetStore(group.Site, group.Store)
+	if !IsStoreOnline(table.GetSite(group.Site), store) {
+		return refuse("store %q of site %q does not accept new fragments", group.Store, group.Site)
+	}
+	for _, fragment := range group.Fragments {
+		if fragment.DiskId != 0 && !canStore(GetDisk(store, fragment.DiskId), fragmentBytes) {
+			return refuse("disk %d of site %q has failed, is being removed or has no space for %d bytes", fragment.DiskId, group.Site, fragmentBytes)
+		}
 	}
 	table.AddUsage(group, int64(fragmentBytes))
 	return nil

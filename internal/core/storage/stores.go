@@ -116,7 +116,7 @@ func validateReport(request *pb.ReportStoreRequest) error {
 func newStoreUpdate(name string, known *pb.StorageStore, request *pb.ReportStoreRequest) *pb.StorageStore {
 	update := &pb.StorageStore{Name: name, Address: request.Address, PublicKey: request.PublicKey}
 	for _, report := range request.Disks {
-		if report.Failed || report.Id == 0 {
+		if report.Failed || report.Id == 0 || slices.Contains(known.GetRemovedDiskIds(), report.Id) {
 			continue
 		}
 		knownDisk := placement.GetDisk(known, report.Id)

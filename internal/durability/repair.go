@@ -1,0 +1,264 @@
+package durability
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/kv"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/placement"
+)
+
+// MaxRepairBatchSize bounds the items of one repair command, which then applies in about 100 ms.
+const MaxRepairBatchSize = 1024
+
+func checkRepairBatchSize(itemCount int) error {
+	if itemCount > MaxRepairBatchSize {
+		return errcode.New(errcode.Invalid, "a repair batch has %d items; the maximum is %d", itemCount, MaxRepairBatchSize)
+	}
+	return nil
+}
+
+// loadCommittedStripe returns a manifest without hashes and the size of its fragments, or nil.
+func (t *transaction) loadCommittedStripe(stripeID uint64) (*pb.Stripe, uint64, error) {
+	stripe, err := GetStripeWithoutHashes(t.tx, stripeID)
+	if stripe.GetState() != pb.StripeState_STRIPE_STATE_COMMITTED {
+		return nil, 0, err
+	}
+	fragmentBytes, err := placement.GetFragmentBytes(stripe)
+	return stripe, fragmentBytes, err
+}
+
+// editRepair marks the sites whose counters pending affects, and returns its key in the queue of its target.
+func (t *transaction) editRepair(stripe *pb.Stripe, pending *pb.GroupPlacement) []byte {
+	t.editSite(stripe.Groups[pending.GroupIndex].Site)
+	t.editSite(pending.OwnerSite)
+	return encodeKey(prefixRepair, uint64(t.editStore(pending.Group).Id), pending.LogIndex, stripe.Id)
+}
+
+func (t *transaction) reserveRepairs(command *pb.ReserveRepairsCommand) error {
+	if err := checkRepairBatchSize(len(command.Proposals)); err != nil {
+		return err
+	}
+	for _, proposal := range command.Proposals {
+		stripe, fragmentBytes, err := t.loadCommittedStripe(proposal.StripeId)
+		if err != nil {
+			return err
+		}
+		if stripe == nil {
+			continue
+		}
+		reserved := t.reserveProposal(stripe, proposal, fragmentBytes)
+		if len(reserved) == 0 {
+			continue
+		}
+		for _, pending := range reserved {
+			if err := t.setValue(t.editRepair(stripe, pending), []byte{byte(pending.GroupIndex)}); err != nil {
+				return err
+			}
+		}
+		if err := t.saveStripe(stripe); err != nil {
+			return err
+		}
+		t.result.AcceptedCount++
+	}
+	return nil
+}
+
+// reserveProposal adds the placements of proposal to stripe and returns them, unless one is illegal
+// or was planned from another generation.
+func (t *transaction) reserveProposal(stripe *pb.Stripe, proposal *pb.RepairProposal, fragmentBytes uint64) (reserved []*pb.GroupPlacement) {
+	for _, proposed := range proposal.Placements {
+		pending := &pb.GroupPlacement{
+			GroupIndex: proposed.GroupIndex, Group: newPlacement(proposed.Group, t.entry.Index), LogIndex: t.entry.Index,
+			Method: proposed.Method, SupplierGroupIndex: proposed.SupplierGroupIndex, OwnerSite: proposed.OwnerSite,
+		}
+		if pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL {
+			pending.Group.Generation = proposed.Group.GetGeneration()
+		}
+		isCurrent := int(proposed.GroupIndex) < len(stripe.Groups) && stripe.Groups[proposed.GroupIndex].Generation == proposed.Group.GetGeneration()
+		if !isCurrent || lacksSupplier(stripe, pending) || placement.ReserveRepair(t.table, stripe, pending, fragmentBytes) != nil {
+			for _, pending := range reserved {
+				placement.EndRepair(t.table, stripe, pending, fragmentBytes)
+				t.table.AddUsage(placement.SubtractGroup(pending.Group, stripe.Groups[pending.GroupIndex]), -int64(fragmentBytes))
+			}
+			return nil
+		}
+		reserved = append(reserved, pending)
+	}
+	return reserved
+}
+
+// lacksSupplier reports whether pending waits for an upload from a repair that does not exist.
+func lacksSupplier(stripe *pb.Stripe, pending *pb.GroupPlacement) bool {
+	supplier := placement.GetPendingGroup(stripe, pending.SupplierGroupIndex)
+	return pending.Method == pb.RepairMethod_REPAIR_METHOD_SUPPLIED &&
+		(supplier.GetLogIndex() != pending.LogIndex || supplier.GetMethod() != pb.RepairMethod_REPAIR_METHOD_DECODE)
+}
+
+// finishRepairs commits each pending group that has a current acknowledgement with the manifest's
+// hashes, and aborts the others that the command names.
+func (t *transaction) finishRepairs(command *pb.FinishRepairsRequest) error {
+	if err := checkRepairBatchSize(len(command.Outcomes)); err != nil {
+		return err
+	}
+	for outcomes := command.Outcomes; len(outcomes) > 0; {
+		count := 1
+		for count < len(outcomes) && outcomes[count].StripeId == outcomes[0].StripeId {
+			count++
+		}
+		if err := t.finishStripeRepairs(outcomes[:count]); err != nil {
+			return err
+		}
+		outcomes = outcomes[count:]
+	}
+	return nil
+}
+
+func (t *transaction) finishStripeRepairs(outcomes []*pb.RepairOutcome) error {
+	stripe, fragmentBytes, err := t.loadCommittedStripe(outcomes[0].StripeId)
+	if stripe == nil || err != nil {
+		return err
+	}
+	pendingCount := len(stripe.PendingGroups)
+	for _, outcome := range outcomes {
+		pending := placement.GetPendingGroup(stripe, outcome.GroupIndex)
+		if pending == nil || pending.LogIndex != outcome.LogIndex {
+			continue
+		}
+		isRepaired, err := t.isRepaired(stripe, pending, outcome.Acknowledgement)
+		if isRepaired {
+			err = t.commitRepair(stripe, pending, fragmentBytes)
+		} else if err == nil {
+			err = t.abortRepair(stripe, pending, fragmentBytes)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(stripe.PendingGroups) == pendingCount {
+		return nil
+	}
+	for _, pending := range slices.Clone(stripe.PendingGroups) {
+		if lacksSupplier(stripe, pending) {
+			if err := t.abortRepair(stripe, pending, fragmentBytes); err != nil {
+				return err
+			}
+		}
+	}
+	return t.saveStripe(stripe)
+}
+
+func (t *transaction) isRepaired(stripe *pb.Stripe, pending *pb.GroupPlacement, acknowledgement *pb.GroupAcknowledgement) (bool, error) {
+	if acknowledgement == nil || acknowledgement.GroupIndex != pending.GroupIndex {
+		return false, nil
+	}
+	current := stripe.Groups[pending.GroupIndex]
+	if _, err := LoadHashes(t.tx, stripe, current); err != nil {
+		return false, err
+	}
+	expected := newPlacement(pending.Group, pending.Group.Generation)
+	for i, fragment := range expected.Fragments {
+		fragment.Hash = current.Fragments[i].Hash
+	}
+	return t.isAcknowledged(stripe.Id, expected, acknowledgement) && placement.Validate(stripe, t.table) == nil, nil
+}
+
+// commitRepair replaces a group with pending, and retires the fragments that it supersedes.
+func (t *transaction) commitRepair(stripe *pb.Stripe, pending *pb.GroupPlacement, fragmentBytes uint64) error {
+	groupIndex, current := int(pending.GroupIndex), stripe.Groups[pending.GroupIndex]
+	if err := t.endRepair(stripe, pending, placement.SubtractGroup(current, pending.Group), fragmentBytes); err != nil {
+		return err
+	}
+	if err := t.unindexGroup(stripe, groupIndex); err != nil {
+		return err
+	}
+	t.addSharedStripeCounts(stripe, -1)
+	stripe.Groups[groupIndex] = pending.Group
+	// A local move writes only some fragments, so it does not undo a report of damage.
+	pending.Group.Damaged = current.Damaged && pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL
+	t.addSharedStripeCounts(stripe, 1)
+	t.header.RepairedGroupCount++
+	t.header.RepairedBytes += placement.GetGroupBytes(placement.SubtractGroup(pending.Group, current), fragmentBytes)
+	t.result.AcceptedCount++
+	return t.indexGroup(stripe, groupIndex)
+}
+
+// abortRepair retires the fragments that pending may have written.
+func (t *transaction) abortRepair(stripe *pb.Stripe, pending *pb.GroupPlacement, fragmentBytes uint64) error {
+	current := stripe.Groups[pending.GroupIndex]
+	if err := t.endRepair(stripe, pending, placement.SubtractGroup(pending.Group, current), fragmentBytes); err != nil {
+		return err
+	}
+	if pending.Group.Site == current.Site && pending.Method != pb.RepairMethod_REPAIR_METHOD_LOCAL {
+		return t.markDamaged(stripe, int(pending.GroupIndex)) // its files may have been overwritten
+	}
+	return nil
+}
+
+func (t *transaction) endRepair(stripe *pb.Stripe, pending *pb.GroupPlacement, superseded *pb.Group, fragmentBytes uint64) error {
+	if err := t.deleteKey(t.editRepair(stripe, pending)); err != nil {
+		return err
+	}
+	placement.EndRepair(t.table, stripe, pending, fragmentBytes)
+	t.retireGroup(stripe, pending.GroupIndex, superseded, fragmentBytes)
+	return t.queueDeletions(stripe.Id, stripe.RetiredGroups[len(stripe.RetiredGroups)-1:])
+}
+
+func (t *transaction) markDamaged(stripe *pb.Stripe, groupIndex int) error {
+	group := stripe.Groups[groupIndex]
+	if group.Damaged {
+		return nil
+	}
+	group.Damaged = true
+	t.editStore(group).DamageLogIndex = t.entry.Index
+	return t.indexGroup(stripe, groupIndex)
+}
+
+func (t *transaction) reportDamage(command *pb.ReportDamageCommand) error {
+	if err := checkRepairBatchSize(len(command.Groups)); err != nil {
+		return err
+	}
+	for _, report := range command.Groups {
+		stripe, _, err := t.loadCommittedStripe(report.StripeId)
+		if err != nil {
+			return err
+		}
+		if int(report.GroupIndex) >= len(stripe.GetGroups()) {
+			continue
+		}
+		if group := stripe.Groups[report.GroupIndex]; group.Site != command.Site || group.Store != command.Store || group.Generation != report.Generation {
+			continue
+		}
+		if err := t.markDamaged(stripe, int(report.GroupIndex)); err != nil {
+			return err
+		}
+		if err := t.saveStripe(stripe); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ScanRepairs calls visit for each pending group whose target is store, oldest first, with its
+// stripe, which has no hashes. It starts after cursor, and returns the cursor of the last group
+// for which visit returned nil. reader must be a point-in-time view.
+func ScanRepairs(reader kv.Reader, store *pb.StorageStore, cursor []byte, visit func(*pb.Stripe, *pb.GroupPlacement) error) ([]byte, error) {
+	if store.GetRemoteRepairs().GetGroupCount()+store.GetLocalRepairs().GetGroupCount() == 0 {
+		return cursor, nil
+	}
+	prefix := encodeKey(prefixRepair, uint64(store.Id))
+	err := kv.ScanRange(reader, slices.Concat(prefix, cursor, []byte{0}), kv.GetPrefixEnd(prefix), func(key, value []byte) error {
+		stripe, err := GetStripeWithoutHashes(reader, decodeNumber(key, 2))
+		if err != nil {
+			return err
+		}
+		if err := visit(stripe, placement.GetPendingGroup(stripe, uint32(value[0]))); err != nil {
+			return err
+		}
+		cursor = bytes.Clone(key[len(prefix):])
+		return nil
+	})
+	return cursor, err
+}

@@ -1,0 +1,108 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/erasure"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// GetPendingGroup returns the pending group of stripe with groupIndex, or nil.
+func GetPendingGroup(stripe *pb.Stripe, groupIndex uint32) *pb.GroupPlacement {
+	for _, pending := range stripe.GetPendingGroups() {
+		if pending.GroupIndex == groupIndex {
+			return pending
+		}
+	}
+	return nil
+}
+
+// SubtractGroup returns the fragments of group that are not also fragments of other, with disk ID 0
+// in place of the rest. Two placements share fragments only if they have the same generation.
+func SubtractGroup(group, other *pb.Group) *pb.Group {
+	if group.Generation != other.Generation {
+		return group
+	}
+	difference := &pb.Group{Site: group.Site, Store: group.Store, Generation: group.Generation, Fragments: make([]*pb.Fragment, len(group.Fragments))}
+	for i, fragment := range group.Fragments {
+		if difference.Fragments[i] = (&pb.Fragment{}); fragment.DiskId != other.Fragments[i].DiskId {
+			difference.Fragments[i].DiskId = fragment.DiskId
+		}
+	}
+	return difference
+}
+
+// GetGroupBytes returns the size of the fragments of group that have a disk.
+func GetGroupBytes(group *pb.Group, fragmentBytes uint64) (groupBytes uint64) {
+	for _, fragment := range group.Fragments {
+		if fragment.DiskId != 0 {
+			groupBytes += fragmentBytes
+		}
+	}
+	return groupBytes
+}
+
+// ReserveRepair adds pending to a committed stripe, and charges its space and its traffic to table.
+// It returns an errcode.Placement error, and changes nothing, unless the result is legal.
+func ReserveRepair(table *Table, stripe *pb.Stripe, pending *pb.GroupPlacement, fragmentBytes uint64) error {
+	if int(pending.GroupIndex) >= len(stripe.Groups) || GetPendingGroup(stripe, pending.GroupIndex) != nil {
+		return refuse("group %d of stripe %d does not exist or is already being repaired", pending.GroupIndex, stripe.Id)
+	}
+	current, target := stripe.Groups[pending.GroupIndex], pending.Group
+	isLocal, isSameSite := pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL, target.Site == current.Site
+	if isLocal != (target.Generation == current.Generation) || isLocal && (!isSameSite || HasSameDisks(current, target)) {
+		return refuse("a repair of group %d of stripe %d must keep its generation exactly if it moves fragments inside their store", pending.GroupIndex, stripe.Id)
+	}
+	// A new generation in the same store overwrites the files of the present one.
+	if isSameSite && !isLocal && table.IsReadable(current) {
+		return refuse("group %d of stripe %d is readable at site %q, so it is not rebuilt there", pending.GroupIndex, stripe.Id, current.Site)
+	}
+	if pending.Method == pb.RepairMethod_REPAIR_METHOD_REGENERATE && table.GetSite(pending.OwnerSite) == nil {
+		return refuse("the owner of stripe %d is at unknown site %q", stripe.Id, pending.OwnerSite)
+	}
+	stripe.PendingGroups = append(stripe.PendingGroups, pending)
+	err := Validate(stripe, table)
+	if err == nil && isSameSite {
+		err = ReserveDisks(table, SubtractGroup(target, current), fragmentBytes)
+	} else if err == nil {
+		err = ReserveGroup(table, target, fragmentBytes)
+	}
+	if err != nil {
+		stripe.PendingGroups = stripe.PendingGroups[:len(stripe.PendingGroups)-1]
+		return err
+	}
+	addRepairLoad(table, stripe, pending, fragmentBytes, 1)
+	return nil
+}
+
+// EndRepair removes pending from stripe and its traffic from table. The caller then releases the
+// space of either pending or the current group.
+func EndRepair(table *Table, stripe *pb.Stripe, pending *pb.GroupPlacement, fragmentBytes uint64) {
+	addRepairLoad(table, stripe, pending, fragmentBytes, -1)
+	stripe.PendingGroups = slices.DeleteFunc(stripe.PendingGroups, func(other *pb.GroupPlacement) bool { return other == pending })
+}
+
+// addRepairLoad adds sign × the load of pending to the counters of its target and its source.
+func addRepairLoad(table *Table, stripe *pb.Stripe, pending *pb.GroupPlacement, fragmentBytes uint64, sign int64) {
+	current, store := stripe.Groups[pending.GroupIndex], table.GetStore(pending.Group.Site, pending.Group.Store)
+	releasedBytes := GetGroupBytes(SubtractGroup(current, pending.Group), fragmentBytes)
+	table.GetSite(current.Site).ReleasingBytes += uint64(sign) * releasedBytes
+
+	geometry, _ := erasure.NewGeometry(stripe.Layout, stripe.PayloadSize) // fragmentBytes came from it
+	load, loadBytes := &store.RemoteRepairs, geometry.GetGroupSize()
+	switch pending.Method {
+	case pb.RepairMethod_REPAIR_METHOD_LOCAL:
+		load, loadBytes = &store.LocalRepairs, releasedBytes
+	case pb.RepairMethod_REPAIR_METHOD_DECODE:
+		loadBytes *= uint64(stripe.Layout.DataGroupCount)
+	case pb.RepairMethod_REPAIR_METHOD_REGENERATE:
+		table.GetSite(pending.OwnerSite).RepairSendBytes += uint64(sign) * loadBytes
+	case pb.RepairMethod_REPAIR_METHOD_COPY:
+		table.GetSite(current.Site).RepairSendBytes += uint64(sign) * loadBytes
+	}
+	if *load == nil {
+		*load = &pb.RepairLoad{}
+	}
+	(*load).GroupCount += uint64(sign)
+	(*load).Bytes += uint64(sign) * loadBytes
+}

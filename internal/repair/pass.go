@@ -1,0 +1,259 @@
+package repair
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/durability"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/placement"
+)
+
+const (
+	// A site is given targetWindow of its budget to receive at a time, and sourceWindow to send.
+	// That hides the round trips of scheduling, and lets fast sites take more of the work.
+	targetWindow = 5 * time.Second
+	sourceWindow = 10 * time.Second
+	// A store's window holds between these numbers of groups, whatever their size.
+	minWindowGroupCount = 2
+	maxWindowGroupCount = 1024
+	// localWindowBytes is a few seconds of a disk.
+	localWindowBytes = 1 << 30
+	// maxRegenerationTime is the longest repair that waits for the owners' uplinks. A longer one
+	// also decodes, on links that would otherwise be idle.
+	maxRegenerationTime = time.Hour
+)
+
+// pass plans one batch. It charges each proposal to its private table.
+type pass struct {
+	policy
+	input   Input
+	header  *pb.DurabilityHeader
+	table   *durability.SiteTable
+	planner placement.Planner
+	// mayDecodeInstead lets a stripe be decoded although its owner could regenerate it later.
+	mayDecodeInstead bool
+	proposals        []*pb.RepairProposal
+	cost             int64
+	// changedStripes have pending groups that input.Reader does not show yet.
+	changedStripes map[uint64]*pb.Stripe
+}
+
+func newPass(input Input, random *rand.Rand) (*pass, error) {
+	header, err := durability.GetHeader(input.Reader)
+	if err != nil {
+		return nil, err
+	}
+	table, err := durability.LoadSiteTable(input.Reader)
+	if err != nil {
+		return nil, err
+	}
+	return &pass{
+		policy: policy{nowNanos: input.NowNanos, gracePeriod: time.Duration(header.RepairGracePeriodNs)},
+		input:  input, header: header, table: table, planner: placement.Planner{Table: table, Random: random},
+		changedStripes: map[uint64]*pb.Stripe{},
+	}, nil
+}
+
+func (p *pass) isExhausted() bool {
+	return len(p.proposals) >= durability.MaxRepairBatchSize || p.cost >= maxCostPerPass
+}
+
+// getDecodingRounds returns the values of mayDecodeInstead with which a sweep of level advances.
+func (p *pass) getDecodingRounds(level priority) []bool {
+	isLong := float64(CountRemainingBytes(p.table, p.header, p.nowNanos)) > DefaultBytesPerSecond*maxRegenerationTime.Seconds()
+	if level == priorityNoMargin || level == priorityOneMargin && isLong {
+		return []bool{false, true}
+	}
+	return []bool{false}
+}
+
+// scheduleStripe proposes the work of level for one stripe, given its groups in the swept stores.
+// It reports whether some of that must wait for a window.
+func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []durability.IndexedGroup) (isBlocked bool, err error) {
+	margin := placement.ParityGroupCount
+	for _, group := range groups {
+		if !group.IsReadable() {
+			margin--
+		}
+	}
+	var groupIndexes []int
+	for _, group := range groups {
+		if p.getPriority(group, margin) == level || level == priorityMove && p.getNeed(group, margin) == needLocalMove && group.CountDisks(p.mustVacate) > 0 {
+			groupIndexes = append(groupIndexes, group.GetGroupIndex())
+		}
+	}
+	if len(groupIndexes) == 0 {
+		return false, nil
+	}
+	p.cost += manifestCost
+	job, err := p.loadJob(stripeID)
+	if err != nil {
+		return false, err
+	}
+	groupIndexes = slices.DeleteFunc(groupIndexes, func(groupIndex int) bool { return placement.GetPendingGroup(job.stripe, uint32(groupIndex)) != nil })
+	switch level {
+	case priorityNoMargin, priorityOneMargin:
+		isBlocked = p.scheduleRebuilds(job, groupIndexes, margin)
+	case priorityMove:
+		isBlocked = p.scheduleMoves(job, groupIndexes)
+	default:
+		isBlocked = p.scheduleLocalMoves(job, groupIndexes)
+	}
+	if len(job.placements) > 0 {
+		p.proposals = append(p.proposals, &pb.RepairProposal{StripeId: stripeID, Placements: job.placements})
+	}
+	return isBlocked, nil
+}
+
+// getPriority returns the level of the sweep that serves group, or priorityCount if it needs nothing.
+func (p *pass) getPriority(group durability.IndexedGroup, margin int) priority {
+	switch p.getNeed(group, margin) {
+	case needRebuild:
+		return priority(max(margin, 0))
+	case needMove:
+		return priorityMove
+	case needLocalMove:
+		return priorityLocal
+	default:
+		return priorityCount
+	}
+}
+
+// job is one stripe with the placements that the pass has proposed for it.
+type job struct {
+	stripe        *pb.Stripe
+	fragmentBytes uint64
+	// ownerSite is nil if the owner cannot regenerate.
+	ownerSite  *pb.StorageSite
+	placements []*pb.GroupPlacement
+}
+
+func (p *pass) loadJob(stripeID uint64) (*job, error) {
+	stripe := p.changedStripes[stripeID]
+	if stripe == nil {
+		var err error
+		if stripe, err = durability.GetStripeWithoutHashes(p.input.Reader, stripeID); err != nil {
+			return nil, err
+		}
+	}
+	fragmentBytes, err := placement.GetFragmentBytes(stripe)
+	if err != nil {
+		return nil, err
+	}
+	result := &job{stripe: stripe, fragmentBytes: fragmentBytes}
+	ownerSite, isPublished := p.input.GetOwnerSite(stripe.CollectionId)
+	p.planner.OwnerSite = ownerSite
+	if site := p.table.GetSite(ownerSite); isPublished && site != nil && placement.IsOnline(site.State) {
+		result.ownerSite = site
+	}
+	return result, nil
+}
+
+// reserve charges pending to the table and adds it to the job's proposal, unless it is illegal.
+func (p *pass) reserve(job *job, pending *pb.GroupPlacement) bool {
+	generation := job.stripe.Groups[pending.GroupIndex].Generation
+	if pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL {
+		pending.Group.Generation = generation
+	}
+	if placement.ReserveRepair(p.table, job.stripe, pending, job.fragmentBytes) != nil {
+		return false
+	}
+	pending.Group.Generation = generation
+	job.placements = append(job.placements, pending)
+	p.changedStripes[job.stripe.Id] = job.stripe
+	return true
+}
+
+// scheduleRebuilds prefers regeneration by the owner. Otherwise the first target decodes, and
+// supplies the second group of a double loss from the same read.
+func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlocked bool) {
+	method, maxLoad := pb.RepairMethod_REPAIR_METHOD_DECODE, 1.0
+	switch {
+	case len(groupIndexes) == 0 || job.ownerSite == nil && margin < 0:
+		return false
+	case job.ownerSite == nil:
+	case canSend(job.ownerSite):
+		method = pb.RepairMethod_REPAIR_METHOD_REGENERATE
+	case !p.mayDecodeInstead || margin < 0:
+		return true
+	case margin > 0:
+		maxLoad = 0.25
+	}
+	var supplierGroupIndex uint32
+	for _, groupIndex := range groupIndexes {
+		target, load := p.selectTarget(job, groupIndex)
+		if target == nil {
+			continue
+		}
+		// The groups of a stripe are scheduled together, so only the first waits for a window.
+		if load >= maxLoad && len(job.placements) == 0 {
+			return true
+		}
+		pending := &pb.GroupPlacement{GroupIndex: uint32(groupIndex), Group: target, Method: method, SupplierGroupIndex: supplierGroupIndex}
+		if method == pb.RepairMethod_REPAIR_METHOD_REGENERATE {
+			pending.OwnerSite = job.ownerSite.Name
+		}
+		if p.reserve(job, pending) && method == pb.RepairMethod_REPAIR_METHOD_DECODE {
+			method, supplierGroupIndex = pb.RepairMethod_REPAIR_METHOD_SUPPLIED, pending.GroupIndex
+		}
+	}
+	return false
+}
+
+func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool) {
+	for _, groupIndex := range groupIndexes {
+		source := p.table.GetSite(job.stripe.Groups[groupIndex].Site)
+		if source.State != pb.SiteState_SITE_STATE_DRAINING && !isOverPledge(source) && p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes) != nil {
+			continue // a spare disk takes the fragment, at no cost to the links
+		}
+		target, load := p.selectTarget(job, groupIndex)
+		if target != nil && (load >= 1 || !canSend(source)) {
+			isBlocked = true
+		} else if target != nil {
+			p.reserve(job, &pb.GroupPlacement{GroupIndex: uint32(groupIndex), Group: target, Method: pb.RepairMethod_REPAIR_METHOD_COPY})
+		}
+	}
+	return isBlocked
+}
+
+func (p *pass) scheduleLocalMoves(job *job, groupIndexes []int) (isBlocked bool) {
+	for _, groupIndex := range groupIndexes {
+		target := p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes)
+		if target == nil {
+			continue
+		}
+		if load := p.table.GetStore(target.Site, target.Store).LocalRepairs; load.GetGroupCount() >= maxWindowGroupCount || load.GetBytes() >= localWindowBytes {
+			isBlocked = true
+		} else {
+			p.reserve(job, &pb.GroupPlacement{GroupIndex: uint32(groupIndex), Group: target, Method: pb.RepairMethod_REPAIR_METHOD_LOCAL})
+		}
+	}
+	return isBlocked
+}
+
+// selectTarget returns the legal target whose window is least full, and that fraction, or nil.
+func (p *pass) selectTarget(job *job, groupIndex int) (best *pb.Group, bestLoad float64) {
+	for _, target := range p.planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes) {
+		if load := getReceiveLoad(p.table.GetSite(target.Site), p.table.GetStore(target.Site, target.Store)); best == nil || load < bestLoad {
+			best, bestLoad = target, load
+		}
+	}
+	return best, bestLoad
+}
+
+// getReceiveLoad returns the used fraction of the window of store, whose site's link it shares.
+func getReceiveLoad(site *pb.StorageSite, store *pb.StorageStore) float64 {
+	var pendingBytes uint64
+	for _, store := range site.Stores {
+		pendingBytes += store.RemoteRepairs.GetBytes()
+	}
+	groupCount := float64(store.RemoteRepairs.GetGroupCount())
+	byteLoad := float64(pendingBytes) / (float64(GetBudget(site.RepairBytesPerSecond)) * targetWindow.Seconds())
+	return max(min(byteLoad, groupCount/minWindowGroupCount), groupCount/maxWindowGroupCount)
+}
+
+func canSend(site *pb.StorageSite) bool {
+	return float64(site.RepairSendBytes) < float64(GetBudget(site.RepairBytesPerSecond))*sourceWindow.Seconds()
+}
