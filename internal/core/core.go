@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,14 +26,11 @@ import (
 // stateDirectories.
 func NewReplicaConfig(site *pb.Site, indexShardCount uint32, stateDirectories []string, logger *slog.Logger) consensus.Config {
 	config := consensus.Config{
-		Site: site.GetName(), SiteID: site.GetId(), Logger: logger,
+		Site: site.GetName(), SiteID: site.GetId(), Directories: stateDirectories, Logger: logger,
 		Machines: []kv.ApplyFunc{consensus.AccessGroup: access.Apply, consensus.DurabilityGroup: durability.Apply},
 	}
 	for range indexShardCount {
 		config.Machines = append(config.Machines, index.Apply)
-	}
-	for _, directory := range stateDirectories {
-		config.Directories = append(config.Directories, filepath.Join(directory, "replica"))
 	}
 	return config
 }
