@@ -245,8 +245,10 @@ type Directory struct {
 	RepairGracePeriodNs int64    `protobuf:"varint,6,opt,name=repair_grace_period_ns,json=repairGracePeriodNs,proto3" json:"repair_grace_period_ns,omitempty"`
 	// The most sites that were ever members and not lost at one time.
 	PeakSiteCount uint32 `protobuf:"varint,7,opt,name=peak_site_count,json=peakSiteCount,proto3" json:"peak_site_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// How long a released durable copy stays recoverable. Always positive.
+	RetentionPeriodNs int64 `protobuf:"varint,8,opt,name=retention_period_ns,json=retentionPeriodNs,proto3" json:"retention_period_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -324,6 +326,13 @@ func (x *Directory) GetRepairGracePeriodNs() int64 {
 func (x *Directory) GetPeakSiteCount() uint32 {
 	if x != nil {
 		return x.PeakSiteCount
+	}
+	return 0
+}
+
+func (x *Directory) GetRetentionPeriodNs() int64 {
+	if x != nil {
+		return x.RetentionPeriodNs
 	}
 	return 0
 }
@@ -489,7 +498,7 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\raway_start_ns\x18\v \x01(\x03R\vawayStartNs\x12\x1e\n" +
 	"\vaway_end_ns\x18\f \x01(\x03R\tawayEndNs\x12\x18\n" +
 	"\aleaving\x18\r \x01(\bR\aleaving\x12\x18\n" +
-	"\aretired\x18\x0e \x01(\bR\aretired\"\x94\x02\n" +
+	"\aretired\x18\x0e \x01(\bR\aretired\"\xc4\x02\n" +
 	"\tDirectory\x12#\n" +
 	"\rfederation_id\x18\x01 \x01(\tR\ffederationId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -497,7 +506,8 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x11index_shard_count\x18\x04 \x01(\rR\x0findexShardCount\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\tR\x06voters\x123\n" +
 	"\x16repair_grace_period_ns\x18\x06 \x01(\x03R\x13repairGracePeriodNs\x12&\n" +
-	"\x0fpeak_site_count\x18\a \x01(\rR\rpeakSiteCount\"V\n" +
+	"\x0fpeak_site_count\x18\a \x01(\rR\rpeakSiteCount\x12.\n" +
+	"\x13retention_period_ns\x18\b \x01(\x03R\x11retentionPeriodNs\"V\n" +
 	"\x04User\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bdisabled\x18\x02 \x01(\bR\bdisabled\x12\x18\n" +

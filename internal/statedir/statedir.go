@@ -17,6 +17,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/fedstore/fedstore/internal/errcode"
 )
 
 const (
@@ -57,7 +59,8 @@ func New(directories ...string) *Store {
 	return store
 }
 
-// Read returns the newest intact copy of name, or an error that matches fs.ErrNotExist.
+// Read returns the newest intact copy of name, or an error that matches fs.ErrNotExist. If
+// copies exist and none is intact, the error is errcode.Corrupt.
 func (s *Store) Read(name string) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -186,7 +189,7 @@ func readRecord(path string) (record, error) {
 	end := len(encoded) - checksumSize
 	if end < headerSize || string(encoded[:len(magic)]) != magic ||
 		crc32.Checksum(encoded[:end], checksumTable) != binary.BigEndian.Uint32(encoded[end:]) {
-		return record{}, fmt.Errorf("%q is corrupt", path)
+		return record{}, errcode.New(errcode.Corrupt, "%q is corrupt", path)
 	}
 	header := encoded[len(magic):]
 	if header[0] > formatVersion {

@@ -2,9 +2,11 @@ package membership
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +21,10 @@ const (
 	DefaultShardCount = 8
 	// MaxShardCount bounds it; each shard is a Raft group at every site.
 	MaxShardCount = 256
+	// DefaultRetentionPeriod is how long a released durable copy stays recoverable.
+	DefaultRetentionPeriod = 30 * 24 * time.Hour
+	// maxRetentionPeriod keeps a deletion time within the range of a timestamp.
+	maxRetentionPeriod = 100 * 365 * 24 * time.Hour
 
 	// These bounds keep the directory, which every node holds, below a few megabytes.
 	maxSiteCount       = 1000 // including lost sites
@@ -103,10 +109,16 @@ func (t *transaction) createFederation(founding *pb.Directory) (*pb.Directory, e
 	if founding.RepairGracePeriodNs <= 0 {
 		return nil, errcode.New(errcode.Invalid, "repair grace period is %d ns, expected a positive duration", founding.RepairGracePeriodNs)
 	}
+	if period := time.Duration(founding.RetentionPeriodNs); period < 0 || period > maxRetentionPeriod {
+		return nil, errcode.New(errcode.Invalid, "retention period is %s, expected a positive duration of at most %s", period, maxRetentionPeriod)
+	}
 	if err := ValidateSite(founding.Sites[0]); err != nil {
 		return nil, err
 	}
-	t.directory = &pb.Directory{FederationId: founding.FederationId, IndexShardCount: founding.IndexShardCount, RepairGracePeriodNs: founding.RepairGracePeriodNs}
+	t.directory = &pb.Directory{
+		FederationId: founding.FederationId, IndexShardCount: founding.IndexShardCount,
+		RepairGracePeriodNs: founding.RepairGracePeriodNs, RetentionPeriodNs: cmp.Or(founding.RetentionPeriodNs, int64(DefaultRetentionPeriod)),
+	}
 	t.addSite(founding.Sites[0])
 	return t.saveDirectory()
 }

@@ -26,7 +26,7 @@ const defaultRepairGracePeriod = 24 * time.Hour
 func newInitCommand(environment *command.Environment) *cobra.Command {
 	var flags siteFlags
 	var siteName string
-	var gracePeriod time.Duration
+	var gracePeriod, retentionPeriod time.Duration
 	var shardCount uint32
 	subcommand := &cobra.Command{
 		Use:   "init",
@@ -34,8 +34,8 @@ func newInitCommand(environment *command.Environment) *cobra.Command {
 		Long:  "Create a federation with this site as its first member. It labels the disks, writes the configuration of the\nsite's core, gateway and store, and creates the administrator's profile in --profile.",
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			if gracePeriod <= 0 {
-				return errcode.New(errcode.Invalid, "--repair-grace-period is %s, expected a positive duration", gracePeriod)
+			if gracePeriod <= 0 || retentionPeriod <= 0 {
+				return errcode.New(errcode.Invalid, "--repair-grace-period (%s) and --retention-period (%s) must be positive", gracePeriod, retentionPeriod)
 			}
 			plan, err := flags.planInstallation(environment, siteName)
 			if err == nil {
@@ -44,7 +44,10 @@ func newInitCommand(environment *command.Environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			founding := &pb.Directory{FederationId: strings.ToLower(rand.Text()), IndexShardCount: shardCount, RepairGracePeriodNs: int64(gracePeriod), Sites: []*pb.Site{plan.site}}
+			founding := &pb.Directory{
+				FederationId: strings.ToLower(rand.Text()), Sites: []*pb.Site{plan.site}, IndexShardCount: shardCount,
+				RepairGracePeriodNs: int64(gracePeriod), RetentionPeriodNs: int64(retentionPeriod),
+			}
 			if err := createFederation(plan, founding); err != nil {
 				return errors.Join(err, plan.eraseState())
 			}
@@ -55,6 +58,7 @@ func newInitCommand(environment *command.Environment) *cobra.Command {
 	flags.register(subcommand)
 	subcommand.Flags().StringVar(&siteName, "site", "", "name of this site")
 	subcommand.Flags().DurationVar(&gracePeriod, "repair-grace-period", defaultRepairGracePeriod, "how long a site may be unreachable before it is lost and its fragments are rebuilt")
+	subcommand.Flags().DurationVar(&retentionPeriod, "retention-period", membership.DefaultRetentionPeriod, "how long a released durable copy stays recoverable")
 	subcommand.Flags().Uint32Var(&shardCount, "index-shards", membership.DefaultShardCount, "number of index shards, which cannot change later")
 	markRequired(subcommand, "site")
 	return subcommand

@@ -1,4 +1,4 @@
-// Package setup holds the commands that create a federation, admit sites, enrol users and agents,
+// Package setup holds the commands that create a federation, admit and change sites, enrol users and agents,
 // and run nodes. They check their input before they write, and never overwrite keys.
 package setup
 
@@ -27,7 +27,8 @@ const maxTokenFileSize = 64 << 10
 func AddCommands(root *cobra.Command, environment *command.Environment) {
 	root.AddCommand(newInitCommand(environment), newLoginCommand(environment), newServeCommand(environment))
 	command.GetGroup(root, "site", "Admit and manage sites").AddCommand(
-		newInviteCommand(environment), newJoinCommand(environment), newRequestsCommand(environment), newApproveCommand(environment))
+		newInviteCommand(environment), newJoinCommand(environment), newRequestsCommand(environment), newApproveCommand(environment),
+		newSiteSetCommand(environment), newAwayCommand(environment), newResumeCommand(environment), newDeclareLostCommand(environment), newCreateAdminCommand(environment))
 	command.GetGroup(root, "user", "Manage the users of your site").AddCommand(
 		newUserAddCommand(environment), newUserListCommand(environment), newUserDisableCommand(environment), newUserEnableCommand(environment))
 	command.GetGroup(root, "agent", "Set up the agents that publish your files").AddCommand(

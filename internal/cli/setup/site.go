@@ -2,16 +2,16 @@ package setup
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/access/membership"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/enrollment"
+	"github.com/fedstore/fedstore/internal/config"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
@@ -19,166 +19,162 @@ import (
 	"github.com/fedstore/fedstore/internal/statedir"
 )
 
-// admissionOutput is the JSON form of an invitation or a request to join.
-type admissionOutput struct {
-	Site                  string                   `json:"site"`
-	RequestID             string                   `json:"request_id"`
-	Admitted              bool                     `json:"admitted"`
-	Approvals             []string                 `json:"approvals"`
-	RequiredApprovalCount uint32                   `json:"required_approval_count"`
-	CoreAddress           string                   `json:"core_address,omitempty"`
-	Regions               []string                 `json:"regions,omitempty"`
-	PledgedBytes          uint64                   `json:"pledged_bytes"`
-	ConfigFiles           map[identity.Role]string `json:"config_files,omitempty"`
+const (
+	bytesPerMegabit = 1e6 / 8
+	// maxRepairMegabits is 10 Tbit/s.
+	maxRepairMegabits = 10_000_000
+)
+
+// siteOutput is the JSON form of a site after a change.
+type siteOutput struct {
+	Name         string    `json:"name"`
+	State        string    `json:"state"`
+	PledgedBytes uint64    `json:"pledged_bytes"`
+	RepairMbit   float64   `json:"repair_mbit,omitzero"`
+	AwayStart    time.Time `json:"away_start,omitzero"`
+	AwayEnd      time.Time `json:"away_end,omitzero"`
 }
 
-func newAdmissionOutput(admission *pb.SiteAdmission) admissionOutput {
-	candidate := admission.GetCandidate()
-	return admissionOutput{
-		Site: admission.Site, RequestID: admission.RequestId, Admitted: admission.Admitted,
-		Approvals: admission.Approvals, RequiredApprovalCount: admission.RequiredApprovalCount,
-		CoreAddress: candidate.GetCoreAddress(), Regions: candidate.GetRegions(), PledgedBytes: candidate.GetPledgeBytes(),
-	}
-}
-
-func formatAdmission(admission *pb.SiteAdmission) string {
-	candidate, approvers := admission.GetCandidate(), strings.Join(admission.Approvals, ", ")
-	switch {
-	case admission.Admitted:
-		return fmt.Sprintf("Site %s is admitted.", admission.Site)
-	case candidate == nil:
-		return fmt.Sprintf("Site %s was invited by %s and has not asked to join. The token expires at %s.",
-			admission.Site, approvers, time.Unix(0, admission.Token.GetExpiresNs()).UTC().Format(time.RFC3339))
-	default:
-		return fmt.Sprintf("Site %s (%s, regions %s, pledge %s) needs the approval of %d sites and has that of %s.\nAn administrator of another site approves it with: fedstore site approve %s",
-			admission.Site, candidate.CoreAddress, strings.Join(candidate.Regions, ", "), humanize.IBytes(candidate.PledgeBytes),
-			admission.RequiredApprovalCount, approvers, admission.RequestId)
-	}
-}
-
-func newInviteCommand(environment *command.Environment) *cobra.Command {
-	var lifetime time.Duration
-	subcommand := &cobra.Command{
-		Use:   "invite SITE",
-		Short: "Print a single-use token with which SITE can ask to join",
-		Long:  "Print a single-use token with which SITE can ask to join. It counts as your site's approval, and replaces any\nearlier invitation of SITE.",
+// newSiteCommand returns a command that changes the site in its argument and prints the result.
+func newSiteCommand(environment *command.Environment, usage, summary string, change func(ctx context.Context, core pb.MembershipClient, site string) (*pb.Directory, error)) *cobra.Command {
+	return &cobra.Command{
+		Use:   usage,
+		Short: summary,
 		Args:  cobra.ExactArgs(1),
 		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, arguments []string) error {
 			if err := identity.ValidateName("site", arguments[0]); err != nil {
 				return err
 			}
-			token, err := newToken(ctx, admin, enrollment.SiteToken, arguments[0])
+			directory, err := change(ctx, pb.NewMembershipClient(admin.Core), arguments[0])
 			if err != nil {
 				return err
 			}
-			request := &pb.InviteSiteRequest{Site: token.Name, TokenPublicKey: token.GetPublicKey(), LifetimeNs: int64(lifetime)}
-			if _, err := pb.NewMembershipClient(admin.Core).InviteSite(ctx, request); err != nil {
-				return err
-			}
-			return printToken(environment, token, lifetime, "fedstore site join --token-file FILE ...")
+			admin.Trust.Update(directory)
+			return printSite(environment, membership.FindSite(directory, arguments[0]))
 		}),
 	}
-	registerLifetimeFlag(subcommand, &lifetime)
+}
+
+func printSite(environment *command.Environment, site *pb.Site) error {
+	output := siteOutput{
+		Name: site.GetName(), State: membership.FormatState(site.GetState()), PledgedBytes: site.GetPledgeBytes(),
+		RepairMbit: float64(site.GetRepairBytesPerSecond()) / bytesPerMegabit,
+	}
+	text := fmt.Sprintf("Site %s is %s and pledges %s.", output.Name, output.State, humanize.IBytes(output.PledgedBytes))
+	if output.RepairMbit > 0 {
+		text += fmt.Sprintf(" Its repair budget is %.0f Mbit/s.", output.RepairMbit)
+	}
+	if site.GetAwayEndNs() > time.Now().UnixNano() {
+		output.AwayStart, output.AwayEnd = time.Unix(0, site.AwayStartNs).UTC(), time.Unix(0, site.AwayEndNs).UTC()
+		text += fmt.Sprintf(" Its absence is booked from %s to %s.", output.AwayStart.Format(time.RFC3339), output.AwayEnd.Format(time.RFC3339))
+	}
+	return environment.PrintResult(output, text)
+}
+
+func newSiteSetCommand(environment *command.Environment) *cobra.Command {
+	var (
+		subcommand     *cobra.Command
+		pledge         command.ByteSize
+		repairMegabits uint64
+		coreAddress    string
+		request        pb.UpdateSiteRequest
+	)
+	subcommand = newSiteCommand(environment, "set SITE", "Change your site's pledge, repair budget or addresses",
+		func(ctx context.Context, core pb.MembershipClient, site string) (*pb.Directory, error) {
+			request.Site = site
+			if subcommand.Flags().Changed("pledge") {
+				request.PledgeBytes = proto.Uint64(uint64(pledge))
+			}
+			if subcommand.Flags().Changed("repair-mbit") {
+				if repairMegabits < 1 || repairMegabits > maxRepairMegabits {
+					return nil, errcode.New(errcode.Invalid, "--repair-mbit is %d, expected 1 to %d", repairMegabits, maxRepairMegabits)
+				}
+				request.RepairBytesPerSecond = proto.Uint64(repairMegabits * bytesPerMegabit)
+			}
+			if subcommand.Flags().Changed("core-address") {
+				request.CoreAddress = &coreAddress
+			}
+			return core.UpdateSite(ctx, &request)
+		})
+	flags := subcommand.Flags()
+	flags.Var(&pledge, "pledge", "capacity for other sites' fragments; lowering it moves fragments and never drops them")
+	flags.Uint64Var(&repairMegabits, "repair-mbit", 0, "budget of repair traffic on the site's link, in Mbit/s each way")
+	flags.StringVar(&coreAddress, "core-address", "", "HOST:PORT at which other sites reach the core")
+	flags.StringSliceVar(&request.GatewayAddresses, "gateway-address", nil, "HOST:PORT of a gateway; replaces the list, whose first entry holds the key share (repeatable)")
+	subcommand.MarkFlagsOneRequired("pledge", "repair-mbit", "core-address", "gateway-address")
 	return subcommand
 }
 
-func newJoinCommand(environment *command.Environment) *cobra.Command {
-	var flags siteFlags
-	var tokenFile string
-	subcommand := &cobra.Command{
-		Use:   "join",
-		Short: "Ask to join a federation with an invitation",
-		Long:  "Ask to join a federation with an invitation. It labels the disks, writes the configuration of the site's core,\ngateway and store, and creates the administrator's profile in --profile. The nodes can be started at once; they\nwait until enough sites have approved the request.",
-		Args:  cobra.NoArgs,
-		RunE: func(subcommand *cobra.Command, _ []string) error {
-			token, err := readToken(subcommand, tokenFile, enrollment.SiteToken)
-			if err != nil {
-				return err
-			}
-			plan, err := flags.planInstallation(environment, token.Name)
-			if err != nil {
-				return err
-			}
-			ctx, cancel := environment.WithTimeout(subcommand.Context())
-			defer cancel()
-			admission, err := joinFederation(ctx, plan, token)
-			if err != nil {
-				return err
-			}
-			output := newAdmissionOutput(admission)
-			output.ConfigFiles = plan.getConfigPaths()
-			return environment.PrintResult(output, formatAdmission(admission)+"\n"+plan.formatNextSteps())
-		},
-	}
-	flags.register(subcommand)
-	subcommand.Flags().StringVar(&tokenFile, "token-file", "", "file with the output of 'fedstore site invite', or - for standard input")
-	markRequired(subcommand, "token-file")
-	return subcommand
-}
-
-// joinFederation saves the site's authority before it uses the token, and an interrupted run finds
-// it again, so that the single-use token is never spent on a key that no longer exists.
-func joinFederation(ctx context.Context, plan *installation, token *enrollment.Token) (*pb.SiteAdmission, error) {
-	proxy, err := plan.flags.proxy.parse()
-	if err != nil {
-		return nil, err
-	}
-	gatewayState := statedir.New(plan.gateway.StateDirectories...)
-	authority, err := identity.LoadAuthority(gatewayState, token.Name)
-	isNewAuthority := err != nil
-	if trust, err := identity.LoadTrust(gatewayState); isNewAuthority || err == nil && trust.GetDirectory().FederationId != token.Issuer.FederationId {
-		if err := plan.requireEmptyState(); err != nil {
-			return nil, err
-		}
-		if authority, err = identity.NewAuthority(token.Name); err != nil {
-			return nil, err
-		}
-		if err := plan.saveAuthority(authority); err != nil {
-			return nil, errors.Join(err, plan.eraseState())
-		}
-	}
-	if err := plan.labelDisks(); err != nil {
-		return nil, err
-	}
-	plan.site.CaCertificate = authority.GetCertificate().Raw
-	response, err := enrollment.JoinSite(ctx, token, plan.site, proxy)
-	if code := errcode.Get(err); isNewAuthority && (code == errcode.Denied || code == errcode.Invalid) {
-		err = errors.Join(err, plan.eraseState())
-	}
-	if err != nil {
-		return nil, err
-	}
-	return response.Admission, plan.writeFiles(authority, response.Directory)
-}
-
-func newRequestsCommand(environment *command.Environment) *cobra.Command {
-	return &cobra.Command{
-		Use:   "requests",
-		Short: "List the invitations and the requests to join that await approval",
-		Args:  cobra.NoArgs,
-		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, _ []string) error {
-			response, err := pb.NewMembershipClient(admin.Core).ListAdmissions(ctx, &pb.Empty{})
-			for _, admission := range response.GetAdmissions() {
-				if err := environment.PrintResult(newAdmissionOutput(admission), formatAdmission(admission)); err != nil {
-					return err
+func newAwayCommand(environment *command.Environment) *cobra.Command {
+	var duration time.Duration
+	var startText string
+	subcommand := newSiteCommand(environment, "away SITE", "Announce an absence of your site, during which its fragments are not rebuilt",
+		func(ctx context.Context, core pb.MembershipClient, site string) (*pb.Directory, error) {
+			request := &pb.BookAbsenceRequest{Site: site, DurationNs: int64(duration)}
+			if startText != "" {
+				start, err := time.Parse(time.RFC3339, startText)
+				if request.StartNs = start.UnixNano(); err != nil || request.StartNs <= 0 || !time.Unix(0, request.StartNs).Equal(start) {
+					return nil, errcode.New(errcode.Invalid, "--start is %q, expected a time such as 2027-03-01T08:00:00Z", startText)
 				}
 			}
-			return err
-		}),
-	}
+			return core.BookAbsence(ctx, request)
+		})
+	subcommand.Flags().DurationVar(&duration, "for", 0, "length of the absence, such as 90m or 48h")
+	subcommand.Flags().StringVar(&startText, "start", "", "beginning of the absence, in RFC 3339 (default: now)")
+	markRequired(subcommand, "for")
+	return subcommand
 }
 
-func newApproveCommand(environment *command.Environment) *cobra.Command {
-	return &cobra.Command{
-		Use:   "approve REQUEST_ID",
-		Short: "Approve a site's request to join, on behalf of your site",
-		Args:  cobra.ExactArgs(1),
-		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, arguments []string) error {
-			admission, err := pb.NewMembershipClient(admin.Core).ApproveSite(ctx, &pb.ApproveSiteRequest{RequestId: strings.ToValidUTF8(arguments[0], "?")})
+func newResumeCommand(environment *command.Environment) *cobra.Command {
+	return newSiteCommand(environment, "resume SITE", "End your site's absence, cancel its leaving, or bring it back after it was declared lost",
+		func(ctx context.Context, core pb.MembershipClient, site string) (*pb.Directory, error) {
+			return core.ResumeSite(ctx, &pb.SiteRequest{Site: site})
+		})
+}
+
+func newDeclareLostCommand(environment *command.Environment) *cobra.Command {
+	return newSiteCommand(environment, "declare-lost SITE", "Skip the grace period of an unreachable site, and rebuild its fragments now",
+		func(ctx context.Context, core pb.MembershipClient, site string) (*pb.Directory, error) {
+			return core.DeclareSiteLost(ctx, &pb.SiteRequest{Site: site})
+		})
+}
+
+func newCreateAdminCommand(environment *command.Environment) *cobra.Command {
+	var configPath string
+	subcommand := &cobra.Command{
+		Use:   "create-admin",
+		Short: "Create another administrator's profile from the site's certificate authority",
+		Long:  "Create another administrator's profile in --profile, for example because the first was lost. Run it on the\ngateway's machine, as a user who can read the gateway's state directories.",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			if err := requireNewProfile(environment); err != nil {
+				return err
+			}
+			gateway, err := config.LoadNode(configPath)
 			if err != nil {
 				return err
 			}
-			return environment.PrintResult(newAdmissionOutput(admission), formatAdmission(admission))
-		}),
+			if gateway.Role != identity.RoleGateway {
+				return config.NewKeyError(configPath, "role", gateway.Role, fmt.Errorf("expected %q", identity.RoleGateway))
+			}
+			state := statedir.New(gateway.StateDirectories...)
+			authority, err := identity.LoadAuthority(state, gateway.Site)
+			if err != nil {
+				return err
+			}
+			trust, err := identity.LoadTrust(state)
+			if err != nil {
+				return err
+			}
+			directory := profile.ResolveDirectory(environment.ProfileDirectory)
+			if err := createAdminProfile(directory, profile.Settings{Proxy: gateway.Proxy, NoProxy: gateway.NoProxy}, gateway.Site, authority, trust.GetDirectory()); err != nil {
+				return err
+			}
+			return environment.PrintResult(map[string]string{"site": gateway.Site, "profile": directory},
+				fmt.Sprintf("Created an administrator's profile for site %s in %s.", gateway.Site, command.EscapeText(directory)))
+		},
 	}
+	subcommand.Flags().StringVar(&configPath, "config", "", "the gateway's configuration file")
+	markRequired(subcommand, "config")
+	return subcommand
 }
