@@ -941,7 +941,7 @@ type AuthorizeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Refused files, by index in files.
 	RefusedFiles map[uint32]*Failure `protobuf:"bytes,1,rep,name=refused_files,json=refusedFiles,proto3" json:"refused_files,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The permitted members of stripe_ids.
+	// The permitted members of stripe_ids, without fragment hashes.
 	Stripes       []*Stripe `protobuf:"bytes,2,rep,name=stripes,proto3" json:"stripes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -187,6 +187,11 @@ func (m *mutation) freezeProject() (*pb.SharingResult, error) {
 		return &pb.SharingResult{Project: project}, err
 	}
 	project.Frozen = true
+	for _, collectionID := range project.CollectionIds {
+		if err := m.tx.Set(makeKey(tableFrozen, collectionID, project.Id), nil); err != nil {
+			return nil, err
+		}
+	}
 	return m.saveProject(project, &pb.AuditRecord{Action: "freeze"})
 }
 

@@ -145,6 +145,19 @@ func ListPublisherCollections(reader kv.Reader, publisherID uint64) ([]*pb.Colle
 	return collections, err
 }
 
+// ListFrozenProjects returns the frozen projects that draw on a collection.
+func ListFrozenProjects(reader kv.Reader, collectionID uint64) ([]*pb.Project, error) {
+	var projects []*pb.Project
+	prefix := makeKey(tableFrozen, collectionID)
+	err := kv.ScanPrefix(reader, prefix, func(key, _ []byte) error {
+		project := &pb.Project{}
+		projects = append(projects, project)
+		_, err := kv.GetMessage(reader, append(makeKey(tableProject), key[len(prefix):]...), project)
+		return err
+	})
+	return projects, err
+}
+
 // ListAccess returns the names on which user has a role, in order. reader must be a snapshot.
 func ListAccess(reader kv.Reader, user string) ([]*Access, error) {
 	var list []*Access

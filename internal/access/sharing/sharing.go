@@ -26,6 +26,7 @@ const (
 	tablePublisher  = 'a' // publisher ID, collection ID -> empty
 	tableCollection = 'c' // collection ID -> Collection
 	tableExpiry     = 'e' // expiry time, project ID, user -> empty
+	tableFrozen     = 'f' // collection ID, ID of a frozen project that draws on it -> empty
 	tableGrant      = 'g' // project ID, user -> Grant
 	tableHistory    = 'h' // collection or project ID, log index, target user -> AuditRecord
 	tableItemChange = 'l' // project ID, version -> ProjectItemChange

@@ -208,7 +208,7 @@ func (e *evaluation) checkFile(ctx context.Context, collection *pb.Collection, f
 
 // getCommittedStripe returns nil for a stripe that this replica does not have as a manifest.
 func (e *evaluation) getCommittedStripe(stripeID uint64) (*pb.Stripe, error) {
-	stripe, err := durability.GetStripe(e.replica.GetReader(consensus.DurabilityGroup), stripeID)
+	stripe, err := durability.GetStripeWithoutHashes(e.replica.GetReader(consensus.DurabilityGroup), stripeID)
 	if stripe.GetState() != pb.StripeState_STRIPE_STATE_COMMITTED {
 		e.doubtGroup(consensus.DurabilityGroup)
 		return nil, err
@@ -260,7 +260,7 @@ func (e *evaluation) checkPackSeed(ctx context.Context, stripeID uint64) error {
 			return err
 		}
 	}
-	e.permitStripe(trimStripe(stripe))
+	e.permitStripe(stripe)
 	if root := e.resolved.toNamePath(collection, nil); len(e.record.Paths) == 0 || !bytes.Equal(e.record.Paths[len(e.record.Paths)-1], root) {
 		e.record.Paths = append(e.record.Paths, root)
 	}
@@ -268,6 +268,6 @@ func (e *evaluation) checkPackSeed(ctx context.Context, stripeID uint64) error {
 }
 
 func (e *evaluation) permitStripe(stripe *pb.Stripe) {
-	e.response.Stripes = append(e.response.Stripes, stripe)
+	e.response.Stripes = append(e.response.Stripes, trimStripe(stripe))
 	e.record.StripeIds = append(e.record.StripeIds, stripe.Id)
 }

@@ -18,6 +18,9 @@ const (
 	// maxStaleness is the age of the access state past which an absence is not reported. It is
 	// half of the 30 seconds within which a member must see a grant.
 	maxStaleness = 15 * time.Second
+	// maxLookupStaleness is the age past which a group serves no lookup. A group that has not been
+	// confirmed since the process started is older, so a core with an old disk catches up first.
+	maxLookupStaleness = time.Hour
 	// maxCatchUpWait is how long a request waits for the local replica before it is forwarded. It
 	// is two of the longest round trips, which is about what forwarding costs.
 	maxCatchUpWait = 300 * time.Millisecond
@@ -115,7 +118,8 @@ func (s *server) waitBriefly(ctx context.Context, group consensus.GroupID, logIn
 
 // applyConsistency brings groups to the state that the client asked for.
 func (r *request) applyConsistency(ctx context.Context, consistency *pb.Consistency, groups ...consensus.GroupID) error {
-	if consistency.GetLinearizable() {
+	isTooStale := func(group consensus.GroupID) bool { return r.replica.GetStaleness(group) > maxLookupStaleness }
+	if consistency.GetLinearizable() || slices.ContainsFunc(groups, isTooStale) {
 		return r.confirmGroups(ctx, groups...)
 	}
 	for _, position := range consistency.GetMinPositions() {

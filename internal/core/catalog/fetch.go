@@ -60,7 +60,7 @@ func (s *server) buildFetchPage(resolved *resolution, entries []*pb.Entry) (_ *p
 			if hasStripe[extent.StripeId] {
 				continue
 			}
-			stripe, err := durability.GetStripe(reader, extent.StripeId)
+			stripe, err := durability.GetStripeWithoutHashes(reader, extent.StripeId)
 			if err != nil {
 				return nil, err
 			}
@@ -83,13 +83,8 @@ func (s *server) buildFetchPage(resolved *resolution, entries []*pb.Entry) (_ *p
 	return fetchPage, nil
 }
 
-// trimStripe clears the fields that only writers and repair use, which are most of a manifest.
+// trimStripe clears the fields that only writers and repair use.
 func trimStripe(stripe *pb.Stripe) *pb.Stripe {
 	stripe.SessionId, stripe.RetiredGroups, stripe.PendingGroups = 0, nil, nil
-	for _, group := range stripe.Groups {
-		for _, fragment := range group.Fragments {
-			fragment.Hash = nil
-		}
-	}
 	return stripe
 }
