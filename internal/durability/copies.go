@@ -152,7 +152,7 @@ func selectCoveringExtents(extents []*pb.Extent, blockCount uint64) []*pb.Extent
 	return chain
 }
 
-// addCopy saves a file version. An existing copy in the same region keeps its extents, so that
+// addCopy saves a file version and cancels its release. An existing copy in the same region keeps its extents, so that
 // concurrent readers are not disturbed; one in another region is replaced.
 func (t *transaction) addCopy(durableCopy *pb.DurableCopy, references referenceChanges) error {
 	file := durableCopy.File
@@ -161,6 +161,9 @@ func (t *transaction) addCopy(durableCopy *pb.DurableCopy, references referenceC
 		return err
 	}
 	if existing != nil {
+		if err := t.cancelRelease(existing); err != nil {
+			return err
+		}
 		references.addExtents(existing.Extents, -1)
 		durableCopy.ProtectedNs = existing.ProtectedNs
 		durableCopy.RetainUntilNs = max(durableCopy.RetainUntilNs, existing.RetainUntilNs)

@@ -15,18 +15,24 @@ import (
 
 const damagedFlag = 0x80
 
-func (t *transaction) indexGroup(stripe *pb.Stripe, groupIndex int) error {
-	group := stripe.Groups[groupIndex]
+func encodeIndexedGroup(groupIndex int, group *pb.Group) []byte {
 	value := append(make([]byte, 0, 1+8*len(group.Fragments)), byte(groupIndex))
-	store := t.editStore(group)
 	if group.Damaged {
 		value[0] |= damagedFlag
-		store.DamagedGroupCount++
 	}
 	for _, fragment := range group.Fragments {
 		value = appendNumbers(value, fragment.DiskId)
 	}
-	return t.setValue(encodeKey(prefixStoreGroup, uint64(store.Id), stripe.Id), value)
+	return value
+}
+
+func (t *transaction) indexGroup(stripe *pb.Stripe, groupIndex int) error {
+	group := stripe.Groups[groupIndex]
+	store := t.editStore(group)
+	if group.Damaged {
+		store.DamagedGroupCount++
+	}
+	return t.setValue(encodeKey(prefixStoreGroup, uint64(store.Id), stripe.Id), encodeIndexedGroup(groupIndex, group))
 }
 
 func (t *transaction) unindexGroup(stripe *pb.Stripe, groupIndex int) error {

@@ -11,6 +11,7 @@ const (
 	prefixHashes        = 'f' // STRIPE → the fragment hashes, which no repair changes
 	prefixItems         = 'i' // STRIPE → output of EncodeItems
 	prefixCopy          = 'c' // version → DurableCopy without the fields of the key
+	prefixRelease       = 'r' // DELETE_AFTER version → empty, for each released copy
 	prefixStoreGroup    = 'g' // STORE STRIPE → group index and disk IDs, for committed stripes
 	prefixRepair        = 'w' // STORE LOG_INDEX STRIPE → group index, for each pending group
 	prefixDeletion      = 'x' // STORE DISK STRIPE GENERATION → FragmentDeletion without the fields of the key

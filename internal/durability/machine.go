@@ -81,6 +81,8 @@ func (t *transaction) executeCommand(command *pb.DurabilityCommand) error {
 		return t.reportDamage(command.ReportDamage)
 	case *pb.DurabilityCommand_ChangeDisk:
 		return t.changeDisk(command.ChangeDisk)
+	case *pb.DurabilityCommand_UpdateCopies:
+		return t.updateCopies(command.UpdateCopies)
 	default:
 		return errcode.New(errcode.Invalid, "durability command is empty")
 	}

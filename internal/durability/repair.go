@@ -241,11 +241,16 @@ func (t *transaction) reportDamage(command *pb.ReportDamageCommand) error {
 	return nil
 }
 
+// CountRepairs returns the number of pending groups whose target is store, which may be nil.
+func CountRepairs(store *pb.StorageStore) uint64 {
+	return store.GetRemoteRepairs().GetGroupCount() + store.GetLocalRepairs().GetGroupCount()
+}
+
 // ScanRepairs calls visit for each pending group whose target is store, oldest first, with its
 // stripe, which has no hashes. It starts after cursor, and returns the cursor of the last group
 // for which visit returned nil. reader must be a point-in-time view.
 func ScanRepairs(reader kv.Reader, store *pb.StorageStore, cursor []byte, visit func(*pb.Stripe, *pb.GroupPlacement) error) ([]byte, error) {
-	if store.GetRemoteRepairs().GetGroupCount()+store.GetLocalRepairs().GetGroupCount() == 0 {
+	if CountRepairs(store) == 0 {
 		return cursor, nil
 	}
 	prefix := encodeKey(prefixRepair, uint64(store.Id))
@@ -261,4 +266,18 @@ func ScanRepairs(reader kv.Reader, store *pb.StorageStore, cursor []byte, visit 
 		return nil
 	})
 	return cursor, err
+}
+
+// NewRepairTask returns the task of a pending group that is not supplied by another. It adds to
+// stripe the hashes of the groups that the task rebuilds.
+func NewRepairTask(reader kv.Reader, stripe *pb.Stripe, pending *pb.GroupPlacement) (*pb.RepairTask, error) {
+	task := &pb.RepairTask{Stripe: stripe, Placements: []*pb.GroupPlacement{pending}}
+	rebuilt := []*pb.Group{stripe.Groups[pending.GroupIndex]}
+	for _, other := range stripe.PendingGroups {
+		if other.Method == pb.RepairMethod_REPAIR_METHOD_SUPPLIED && other.SupplierGroupIndex == pending.GroupIndex {
+			task.Placements, rebuilt = append(task.Placements, other), append(rebuilt, stripe.Groups[other.GroupIndex])
+		}
+	}
+	_, err := LoadHashes(reader, stripe, rebuilt...)
+	return task, err
 }

@@ -1130,10 +1130,11 @@ type SiteStatus struct {
 	PledgedBytes uint64                 `protobuf:"varint,4,opt,name=pledged_bytes,json=pledgedBytes,proto3" json:"pledged_bytes,omitempty"`
 	UsedBytes    uint64                 `protobuf:"varint,5,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	// Working fragment disks of running stores.
-	DiskCount       uint32 `protobuf:"varint,6,opt,name=disk_count,json=diskCount,proto3" json:"disk_count,omitempty"`
-	FailedDiskCount uint32 `protobuf:"varint,7,opt,name=failed_disk_count,json=failedDiskCount,proto3" json:"failed_disk_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	DiskCount            uint32 `protobuf:"varint,6,opt,name=disk_count,json=diskCount,proto3" json:"disk_count,omitempty"`
+	FailedDiskCount      uint32 `protobuf:"varint,7,opt,name=failed_disk_count,json=failedDiskCount,proto3" json:"failed_disk_count,omitempty"`
+	RepairBytesPerSecond uint64 `protobuf:"varint,8,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3" json:"repair_bytes_per_second,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -1215,6 +1216,13 @@ func (x *SiteStatus) GetFailedDiskCount() uint32 {
 	return 0
 }
 
+func (x *SiteStatus) GetRepairBytesPerSecond() uint64 {
+	if x != nil {
+		return x.RepairBytesPerSecond
+	}
+	return 0
+}
+
 type FederationStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Site of the core that answered.
@@ -1231,7 +1239,8 @@ type FederationStatus struct {
 	KeyThreshold uint32            `protobuf:"varint,8,opt,name=key_threshold,json=keyThreshold,proto3" json:"key_threshold,omitempty"`
 	KeyHolders   []string          `protobuf:"bytes,9,rep,name=key_holders,json=keyHolders,proto3" json:"key_holders,omitempty"`
 	// Why a durable write in the default region of the caller's site would be refused; empty if it would not.
-	DurableWriteRefusal string `protobuf:"bytes,10,opt,name=durable_write_refusal,json=durableWriteRefusal,proto3" json:"durable_write_refusal,omitempty"`
+	DurableWriteRefusal string        `protobuf:"bytes,10,opt,name=durable_write_refusal,json=durableWriteRefusal,proto3" json:"durable_write_refusal,omitempty"`
+	Repair              *RepairStatus `protobuf:"bytes,11,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1336,6 +1345,92 @@ func (x *FederationStatus) GetDurableWriteRefusal() string {
 	return ""
 }
 
+func (x *FederationStatus) GetRepair() *RepairStatus {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
+type RepairStatus struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	PendingGroupCount uint64                 `protobuf:"varint,1,opt,name=pending_group_count,json=pendingGroupCount,proto3" json:"pending_group_count,omitempty"`
+	// Fragment bytes still to be written.
+	RemainingBytes uint64 `protobuf:"varint,2,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	// Totals since the federation was founded.
+	RepairedGroupCount uint64 `protobuf:"varint,3,opt,name=repaired_group_count,json=repairedGroupCount,proto3" json:"repaired_group_count,omitempty"`
+	RepairedBytes      uint64 `protobuf:"varint,4,opt,name=repaired_bytes,json=repairedBytes,proto3" json:"repaired_bytes,omitempty"`
+	// Over the last minute or, if shorter, since repair started.
+	BytesPerSecond uint64 `protobuf:"varint,5,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RepairStatus) Reset() {
+	*x = RepairStatus{}
+	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairStatus) ProtoMessage() {}
+
+func (x *RepairStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
+func (*RepairStatus) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RepairStatus) GetPendingGroupCount() uint64 {
+	if x != nil {
+		return x.PendingGroupCount
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetRemainingBytes() uint64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetRepairedGroupCount() uint64 {
+	if x != nil {
+		return x.RepairedGroupCount
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetRepairedBytes() uint64 {
+	if x != nil {
+		return x.RepairedBytes
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
 var File_fedstore_v1_durability_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_proto_rawDesc = "" +
@@ -1434,7 +1529,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x04 \x01(\x04R\n" +
 	"unreadable\x12\x1b\n" +
-	"\tby_margin\x18\x05 \x03(\x04R\bbyMargin\"\xf7\x01\n" +
+	"\tby_margin\x18\x05 \x03(\x04R\bbyMargin\"\xae\x02\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
@@ -1445,7 +1540,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"used_bytes\x18\x05 \x01(\x04R\tusedBytes\x12\x1d\n" +
 	"\n" +
 	"disk_count\x18\x06 \x01(\rR\tdiskCount\x12*\n" +
-	"\x11failed_disk_count\x18\a \x01(\rR\x0ffailedDiskCount\"\xd5\x03\n" +
+	"\x11failed_disk_count\x18\a \x01(\rR\x0ffailedDiskCount\x125\n" +
+	"\x17repair_bytes_per_second\x18\b \x01(\x04R\x14repairBytesPerSecond\"\x88\x04\n" +
 	"\x10FederationStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x123\n" +
@@ -1458,10 +1554,17 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\vkey_holders\x18\t \x03(\tR\n" +
 	"keyHolders\x122\n" +
 	"\x15durable_write_refusal\x18\n" +
-	" \x01(\tR\x13durableWriteRefusal\x1a:\n" +
+	" \x01(\tR\x13durableWriteRefusal\x121\n" +
+	"\x06repair\x18\v \x01(\v2\x19.fedstore.v1.RepairStatusR\x06repair\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\x99\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xea\x01\n" +
+	"\fRepairStatus\x12.\n" +
+	"\x13pending_group_count\x18\x01 \x01(\x04R\x11pendingGroupCount\x12'\n" +
+	"\x0fremaining_bytes\x18\x02 \x01(\x04R\x0eremainingBytes\x120\n" +
+	"\x14repaired_group_count\x18\x03 \x01(\x04R\x12repairedGroupCount\x12%\n" +
+	"\x0erepaired_bytes\x18\x04 \x01(\x04R\rrepairedBytes\x12(\n" +
+	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond2\x99\a\n" +
 	"\n" +
 	"Durability\x12P\n" +
 	"\vReportStore\x12\x1f.fedstore.v1.ReportStoreRequest\x1a .fedstore.v1.ReportStoreResponse\x12C\n" +
@@ -1490,7 +1593,7 @@ func file_fedstore_v1_durability_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_durability_proto_rawDescData
 }
 
-var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*DiskReport)(nil),             // 0: fedstore.v1.DiskReport
 	(*ReportStoreRequest)(nil),     // 1: fedstore.v1.ReportStoreRequest
@@ -1511,58 +1614,60 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*StripeCounts)(nil),           // 16: fedstore.v1.StripeCounts
 	(*SiteStatus)(nil),             // 17: fedstore.v1.SiteStatus
 	(*FederationStatus)(nil),       // 18: fedstore.v1.FederationStatus
-	nil,                            // 19: fedstore.v1.FederationStatus.LeadersEntry
-	(*Stripe)(nil),                 // 20: fedstore.v1.Stripe
-	(*PackItem)(nil),               // 21: fedstore.v1.PackItem
-	(*GroupAcknowledgement)(nil),   // 22: fedstore.v1.GroupAcknowledgement
-	(*Subject)(nil),                // 23: fedstore.v1.Subject
-	(SiteState)(0),                 // 24: fedstore.v1.SiteState
-	(*Empty)(nil),                  // 25: fedstore.v1.Empty
-	(*Position)(nil),               // 26: fedstore.v1.Position
+	(*RepairStatus)(nil),           // 19: fedstore.v1.RepairStatus
+	nil,                            // 20: fedstore.v1.FederationStatus.LeadersEntry
+	(*Stripe)(nil),                 // 21: fedstore.v1.Stripe
+	(*PackItem)(nil),               // 22: fedstore.v1.PackItem
+	(*GroupAcknowledgement)(nil),   // 23: fedstore.v1.GroupAcknowledgement
+	(*Subject)(nil),                // 24: fedstore.v1.Subject
+	(SiteState)(0),                 // 25: fedstore.v1.SiteState
+	(*Empty)(nil),                  // 26: fedstore.v1.Empty
+	(*Position)(nil),               // 27: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
 	3,  // 1: fedstore.v1.FragmentDeletions.deletions:type_name -> fedstore.v1.FragmentDeletion
-	20, // 2: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
-	21, // 3: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
-	22, // 4: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	20, // 5: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
-	21, // 6: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	23, // 7: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
-	20, // 8: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	24, // 9: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	21, // 2: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
+	22, // 3: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
+	23, // 4: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	21, // 5: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
+	22, // 6: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
+	24, // 7: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
+	21, // 8: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	25, // 9: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
 	16, // 10: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
 	17, // 11: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	19, // 12: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	1,  // 13: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	25, // 14: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 15: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 16: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 17: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 18: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 19: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 20: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 21: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 22: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	14, // 23: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	25, // 24: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 25: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 26: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	25, // 27: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 28: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	13, // 29: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 30: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	25, // 31: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	25, // 32: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	26, // 33: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	13, // 34: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	15, // 35: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	18, // 36: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	25, // [25:37] is the sub-list for method output_type
-	13, // [13:25] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	20, // 12: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	19, // 13: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	1,  // 14: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	26, // 15: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 16: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 17: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 18: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 19: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 20: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 21: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 22: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 23: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	14, // 24: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	26, // 25: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 26: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 27: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	26, // 28: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 29: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	13, // 30: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 31: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	26, // 32: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	26, // 33: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	27, // 34: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	13, // 35: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	15, // 36: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	18, // 37: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	26, // [26:38] is the sub-list for method output_type
+	14, // [14:26] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }
@@ -1580,7 +1685,7 @@ func file_fedstore_v1_durability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_proto_rawDesc), len(file_fedstore_v1_durability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

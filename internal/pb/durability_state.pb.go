@@ -71,6 +71,62 @@ func (DiskAction) EnumDescriptor() ([]byte, []int) {
 	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{0}
 }
 
+type CopyAction int32
+
+const (
+	// Cancels a release.
+	CopyAction_COPY_ACTION_RESTORE CopyAction = 0
+	// Schedules the deletion of a copy that is not retained.
+	CopyAction_COPY_ACTION_RELEASE CopyAction = 1
+	// Extends the retention of a copy that is not released.
+	CopyAction_COPY_ACTION_RETAIN CopyAction = 2
+	// Deletes a released copy whose time has come.
+	CopyAction_COPY_ACTION_DELETE CopyAction = 3
+)
+
+// Enum value maps for CopyAction.
+var (
+	CopyAction_name = map[int32]string{
+		0: "COPY_ACTION_RESTORE",
+		1: "COPY_ACTION_RELEASE",
+		2: "COPY_ACTION_RETAIN",
+		3: "COPY_ACTION_DELETE",
+	}
+	CopyAction_value = map[string]int32{
+		"COPY_ACTION_RESTORE": 0,
+		"COPY_ACTION_RELEASE": 1,
+		"COPY_ACTION_RETAIN":  2,
+		"COPY_ACTION_DELETE":  3,
+	}
+)
+
+func (x CopyAction) Enum() *CopyAction {
+	p := new(CopyAction)
+	*p = x
+	return p
+}
+
+func (x CopyAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CopyAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_fedstore_v1_durability_state_proto_enumTypes[1].Descriptor()
+}
+
+func (CopyAction) Type() protoreflect.EnumType {
+	return &file_fedstore_v1_durability_state_proto_enumTypes[1]
+}
+
+func (x CopyAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CopyAction.Descriptor instead.
+func (CopyAction) EnumDescriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{1}
+}
+
 type DurabilityHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -1408,6 +1464,75 @@ func (x *ChangeDiskCommand) GetAction() DiskAction {
 	return DiskAction_DISK_ACTION_EVACUATE
 }
 
+type UpdateCopiesCommand struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Action CopyAction             `protobuf:"varint,1,opt,name=action,proto3,enum=fedstore.v1.CopyAction" json:"action,omitempty"`
+	// Only collection_id, path and hash.
+	Files             []*FileVersion `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	RetentionPeriodNs int64          `protobuf:"varint,3,opt,name=retention_period_ns,json=retentionPeriodNs,proto3" json:"retention_period_ns,omitempty"`
+	RetainUntilNs     int64          `protobuf:"varint,4,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *UpdateCopiesCommand) Reset() {
+	*x = UpdateCopiesCommand{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateCopiesCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateCopiesCommand) ProtoMessage() {}
+
+func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateCopiesCommand.ProtoReflect.Descriptor instead.
+func (*UpdateCopiesCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *UpdateCopiesCommand) GetAction() CopyAction {
+	if x != nil {
+		return x.Action
+	}
+	return CopyAction_COPY_ACTION_RESTORE
+}
+
+func (x *UpdateCopiesCommand) GetFiles() []*FileVersion {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *UpdateCopiesCommand) GetRetentionPeriodNs() int64 {
+	if x != nil {
+		return x.RetentionPeriodNs
+	}
+	return 0
+}
+
+func (x *UpdateCopiesCommand) GetRetainUntilNs() int64 {
+	if x != nil {
+		return x.RetainUntilNs
+	}
+	return 0
+}
+
 // DurabilityCommand is one entry of the durability group.
 type DurabilityCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1430,6 +1555,7 @@ type DurabilityCommand struct {
 	//	*DurabilityCommand_FinishRepairs
 	//	*DurabilityCommand_ReportDamage
 	//	*DurabilityCommand_ChangeDisk
+	//	*DurabilityCommand_UpdateCopies
 	Command       isDurabilityCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1437,7 +1563,7 @@ type DurabilityCommand struct {
 
 func (x *DurabilityCommand) Reset() {
 	*x = DurabilityCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1575,7 @@ func (x *DurabilityCommand) String() string {
 func (*DurabilityCommand) ProtoMessage() {}
 
 func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1588,7 @@ func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityCommand.ProtoReflect.Descriptor instead.
 func (*DurabilityCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DurabilityCommand) GetFormatVersion() uint32 {
@@ -1610,6 +1736,15 @@ func (x *DurabilityCommand) GetChangeDisk() *ChangeDiskCommand {
 	return nil
 }
 
+func (x *DurabilityCommand) GetUpdateCopies() *UpdateCopiesCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_UpdateCopies); ok {
+			return x.UpdateCopies
+		}
+	}
+	return nil
+}
+
 type isDurabilityCommand_Command interface {
 	isDurabilityCommand_Command()
 }
@@ -1667,6 +1802,10 @@ type DurabilityCommand_ChangeDisk struct {
 	ChangeDisk *ChangeDiskCommand `protobuf:"bytes,16,opt,name=change_disk,json=changeDisk,proto3,oneof"`
 }
 
+type DurabilityCommand_UpdateCopies struct {
+	UpdateCopies *UpdateCopiesCommand `protobuf:"bytes,17,opt,name=update_copies,json=updateCopies,proto3,oneof"`
+}
+
 func (*DurabilityCommand_SyncSites) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_UpdateStore) isDurabilityCommand_Command() {}
@@ -1693,6 +1832,8 @@ func (*DurabilityCommand_ReportDamage) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_ChangeDisk) isDurabilityCommand_Command() {}
 
+func (*DurabilityCommand_UpdateCopies) isDurabilityCommand_Command() {}
+
 // DurabilityResult is the result of a DurabilityCommand.
 type DurabilityResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1701,13 +1842,17 @@ type DurabilityResult struct {
 	StaleGroupIndexes []uint32  `protobuf:"varint,2,rep,packed,name=stale_group_indexes,json=staleGroupIndexes,proto3" json:"stale_group_indexes,omitempty"`
 	// Number of the proposals or outcomes of a repair command that were accepted.
 	AcceptedCount uint32 `protobuf:"varint,3,opt,name=accepted_count,json=acceptedCount,proto3" json:"accepted_count,omitempty"`
+	// Copies that were not released because they are retained, by index in the command's files.
+	RetainUntilNs map[uint32]int64 `protobuf:"bytes,4,rep,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The latest deletion time of the released copies.
+	DeleteAfterNs int64 `protobuf:"varint,5,opt,name=delete_after_ns,json=deleteAfterNs,proto3" json:"delete_after_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DurabilityResult) Reset() {
 	*x = DurabilityResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1864,7 @@ func (x *DurabilityResult) String() string {
 func (*DurabilityResult) ProtoMessage() {}
 
 func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1877,7 @@ func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityResult.ProtoReflect.Descriptor instead.
 func (*DurabilityResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DurabilityResult) GetStripes() []*Stripe {
@@ -1756,11 +1901,25 @@ func (x *DurabilityResult) GetAcceptedCount() uint32 {
 	return 0
 }
 
+func (x *DurabilityResult) GetRetainUntilNs() map[uint32]int64 {
+	if x != nil {
+		return x.RetainUntilNs
+	}
+	return nil
+}
+
+func (x *DurabilityResult) GetDeleteAfterNs() int64 {
+	if x != nil {
+		return x.DeleteAfterNs
+	}
+	return 0
+}
+
 var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
-	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x18fedstore/v1/repair.proto\"\xc3\x03\n" +
+	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x18fedstore/v1/repair.proto\"\xc3\x03\n" +
 	"\x10DurabilityHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x19\n" +
@@ -1873,7 +2032,12 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x11ChangeDiskCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12/\n" +
-	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.DiskActionR\x06action\"\xc2\b\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.DiskActionR\x06action\"\xce\x01\n" +
+	"\x13UpdateCopiesCommand\x12/\n" +
+	"\x06action\x18\x01 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\x12.\n" +
+	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12.\n" +
+	"\x13retention_period_ns\x18\x03 \x01(\x03R\x11retentionPeriodNs\x12&\n" +
+	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\"\x8b\t\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1895,17 +2059,29 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0efinish_repairs\x18\x0e \x01(\v2!.fedstore.v1.FinishRepairsRequestH\x00R\rfinishRepairs\x12G\n" +
 	"\rreport_damage\x18\x0f \x01(\v2 .fedstore.v1.ReportDamageCommandH\x00R\freportDamage\x12A\n" +
 	"\vchange_disk\x18\x10 \x01(\v2\x1e.fedstore.v1.ChangeDiskCommandH\x00R\n" +
-	"changeDiskB\t\n" +
-	"\acommand\"\x98\x01\n" +
+	"changeDisk\x12G\n" +
+	"\rupdate_copies\x18\x11 \x01(\v2 .fedstore.v1.UpdateCopiesCommandH\x00R\fupdateCopiesB\t\n" +
+	"\acommand\"\xdc\x02\n" +
 	"\x10DurabilityResult\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12.\n" +
 	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexes\x12%\n" +
-	"\x0eaccepted_count\x18\x03 \x01(\rR\racceptedCount*a\n" +
+	"\x0eaccepted_count\x18\x03 \x01(\rR\racceptedCount\x12X\n" +
+	"\x0fretain_until_ns\x18\x04 \x03(\v20.fedstore.v1.DurabilityResult.RetainUntilNsEntryR\rretainUntilNs\x12&\n" +
+	"\x0fdelete_after_ns\x18\x05 \x01(\x03R\rdeleteAfterNs\x1a@\n" +
+	"\x12RetainUntilNsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01*a\n" +
 	"\n" +
 	"DiskAction\x12\x18\n" +
 	"\x14DISK_ACTION_EVACUATE\x10\x00\x12!\n" +
 	"\x1dDISK_ACTION_CANCEL_EVACUATION\x10\x01\x12\x16\n" +
-	"\x12DISK_ACTION_REMOVE\x10\x02B*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
+	"\x12DISK_ACTION_REMOVE\x10\x02*n\n" +
+	"\n" +
+	"CopyAction\x12\x17\n" +
+	"\x13COPY_ACTION_RESTORE\x10\x00\x12\x17\n" +
+	"\x13COPY_ACTION_RELEASE\x10\x01\x12\x16\n" +
+	"\x12COPY_ACTION_RETAIN\x10\x02\x12\x16\n" +
+	"\x12COPY_ACTION_DELETE\x10\x03B*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_durability_state_proto_rawDescOnce sync.Once
@@ -1919,74 +2095,82 @@ func file_fedstore_v1_durability_state_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_durability_state_proto_rawDescData
 }
 
-var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(DiskAction)(0),                 // 0: fedstore.v1.DiskAction
-	(*DurabilityHeader)(nil),        // 1: fedstore.v1.DurabilityHeader
-	(*StorageDisk)(nil),             // 2: fedstore.v1.StorageDisk
-	(*StorageStore)(nil),            // 3: fedstore.v1.StorageStore
-	(*RepairLoad)(nil),              // 4: fedstore.v1.RepairLoad
-	(*StorageSite)(nil),             // 5: fedstore.v1.StorageSite
-	(*ProtectSession)(nil),          // 6: fedstore.v1.ProtectSession
-	(*SyncSitesCommand)(nil),        // 7: fedstore.v1.SyncSitesCommand
-	(*UpdateStoreCommand)(nil),      // 8: fedstore.v1.UpdateStoreCommand
-	(*ConfirmDeletionsCommand)(nil), // 9: fedstore.v1.ConfirmDeletionsCommand
-	(*ReserveStripesCommand)(nil),   // 10: fedstore.v1.ReserveStripesCommand
-	(*ReassignGroupsCommand)(nil),   // 11: fedstore.v1.ReassignGroupsCommand
-	(*CommitStripeCommand)(nil),     // 12: fedstore.v1.CommitStripeCommand
-	(*AbortStripeCommand)(nil),      // 13: fedstore.v1.AbortStripeCommand
-	(*RenewSessionCommand)(nil),     // 14: fedstore.v1.RenewSessionCommand
-	(*EndSessionCommand)(nil),       // 15: fedstore.v1.EndSessionCommand
-	(*RepairProposal)(nil),          // 16: fedstore.v1.RepairProposal
-	(*ReserveRepairsCommand)(nil),   // 17: fedstore.v1.ReserveRepairsCommand
-	(*ReportDamageCommand)(nil),     // 18: fedstore.v1.ReportDamageCommand
-	(*ChangeDiskCommand)(nil),       // 19: fedstore.v1.ChangeDiskCommand
-	(*DurabilityCommand)(nil),       // 20: fedstore.v1.DurabilityCommand
-	(*DurabilityResult)(nil),        // 21: fedstore.v1.DurabilityResult
-	(SiteState)(0),                  // 22: fedstore.v1.SiteState
-	(*FragmentDeletion)(nil),        // 23: fedstore.v1.FragmentDeletion
-	(*Stripe)(nil),                  // 24: fedstore.v1.Stripe
-	(*GroupPlacement)(nil),          // 25: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),    // 26: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),            // 27: fedstore.v1.DamagedGroup
-	(*FinishRepairsRequest)(nil),    // 28: fedstore.v1.FinishRepairsRequest
+	(CopyAction)(0),                 // 1: fedstore.v1.CopyAction
+	(*DurabilityHeader)(nil),        // 2: fedstore.v1.DurabilityHeader
+	(*StorageDisk)(nil),             // 3: fedstore.v1.StorageDisk
+	(*StorageStore)(nil),            // 4: fedstore.v1.StorageStore
+	(*RepairLoad)(nil),              // 5: fedstore.v1.RepairLoad
+	(*StorageSite)(nil),             // 6: fedstore.v1.StorageSite
+	(*ProtectSession)(nil),          // 7: fedstore.v1.ProtectSession
+	(*SyncSitesCommand)(nil),        // 8: fedstore.v1.SyncSitesCommand
+	(*UpdateStoreCommand)(nil),      // 9: fedstore.v1.UpdateStoreCommand
+	(*ConfirmDeletionsCommand)(nil), // 10: fedstore.v1.ConfirmDeletionsCommand
+	(*ReserveStripesCommand)(nil),   // 11: fedstore.v1.ReserveStripesCommand
+	(*ReassignGroupsCommand)(nil),   // 12: fedstore.v1.ReassignGroupsCommand
+	(*CommitStripeCommand)(nil),     // 13: fedstore.v1.CommitStripeCommand
+	(*AbortStripeCommand)(nil),      // 14: fedstore.v1.AbortStripeCommand
+	(*RenewSessionCommand)(nil),     // 15: fedstore.v1.RenewSessionCommand
+	(*EndSessionCommand)(nil),       // 16: fedstore.v1.EndSessionCommand
+	(*RepairProposal)(nil),          // 17: fedstore.v1.RepairProposal
+	(*ReserveRepairsCommand)(nil),   // 18: fedstore.v1.ReserveRepairsCommand
+	(*ReportDamageCommand)(nil),     // 19: fedstore.v1.ReportDamageCommand
+	(*ChangeDiskCommand)(nil),       // 20: fedstore.v1.ChangeDiskCommand
+	(*UpdateCopiesCommand)(nil),     // 21: fedstore.v1.UpdateCopiesCommand
+	(*DurabilityCommand)(nil),       // 22: fedstore.v1.DurabilityCommand
+	(*DurabilityResult)(nil),        // 23: fedstore.v1.DurabilityResult
+	nil,                             // 24: fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	(SiteState)(0),                  // 25: fedstore.v1.SiteState
+	(*FragmentDeletion)(nil),        // 26: fedstore.v1.FragmentDeletion
+	(*Stripe)(nil),                  // 27: fedstore.v1.Stripe
+	(*GroupPlacement)(nil),          // 28: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),    // 29: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),            // 30: fedstore.v1.DamagedGroup
+	(*FileVersion)(nil),             // 31: fedstore.v1.FileVersion
+	(*FinishRepairsRequest)(nil),    // 32: fedstore.v1.FinishRepairsRequest
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
-	2,  // 0: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
-	4,  // 1: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
-	4,  // 2: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	22, // 3: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
-	3,  // 4: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
-	5,  // 5: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
-	3,  // 6: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	23, // 7: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	24, // 8: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
-	25, // 9: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	26, // 10: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	25, // 11: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
-	16, // 12: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
-	27, // 13: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	3,  // 0: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
+	5,  // 1: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
+	5,  // 2: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
+	25, // 3: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	4,  // 4: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
+	6,  // 5: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
+	4,  // 6: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
+	26, // 7: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	27, // 8: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	28, // 9: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	29, // 10: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	28, // 11: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	17, // 12: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
+	30, // 13: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
 	0,  // 14: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	7,  // 15: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	8,  // 16: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	9,  // 17: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	10, // 18: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	11, // 19: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	12, // 20: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	13, // 21: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	14, // 22: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	15, // 23: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	17, // 24: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	28, // 25: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsRequest
-	18, // 26: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	19, // 27: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	24, // 28: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	1,  // 15: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	31, // 16: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	8,  // 17: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	9,  // 18: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	10, // 19: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	11, // 20: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	12, // 21: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	13, // 22: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	14, // 23: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	15, // 24: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	16, // 25: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	18, // 26: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	32, // 27: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsRequest
+	19, // 28: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	20, // 29: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	21, // 30: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	27, // 31: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	24, // 32: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -1994,11 +2178,12 @@ func file_fedstore_v1_durability_state_proto_init() {
 	if File_fedstore_v1_durability_state_proto != nil {
 		return
 	}
+	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_durability_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_repair_proto_init()
-	file_fedstore_v1_durability_state_proto_msgTypes[19].OneofWrappers = []any{
+	file_fedstore_v1_durability_state_proto_msgTypes[20].OneofWrappers = []any{
 		(*DurabilityCommand_SyncSites)(nil),
 		(*DurabilityCommand_UpdateStore)(nil),
 		(*DurabilityCommand_ConfirmDeletions)(nil),
@@ -2012,14 +2197,15 @@ func file_fedstore_v1_durability_state_proto_init() {
 		(*DurabilityCommand_FinishRepairs)(nil),
 		(*DurabilityCommand_ReportDamage)(nil),
 		(*DurabilityCommand_ChangeDisk)(nil),
+		(*DurabilityCommand_UpdateCopies)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_state_proto_rawDesc), len(file_fedstore_v1_durability_state_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   21,
+			NumEnums:      2,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -71,19 +71,19 @@ func ReserveRepair(table *Table, stripe *pb.Stripe, pending *pb.GroupPlacement, 
 		stripe.PendingGroups = stripe.PendingGroups[:len(stripe.PendingGroups)-1]
 		return err
 	}
-	addRepairLoad(table, stripe, pending, fragmentBytes, 1)
+	AddRepairLoad(table, stripe, pending, fragmentBytes, 1)
 	return nil
 }
 
 // EndRepair removes pending from stripe and its traffic from table. The caller then releases the
 // space of either pending or the current group.
 func EndRepair(table *Table, stripe *pb.Stripe, pending *pb.GroupPlacement, fragmentBytes uint64) {
-	addRepairLoad(table, stripe, pending, fragmentBytes, -1)
+	AddRepairLoad(table, stripe, pending, fragmentBytes, -1)
 	stripe.PendingGroups = slices.DeleteFunc(stripe.PendingGroups, func(other *pb.GroupPlacement) bool { return other == pending })
 }
 
-// addRepairLoad adds sign × the load of pending to the counters of its target and its source.
-func addRepairLoad(table *Table, stripe *pb.Stripe, pending *pb.GroupPlacement, fragmentBytes uint64, sign int64) {
+// AddRepairLoad adds sign × the load of pending to the counters of its target and its source.
+func AddRepairLoad(table *Table, stripe *pb.Stripe, pending *pb.GroupPlacement, fragmentBytes uint64, sign int64) {
 	current, store := stripe.Groups[pending.GroupIndex], table.GetStore(pending.Group.Site, pending.Group.Store)
 	releasedBytes := GetGroupBytes(SubtractGroup(current, pending.Group), fragmentBytes)
 	table.GetSite(current.Site).ReleasingBytes += uint64(sign) * releasedBytes

@@ -65,6 +65,9 @@ type segment struct{ startAfter, lastID uint64 }
 // NewScheduler returns a scheduler whose choices depend only on random and its inputs.
 func NewScheduler(random *rand.Rand) *Scheduler { return &Scheduler{random: random} }
 
+// RestartSweeps makes the next pass start over, as it must if a plan was not applied.
+func (s *Scheduler) RestartSweeps() { s.sweeps = [priorityCount]sweep{} }
+
 // Input is the view from which one pass is planned.
 type Input struct {
 	// Reader is a point-in-time view of the durability group. It should include the commands of the
@@ -101,7 +104,8 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 		plan.HasMore = true
 	}
 	if conditions := p.describeConditions(); conditions != s.conditions || len(aborts) > 0 {
-		s.conditions, s.sweeps = conditions, [priorityCount]sweep{}
+		s.conditions = conditions
+		s.RestartSweeps()
 	}
 	for level := range priorityCount {
 		// A sweep that is still searching may find stripes that should go before those of the next.

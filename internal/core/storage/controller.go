@@ -3,12 +3,12 @@ package storage
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/access/membership"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/durability"
-	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
@@ -29,7 +29,6 @@ const (
 // process's monotonic clock and affect only liveness.
 type controller struct {
 	*service
-	trust *identity.Trust
 	// observingSince is when this core last started to run, and to be current, without a gap.
 	observingSince, lastPass time.Time
 	// renewals holds, on the leader, when it first saw each open session's latest renewal.
@@ -39,10 +38,6 @@ type controller struct {
 type renewal struct {
 	logIndex uint64
 	seenAt   time.Time
-}
-
-func newController(s *service, trust *identity.Trust) *controller {
-	return &controller{service: s, trust: trust}
 }
 
 func (c *controller) run(ctx context.Context) {
@@ -69,12 +64,17 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 		c.observingSince, c.renewals = now, nil
 	}
 	c.lastPass = now
-	err := c.markSilentStores(ctx, now)
+	state, err := c.openSnapshot()
+	if err != nil {
+		return err
+	}
+	defer state.Close()
+	err = errors.Join(c.markSilentStores(ctx, state.table, now), c.repairRate.addSample(state, now))
 	if !c.replica.IsLeader(consensus.DurabilityGroup) {
 		c.renewals = nil
 		return err
 	}
-	return errors.Join(err, c.syncSites(ctx), c.expireSessions(ctx, now))
+	return errors.Join(err, c.syncSites(ctx), c.expireSessions(ctx, now), c.removeEmptyDisks(ctx, state), c.completeLeaves(ctx, state.table))
 }
 
 // syncSites copies the local directory into the durability group if it is newer, and waits for the
@@ -88,22 +88,14 @@ func (s *service) syncSites(ctx context.Context) error {
 	if err != nil || header.DirectoryVersion >= directory.Version {
 		return err
 	}
-	_, logIndex, err := s.proposeCommand(ctx, durability.NewSyncSitesCommand(directory))
-	if err != nil {
-		return err
-	}
-	return s.replica.WaitApplied(ctx, consensus.DurabilityGroup, logIndex)
+	return s.proposeAndApply(ctx, durability.NewSyncSitesCommand(directory))
 }
 
 // markSilentStores marks the stores of this core's site down when their heartbeats stop. The
 // directory covers the case that the core is down too.
-func (c *controller) markSilentStores(ctx context.Context, now time.Time) error {
+func (c *controller) markSilentStores(ctx context.Context, table *durability.SiteTable, now time.Time) error {
 	if now.Sub(c.observingSince) < storeTimeout {
 		return nil
-	}
-	table, err := c.loadSiteTable()
-	if err != nil {
-		return err
 	}
 	for _, store := range table.GetSite(c.site).GetStores() {
 		if store.Down || now.Sub(c.heartbeats.getLastHeartbeat(store.Name)) < storeTimeout {
@@ -113,6 +105,49 @@ func (c *controller) markSilentStores(ctx context.Context, now time.Time) error 
 		// A store that reports through another core marks itself up again; this limits the flapping.
 		c.heartbeats.recordHeartbeat(store.Name)
 		if err := c.updateStore(ctx, c.site, &pb.StorageStore{Name: store.Name, Down: true}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *controller) removeEmptyDisks(ctx context.Context, state snapshot) error {
+	for _, site := range state.table.Sites {
+		for _, store := range site.Stores {
+			for _, disk := range store.Disks {
+				if !disk.Evacuating {
+					continue
+				}
+				isEmpty, err := durability.IsDiskEmpty(state, store, disk)
+				if isEmpty && err == nil {
+					err = c.changeDisk(ctx, &pb.ChangeDiskCommand{Site: site.Name, DiskId: disk.Id, Action: pb.DiskAction_DISK_ACTION_REMOVE})
+				}
+				if err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// completeLeaves retires each draining site that holds no fragment and no vote. The table shows it
+// as draining, so no later entry places a group there. Its retirement starts the key's resharing.
+func (c *controller) completeLeaves(ctx context.Context, table *durability.SiteTable) error {
+	for _, site := range table.Sites {
+		if site.State != pb.SiteState_SITE_STATE_DRAINING || site.UsedBytes > 0 ||
+			slices.ContainsFunc(c.getGroupStatuses(), func(group consensus.GroupStatus) bool {
+				return group.IsChanging || slices.Contains(group.Voters, site.Name)
+			}) {
+			continue
+		}
+		command, err := membership.EncodeCommand(&pb.MembershipCommand{
+			ActorSite: c.site, Command: &pb.MembershipCommand_CompleteLeave{CompleteLeave: &pb.SiteRequest{Site: site.Name}},
+		})
+		if err == nil {
+			_, err = c.replica.Propose(ctx, consensus.Proposal{Group: consensus.AccessGroup, Command: command})
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/fedstore/fedstore/internal/access/sharing"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/durability"
 	"github.com/fedstore/fedstore/internal/errcode"
@@ -41,17 +41,12 @@ func (s *service) GetStripe(ctx context.Context, request *pb.GetStripeRequest) (
 		return response, err
 	}
 	state.table.Annotate(response.Stripe)
-	collection, err := retryIfStale(ctx, s, func() (*pb.Collection, error) {
-		return sharing.GetCollection(s.replica.GetReader(consensus.AccessGroup), response.Stripe.CollectionId)
-	}, consensus.AccessGroup)
-	if err != nil {
+	if response.Writer, err = s.getOwnerAgent(ctx, response.Stripe); err != nil {
 		return nil, err
 	}
-	writer := identity.Principal{Site: collection.AgentSite, Role: identity.RoleAgent, Name: collection.AgentName}
-	if caller.Role == identity.RoleAgent && caller != writer {
+	if caller.Role == identity.RoleAgent && !proto.Equal(response.Writer, transport.ToSubject(caller)) {
 		return nil, errcode.New(errcode.Denied, "stripe %d belongs to another agent", request.StripeId)
 	}
-	response.Writer = transport.ToSubject(writer)
 	if request.IncludeItems {
 		err = durability.ScanPackItems(state, request.StripeId, func(item *pb.PackItem) error {
 			response.Items = append(response.Items, item)

@@ -27,13 +27,8 @@ func (s *service) waitUntilReady(ctx context.Context, check func() error) error 
 	deadline := time.Now().Add(readinessTimeout)
 	for {
 		err := check()
-		if errcode.Get(err) != errcode.Unavailable || time.Now().After(deadline) {
+		if errcode.Get(err) != errcode.Unavailable || time.Now().After(deadline) || !sleep(ctx, readinessPollInterval) {
 			return err
-		}
-		select {
-		case <-ctx.Done():
-			return err
-		case <-time.After(readinessPollInterval):
 		}
 	}
 }

@@ -1,5 +1,6 @@
-// Package storage serves the Durability RPCs of a core, and runs the controller that keeps the
-// durability group in step with the directory, the stores' heartbeats and the writers' sessions.
+// Package storage serves the Durability, Repair and StorageMaintenance RPCs of a core. It also runs
+// the loops that keep the durability group in step with the directory, the stores' heartbeats and the
+// writers' sessions, and, on the group's leader, schedule repairs and delete released copies.
 //
 // Every call checks the caller's role. Plans are made from the local replica without waiting; the
 // state machine validates them, and a refusal is returned only from a linearizable view.
@@ -10,12 +11,15 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/durability"
 	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/node"
 	"github.com/fedstore/fedstore/internal/pb"
 )
@@ -25,22 +29,33 @@ const maxPlanAttempts = 8
 
 type service struct {
 	pb.UnimplementedDurabilityServer
+	pb.UnimplementedRepairServer
+	pb.UnimplementedStorageMaintenanceServer
 	site       string
 	replica    *consensus.Node
 	logger     *slog.Logger
 	heartbeats heartbeatTable
 	counts     countCache
+	trust      *identity.Trust
+	budgets    budgetTable
+	repairRate rateMeter
 }
 
-// New registers the Durability service on runtime.Server and returns its controller.
+// New registers the services on runtime.Server and returns their loops.
 func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
 	if _, err := durability.GetHeader(replica.GetReader(consensus.DurabilityGroup)); err != nil {
 		return nil, err
 	}
-	s := &service{site: runtime.Principal.Site, replica: replica, logger: runtime.Logger}
+	s := &service{site: runtime.Principal.Site, replica: replica, logger: runtime.Logger, trust: runtime.Trust}
 	pb.RegisterDurabilityServer(runtime.Server, s)
+	pb.RegisterRepairServer(runtime.Server, s)
+	pb.RegisterStorageMaintenanceServer(runtime.Server, s)
 	return func(ctx context.Context) error {
-		newController(s, runtime.Trust).run(ctx)
+		var loops sync.WaitGroup
+		loops.Go(func() { (&controller{service: s}).run(ctx) })
+		loops.Go(func() { s.runScheduler(ctx) })
+		loops.Go(func() { s.runRetention(ctx) })
+		loops.Wait()
 		return nil
 	}, nil
 }
@@ -62,6 +77,15 @@ func (s *service) proposeCommand(ctx context.Context, command *pb.DurabilityComm
 	return result, outcome.Index, nil
 }
 
+// proposeAndApply returns once the local replica has applied command.
+func (s *service) proposeAndApply(ctx context.Context, command *pb.DurabilityCommand) error {
+	_, logIndex, err := s.proposeCommand(ctx, command)
+	if err != nil {
+		return err
+	}
+	return s.replica.WaitApplied(ctx, consensus.DurabilityGroup, logIndex)
+}
+
 // snapshot is a point-in-time view of the durability group with its site table.
 type snapshot struct {
 	*consensus.View
@@ -77,6 +101,14 @@ func (s *service) openSnapshot() (snapshot, error) {
 		return snapshot{}, err
 	}
 	return snapshot{View: view, table: table}, nil
+}
+
+// openCurrentSnapshot is openSnapshot for a linearizable read.
+func (s *service) openCurrentSnapshot(ctx context.Context) (snapshot, error) {
+	if err := s.replica.WaitLinearizable(ctx, consensus.DurabilityGroup); err != nil {
+		return snapshot{}, err
+	}
+	return s.openSnapshot()
 }
 
 func (s *service) loadSiteTable() (*durability.SiteTable, error) {
@@ -167,6 +199,16 @@ func (s *service) catchUp(ctx context.Context) error {
 		return err
 	}
 	return s.syncSites(ctx)
+}
+
+// sleep reports false if ctx ended before duration had passed.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
 }
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }

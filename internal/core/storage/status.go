@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/placement"
+	"github.com/fedstore/fedstore/internal/repair"
 	"github.com/fedstore/fedstore/internal/transport"
 )
 
@@ -20,6 +21,7 @@ const (
 	statusReadTimeout = 2 * time.Second
 	// slowCountDuration is the time above which a count of stripes is cached.
 	slowCountDuration = 50 * time.Millisecond
+	rateWindow        = time.Minute
 )
 
 // countCache limits the counting of stripes to a tenth of one CPU when it has to scan.
@@ -60,6 +62,9 @@ func (s *service) GetFederationStatus(ctx context.Context, _ *pb.Empty) (*pb.Fed
 	if status.Stripes, err = s.counts.getCounts(state); err != nil {
 		return nil, err
 	}
+	if status.Repair, err = s.getRepairStatus(state); err != nil {
+		return nil, err
+	}
 	for _, site := range state.table.Sites {
 		status.Sites = append(status.Sites, getSiteStatus(site))
 	}
@@ -90,8 +95,62 @@ func (s *service) GetFederationStatus(ctx context.Context, _ *pb.Empty) (*pb.Fed
 	return status, nil
 }
 
+func (s *service) getRepairStatus(state snapshot) (*pb.RepairStatus, error) {
+	header, err := durability.GetHeader(state)
+	if err != nil {
+		return nil, err
+	}
+	status := &pb.RepairStatus{
+		RemainingBytes:     repair.CountRemainingBytes(state.table, header, time.Now().UnixNano()),
+		RepairedGroupCount: header.RepairedGroupCount, RepairedBytes: header.RepairedBytes, BytesPerSecond: s.repairRate.getBytesPerSecond(),
+	}
+	for _, site := range state.table.Sites {
+		for _, store := range site.Stores {
+			status.PendingGroupCount += durability.CountRepairs(store)
+		}
+	}
+	return status, nil
+}
+
+// rateMeter measures the recent rate of repair.
+type rateMeter struct {
+	mutex   sync.Mutex
+	samples []rateSample
+}
+
+type rateSample struct {
+	time          time.Time
+	repairedBytes uint64
+}
+
+func (m *rateMeter) addSample(state snapshot, now time.Time) error {
+	header, err := durability.GetHeader(state)
+	if err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.samples = append(m.samples, rateSample{now, header.RepairedBytes})
+	// The idle time before a repair does not count.
+	for len(m.samples) > 1 && (now.Sub(m.samples[0].time) > rateWindow || m.samples[0].repairedBytes == m.samples[1].repairedBytes) {
+		m.samples = m.samples[1:]
+	}
+	return nil
+}
+
+func (m *rateMeter) getBytesPerSecond() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.samples) < 2 {
+		return 0
+	}
+	first, last := m.samples[0], m.samples[len(m.samples)-1]
+	return uint64(float64(last.repairedBytes-first.repairedBytes) / max(last.time.Sub(first.time), controlInterval).Seconds())
+}
+
 func getSiteStatus(site *pb.StorageSite) *pb.SiteStatus {
 	status := &pb.SiteStatus{Name: site.Name, State: site.State, Regions: site.Regions, PledgedBytes: site.PledgeBytes, UsedBytes: site.UsedBytes}
+	status.RepairBytesPerSecond = repair.GetBudget(site.RepairBytesPerSecond)
 	for _, store := range site.Stores {
 		for _, disk := range store.Disks {
 			if disk.Failed {

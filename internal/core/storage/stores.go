@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/durability"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
@@ -151,10 +150,7 @@ func (s *service) ListDeletions(ctx context.Context, _ *pb.Empty) (*pb.FragmentD
 	if err != nil {
 		return nil, err
 	}
-	if err := s.replica.WaitLinearizable(ctx, consensus.DurabilityGroup); err != nil {
-		return nil, err
-	}
-	state, err := s.openSnapshot()
+	state, err := s.openCurrentSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,237 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/access/sharing"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/durability"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/kv"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/placement"
+	"github.com/fedstore/fedstore/internal/repair"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+const (
+	repairPollTimeout = 20 * time.Second
+	// taskPageSize and storeGroupPageSize keep a reply under 1 MiB.
+	taskPageSize       = 256
+	storeGroupPageSize = 1024
+	// maxGrantBytes is the largest payload, and so exceeds every group.
+	maxGrantBytes = 1 << 30
+	// maxBudgetCredit is how much unused time a link may catch up on. It absorbs the delays of its callers.
+	maxBudgetCredit = 100 * time.Millisecond
+)
+
+// ListRepairs implements pb.RepairServer.
+func (s *service) ListRepairs(ctx context.Context, request *pb.ListRepairsRequest) (*pb.ListRepairsResponse, error) {
+	caller, err := transport.RequirePeer(ctx, identity.RoleStore)
+	if err != nil {
+		return nil, err
+	}
+	pollContext, cancel := context.WithTimeout(ctx, repairPollTimeout)
+	defer cancel()
+	for {
+		response, err := s.readRepairPage(ctx, caller, request.Cursor)
+		if err != nil || len(response.Tasks) > 0 {
+			return response, err
+		}
+		if err := s.replica.WaitApplied(pollContext, consensus.DurabilityGroup, response.LogIndex+1); pollContext.Err() != nil {
+			return response, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *service) readRepairPage(ctx context.Context, caller identity.Principal, cursor []byte) (*pb.ListRepairsResponse, error) {
+	state, err := s.openSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer state.Close()
+	response := &pb.ListRepairsResponse{LogIndex: state.AppliedIndex}
+	response.Cursor, err = durability.ScanRepairs(state, state.table.GetStore(caller.Site, caller.Name), cursor, func(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
+		if len(response.Tasks) == taskPageSize {
+			return kv.ErrStopScan
+		}
+		if pending.Method == pb.RepairMethod_REPAIR_METHOD_SUPPLIED {
+			return nil
+		}
+		task, err := durability.NewRepairTask(state, stripe, pending)
+		if err != nil {
+			return err
+		}
+		state.table.Annotate(stripe)
+		response.Tasks = append(response.Tasks, task)
+		if pending.Method == pb.RepairMethod_REPAIR_METHOD_REGENERATE {
+			task.Owner, err = s.getOwnerAgent(ctx, stripe)
+		}
+		return err
+	})
+	return response, err
+}
+
+// getOwnerAgent returns the agent that publishes the collection of stripe.
+func (s *service) getOwnerAgent(ctx context.Context, stripe *pb.Stripe) (*pb.Subject, error) {
+	collection, err := retryIfStale(ctx, s, func() (*pb.Collection, error) {
+		return sharing.GetCollection(s.replica.GetReader(consensus.AccessGroup), stripe.CollectionId)
+	}, consensus.AccessGroup)
+	if err != nil {
+		return nil, err
+	}
+	return transport.ToSubject(identity.Principal{Site: collection.AgentSite, Role: identity.RoleAgent, Name: collection.AgentName}), nil
+}
+
+// FinishRepairs implements pb.RepairServer.
+func (s *service) FinishRepairs(ctx context.Context, request *pb.FinishRepairsRequest) (*pb.Empty, error) {
+	caller, err := transport.RequirePeer(ctx, identity.RoleStore)
+	if err != nil {
+		return nil, err
+	}
+	if len(request.Outcomes) > durability.MaxRepairBatchSize {
+		return nil, errcode.New(errcode.Invalid, "the request has %d outcomes; the maximum is %d", len(request.Outcomes), durability.MaxRepairBatchSize)
+	}
+	for _, outcome := range request.Outcomes {
+		if err := s.replica.WaitApplied(ctx, consensus.DurabilityGroup, outcome.LogIndex); err != nil {
+			return nil, err
+		}
+	}
+	outcomes, err := s.verifyOutcomes(caller, request.Outcomes)
+	if err == nil && len(outcomes) > 0 {
+		_, _, err = s.proposeCommand(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_FinishRepairs{FinishRepairs: &pb.FinishRepairsRequest{Outcomes: outcomes}}})
+	}
+	return &pb.Empty{}, err
+}
+
+// verifyOutcomes returns the outcomes whose pending groups still exist. It turns one whose
+// acknowledgement was not signed by the target into a failure.
+func (s *service) verifyOutcomes(caller identity.Principal, outcomes []*pb.RepairOutcome) ([]*pb.RepairOutcome, error) {
+	state, err := s.openSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer state.Close()
+	var verified []*pb.RepairOutcome
+	for _, outcome := range outcomes {
+		stripe, err := durability.GetStripeWithoutHashes(state, outcome.StripeId)
+		if err != nil {
+			return nil, err
+		}
+		pending := placement.GetPendingGroup(stripe, outcome.GroupIndex)
+		if pending == nil || pending.LogIndex != outcome.LogIndex {
+			continue
+		}
+		executor := pending
+		if pending.Method == pb.RepairMethod_REPAIR_METHOD_SUPPLIED {
+			executor = placement.GetPendingGroup(stripe, pending.SupplierGroupIndex)
+		}
+		if executor.GetGroup().GetSite() != caller.Site || executor.GetGroup().GetStore() != caller.Name {
+			return nil, errcode.New(errcode.Denied, "store %s does not repair group %d of stripe %d", caller.GetAddress(), outcome.GroupIndex, stripe.Id)
+		}
+		if outcome.Acknowledgement != nil && isSignedFor(state.table, pending.Group, outcome.Acknowledgement) {
+			outcome.Acknowledgement.Signature = nil
+		} else {
+			outcome.Acknowledgement = nil
+		}
+		verified = append(verified, outcome)
+	}
+	// The state machine needs the outcomes of a stripe next to each other.
+	slices.SortStableFunc(verified, func(a, b *pb.RepairOutcome) int { return cmp.Compare(a.StripeId, b.StripeId) })
+	return verified, nil
+}
+
+// ReportDamage implements pb.RepairServer.
+func (s *service) ReportDamage(ctx context.Context, request *pb.ReportDamageRequest) (*pb.Empty, error) {
+	caller, err := transport.RequirePeer(ctx, identity.RoleStore)
+	if err == nil && len(request.Groups) > 0 {
+		_, _, err = s.proposeCommand(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReportDamage{
+			ReportDamage: &pb.ReportDamageCommand{Site: caller.Site, Store: caller.Name, Groups: request.Groups},
+		}})
+	}
+	return &pb.Empty{}, err
+}
+
+// ListStoreGroups implements pb.RepairServer.
+func (s *service) ListStoreGroups(ctx context.Context, request *pb.ListStoreGroupsRequest) (*pb.ListStoreGroupsResponse, error) {
+	caller, err := transport.RequirePeer(ctx, identity.RoleStore)
+	if err != nil {
+		return nil, err
+	}
+	state, err := s.openCurrentSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer state.Close()
+	response, callerStore := &pb.ListStoreGroupsResponse{LogIndex: state.AppliedIndex}, state.table.GetStore(caller.Site, caller.Name)
+	isCaller := func(_ *pb.StorageSite, store *pb.StorageStore) bool { return store == callerStore }
+	return response, durability.ScanGroups(state, state.table, isCaller, request.StartAfter, func(stripeID uint64, groups []durability.IndexedGroup) error {
+		stripe, err := durability.GetStripe(state, stripeID)
+		if err != nil {
+			return err
+		}
+		groupIndex := groups[0].GetGroupIndex()
+		response.Groups = append(response.Groups, &pb.StoreGroup{
+			Stripe:     &pb.Stripe{Id: stripeID, FormatVersion: stripe.FormatVersion, Layout: stripe.Layout, PayloadSize: stripe.PayloadSize},
+			GroupIndex: uint32(groupIndex), Group: stripe.Groups[groupIndex],
+		})
+		if len(response.Groups) == storeGroupPageSize {
+			return kv.ErrStopScan
+		}
+		return nil
+	})
+}
+
+// budgetTable paces the repair traffic of each site that asks this core; normally only its own.
+type budgetTable struct {
+	mutex sync.Mutex
+	// freeAt is when the bytes granted so far will have crossed each link at its budget.
+	freeAt map[linkDirection]time.Time
+}
+
+type linkDirection struct {
+	site      string
+	isSending bool
+}
+
+// reserveBytes returns how long after now byteCount bytes may start.
+func (b *budgetTable) reserveBytes(link linkDirection, byteCount, bytesPerSecond uint64, now time.Time) time.Duration {
+	if byteCount == 0 {
+		return 0
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.freeAt == nil {
+		b.freeAt = map[linkDirection]time.Time{}
+	}
+	start := b.freeAt[link]
+	if earliest := now.Add(-maxBudgetCredit); start.Before(earliest) {
+		start = earliest
+	}
+	b.freeAt[link] = start.Add(time.Duration(byteCount * uint64(time.Second) / bytesPerSecond))
+	return max(0, start.Sub(now))
+}
+
+// AcquireBandwidth implements pb.RepairServer.
+func (s *service) AcquireBandwidth(ctx context.Context, request *pb.AcquireBandwidthRequest) (*pb.AcquireBandwidthResponse, error) {
+	caller, err := transport.RequirePeer(ctx, identity.RoleStore, identity.RoleAgent)
+	if err != nil {
+		return nil, err
+	}
+	if byteCount := max(request.SendBytes, request.ReceiveBytes); byteCount > maxGrantBytes {
+		return nil, errcode.New(errcode.Invalid, "the request is for %d bytes; the maximum is %d", byteCount, maxGrantBytes)
+	}
+	budget, now := repair.GetBudget(s.trust.GetSite(caller.Site).GetRepairBytesPerSecond()), time.Now()
+	delay := max(
+		s.budgets.reserveBytes(linkDirection{site: caller.Site, isSending: true}, request.SendBytes, budget, now),
+		s.budgets.reserveBytes(linkDirection{site: caller.Site}, request.ReceiveBytes, budget, now),
+	)
+	return &pb.AcquireBandwidthResponse{DelayNs: int64(delay)}, nil
+}

@@ -1,0 +1,243 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/access/sharing"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/durability"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/index"
+	"github.com/fedstore/fedstore/internal/kv"
+	"github.com/fedstore/fedstore/internal/names"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+const (
+	defaultRetentionPeriod = 30 * 24 * time.Hour
+	// retentionInterval separates the searches for released copies whose time has come.
+	retentionInterval = 5 * time.Second
+	// maxDeletedStripeCount ends a batch of deletions, each of whose stripes queues up to 90 fragments.
+	maxDeletedStripeCount = 256
+)
+
+// UpdateCopies implements pb.StorageMaintenanceServer.
+func (s *service) UpdateCopies(request *pb.UpdateCopiesRequest, stream grpc.ServerStreamingServer[pb.UpdateCopiesProgress]) error {
+	ctx := stream.Context()
+	caller, err := transport.RequirePeer(ctx, identity.RoleUser)
+	if err != nil {
+		return err
+	}
+	if request.Action == pb.CopyAction_COPY_ACTION_DELETE {
+		return errcode.New(errcode.Denied, "a copy is deleted only after its retention period")
+	}
+	if err := cmp.Or(names.ValidateName(request.Collection), names.ValidatePrefix(request.Path)); err != nil {
+		return err
+	}
+	if err := s.replica.WaitLinearizable(ctx, consensus.AccessGroup, consensus.DurabilityGroup); err != nil {
+		return err
+	}
+	collection, err := sharing.GetOwnedCollection(s.replica.GetReader(consensus.AccessGroup), caller.GetAddress(), request.Collection)
+	if err != nil {
+		return err
+	}
+	total, hasCopies := &pb.UpdateCopiesProgress{}, false
+	for startAfter := (&pb.FileVersion{}); ; hasCopies = true {
+		files, err := listCopies(s.replica.GetReader(consensus.DurabilityGroup), collection.Id, request.Path, startAfter)
+		if err != nil {
+			return err
+		}
+		if len(files) == 0 {
+			break
+		}
+		startAfter = files[len(files)-1]
+		if total, err = s.updateCopyBatch(ctx, request, files, total); err != nil {
+			return err
+		}
+		if err := stream.Send(total); err != nil {
+			return err
+		}
+	}
+	if !hasCopies {
+		return errcode.New(errcode.NotFound, "%q has no durable copy", request.Collection+":"+string(request.Path))
+	}
+	return nil
+}
+
+// listCopies returns the next batch of the versions within scope that have a durable copy.
+func listCopies(reader kv.Reader, collectionID uint64, scope []byte, startAfter *pb.FileVersion) (files []*pb.FileVersion, err error) {
+	cursor, err := durability.NewCopyCursor(reader, collectionID)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, cursor.Close()) }()
+	start := scope
+	if startAfter.Path != nil {
+		start = startAfter.Path
+	}
+	for valid := cursor.Seek(start); valid && len(files) < durability.MaxCopyBatchSize; valid = cursor.Next() {
+		path, hash := cursor.GetVersion()
+		if !bytes.HasPrefix(path, scope) {
+			break
+		}
+		if !names.IsWithin(path, scope) || bytes.Equal(path, startAfter.Path) && bytes.Compare(hash, startAfter.Hash) <= 0 {
+			continue
+		}
+		durableCopy, err := cursor.GetCopy()
+		if err != nil {
+			return nil, err
+		}
+		file := durableCopy.File
+		files = append(files, &pb.FileVersion{CollectionId: collectionID, Path: file.Path, Hash: file.Hash, Size: file.Size})
+	}
+	return files, nil
+}
+
+// updateCopyBatch applies request to files, and returns previous with their counts and failures.
+func (s *service) updateCopyBatch(ctx context.Context, request *pb.UpdateCopiesRequest, files []*pb.FileVersion, previous *pb.UpdateCopiesProgress) (*pb.UpdateCopiesProgress, error) {
+	progress := &pb.UpdateCopiesProgress{FileCount: previous.FileCount, TotalBytes: previous.TotalBytes}
+	refuse := func(file *pb.FileVersion, format string, argument any) {
+		progress.Failures = append(progress.Failures, &pb.FileFailure{Path: file.Path, Failure: errcode.ToFailure(errcode.New(errcode.Denied, format, argument))})
+	}
+	if request.Action == pb.CopyAction_COPY_ACTION_RELEASE {
+		projectByFile, err := s.findFrozenFiles(ctx, files)
+		if err != nil {
+			return nil, err
+		}
+		files = slices.DeleteFunc(slices.Clone(files), func(file *pb.FileVersion) bool {
+			if project := projectByFile[file]; project != "" {
+				refuse(file, "frozen project %q pins this version", project)
+			}
+			return projectByFile[file] != ""
+		})
+	}
+	result, _, err := s.proposeCommand(ctx, newUpdateCopiesCommand(&pb.UpdateCopiesCommand{
+		Action: request.Action, Files: files, RetainUntilNs: request.RetainUntilNs,
+		RetentionPeriodNs: cmp.Or(s.trust.GetDirectory().GetRetentionPeriodNs(), int64(defaultRetentionPeriod)),
+	}))
+	if err != nil {
+		return nil, err
+	}
+	for i, file := range files {
+		if retainUntilNanos, isRetained := result.RetainUntilNs[uint32(i)]; isRetained {
+			refuse(file, "this version is retained until %s", time.Unix(0, retainUntilNanos).UTC().Format(time.RFC3339))
+		} else {
+			progress.FileCount++
+			progress.TotalBytes += file.Size
+		}
+	}
+	progress.DeleteAfterNs = max(previous.DeleteAfterNs, result.DeleteAfterNs)
+	return progress, nil
+}
+
+func newUpdateCopiesCommand(command *pb.UpdateCopiesCommand) *pb.DurabilityCommand {
+	return &pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: command}}
+}
+
+// findFrozenFiles returns, for each of files that a frozen project pins, that project's name. files
+// belong to one collection.
+func (s *service) findFrozenFiles(ctx context.Context, files []*pb.FileVersion) (map[*pb.FileVersion]string, error) {
+	access := s.replica.GetReader(consensus.AccessGroup)
+	collection, err := sharing.GetCollection(access, files[0].CollectionId)
+	if err != nil {
+		return nil, err
+	}
+	projects, err := sharing.ListFrozenProjects(access, collection.Id)
+	if err != nil || len(projects) == 0 {
+		return nil, err
+	}
+	shard := consensus.GetIndexGroup(collection.Shard)
+	if err := s.replica.WaitLinearizable(ctx, shard); err != nil {
+		return nil, err
+	}
+	projectByFile := map[*pb.FileVersion]string{}
+	for _, project := range projects {
+		visibility, err := sharing.LoadVisibility(access, project.Id, project.ItemVersion)
+		if err != nil {
+			return nil, err
+		}
+		items, err := index.NewItemCursor(s.replica.GetReader(shard), project.Id, collection.Id, nil, visibility)
+		if err != nil {
+			return nil, err
+		}
+		for _, file := range files {
+			var hash []byte
+			if hash, err = items.FindHash(file.Path); err != nil {
+				break
+			}
+			if bytes.Equal(hash, file.Hash) {
+				projectByFile[file] = project.Name
+			}
+		}
+		if err := errors.Join(err, items.Close()); err != nil {
+			return nil, err
+		}
+	}
+	return projectByFile, nil
+}
+
+// runRetention deletes released copies while this core leads the durability group.
+func (s *service) runRetention(ctx context.Context) {
+	for sleep(ctx, retentionInterval) {
+		for hasMore := true; hasMore && s.replica.IsLeader(consensus.DurabilityGroup); {
+			var err error
+			if hasMore, err = s.deleteExpiredCopies(ctx); err != nil && ctx.Err() == nil {
+				s.logger.Warn("deleting released copies failed", "error", err)
+			}
+		}
+	}
+}
+
+// deleteExpiredCopies handles one batch, and reports whether it made progress. A version that a
+// project has frozen since its release is restored instead.
+func (s *service) deleteExpiredCopies(ctx context.Context) (bool, error) {
+	files, err := listExpiredCopies(s.replica.GetReader(consensus.DurabilityGroup))
+	if err != nil || len(files) == 0 {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, passTimeout)
+	defer cancel()
+	if err := s.replica.WaitLinearizable(ctx, consensus.AccessGroup); err != nil {
+		return false, err
+	}
+	projectByFile, err := s.findFrozenFiles(ctx, files)
+	if err != nil {
+		return false, err
+	}
+	command := &pb.UpdateCopiesCommand{Action: pb.CopyAction_COPY_ACTION_DELETE, Files: files}
+	if len(projectByFile) > 0 {
+		command.Action = pb.CopyAction_COPY_ACTION_RESTORE
+		command.Files = slices.DeleteFunc(files, func(file *pb.FileVersion) bool { return projectByFile[file] == "" })
+	}
+	result, logIndex, err := s.proposeCommand(ctx, newUpdateCopiesCommand(command))
+	if err == nil {
+		err = s.replica.WaitApplied(ctx, consensus.DurabilityGroup, logIndex)
+	}
+	return err == nil && (len(projectByFile) > 0 || result.AcceptedCount > 0), err
+}
+
+// listExpiredCopies returns one batch of the copies that are due, all of one collection.
+func listExpiredCopies(reader kv.Reader) (files []*pb.FileVersion, err error) {
+	stripeIDs := map[uint64]bool{}
+	err = durability.ScanExpiredCopies(reader, time.Now().UnixNano(), func(file *pb.FileVersion) error {
+		if len(files) == durability.MaxCopyBatchSize || len(stripeIDs) >= maxDeletedStripeCount || len(files) > 0 && file.CollectionId != files[0].CollectionId {
+			return kv.ErrStopScan
+		}
+		durableCopy, err := durability.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
+		for _, extent := range durableCopy.GetExtents() {
+			stripeIDs[extent.StripeId] = true
+		}
+		files = append(files, file)
+		return err
+	})
+	return files, err
+}
