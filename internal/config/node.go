@@ -130,6 +130,9 @@ func validateListenAddress(address string) error {
 	host, portText, err := net.SplitHostPort(address)
 	port, _ := strconv.Atoi(portText)
 	isInvalidInHost := func(c rune) bool { return c <= ' ' || c > '~' || c == '/' || c == '@' }
+	if strings.Contains(host, ":") && net.ParseIP(host) == nil {
+		return errors.New("the host has a colon and is not an IPv6 address")
+	}
 	if err != nil || port < 1 || port > 65535 || len(host) > 253 || strings.ContainsFunc(host, isInvalidInHost) {
 		return errors.New("expected HOST:PORT with a port from 1 to 65535")
 	}

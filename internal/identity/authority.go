@@ -79,6 +79,11 @@ func (a *Authority) GetCertificate() *x509.Certificate { return a.certificate }
 
 // Issue returns a DER certificate that binds key to a principal of the authority's site.
 func (a *Authority) Issue(principal Principal, key ed25519.PublicKey, lifetime time.Duration) ([]byte, error) {
+	return a.IssueAt(principal, key, time.Now(), lifetime)
+}
+
+// IssueAt is Issue for a lifetime that begins at start.
+func (a *Authority) IssueAt(principal Principal, key ed25519.PublicKey, start time.Time, lifetime time.Duration) ([]byte, error) {
 	if err := validatePrincipal(principal); err != nil {
 		return nil, err
 	}
@@ -88,11 +93,10 @@ func (a *Authority) Issue(principal Principal, key ed25519.PublicKey, lifetime t
 	if len(key) != ed25519.PublicKeySize {
 		return nil, errcode.New(errcode.Invalid, "public key has %d bytes, expected %d", len(key), ed25519.PublicKeySize)
 	}
-	now := time.Now()
 	return x509.CreateCertificate(rand.Reader, &x509.Certificate{
 		Subject:     pkix.Name{Organization: []string{principal.Site}, OrganizationalUnit: []string{string(principal.Role)}, CommonName: principal.Name},
-		NotBefore:   now.Add(-MaxClockSkew),
-		NotAfter:    now.Add(lifetime + MaxClockSkew),
+		NotBefore:   start.Add(-MaxClockSkew),
+		NotAfter:    start.Add(lifetime + MaxClockSkew),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
 	}, a.certificate, key, a.key)

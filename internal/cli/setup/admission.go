@@ -137,15 +137,16 @@ func joinFederation(ctx context.Context, plan *installation, token *enrollment.T
 			return nil, errors.Join(err, plan.eraseState())
 		}
 	}
-	if err := plan.labelDisks(); err != nil {
-		return nil, err
-	}
 	plan.site.CaCertificate = authority.GetCertificate().Raw
 	response, err := enrollment.JoinSite(ctx, token, plan.site, proxy)
 	if code := errcode.Get(err); isNewAuthority && (code == errcode.Denied || code == errcode.Invalid) {
 		err = errors.Join(err, plan.eraseState())
 	}
 	if err != nil {
+		return nil, err
+	}
+	// A refused request leaves the disks unlabelled, so that they can join under another name.
+	if err := plan.labelDisks(); err != nil {
 		return nil, err
 	}
 	return response.Admission, plan.writeFiles(authority, response.Directory)
