@@ -61,9 +61,6 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 			t.result.RetainUntilNs[uint32(i)] = durableCopy.RetainUntilNs
 		case action == pb.CopyAction_COPY_ACTION_RELEASE:
 			err = t.releaseCopy(durableCopy, command.RetentionPeriodNs)
-		case action == pb.CopyAction_COPY_ACTION_RETAIN && !isReleased && durableCopy.RetainUntilNs < command.RetainUntilNs:
-			durableCopy.RetainUntilNs = command.RetainUntilNs
-			err = t.saveCopy(durableCopy)
 		case action == pb.CopyAction_COPY_ACTION_RESTORE && isReleased:
 			if err = t.cancelRelease(durableCopy); err == nil {
 				err = t.saveCopy(durableCopy)

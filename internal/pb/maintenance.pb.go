@@ -134,7 +134,6 @@ type UpdateCopiesRequest struct {
 	Path       []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	// Not COPY_ACTION_DELETE.
 	Action        CopyAction `protobuf:"varint,3,opt,name=action,proto3,enum=fedstore.v1.CopyAction" json:"action,omitempty"`
-	RetainUntilNs int64      `protobuf:"varint,4,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,13 +187,6 @@ func (x *UpdateCopiesRequest) GetAction() CopyAction {
 		return x.Action
 	}
 	return CopyAction_COPY_ACTION_RESTORE
-}
-
-func (x *UpdateCopiesRequest) GetRetainUntilNs() int64 {
-	if x != nil {
-		return x.RetainUntilNs
-	}
-	return 0
 }
 
 // UpdateCopiesProgress has cumulative counts. failures are new since the last message.
@@ -277,14 +269,13 @@ const file_fedstore_v1_maintenance_proto_rawDesc = "" +
 	"\x16CheckManifestsProgress\x12!\n" +
 	"\fstripe_count\x18\x01 \x01(\x04R\vstripeCount\x12'\n" +
 	"\x0fviolation_count\x18\x02 \x01(\x04R\x0eviolationCount\x12\x1a\n" +
-	"\bproblems\x18\x03 \x03(\tR\bproblems\"\xa2\x01\n" +
+	"\bproblems\x18\x03 \x03(\tR\bproblems\"z\n" +
 	"\x13UpdateCopiesRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12/\n" +
-	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\x12&\n" +
-	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\"\xb4\x01\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\"\xb4\x01\n" +
 	"\x14UpdateCopiesProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +

@@ -1,39 +1,134 @@
-// Package operator implements the commands with which administrators inspect and maintain the
-// durable tier.
+// Package operator implements the commands that inspect and maintain the durable tier.
 package operator
 
 import (
 	"context"
+	"errors"
+	"io"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/profile"
 )
 
-// AddCommands adds the operator commands to root.
+const (
+	pollInterval = 500 * time.Millisecond
+	// messageInterval separates the progress messages of a long wait.
+	messageInterval = 5 * time.Second
+)
+
+// AddCommands adds the commands to root.
 func AddCommands(root *cobra.Command, environment *command.Environment) {
-	root.AddCommand(newStatusCommand(environment))
+	root.AddCommand(newStatusCommand(environment), newFsckCommand(environment), newUnprotectCommand(environment))
 	command.GetGroup(root, "stripe", "Inspect the stripes of durable copies").AddCommand(newStripeListCommand(environment))
+	command.GetGroup(root, "site", "Admit and manage sites").AddCommand(newSiteListCommand(environment), newSiteLeaveCommand(environment))
+	command.GetGroup(root, "disk", "Manage the fragment disks of your site").AddCommand(
+		newDiskListCommand(environment), newDiskAddCommand(environment), newDiskRemoveCommand(environment), newDiskReplaceCommand(environment))
 }
 
-// runWithClient calls run with a client of the profile's cores.
-func runWithClient(environment *command.Environment, run func(pb.DurabilityClient) error) error {
-	administrator, err := profile.Open(profile.ResolveDirectory(environment.ProfileDirectory))
-	if err != nil {
-		return err
+// session is one run of a command.
+type session struct {
+	*command.Environment
+	*profile.Profile
+}
+
+// newCommand returns a command that runs body with the open profile.
+func newCommand(environment *command.Environment, usage, summary string, checkArguments cobra.PositionalArgs, body func(context.Context, session, []string) error) *cobra.Command {
+	return &cobra.Command{
+		Use: usage, Short: summary, Args: checkArguments,
+		RunE: func(subcommand *cobra.Command, arguments []string) error {
+			opened, err := profile.Open(environment.ProfileDirectory)
+			if err != nil {
+				return err
+			}
+			defer opened.Close()
+			return body(subcommand.Context(), session{environment, opened}, arguments)
+		},
 	}
-	defer administrator.Close()
-	return run(pb.NewDurabilityClient(administrator.Core))
 }
 
-func getFederationStatus(ctx context.Context, environment *command.Environment) (status *pb.FederationStatus, err error) {
-	ctx, cancel := environment.WithTimeout(ctx)
+func (s session) getStatus(ctx context.Context) (*pb.FederationStatus, error) {
+	ctx, cancel := s.WithTimeout(ctx)
 	defer cancel()
-	err = runWithClient(environment, func(client pb.DurabilityClient) error {
-		status, err = client.GetFederationStatus(ctx, &pb.Empty{})
-		return err
-	})
-	return status, err
+	return pb.NewDurabilityClient(s.Core).GetFederationStatus(ctx, &pb.Empty{})
+}
+
+// getSites returns the named site, or every site if name is empty.
+func (s session) getSites(ctx context.Context, name string) ([]*pb.StorageSite, error) {
+	ctx, cancel := s.WithTimeout(ctx)
+	defer cancel()
+	response, err := pb.NewStorageMaintenanceClient(s.Core).GetStorageSites(ctx, &pb.Empty{})
+	if err != nil || name == "" {
+		return response.GetSites(), err
+	}
+	for _, site := range response.Sites {
+		if site.Name == name {
+			return []*pb.StorageSite{site}, nil
+		}
+	}
+	return nil, errcode.New(errcode.NotFound, "site %q does not exist", name)
+}
+
+// receiveAll calls visit for each message of the stream that open starts. It fails with
+// errcode.Unavailable after timeout without a message.
+func receiveAll[T any](ctx context.Context, timeout time.Duration, open func(context.Context) (grpc.ServerStreamingClient[T], error), visit func(*T) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(timeout, func() { cancel(errcode.New(errcode.Unavailable, "no answer within --timeout %s", timeout)) })
+	defer timer.Stop()
+	stream, err := open(ctx)
+	for err == nil {
+		var message *T
+		if message, err = stream.Recv(); err != nil {
+			break
+		}
+		timer.Stop() // a blocked standard output is not the server's delay
+		if err := visit(message); err != nil {
+			return err
+		}
+		timer.Reset(timeout)
+	}
+	switch {
+	case errors.Is(err, io.EOF):
+		return nil
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	default:
+		return errcode.FromRPC(err)
+	}
+}
+
+// obstacle is what a command is waiting for. Progress is any change of its fields.
+type obstacle struct {
+	description string
+	byteCount   uint64
+}
+
+// waitUntilDone polls getObstacle until it returns the zero value, and fails after --timeout without progress.
+func (s session) waitUntilDone(ctx context.Context, getObstacle func() (obstacle, error)) error {
+	var previous obstacle
+	lastProgress, messages := time.Now(), rate.Sometimes{Interval: messageInterval}
+	for {
+		current, err := getObstacle()
+		if err != nil || current == (obstacle{}) {
+			return err
+		}
+		if current != previous {
+			previous, lastProgress = current, time.Now()
+			messages.Do(func() { s.PrintMessage("waiting: %s", current.description) })
+		} else if time.Since(lastProgress) > s.Timeout {
+			return errcode.New(errcode.Unavailable, "no progress within --timeout %s: %s; the work continues, see 'fedstore status' and run this command again", s.Timeout, current.description)
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(pollInterval):
+		}
+	}
 }

@@ -2,10 +2,12 @@ package operator
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -32,12 +34,24 @@ type siteJSON struct {
 	UsedBytes       uint64   `json:"used_bytes"`
 	DiskCount       uint32   `json:"disk_count"`
 	FailedDiskCount uint32   `json:"failed_disk_count"`
+	RepairMbit      float64  `json:"repair_mbit"`
+}
+
+type repairJSON struct {
+	PendingGroupCount  uint64 `json:"pending_group_count"`
+	RemainingBytes     uint64 `json:"remaining_bytes"`
+	RepairedGroupCount uint64 `json:"repaired_group_count"`
+	RepairedBytes      uint64 `json:"repaired_bytes"`
+	BytesPerSecond     uint64 `json:"bytes_per_second"`
+	// EstimatedEnd is absent while nothing remains or nothing moves.
+	EstimatedEnd string `json:"estimated_end,omitempty"`
 }
 
 type statusJSON struct {
 	AnsweredBy          string            `json:"answered_by"`
 	Current             bool              `json:"current"`
 	Stripes             stripeCountsJSON  `json:"stripes"`
+	Repair              repairJSON        `json:"repair"`
 	Voters              []string          `json:"voters"`
 	Leaders             map[string]uint32 `json:"leaders"`
 	Sites               []siteJSON        `json:"sites"`
@@ -49,32 +63,39 @@ type statusJSON struct {
 }
 
 func newStatusCommand(environment *command.Environment) *cobra.Command {
-	return &cobra.Command{
-		Use:   "status",
-		Short: "Show the health of the core, the sites and the stripes",
-		Args:  cobra.NoArgs,
-		RunE: func(subcommand *cobra.Command, _ []string) error {
-			status, err := getFederationStatus(subcommand.Context(), environment)
-			if err != nil {
-				return err
-			}
-			return environment.PrintResult(toStatusJSON(status), formatStatus(status))
-		},
-	}
+	return newCommand(environment, "status", "Show the health of the core, the sites and the stripes", cobra.NoArgs, func(ctx context.Context, s session, _ []string) error {
+		status, err := s.getStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return s.PrintResult(toStatusJSON(status), formatStatus(status))
+	})
 }
 
 func toSiteJSON(site *pb.SiteStatus) siteJSON {
 	return siteJSON{
 		Name: site.Name, State: membership.FormatState(site.State), Regions: site.Regions, PledgedBytes: site.PledgedBytes,
 		UsedBytes: site.UsedBytes, DiskCount: site.DiskCount, FailedDiskCount: site.FailedDiskCount,
+		RepairMbit: float64(site.RepairBytesPerSecond) * 8 / 1e6,
 	}
+}
+
+func toRepairJSON(repair *pb.RepairStatus) repairJSON {
+	result := repairJSON{
+		PendingGroupCount: repair.GetPendingGroupCount(), RemainingBytes: repair.GetRemainingBytes(),
+		RepairedGroupCount: repair.GetRepairedGroupCount(), RepairedBytes: repair.GetRepairedBytes(), BytesPerSecond: repair.GetBytesPerSecond(),
+	}
+	if result.RemainingBytes > 0 && result.BytesPerSecond > 0 {
+		result.EstimatedEnd = time.Unix(time.Now().Unix()+int64(result.RemainingBytes/result.BytesPerSecond)+1, 0).UTC().Format(time.RFC3339)
+	}
+	return result
 }
 
 // toStatusJSON has empty lists and objects where status has none, never null.
 func toStatusJSON(status *pb.FederationStatus) statusJSON {
 	stripes := status.GetStripes()
 	result := statusJSON{
-		AnsweredBy: status.Site, Current: status.Current,
+		AnsweredBy: status.Site, Current: status.Current, Repair: toRepairJSON(status.Repair),
 		Stripes: stripeCountsJSON{
 			Total: stripes.GetTotal(), Degraded: stripes.GetDegraded(), Unreadable: stripes.GetUnreadable(),
 			Reserved: stripes.GetReserved(), ByMargin: stripes.GetByMargin(),
@@ -102,6 +123,13 @@ func formatStatus(status *pb.FederationStatus) string {
 		stripes.GetTotal(), stripes.GetDegraded(), stripes.GetUnreadable(), stripes.GetReserved())
 	if margins := stripes.GetByMargin(); len(margins) == 3 && stripes.GetTotal() > 0 {
 		fmt.Fprintf(&text, "Margin:         %d survive two more site losses, %d one, %d none\n", margins[2], margins[1], margins[0])
+	}
+	if repair := toRepairJSON(status.Repair); repair.EstimatedEnd != "" {
+		fmt.Fprintf(&text, "Repair:         %s left at %s/s, until about %s\n", humanize.IBytes(repair.RemainingBytes), humanize.IBytes(repair.BytesPerSecond), repair.EstimatedEnd)
+	} else if repair.PendingGroupCount > 0 {
+		fmt.Fprintf(&text, "Repair:         %d groups in progress, %s left\n", repair.PendingGroupCount, humanize.IBytes(repair.RemainingBytes))
+	} else if repair.RemainingBytes > 0 {
+		fmt.Fprintf(&text, "Repair:         %s left, none in progress; it needs a legal site or a spare disk with free space\n", humanize.IBytes(repair.RemainingBytes))
 	}
 	if status.KeyEpoch == 0 {
 		text.WriteString("Federation key: not generated\n")

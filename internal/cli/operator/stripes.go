@@ -3,14 +3,12 @@ package operator
 import (
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"io"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/erasure"
@@ -18,9 +16,6 @@ import (
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/placement"
 )
-
-// retryInterval separates the attempts to resume a broken listing.
-const retryInterval = 200 * time.Millisecond
 
 type fragmentJSON struct {
 	Group      int    `json:"group"`
@@ -44,58 +39,37 @@ type stripeJSON struct {
 
 func newStripeListCommand(environment *command.Environment) *cobra.Command {
 	var includeReserved bool
-	listCommand := &cobra.Command{
-		Use:   "list",
-		Short: "List the manifests of committed stripes",
-		Args:  cobra.NoArgs,
-		RunE: func(subcommand *cobra.Command, _ []string) error {
-			return runWithClient(environment, func(client pb.DurabilityClient) error {
-				return scanStripes(subcommand.Context(), client, environment.Timeout, func(stripe *pb.Stripe) error {
-					if stripe.State == pb.StripeState_STRIPE_STATE_RESERVED && !includeReserved {
-						return nil
-					}
-					return printStripe(environment, stripe)
-				})
-			})
-		},
-	}
+	listCommand := newCommand(environment, "list", "List the manifests of committed stripes", cobra.NoArgs, func(ctx context.Context, s session, _ []string) error {
+		return s.scanStripes(ctx, func(stripe *pb.Stripe) error {
+			if stripe.State == pb.StripeState_STRIPE_STATE_RESERVED && !includeReserved {
+				return nil
+			}
+			return printStripe(environment, stripe)
+		})
+	})
 	listCommand.Flags().BoolVar(&includeReserved, "reserved", false, "also list reservations that have not committed")
 	return listCommand
 }
 
-// scanStripes calls visit for each stripe in the order of IDs. It resumes a broken stream, and fails
-// after timeout without a page.
-func scanStripes(ctx context.Context, client pb.DurabilityClient, timeout time.Duration, visit func(*pb.Stripe) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(timeout, func() { cancel(errcode.New(errcode.Unavailable, "list stripes: no core answered within %s", timeout)) })
-	defer timer.Stop()
-	request := &pb.ListStripesRequest{}
+// scanStripes calls visit for each stripe in the order of IDs, and resumes a broken stream.
+func (s session) scanStripes(ctx context.Context, visit func(*pb.Stripe) error) error {
+	var startAfter uint64
 	for {
-		stream, err := client.ListStripes(ctx, request)
-		for err == nil {
-			var page *pb.StripePage
-			if page, err = stream.Recv(); err != nil {
-				break
-			}
-			timer.Stop() // a blocked standard output is not the core's delay
+		previous := startAfter
+		err := receiveAll(ctx, s.Timeout, func(ctx context.Context) (grpc.ServerStreamingClient[pb.StripePage], error) {
+			return pb.NewDurabilityClient(s.Core).ListStripes(ctx, &pb.ListStripesRequest{StartAfter: startAfter})
+		}, func(page *pb.StripePage) error {
 			for _, stripe := range page.Stripes {
 				if err := visit(stripe); err != nil {
 					return err
 				}
-				request = &pb.ListStripesRequest{StartAfter: stripe.Id}
+				startAfter = stripe.Id
 			}
-			timer.Reset(timeout)
-		}
-		switch {
-		case errors.Is(err, io.EOF):
 			return nil
-		case ctx.Err() != nil:
-			return context.Cause(ctx)
-		case errcode.Get(err) != errcode.Unavailable:
+		})
+		if errcode.Get(err) != errcode.Unavailable || startAfter == previous {
 			return err
 		}
-		time.Sleep(retryInterval)
 	}
 }
 

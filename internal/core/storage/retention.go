@@ -23,7 +23,6 @@ import (
 )
 
 const (
-	defaultRetentionPeriod = 30 * 24 * time.Hour
 	// retentionInterval separates the searches for released copies whose time has come.
 	retentionInterval = 5 * time.Second
 	// maxDeletedStripeCount ends a batch of deletions, each of whose stripes queues up to 90 fragments.
@@ -121,8 +120,7 @@ func (s *service) updateCopyBatch(ctx context.Context, request *pb.UpdateCopiesR
 		})
 	}
 	result, _, err := s.proposeCommand(ctx, newUpdateCopiesCommand(&pb.UpdateCopiesCommand{
-		Action: request.Action, Files: files, RetainUntilNs: request.RetainUntilNs,
-		RetentionPeriodNs: cmp.Or(s.trust.GetDirectory().GetRetentionPeriodNs(), int64(defaultRetentionPeriod)),
+		Action: request.Action, Files: files, RetentionPeriodNs: s.trust.GetDirectory().GetRetentionPeriodNs(),
 	}))
 	if err != nil {
 		return nil, err

@@ -1,0 +1,269 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/config"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/placement"
+	"github.com/fedstore/fedstore/internal/store"
+)
+
+const configFlagUsage = "the store's configuration file, on this machine"
+
+type diskJSON struct {
+	ID            uint64 `json:"id,string"`
+	Site          string `json:"site"`
+	Store         string `json:"store"`
+	Path          string `json:"path"`
+	State         string `json:"state"`
+	CapacityBytes uint64 `json:"capacity_bytes"`
+	UsedBytes     uint64 `json:"used_bytes"`
+}
+
+func getDiskState(site *pb.StorageSite, store *pb.StorageStore, disk *pb.StorageDisk) string {
+	switch {
+	case disk.Evacuating:
+		return "evacuating"
+	case disk.Failed:
+		return "failed"
+	case !placement.IsStoreOnline(site, store):
+		return "offline"
+	case disk.Full:
+		return "full"
+	default:
+		return "up"
+	}
+}
+
+// listDisks returns the disks of the named site, or of every site if name is empty.
+func (s session) listDisks(ctx context.Context, name string) (disks []diskJSON, err error) {
+	sites, err := s.getSites(ctx, name)
+	for _, site := range sites {
+		for _, store := range site.Stores {
+			for _, disk := range store.Disks {
+				disks = append(disks, diskJSON{disk.Id, site.Name, store.Name, disk.Path, getDiskState(site, store, disk), disk.CapacityBytes, disk.UsedBytes})
+			}
+		}
+	}
+	return disks, err
+}
+
+// findDisk returns a disk of the profile's site, with ID 0 if there is none with diskID.
+func (s session) findDisk(ctx context.Context, diskID uint64) (diskJSON, error) {
+	disks, err := s.listDisks(ctx, s.Principal.Site)
+	if position := slices.IndexFunc(disks, func(disk diskJSON) bool { return disk.ID == diskID }); position >= 0 {
+		return disks[position], nil
+	}
+	return diskJSON{}, err
+}
+
+func (s session) printDisk(disk diskJSON) error {
+	return s.PrintResult(disk, command.EscapeText(fmt.Sprintf("%16d  %s  %-10s  %9s of %9s  %s",
+		disk.ID, disk.Site, disk.State, humanize.IBytes(disk.UsedBytes), humanize.IBytes(disk.CapacityBytes), disk.Path)))
+}
+
+func newDiskListCommand(environment *command.Environment) *cobra.Command {
+	var site string
+	var allSites bool
+	listCommand := newCommand(environment, "list", "List the fragment disks", cobra.NoArgs, func(ctx context.Context, s session, _ []string) error {
+		if site == "" && !allSites {
+			site = s.Principal.Site
+		}
+		disks, err := s.listDisks(ctx, site)
+		for _, disk := range disks {
+			if err := s.printDisk(disk); err != nil {
+				return err
+			}
+		}
+		return err
+	})
+	listCommand.Flags().StringVar(&site, "site", "", "list the disks of this site (default: your own)")
+	listCommand.Flags().BoolVar(&allSites, "all", false, "list the disks of every site")
+	listCommand.MarkFlagsMutuallyExclusive("site", "all")
+	return listCommand
+}
+
+func newDiskAddCommand(environment *command.Environment) *cobra.Command {
+	var configPath string
+	addCommand := newCommand(environment, "add PATH", "Label a disk on this machine and add it to a store", cobra.ExactArgs(1),
+		func(ctx context.Context, s session, arguments []string) error {
+			disk, err := s.addDisk(ctx, arguments[0], configPath)
+			if err != nil {
+				return err
+			}
+			return s.printDisk(disk)
+		})
+	addCommand.Flags().StringVar(&configPath, "config", "", configFlagUsage+"; not needed for a path that the store already has")
+	return addCommand
+}
+
+func (s session) loadStoreConfig(configPath string) (*config.Node, error) {
+	node, err := config.LoadNode(configPath)
+	if err == nil && (node.Role != identity.RoleStore || node.Site != s.Principal.Site) {
+		err = errcode.New(errcode.Invalid, "%q configures a %s of %s; expected a store of %s", configPath, node.Role, node.Site, s.Principal.Site)
+	}
+	return node, err
+}
+
+// addDisk returns once a store has reported the disk at path as working.
+func (s session) addDisk(ctx context.Context, path, configPath string) (disk diskJSON, err error) {
+	if path, err = filepath.Abs(path); err != nil {
+		return diskJSON{}, err
+	}
+	disks, err := s.listDisks(ctx, s.Principal.Site)
+	if err != nil {
+		return diskJSON{}, err
+	}
+	var node *config.Node
+	if configPath != "" {
+		node, err = s.loadStoreConfig(configPath)
+	} else if !slices.ContainsFunc(disks, func(disk diskJSON) bool { return disk.Path == path }) {
+		err = errcode.New(errcode.Invalid, "no store of %s has a disk at %q; name the store's configuration with --config", s.Principal.Site, path)
+	}
+	if err != nil {
+		return diskJSON{}, err
+	}
+	diskID, err := store.LabelDisk(path, s.Principal.Site)
+	if err != nil {
+		return diskJSON{}, err
+	}
+	if node != nil && !slices.Contains(node.Disks, path) {
+		node.Disks = append(node.Disks, path)
+		if err := node.Save(configPath); err != nil {
+			return diskJSON{}, err
+		}
+	}
+	err = s.waitUntilDone(ctx, func() (obstacle, error) {
+		if disk, err = s.findDisk(ctx, diskID); err != nil || disk.State == "up" || disk.State == "full" {
+			return obstacle{}, err
+		}
+		return obstacle{description: fmt.Sprintf("no store has reported disk %d at %q as working; a store must be running, its log names a refusal, and a removed disk must be erased first", diskID, path)}, nil
+	})
+	return disk, err
+}
+
+func parseDiskID(text string) (uint64, error) {
+	diskID, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || diskID == 0 {
+		return 0, errcode.New(errcode.Invalid, "DISK_ID %q is not a positive decimal number; 'fedstore disk list' shows the IDs", text)
+	}
+	return diskID, nil
+}
+
+func (s session) changeDisk(ctx context.Context, diskID uint64, action pb.DiskAction) error {
+	ctx, cancel := s.WithTimeout(ctx)
+	defer cancel()
+	_, err := pb.NewStorageMaintenanceClient(s.Core).ChangeDisk(ctx, &pb.ChangeDiskCommand{Site: s.Principal.Site, DiskId: diskID, Action: action})
+	return err
+}
+
+func newDiskRemoveCommand(environment *command.Environment) *cobra.Command {
+	var configPath string
+	var isCancellation bool
+	removeCommand := newCommand(environment, "remove DISK_ID", "Move the fragments off a disk, then forget it", cobra.ExactArgs(1),
+		func(ctx context.Context, s session, arguments []string) error {
+			diskID, err := parseDiskID(arguments[0])
+			if err != nil {
+				return err
+			}
+			if isCancellation {
+				if err := s.changeDisk(ctx, diskID, pb.DiskAction_DISK_ACTION_CANCEL_EVACUATION); err != nil {
+					return err
+				}
+				return s.PrintResult(map[string]string{"id": arguments[0]}, fmt.Sprintf("disk %d stays in use", diskID))
+			}
+			if err := s.removeDisk(ctx, diskID, configPath); err != nil {
+				return err
+			}
+			return s.PrintResult(map[string]string{"id": arguments[0], "state": "removed"}, fmt.Sprintf("disk %d is removed and can be erased", diskID))
+		})
+	removeCommand.Flags().StringVar(&configPath, "config", "", configFlagUsage+", from which the disk's path is deleted")
+	removeCommand.Flags().BoolVar(&isCancellation, "cancel", false, "stop a removal that has not finished")
+	return removeCommand
+}
+
+// removeDisk returns once the core has forgotten the disk. It then deletes the disk's path from
+// the configuration at configPath, if any, unless another disk has it.
+func (s session) removeDisk(ctx context.Context, diskID uint64, configPath string) error {
+	if configPath != "" {
+		if _, err := s.loadStoreConfig(configPath); err != nil {
+			return err
+		}
+	}
+	removed, err := s.findDisk(ctx, diskID)
+	if err != nil {
+		return err
+	}
+	if err := s.changeDisk(ctx, diskID, pb.DiskAction_DISK_ACTION_EVACUATE); err != nil {
+		return err
+	}
+	err = s.waitUntilDone(ctx, func() (obstacle, error) {
+		disk, err := s.findDisk(ctx, diskID)
+		if disk.ID == 0 {
+			return obstacle{}, err
+		}
+		if disk.State != "evacuating" {
+			return obstacle{}, errcode.New(errcode.Conflict, "the removal of disk %d was cancelled", diskID)
+		}
+		return obstacle{fmt.Sprintf("disk %d holds %s of fragments", diskID, humanize.IBytes(disk.UsedBytes)), disk.UsedBytes}, nil
+	})
+	if err != nil || configPath == "" {
+		return err
+	}
+	node, err := s.loadStoreConfig(configPath)
+	if err != nil {
+		return err
+	}
+	disks, err := s.listDisks(ctx, s.Principal.Site)
+	isPathInUse := slices.ContainsFunc(disks, func(disk diskJSON) bool { return disk.Store == removed.Store && disk.Path == removed.Path })
+	if err != nil || isPathInUse || node.Name != removed.Store {
+		return err
+	}
+	node.Disks = slices.DeleteFunc(node.Disks, func(path string) bool { return path == removed.Path })
+	return node.Save(configPath)
+}
+
+func newDiskReplaceCommand(environment *command.Environment) *cobra.Command {
+	var configPath string
+	replaceCommand := newCommand(environment, "replace DISK_ID [PATH]", "Add the disk at PATH, by default the old disk's path, and remove the old disk", cobra.RangeArgs(1, 2),
+		func(ctx context.Context, s session, arguments []string) error {
+			diskID, err := parseDiskID(arguments[0])
+			if err != nil {
+				return err
+			}
+			old, err := s.findDisk(ctx, diskID)
+			if err != nil {
+				return err
+			}
+			if old.ID == 0 {
+				return errcode.New(errcode.NotFound, "site %s has no disk %d; 'fedstore disk list' shows the IDs", s.Principal.Site, diskID)
+			}
+			added, err := s.addDisk(ctx, append(arguments, old.Path)[1], configPath)
+			if err != nil {
+				return err
+			}
+			if added.ID == diskID {
+				return errcode.New(errcode.Invalid, "%q still is disk %d: mount the new disk there, or name its PATH", added.Path, diskID)
+			}
+			if err := s.removeDisk(ctx, diskID, configPath); err != nil {
+				return err
+			}
+			if added, err = s.findDisk(ctx, added.ID); err != nil {
+				return err
+			}
+			return s.printDisk(added)
+		})
+	replaceCommand.Flags().StringVar(&configPath, "config", "", configFlagUsage+"; needed for a new PATH")
+	return replaceCommand
+}

@@ -1,0 +1,79 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+func newSiteListCommand(environment *command.Environment) *cobra.Command {
+	return newCommand(environment, "list", "List the sites with their states and pledges", cobra.NoArgs, func(ctx context.Context, s session, _ []string) error {
+		status, err := s.getStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if !s.JSON {
+			return s.PrintResult(nil, formatSites(status))
+		}
+		for _, site := range status.Sites {
+			if err := s.PrintJSON(toSiteJSON(site)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func newSiteLeaveCommand(environment *command.Environment) *cobra.Command {
+	summary := "Move your site's fragments, vote and key share to other sites; 'site resume' cancels"
+	return newCommand(environment, "leave SITE", summary, cobra.ExactArgs(1), func(ctx context.Context, s session, arguments []string) error {
+		name := arguments[0]
+		requestContext, cancel := s.WithTimeout(ctx)
+		defer cancel()
+		if _, err := pb.NewMembershipClient(s.Core).LeaveSite(requestContext, &pb.SiteRequest{Site: name}); err != nil {
+			return err
+		}
+		var site *pb.SiteStatus
+		err := s.waitUntilDone(ctx, func() (obstacle, error) {
+			status, err := s.getStatus(ctx)
+			if err != nil {
+				return obstacle{}, err
+			}
+			position := slices.IndexFunc(status.Sites, func(site *pb.SiteStatus) bool { return site.Name == name })
+			if position < 0 || !status.Current {
+				return obstacle{description: "no core with a current state has answered"}, nil
+			}
+			site = status.Sites[position]
+			return getLeaveObstacle(status, site)
+		})
+		if err != nil {
+			return err
+		}
+		return s.PrintResult(toSiteJSON(site), fmt.Sprintf("%s has left the federation; its nodes can be stopped and its disks erased", command.EscapeText(name)))
+	})
+}
+
+func getLeaveObstacle(status *pb.FederationStatus, site *pb.SiteStatus) (obstacle, error) {
+	switch {
+	case site.State == pb.SiteState_SITE_STATE_UP:
+		return obstacle{}, errcode.New(errcode.Conflict, "site %s was resumed, so it is not leaving", site.Name)
+	case site.UsedBytes > 0:
+		return obstacle{fmt.Sprintf("%s holds %s of fragments", site.Name, humanize.IBytes(site.UsedBytes)), site.UsedBytes}, nil
+	case slices.Contains(status.Voters, site.Name):
+		return obstacle{description: site.Name + " is handing over its vote"}, nil
+	case site.State != pb.SiteState_SITE_STATE_LOST:
+		return obstacle{description: site.Name + " is " + membership.FormatState(site.State)}, nil
+	case slices.Contains(status.KeyHolders, site.Name):
+		return obstacle{description: site.Name + " is handing over its key share"}, nil
+	default:
+		return obstacle{}, nil
+	}
+}
