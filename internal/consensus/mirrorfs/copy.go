@@ -2,6 +2,7 @@ package mirrorfs
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -19,6 +20,7 @@ const (
 	copyEverything                 // the source must not change
 )
 
+func isTable(name string) bool      { return strings.HasSuffix(name, ".sst") }
 func isMirrorFile(name string) bool { return strings.HasPrefix(name, labelName) }
 
 func (f *FS) syncDirectory(path string) error {
@@ -56,16 +58,45 @@ func (f *FS) removeOthers(directory string, names []string) error {
 	return err
 }
 
-// copyAtOpen makes target equal to source. After a crash they differ in what was not synced.
-func (f *FS) copyAtOpen(source, target *member, isSameGeneration bool) error {
-	prepare := f.clearRoot
-	if isSameGeneration {
-		prepare = f.removeLabel
+// copyAtOpen makes target equal to source; after a crash they differ in what was not synced. The
+// copy is staged, so that target stays usable if source fails meanwhile.
+func (f *FS) copyAtOpen(source, target string, isSameGeneration bool) error {
+	staging := f.base.PathJoin(target, stagingName)
+	err := f.base.RemoveAll(staging)
+	if err == nil && isSameGeneration {
+		err = f.linkTables(target, staging)
+	} else if err == nil {
+		err = f.clearRoot(target)
 	}
-	if err := prepare(target.root); err != nil {
+	if err == nil {
+		err = f.copyTree(source, staging, copyEverything)
+	}
+	if err == nil {
+		err = f.clearRoot(target)
+	}
+	if err != nil {
 		return err
 	}
-	return f.copyTree(source.root, target.root, copyEverything)
+	names, err := f.base.List(staging)
+	for _, name := range names {
+		err = errors.Join(err, f.base.Rename(f.base.PathJoin(staging, name), f.base.PathJoin(target, name)))
+	}
+	return errors.Join(err, f.base.Remove(staging), f.syncDirectory(target))
+}
+
+// linkTables gives target a hard link to every table beneath source.
+func (f *FS) linkTables(source, target string) error {
+	names, err := f.base.List(source)
+	err = errors.Join(err, f.base.MkdirAll(target, 0o700))
+	for _, name := range slices.DeleteFunc(names, isMirrorFile) {
+		sourcePath, targetPath := f.base.PathJoin(source, name), f.base.PathJoin(target, name)
+		if isTable(name) {
+			err = errors.Join(err, f.base.Link(sourcePath, targetPath))
+		} else if info, statErr := f.base.Stat(sourcePath); statErr == nil && info.IsDir() {
+			err = errors.Join(err, f.linkTables(sourcePath, targetPath))
+		}
+	}
+	return err
 }
 
 // rebuildMember adds root to the mirror. Changes wait only while the write-ahead logs and the
@@ -102,7 +133,7 @@ func (f *FS) rebuildMember(root string) (err error) {
 func (f *FS) copyTree(source, target string, mode copyMode) error {
 	names, err := f.base.List(source)
 	if err != nil {
-		return err
+		return markSourceError(err)
 	}
 	if err := errors.Join(f.base.MkdirAll(target, 0o700), f.removeOthers(target, names)); err != nil {
 		return err
@@ -122,12 +153,12 @@ func (f *FS) copyTree(source, target string, mode copyMode) error {
 func (f *FS) copyEntry(source, target string, mode copyMode) error {
 	info, err := f.base.Stat(source)
 	if err != nil {
-		return err
+		return markSourceError(err)
 	}
 	if info.IsDir() {
 		return f.copyTree(source, target, mode)
 	}
-	if strings.HasSuffix(source, ".sst") {
+	if isTable(source) {
 		if existing, err := f.base.Stat(target); err == nil && existing.Size() == info.Size() {
 			return nil
 		}
@@ -136,13 +167,26 @@ func (f *FS) copyEntry(source, target string, mode copyMode) error {
 	}
 	input, err := f.base.Open(source)
 	if err != nil {
-		return err
+		return markSourceError(err)
 	}
 	defer input.Close()
 	output, err := f.base.Create(target, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(output, input)
+	_, err = io.Copy(output, sourceReader{input})
 	return errors.Join(err, output.Sync(), output.Close())
+}
+
+func markSourceError(err error) error { return fmt.Errorf("%w: %w", errSource, err) }
+
+// sourceReader tells read errors from write errors in a copy.
+type sourceReader struct{ reader io.Reader }
+
+func (r sourceReader) Read(buffer []byte) (int, error) {
+	count, err := r.reader.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = markSourceError(err)
+	}
+	return count, err
 }

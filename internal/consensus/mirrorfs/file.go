@@ -70,13 +70,23 @@ func (f *file) bindHandle(operation func(vfs.File) error) func(*member) error {
 
 // ReadAt treats a short read as a failure of the member if another member has the bytes.
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
-	return readAny(f.fs, func(m *member) (int, error) {
+	// When the read passes the end of the file on every member, the longest result counts.
+	longestCount, longestErr := -1, error(nil)
+	count, err := readAny(f.fs, func(m *member) (int, error) {
 		opened, err := f.getHandle(m)
 		if err != nil {
 			return 0, err
 		}
-		return opened.ReadAt(buffer, offset)
+		count, err := opened.ReadAt(buffer, offset)
+		if errors.Is(err, io.EOF) && count > longestCount {
+			longestCount, longestErr = count, err
+		}
+		return count, err
 	})
+	if err != nil && longestErr != nil {
+		return longestCount, longestErr
+	}
+	return count, err
 }
 
 func (f *file) Read(buffer []byte) (int, error) {

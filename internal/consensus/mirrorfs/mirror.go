@@ -24,6 +24,7 @@ import (
 const (
 	labelName          = "MIRROR"
 	temporaryLabelName = "MIRROR.new"
+	stagingName        = "MIRROR.staging"
 	lockName           = "MIRROR.lock"
 	formatVersion      = 1
 	// stampInterval is the age from which a copy of one member is recognized as stale.
@@ -60,91 +61,6 @@ type FS struct {
 	labelMutex  sync.Mutex
 	label       label
 	lastRebuild time.Time // used only by Check
-}
-
-// Open makes every usable root a copy of the one with the newest label. A root is usable if its
-// parent directory exists. If none has a label, the file system starts empty.
-func Open(base vfs.FS, roots []string, logger *slog.Logger) (*FS, error) {
-	f := &FS{base: base, roots: roots, logger: logger}
-	var usable []*member
-	var failures []error
-	labels := map[*member]label{}
-	closeAll := func(err error) (*FS, error) {
-		for _, m := range usable {
-			_ = m.lock.Close()
-		}
-		return nil, err
-	}
-	for _, root := range roots {
-		m, err := f.lockMember(root)
-		if errors.Is(err, errLocked) {
-			return closeAll(err)
-		} else if err != nil {
-			logger.Warn("a metadata disk is unusable", "directory", root, "error", err)
-			failures = append(failures, err)
-			continue
-		}
-		usable = append(usable, m)
-		if labels[m], err = f.readLabel(root); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			failures = append(failures, err)
-		}
-		if version := labels[m].FormatVersion; version > formatVersion {
-			return closeAll(fmt.Errorf("%q has mirror format %d; this program reads up to %d", root, version, formatVersion))
-		}
-	}
-	if len(usable) == 0 {
-		return nil, fmt.Errorf("none of the metadata directories %q is usable: %w", roots, errors.Join(failures...))
-	}
-	source := usable[0]
-	for _, m := range usable {
-		if labels[m].Stamp > labels[source].Stamp {
-			source = m
-		}
-	}
-	if f.label = labels[source]; f.label.Stamp == 0 {
-		// Files without a label are an incomplete copy. An unreadable label may hide a complete one.
-		if i := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, errUnreadableLabel) }); i >= 0 {
-			return closeAll(failures[i])
-		}
-		if err := f.clearRoot(source.root); err != nil {
-			return closeAll(err)
-		}
-	}
-	members := []*member{source}
-	for _, m := range usable {
-		if m == source {
-			continue
-		}
-		if err := f.copyAtOpen(source, m, labels[m].Generation == f.label.Generation); err != nil {
-			logger.Warn("a metadata disk could not be mirrored", "directory", m.root, "error", err)
-			_ = m.lock.Close()
-			continue
-		}
-		members = append(members, m)
-	}
-	if err := f.setMembers(members); err != nil {
-		return closeAll(err)
-	}
-	return f, nil
-}
-
-var (
-	errLocked          = errors.New("another core is using it")
-	errUnreadableLabel = errors.New("unreadable label")
-)
-
-func (f *FS) lockMember(root string) (*member, error) {
-	if _, err := f.base.Stat(f.base.PathDir(root)); err != nil {
-		return nil, err
-	}
-	if err := errors.Join(f.base.MkdirAll(root, 0o700), f.syncDirectory(f.base.PathDir(root))); err != nil {
-		return nil, err
-	}
-	lock, err := f.base.Lock(f.base.PathJoin(root, lockName))
-	if _, isPathError := errors.AsType[*fs.PathError](err); err != nil && !isPathError {
-		return nil, fmt.Errorf("lock %q: %w: %w", root, errLocked, err)
-	}
-	return &member{root: root, lock: lock}, err
 }
 
 func (f *FS) readLabel(root string) (label, error) {
@@ -304,7 +220,7 @@ func (f *FS) renewStamp(maxAge time.Duration) error {
 	return nil
 }
 
-// Close releases the directories. Every file must be closed.
+// Close releases the directories.
 func (f *FS) Close() error {
 	err := f.renewStamp(0)
 	for _, m := range f.getMembers() {

@@ -22,6 +22,15 @@ func findBoot(table *pb.CoreBootTable, siteID uint32) *pb.CoreBoot {
 	return nil
 }
 
+// drawBootNumber returns a number above previous. It must also differ from those of boots that an
+// old disk has forgotten, so it is the time or, if the clock went back, random.
+func (r *Replica) drawBootNumber(previous uint64) uint64 {
+	if r.unixNanos > 0 && uint64(r.unixNanos) > previous {
+		return uint64(r.unixNanos)
+	}
+	return previous + 1 + r.options.Random.Uint64N(1<<44)
+}
+
 // recordBoot replaces the boot table by one with boot, and writes it.
 func (r *Replica) recordBoot(boot *pb.CoreBoot) {
 	boots := slices.Clone(r.bootTable.GetBoots())
@@ -41,7 +50,7 @@ func (r *Replica) learnBoot(boot *pb.CoreBoot) {
 		return
 	}
 	if siteID == r.siteID {
-		r.renumberBoot(boot.GetNumber() + 1)
+		r.renumberBoot(r.drawBootNumber(boot.GetNumber()))
 		return
 	}
 	r.recordBoot(boot)

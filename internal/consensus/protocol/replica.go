@@ -90,7 +90,7 @@ func GetSiteID(raftID uint64) uint32 { return uint32(raftID >> 32) }
 // NewReplica returns a replica that knows no peers until SetDirectory.
 func NewReplica(options Options) (*Replica, error) {
 	r := &Replica{options: options, siteID: GetSiteID(options.RaftID), now: 1, unixNanos: options.UnixNanos, bootTable: options.BootTable}
-	r.boot = &pb.CoreBoot{RaftId: options.RaftID, Number: max(uint64(max(options.UnixNanos, 0)), findBoot(r.bootTable, r.siteID).GetNumber()+1)}
+	r.boot = &pb.CoreBoot{RaftId: options.RaftID, Number: r.drawBootNumber(findBoot(r.bootTable, r.siteID).GetNumber())}
 	r.recordBoot(r.boot)
 	for id, stored := range options.Groups {
 		g, err := newGroup(r, uint32(id), stored)

@@ -1,0 +1,116 @@
+package mirrorfs_test
+
+import (
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/consensus/mirrorfs"
+)
+
+func makeRoots(t *testing.T) []string {
+	return []string{filepath.Join(t.TempDir(), "raft"), filepath.Join(t.TempDir(), "raft")}
+}
+
+func openMirror(t *testing.T, roots []string) *mirrorfs.FS {
+	mirror, err := mirrorfs.Open(vfs.Default, roots, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	return mirror
+}
+
+func writeFile(t *testing.T, fs vfs.FS, name, content string) vfs.File {
+	file, err := fs.Create(name, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, file.Close()) })
+	appendContent(t, file, content)
+	return file
+}
+
+func appendContent(t *testing.T, file vfs.File, content string) {
+	_, err := file.Write([]byte(content))
+	require.NoError(t, err)
+	require.NoError(t, file.Sync())
+}
+
+func requireCopies(t *testing.T, roots []string, name, expected string) {
+	t.Helper()
+	for _, root := range roots {
+		actual, err := os.ReadFile(filepath.Join(root, name))
+		require.NoError(t, err)
+		require.Equal(t, expected, string(actual))
+	}
+}
+
+func TestOpenFilesContinueThroughAWipeAndARebuild(t *testing.T) {
+	roots := makeRoots(t)
+	mirror := openMirror(t, roots)
+	log := writeFile(t, mirror, "1.log", "before")
+	writeFile(t, mirror, "2.sst", "table")
+	table, err := mirror.Open("2.sst")
+	require.NoError(t, err)
+	defer table.Close()
+
+	require.NoError(t, os.Truncate(filepath.Join(roots[0], "2.sst"), 0))
+	require.NoError(t, os.RemoveAll(roots[0]))
+	content, err := io.ReadAll(table)
+	require.NoError(t, err)
+	require.Equal(t, "table", string(content))
+	require.NoError(t, mirror.CheckMembers())
+	require.Equal(t, 1, mirror.GetMemberCount())
+
+	appendContent(t, log, " during")
+	require.NoError(t, mirror.Check())
+	require.Equal(t, 2, mirror.GetMemberCount())
+	appendContent(t, log, " after")
+	requireCopies(t, roots, "1.log", "before during after")
+	requireCopies(t, roots, "2.sst", "table")
+	require.NoError(t, mirror.Close())
+}
+
+func TestRestoredCopyOfOneDiskIsRecognizedAsStale(t *testing.T) {
+	roots, backup := makeRoots(t), filepath.Join(t.TempDir(), "backup")
+	mirror := openMirror(t, roots)
+	log := writeFile(t, mirror, "1.log", "old")
+	require.NoError(t, os.CopyFS(backup, os.DirFS(roots[0])))
+	appendContent(t, log, " new")
+	require.NoError(t, mirror.Close())
+
+	require.NoError(t, os.RemoveAll(roots[0]))
+	require.NoError(t, os.Rename(backup, roots[0]))
+	require.NoError(t, openMirror(t, roots).Close())
+	requireCopies(t, roots, "1.log", "old new")
+}
+
+func TestErrorOnEveryDiskDropsNone(t *testing.T) {
+	mirror := openMirror(t, makeRoots(t))
+	_, err := mirror.Open("absent")
+	require.ErrorIs(t, err, os.ErrNotExist)
+	require.ErrorIs(t, mirror.Remove("absent"), os.ErrNotExist)
+	require.Equal(t, 2, mirror.GetMemberCount())
+	require.NoError(t, mirror.Close())
+}
+
+func TestLossOfEveryDiskIsAnError(t *testing.T) {
+	roots := makeRoots(t)
+	mirror := openMirror(t, roots)
+	for _, root := range roots {
+		require.NoError(t, os.Remove(filepath.Join(root, "MIRROR")))
+	}
+	require.ErrorContains(t, mirror.Check(), "the last metadata disk failed")
+	require.NoError(t, mirror.Close())
+}
+
+func TestUnreadableOrNewerLabelIsRefused(t *testing.T) {
+	for content, expected := range map[string]string{"{": "unreadable label", `{"format_version":2}`: "mirror format 2"} {
+		roots := makeRoots(t)
+		require.NoError(t, os.Mkdir(roots[1], 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(roots[1], "MIRROR"), []byte(content), 0o600))
+		_, err := mirrorfs.Open(vfs.Default, roots, slog.New(slog.DiscardHandler))
+		require.ErrorContains(t, err, expected)
+	}
+}

@@ -1,0 +1,122 @@
+package mirrorfs
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// candidate is a locked root with the label that it had at Open.
+type candidate struct {
+	*member
+	label label
+}
+
+// Open makes every usable root a copy of the one with the newest label. A root is usable if its
+// parent directory exists. If none has a label, the file system starts empty.
+func Open(base vfs.FS, roots []string, logger *slog.Logger) (*FS, error) {
+	f := &FS{base: base, roots: roots, logger: logger}
+	candidates, err := f.lockCandidates()
+	for remaining := candidates; err == nil; remaining = remaining[1:] {
+		if err = f.adoptSource(remaining[0], remaining[1:]); err == nil {
+			return f, nil
+		}
+		// A stale mirror is still a better start than none: the restart rule covers old disks.
+		if len(remaining) > 1 && (remaining[1].label.Stamp > 0 || remaining[0].label.Stamp == 0) {
+			f.releaseMember(remaining[0].member, err)
+			err = nil
+		}
+	}
+	for _, c := range candidates {
+		_ = c.lock.Close()
+	}
+	return nil, err
+}
+
+// lockCandidates returns the usable roots, the newest first. They are locked also after an error.
+func (f *FS) lockCandidates() (candidates []candidate, err error) {
+	var failures error
+	for _, root := range f.roots {
+		m, err := f.lockMember(root)
+		if errors.Is(err, errLocked) {
+			return candidates, err
+		} else if err != nil {
+			f.logger.Warn("a metadata disk is unusable", "directory", root, "error", err)
+			failures = errors.Join(failures, err)
+			continue
+		}
+		found, err := f.readLabel(root)
+		if candidates = append(candidates, candidate{m, found}); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			failures = errors.Join(failures, err)
+		}
+		if found.FormatVersion > formatVersion {
+			return candidates, fmt.Errorf("%q has mirror format %d; this program reads up to %d", root, found.FormatVersion, formatVersion)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.label.Stamp, a.label.Stamp) })
+	// Files without a label are an incomplete copy, but an unreadable label may hide a complete one.
+	if len(candidates) == 0 || candidates[0].label.Stamp == 0 && errors.Is(failures, errUnreadableLabel) {
+		return candidates, fmt.Errorf("none of the metadata directories %q is usable: %w", f.roots, failures)
+	}
+	return candidates, nil
+}
+
+// adoptSource copies source to targets and makes those that succeed the members.
+func (f *FS) adoptSource(source candidate, targets []candidate) error {
+	f.label.Stamp = max(f.label.Stamp, source.label.Stamp)
+	if source.label.Stamp == 0 {
+		if err := f.clearRoot(source.root); err != nil {
+			return err
+		}
+	}
+	members := []*member{source.member}
+	for _, target := range targets {
+		err := f.copyAtOpen(source.root, target.root, target.label.Generation == source.label.Generation)
+		if errors.Is(err, errSource) {
+			return err
+		} else if err != nil {
+			f.releaseMember(target.member, err)
+		} else {
+			members = append(members, target.member)
+		}
+	}
+	return f.setMembers(members)
+}
+
+var (
+	errLocked          = errors.New("another core is using it")
+	errSource          = errors.New("read the source of the mirror")
+	errUnreadableLabel = errors.New("unreadable label")
+)
+
+func (f *FS) lockMember(root string) (*member, error) {
+	if _, err := f.base.Stat(f.base.PathDir(root)); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(f.base.MkdirAll(root, 0o700), f.syncDirectory(f.base.PathDir(root))); err != nil {
+		return nil, err
+	}
+	lock, err := f.base.Lock(f.base.PathJoin(root, lockName))
+	if _, isPathError := errors.AsType[*fs.PathError](err); err != nil && !isPathError {
+		return nil, fmt.Errorf("lock %q: %w: %w", root, errLocked, err)
+	}
+	return &member{root: root, lock: &onceCloser{closer: lock}}, err
+}
+
+// onceCloser lets a lock be released on more than one path.
+type onceCloser struct {
+	once   sync.Once
+	closer io.Closer
+}
+
+func (c *onceCloser) Close() (err error) {
+	c.once.Do(func() { err = c.closer.Close() })
+	return err
+}
