@@ -29,6 +29,9 @@ func (t *transaction) saveStripe(stripe *pb.Stripe) error {
 // retireGroup returns the pledge of the fragments of group and adds them to the retired groups of
 // stripe. It writes nothing: the caller passes the new retired groups to queueDeletions.
 func (t *transaction) retireGroup(stripe *pb.Stripe, groupIndex uint32, group *pb.Group, fragmentBytes uint64) {
+	if placement.GetGroupBytes(group, fragmentBytes) == 0 {
+		return
+	}
 	t.table.AddUsage(group, -int64(fragmentBytes))
 	t.changedSites[group.Site] = true
 	stripe.RetiredGroups = append(stripe.RetiredGroups, &pb.GroupPlacement{GroupIndex: groupIndex, Group: newPlacement(group, group.Generation), LogIndex: t.entry.Index})

@@ -176,25 +176,21 @@ func (t *transaction) commitRepair(stripe *pb.Stripe, pending *pb.GroupPlacement
 	}
 	t.addSharedStripeCounts(stripe, -1)
 	stripe.Groups[groupIndex] = pending.Group
-	// A local move writes only some fragments, so it does not undo a report of damage.
-	pending.Group.Damaged = current.Damaged && pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL
+	written := pending.Group
+	if pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL {
+		// It writes only some fragments, so it does not undo a report of damage.
+		written, pending.Group.Damaged = placement.SubtractGroup(pending.Group, current), current.Damaged
+	}
 	t.addSharedStripeCounts(stripe, 1)
 	t.header.RepairedGroupCount++
-	t.header.RepairedBytes += placement.GetGroupBytes(placement.SubtractGroup(pending.Group, current), fragmentBytes)
+	t.header.RepairedBytes += placement.GetGroupBytes(written, fragmentBytes)
 	t.result.AcceptedCount++
 	return t.indexGroup(stripe, groupIndex)
 }
 
 // abortRepair retires the fragments that pending may have written.
 func (t *transaction) abortRepair(stripe *pb.Stripe, pending *pb.GroupPlacement, fragmentBytes uint64) error {
-	current := stripe.Groups[pending.GroupIndex]
-	if err := t.endRepair(stripe, pending, placement.SubtractGroup(pending.Group, current), fragmentBytes); err != nil {
-		return err
-	}
-	if pending.Group.Site == current.Site && pending.Method != pb.RepairMethod_REPAIR_METHOD_LOCAL {
-		return t.markDamaged(stripe, int(pending.GroupIndex)) // its files may have been overwritten
-	}
-	return nil
+	return t.endRepair(stripe, pending, placement.SubtractGroup(pending.Group, stripe.Groups[pending.GroupIndex]), fragmentBytes)
 }
 
 func (t *transaction) endRepair(stripe *pb.Stripe, pending *pb.GroupPlacement, superseded *pb.Group, fragmentBytes uint64) error {
@@ -202,18 +198,9 @@ func (t *transaction) endRepair(stripe *pb.Stripe, pending *pb.GroupPlacement, s
 		return err
 	}
 	placement.EndRepair(t.table, stripe, pending, fragmentBytes)
+	firstRetired := len(stripe.RetiredGroups)
 	t.retireGroup(stripe, pending.GroupIndex, superseded, fragmentBytes)
-	return t.queueDeletions(stripe.Id, stripe.RetiredGroups[len(stripe.RetiredGroups)-1:])
-}
-
-func (t *transaction) markDamaged(stripe *pb.Stripe, groupIndex int) error {
-	group := stripe.Groups[groupIndex]
-	if group.Damaged {
-		return nil
-	}
-	group.Damaged = true
-	t.editStore(group).DamageLogIndex = t.entry.Index
-	return t.indexGroup(stripe, groupIndex)
+	return t.queueDeletions(stripe.Id, stripe.RetiredGroups[firstRetired:])
 }
 
 func (t *transaction) reportDamage(command *pb.ReportDamageCommand) error {
@@ -228,10 +215,12 @@ func (t *transaction) reportDamage(command *pb.ReportDamageCommand) error {
 		if int(report.GroupIndex) >= len(stripe.GetGroups()) {
 			continue
 		}
-		if group := stripe.Groups[report.GroupIndex]; group.Site != command.Site || group.Store != command.Store || group.Generation != report.Generation {
+		group := stripe.Groups[report.GroupIndex]
+		if group.Damaged || group.Site != command.Site || group.Store != command.Store || group.Generation != report.Generation {
 			continue
 		}
-		if err := t.markDamaged(stripe, int(report.GroupIndex)); err != nil {
+		group.Damaged, t.editStore(group).DamageLogIndex = true, t.entry.Index
+		if err := t.indexGroup(stripe, int(report.GroupIndex)); err != nil {
 			return err
 		}
 		if err := t.saveStripe(stripe); err != nil {

@@ -168,12 +168,12 @@ func (t *transaction) reassignGroups(caller sessionCaller, command *pb.ReassignG
 		if placement.HasSameDisks(current, replacement) {
 			continue // the writer repeats its upload
 		}
-		t.retireGroup(stripe, proposal.GroupIndex, current, fragmentBytes)
+		t.retireGroup(stripe, proposal.GroupIndex, placement.SubtractGroup(current, replacement), fragmentBytes)
 		stripe.Groups[proposal.GroupIndex] = replacement
 		if err := placement.Validate(stripe, t.table); err != nil {
 			return err
 		}
-		if err := placement.ReserveGroup(t.table, replacement, fragmentBytes); err != nil {
+		if err := placement.ReserveGroup(t.table, placement.SubtractGroup(replacement, current), fragmentBytes); err != nil {
 			return err
 		}
 		t.changedSites[replacement.Site] = true

@@ -130,10 +130,9 @@ func TestRefusalsNameTheReason(t *testing.T) {
 }
 
 func TestValidateRejectsEachViolation(t *testing.T) {
-	retire := func(stripe *pb.Stripe, groupIndex uint32, generation uint64) *pb.Group {
+	retire := func(stripe *pb.Stripe, groupIndex uint32, logIndex uint64) *pb.Group {
 		group := proto.CloneOf(stripe.Groups[0])
-		group.Generation = generation
-		stripe.RetiredGroups = append(stripe.RetiredGroups, &pb.GroupPlacement{GroupIndex: groupIndex, Group: group})
+		stripe.RetiredGroups = append(stripe.RetiredGroups, &pb.GroupPlacement{GroupIndex: groupIndex, Group: group, LogIndex: logIndex})
 		return group
 	}
 	for expected, change := range map[string]func(*Table, *pb.Stripe){
@@ -150,9 +149,9 @@ func TestValidateRejectsEachViolation(t *testing.T) {
 		"the minimum is 4 groups": func(_ *Table, stripe *pb.Stripe) {
 			stripe.Layout.DataGroupCount, stripe.Groups = 1, stripe.Groups[:3]
 		},
-		"has not confirmed the deletion of group 4": func(_ *Table, stripe *pb.Stripe) { retire(stripe, 4, 7) },
-		"may still hold fragment 8":                 func(_ *Table, stripe *pb.Stripe) { slices.Reverse(retire(stripe, 0, 7).Fragments) },
-		"may still hold fragment 0":                 func(_ *Table, stripe *pb.Stripe) { retire(stripe, 0, stripe.Groups[0].Generation) },
+		"has not confirmed the deletion of group 4": func(_ *Table, stripe *pb.Stripe) { retire(stripe, 4, 0) },
+		"may still hold fragment 8":                 func(_ *Table, stripe *pb.Stripe) { slices.Reverse(retire(stripe, 0, 0).Fragments) },
+		"may still hold fragment 0":                 func(_ *Table, stripe *pb.Stripe) { retire(stripe, 0, stripe.Groups[0].Generation+1) },
 	} {
 		planner := newTestPlanner(14, 10)
 		stripe := planStripe(t, planner)

@@ -17,15 +17,16 @@ func GetPendingGroup(stripe *pb.Stripe, groupIndex uint32) *pb.GroupPlacement {
 	return nil
 }
 
-// SubtractGroup returns the fragments of group that are not also fragments of other, with disk ID 0
-// in place of the rest. Two placements share fragments only if they have the same generation.
+// SubtractGroup returns group with disk ID 0 in place of the disks that other also uses. A disk has
+// one file per stripe, so two placements in one store share the fragments on their common disks.
 func SubtractGroup(group, other *pb.Group) *pb.Group {
-	if group.Generation != other.Generation {
+	if group.Site != other.Site || group.Store != other.Store {
 		return group
 	}
 	difference := &pb.Group{Site: group.Site, Store: group.Store, Generation: group.Generation, Fragments: make([]*pb.Fragment, len(group.Fragments))}
 	for i, fragment := range group.Fragments {
-		if difference.Fragments[i] = (&pb.Fragment{}); fragment.DiskId != other.Fragments[i].DiskId {
+		difference.Fragments[i] = &pb.Fragment{}
+		if !slices.ContainsFunc(other.Fragments, func(shared *pb.Fragment) bool { return shared.DiskId == fragment.DiskId }) {
 			difference.Fragments[i].DiskId = fragment.DiskId
 		}
 	}
@@ -53,7 +54,6 @@ func ReserveRepair(table *Table, stripe *pb.Stripe, pending *pb.GroupPlacement, 
 	if isLocal != (target.Generation == current.Generation) || isLocal && (!isSameSite || HasSameDisks(current, target)) {
 		return refuse("a repair of group %d of stripe %d must keep its generation exactly if it moves fragments inside their store", pending.GroupIndex, stripe.Id)
 	}
-	// A new generation in the same store overwrites the files of the present one.
 	if isSameSite && !isLocal && table.IsReadable(current) {
 		return refuse("group %d of stripe %d is readable at site %q, so it is not rebuilt there", pending.GroupIndex, stripe.Id, current.Site)
 	}

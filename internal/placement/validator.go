@@ -73,6 +73,8 @@ type groupPlacement struct {
 	groupIndex int
 	group      *pb.Group
 	retired    bool
+	// logIndex is that of the retirement.
+	logIndex uint64
 }
 
 // listPlacements returns every group of stripe that may have bytes on a disk, the retired ones last.
@@ -87,7 +89,7 @@ func listPlacements(stripe *pb.Stripe, table *Table) []groupPlacement {
 	for _, retired := range stripe.RetiredGroups {
 		store := table.GetStore(retired.Group.Site, retired.Group.Store)
 		if slices.ContainsFunc(retired.Group.Fragments, func(fragment *pb.Fragment) bool { return GetDisk(store, fragment.DiskId) != nil }) {
-			placements = append(placements, groupPlacement{groupIndex: int(retired.GroupIndex), group: retired.Group, retired: true})
+			placements = append(placements, groupPlacement{groupIndex: int(retired.GroupIndex), group: retired.Group, retired: true, logIndex: retired.LogIndex})
 		}
 	}
 	return placements
@@ -125,8 +127,8 @@ func validateSharedSite(stripe *pb.Stripe, live, other groupPlacement) error {
 		}
 		return refuse("stripe %d has groups %d and %d at site %q", stripe.Id, live.groupIndex, other.groupIndex, site)
 	}
-	// A deletion names a disk and a generation, so it would also remove a live fragment that has both.
-	deletionPending := other.retired && other.group.Generation == live.group.Generation
+	// A deletion removes whichever file of the stripe on that disk has a generation before its entry.
+	deletionPending := other.retired && live.group.Generation < other.logIndex
 	for i, fragment := range live.group.Fragments {
 		for j, otherFragment := range other.group.Fragments {
 			if fragment.DiskId == otherFragment.DiskId && (i != j || deletionPending) {
@@ -140,7 +142,7 @@ func validateSharedSite(stripe *pb.Stripe, live, other groupPlacement) error {
 // ReserveGroup charges a new placement of a validated stripe to table. It returns an
 // errcode.Placement error, and changes nothing, unless the site, store and disks can take it.
 func ReserveGroup(table *Table, group *pb.Group, fragmentBytes uint64) error {
-	site, groupBytes := table.GetSite(group.Site), fragmentBytes*uint64(len(group.Fragments))
+	site, groupBytes := table.GetSite(group.Site), GetGroupBytes(group, fragmentBytes)
 	if site.State != pb.SiteState_SITE_STATE_UP {
 		return refuse("site %q does not accept new fragments", group.Site)
 	}

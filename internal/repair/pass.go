@@ -1,9 +1,12 @@
 package repair
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/durability"
 	"github.com/fedstore/fedstore/internal/pb"
@@ -154,14 +157,15 @@ func (p *pass) loadJob(stripeID uint64) (*job, error) {
 // reserve charges pending to the table and adds it to the job's proposal, unless it is illegal.
 func (p *pass) reserve(job *job, pending *pb.GroupPlacement) bool {
 	generation := job.stripe.Groups[pending.GroupIndex].Generation
-	if pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL {
+	if pending.Group.Generation = math.MaxUint64; pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL {
 		pending.Group.Generation = generation
 	}
 	if placement.ReserveRepair(p.table, job.stripe, pending, job.fragmentBytes) != nil {
 		return false
 	}
-	pending.Group.Generation = generation
-	job.placements = append(job.placements, pending)
+	proposed := proto.CloneOf(pending)
+	proposed.Group.Generation = generation
+	job.placements = append(job.placements, proposed)
 	p.changedStripes[job.stripe.Id] = job.stripe
 	return true
 }

@@ -134,6 +134,11 @@ func (s session) addDisk(ctx context.Context, path, configPath string) (disk dis
 	if err != nil {
 		return diskJSON{}, err
 	}
+	for _, disk := range disks {
+		if disk.Path == path && disk.State != "failed" && (node == nil || node.Name == disk.Store) {
+			return disk, nil
+		}
+	}
 	diskID, err := store.LabelDisk(path, s.Principal.Site)
 	if err != nil {
 		return diskJSON{}, err
