@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -135,7 +136,7 @@ func (u *updater) updateIndex(ctx context.Context, update indexUpdate) (*pb.Posi
 // change during every scan, so they are never published.
 func (a *agent) findPrivatePaths(root string) ([]string, error) {
 	var paths []string
-	for _, directory := range a.runtime.Config.StateDirectories {
+	for _, directory := range slices.Concat(a.runtime.Config.StateDirectories, a.runtime.Config.SpareDirectories) {
 		if resolved, err := filepath.EvalSymlinks(directory); err == nil {
 			directory = resolved
 		}

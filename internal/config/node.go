@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,12 +10,16 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/statedir"
 	"github.com/fedstore/fedstore/internal/transport"
 )
+
+const defaultScrubInterval = 14 * 24 * time.Hour
 
 // NodeRoles are the roles that `fedstore serve` runs.
 var NodeRoles = []identity.Role{identity.RoleCore, identity.RoleGateway, identity.RoleStore, identity.RoleAgent}
@@ -33,8 +38,13 @@ type Node struct {
 	// StateDirectories belong to this node alone, one on each metadata disk. The subdirectory
 	// "state" of each belongs to package statedir.
 	StateDirectories []string `toml:"state_directories,multiline"`
+	// SpareDirectories are on the site's other disks. One holds a further copy of the node's keys,
+	// and others stand in for a state directory that fails.
+	SpareDirectories []string `toml:"spare_directories,omitempty,multiline"`
 	// Disks are the fragment disks of a store.
 	Disks []string `toml:"disks,omitempty,multiline"`
+	// ScrubInterval is the duration in which a store verifies all its fragments.
+	ScrubInterval string `toml:"scrub_interval,omitempty"`
 	// AllowSharedDevice accepts several disks on one device, which voids the disk tolerance.
 	AllowSharedDevice bool `toml:"allow_shared_device,omitempty"`
 	// PublishRoots are the directories beneath which an agent may publish.
@@ -75,6 +85,17 @@ func (n *Node) GetPrincipal() identity.Principal {
 	return identity.Principal{Site: n.Site, Role: n.Role, Name: n.Name}
 }
 
+// OpenState returns the node's small files.
+func (n *Node) OpenState() *statedir.Store {
+	return statedir.NewWithSpares(n.StateDirectories, n.SpareDirectories)
+}
+
+// GetScrubInterval returns ScrubInterval, or the default if that is empty.
+func (n *Node) GetScrubInterval() time.Duration {
+	interval, _ := time.ParseDuration(n.ScrubInterval) // Validate rejects a bad one.
+	return cmp.Or(interval, defaultScrubInterval)
+}
+
 // GetLogLevel returns the level that LogLevel names.
 func (n *Node) GetLogLevel() (level slog.Level, err error) {
 	if n.LogLevel != "" && level.UnmarshalText([]byte(n.LogLevel)) != nil {
@@ -103,6 +124,8 @@ func (n *Node) Validate(path string) error {
 		{"listen_address", n.ListenAddress, validateIf(!isAgent, n.ListenAddress, validateListenAddress)},
 		{"advertise_address", n.AdvertiseAddress, validateIf(!isAgent, n.AdvertiseAddress, ValidateAddress)},
 		{"state_directories", n.StateDirectories, validateDirectories(n.StateDirectories)},
+		{"spare_directories", n.SpareDirectories, validateDirectories(slices.Concat(n.StateDirectories, n.SpareDirectories))},
+		{"scrub_interval", n.ScrubInterval, validateIf(n.Role == identity.RoleStore, n.ScrubInterval, validateInterval)},
 		{"disks", n.Disks, validateIf(n.Role == identity.RoleStore, n.Disks, validateDirectories)},
 		{"publish_roots", n.PublishRoots, validateIf(isAgent, n.PublishRoots, validateDirectories)},
 		{"metrics_address", n.MetricsAddress, validateIf(n.MetricsAddress != "", n.MetricsAddress, validateListenAddress)},
@@ -122,6 +145,13 @@ func validateIf[T string | []string](isApplicable bool, value T, validate func(T
 	}
 	if len(value) > 0 {
 		return errors.New("the key does not apply to this role")
+	}
+	return nil
+}
+
+func validateInterval(text string) error {
+	if interval, err := time.ParseDuration(text); text != "" && (err != nil || interval <= 0) {
+		return errors.New("expected a positive duration, such as 336h")
 	}
 	return nil
 }

@@ -42,10 +42,14 @@ type Runtime struct {
 
 // Open loads the node's credentials and cached directory. It opens no connection.
 func Open(configuration *config.Node, logger *slog.Logger) (*Runtime, error) {
-	state := statedir.New(configuration.StateDirectories...)
+	state := configuration.OpenState()
 	credentials, err := identity.LoadCredentials(state)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("state_directories %q hold no credentials; check that the metadata disks are mounted", configuration.StateDirectories)
+		hint := "check that the site's disks are mounted"
+		if configuration.Role == identity.RoleAgent {
+			hint = "run 'fedstore agent enroll' again with the same options"
+		}
+		return nil, fmt.Errorf("state_directories %q and spare_directories hold no credentials; %s", configuration.StateDirectories, hint)
 	}
 	if err != nil {
 		return nil, err
@@ -75,7 +79,7 @@ func NewRuntime(configuration *config.Node, credentials *identity.Credentials, t
 		Dialer:      dialer,
 		Server:      transport.NewServer(credentials, trust, logger),
 		Core:        coreclient.New(dialer, trust, configuration.Site),
-		State:       statedir.New(configuration.StateDirectories...),
+		State:       configuration.OpenState(),
 		Logger:      logger,
 		Metrics:     prometheus.NewRegistry(),
 	}, nil

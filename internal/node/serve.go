@@ -105,20 +105,20 @@ func (r *Runtime) waitForAdmission(ctx context.Context) bool {
 }
 
 func (r *Runtime) repairMirrors(ctx context.Context) {
-	isHealthy := true
-	mirrored := promauto.With(r.Metrics).NewGauge(prometheus.GaugeOpts{Name: "fedstore_keys_mirrored", Help: "1 if the node's keys are on every metadata disk."})
-	for ; ctx.Err() == nil; sleep(ctx, mirrorRepairInterval) {
-		err := r.State.Repair()
-		if err != nil && isHealthy {
-			r.Logger.Error("the node's keys are not on every metadata disk; replace the failed disk", "error", err)
-		} else if err == nil && !isHealthy {
-			r.Logger.Info("the node's keys are on every metadata disk again")
+	metrics := promauto.With(r.Metrics)
+	copies := metrics.NewGauge(prometheus.GaugeOpts{Name: "fedstore_key_copies", Help: "Number of disks that hold the node's keys."})
+	failing := metrics.NewGauge(prometheus.GaugeOpts{Name: "fedstore_state_directory_failing", Help: "1 if a state directory cannot be written."})
+	for wasFailing := false; ctx.Err() == nil; sleep(ctx, mirrorRepairInterval) {
+		copyCount, err := r.State.Repair()
+		copies.Set(float64(copyCount))
+		if err != nil && !wasFailing {
+			failing.Set(1)
+			r.Logger.Error("a state directory has failed; replace its disk", "key_copy_count", copyCount, "error", err)
+		} else if err == nil && wasFailing {
+			failing.Set(0)
+			r.Logger.Info("every state directory works again")
 		}
-		if isHealthy = err == nil; isHealthy {
-			mirrored.Set(1)
-		} else {
-			mirrored.Set(0)
-		}
+		wasFailing = err != nil
 	}
 }
 

@@ -6,11 +6,19 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
+	"time"
+)
+
+const (
+	temporaryPrefix = ".partial-"
+	// abandonedAge exceeds any write that another process may have in progress.
+	abandonedAge = time.Hour
 )
 
 // WriteFile atomically replaces path with a synced file that only its owner can read.
 func WriteFile(path string, data []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(path), ".partial-*")
+	file, err := os.CreateTemp(filepath.Dir(path), temporaryPrefix+"*")
 	if err != nil {
 		return err
 	}
@@ -22,6 +30,15 @@ func WriteFile(path string, data []byte) error {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return syncDirectory(filepath.Dir(path))
+}
+
+// removeIfAbandoned removes a temporary file that a crash left, since it may hold a superseded key.
+func removeIfAbandoned(directory string, entry fs.DirEntry) {
+	if strings.HasPrefix(entry.Name(), temporaryPrefix) {
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAge {
+			_ = os.Remove(filepath.Join(directory, entry.Name())) // The next repair tries again.
+		}
+	}
 }
 
 // createDirectory durably creates path if it is absent. Its parent must exist.

@@ -1,4 +1,5 @@
-// Package statedir stores a node's small files, such as keys, on each of its metadata disks.
+// Package statedir stores a node's small files, such as keys, on each of its metadata disks and on
+// one other disk of its site. When a disk fails, a spare takes its place.
 //
 // A file survives the loss or corruption of all but one directory. Each copy carries a checksum
 // and a generation, so a read returns the newest intact copy and replaces the others. Files are
@@ -6,6 +7,7 @@
 package statedir
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -38,8 +40,10 @@ var (
 
 // Store is a set of mirrored files. It is safe for concurrent use.
 type Store struct {
-	directories []string
-	mutex       sync.Mutex // serializes all operations
+	// directories begins with the primaryCount directories that hold every file; the rest are spares.
+	directories  []string
+	primaryCount int
+	mutex        sync.Mutex // serializes all operations
 }
 
 // record is one copy of a file. The zero value means that there is no intact copy.
@@ -51,12 +55,28 @@ type record struct {
 
 // New returns the store in directories, without touching them. A write recreates a missing
 // directory only if its parent exists.
-func New(directories ...string) *Store {
-	store := &Store{}
-	for _, directory := range directories {
+func New(directories ...string) *Store { return NewWithSpares(directories, nil) }
+
+// NewWithSpares is New for a store that uses as many of spares, in order, as it takes to keep one
+// copy more than there are directories.
+func NewWithSpares(directories, spares []string) *Store {
+	store := &Store{primaryCount: len(directories)}
+	for _, directory := range slices.Concat(directories, spares) {
 		store.directories = append(store.directories, filepath.Join(directory, subdirectory))
 	}
 	return store
+}
+
+// IsUsableSpare reports whether the parent of directory has any content. An empty parent is a
+// failed disk or an absent mount.
+func IsUsableSpare(directory string) bool {
+	parent, err := os.Open(filepath.Dir(directory))
+	if err != nil {
+		return false
+	}
+	defer parent.Close()
+	names, _ := parent.Readdirnames(1)
+	return len(names) > 0
 }
 
 // Read returns the newest intact copy of name, or an error that matches fs.ErrNotExist. If
@@ -64,99 +84,88 @@ func New(directories ...string) *Store {
 func (s *Store) Read(name string) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	newest, outdated, err := s.findNewest(name)
+	newest, generations, err := s.findNewest(name)
 	if err != nil {
 		return nil, err
 	}
-	_, _ = writeCopies(outdated, name, newest) // Repair reports a directory that keeps failing.
+	_, _ = s.distribute(name, newest, generations) // Repair reports a directory that keeps failing.
 	if newest.removed {
-		return nil, fmt.Errorf("state file %q in %q: %w", name, s.directories, fs.ErrNotExist)
+		return nil, s.wrapReadError(name, fs.ErrNotExist)
 	}
 	return newest.data, nil
 }
 
 // Write replaces name in every working directory and syncs it. It fails only if no directory
-// works; Repair reports whether all of them do.
-func (s *Store) Write(name string, data []byte) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	_, err := s.replace(name, record{data: data})
-	return err
-}
+// works; Repair reports how many do.
+func (s *Store) Write(name string, data []byte) error { return s.replace(name, record{data: data}) }
 
-// Remove erases name. While a directory is failing, the others record the removal, so that the
-// file does not reappear with that directory.
-func (s *Store) Remove(name string) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	copyCount, err := s.replace(name, record{removed: true})
-	if copyCount == len(s.directories) {
-		for _, directory := range s.directories {
-			_ = os.Remove(filepath.Join(directory, name)) // A remaining record also reads as absent.
-		}
-	}
-	return err
-}
+// Remove erases the content of name. The directories record the removal, so that the file does not
+// reappear with a disk that was absent.
+func (s *Store) Remove(name string) error { return s.replace(name, record{removed: true}) }
 
-// Repair copies every file to the directories that lack its newest generation. It returns nil if
-// all directories then hold all files.
-func (s *Store) Repair() error {
+// Repair copies every file to the directories that lack its newest generation. It returns the
+// least number of copies that any file then has, and the errors of the directories that fail.
+func (s *Store) Repair() (copyCount int, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var names []string
 	for _, directory := range s.directories {
-		entries, _ := os.ReadDir(directory) // An unreadable directory fails in writeCopies.
+		entries, _ := os.ReadDir(directory) // An unreadable directory fails in distribute.
 		for _, entry := range entries {
+			removeIfAbandoned(directory, entry)
 			if validateName(entry.Name()) == nil && !slices.Contains(names, entry.Name()) {
 				names = append(names, entry.Name())
 			}
 		}
 	}
 	if len(names) == 0 {
-		return fmt.Errorf("no state file in %q: %w", s.directories, fs.ErrNotExist)
+		return 0, s.wrapReadError("*", fs.ErrNotExist)
 	}
-	var failures []error
+	var failure error
+	copyCount = len(s.directories)
 	for _, name := range names {
-		newest, outdated, err := s.findNewest(name)
+		count := 0
+		newest, generations, err := s.findNewest(name)
 		if err == nil {
-			_, err = writeCopies(outdated, name, newest)
+			count, err = s.distribute(name, newest, generations)
 		}
-		failures = append(failures, err)
+		copyCount, failure = min(copyCount, count), cmp.Or(failure, err)
 	}
-	return errors.Join(failures...)
+	return copyCount, failure
 }
 
-// replace requires s.mutex. It returns the number of copies written, and an error if that is 0.
-func (s *Store) replace(name string, next record) (int, error) {
+func (s *Store) replace(name string, next record) error {
 	if err := validateName(name); err != nil {
-		return 0, err
+		return err
 	}
-	newest, _, err := s.findNewest(name)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	newest, generations, err := s.findNewest(name)
 	if errors.Is(err, errNewerVersion) {
-		return 0, err
+		return err
 	}
 	// The clock orders two writes that reached disjoint sets of directories.
 	next.generation = max(newest.generation+1, uint64(time.Now().UnixNano()))
-	copyCount, err := writeCopies(s.directories, name, next)
-	if copyCount == 0 {
-		return 0, fmt.Errorf("write state file %q: %w", name, err)
+	if copyCount, err := s.distribute(name, next, generations); copyCount == 0 {
+		return fmt.Errorf("write state file %q: %w", name, err)
 	}
-	return copyCount, nil
+	return nil
 }
 
-// findNewest requires s.mutex. It also returns the directories that lack the newest copy.
-func (s *Store) findNewest(name string) (newest record, outdated []string, err error) {
+// findNewest requires s.mutex. It also returns the generation in each directory, or 0.
+func (s *Store) findNewest(name string) (newest record, generations []uint64, _ error) {
 	if err := validateName(name); err != nil {
 		return record{}, nil, err
 	}
-	generations := make([]uint64, len(s.directories))
+	generations = make([]uint64, len(s.directories))
 	failure := fs.ErrNotExist
 	for i, directory := range s.directories {
 		current, err := readRecord(filepath.Join(directory, name))
 		if errors.Is(err, errNewerVersion) {
 			return record{}, nil, err
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		// A failing spare may never have held the file.
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && (i < s.primaryCount || errcode.Get(err) == errcode.Corrupt) {
 			failure = err
 		}
 		if generations[i] = current.generation; current.generation > newest.generation {
@@ -164,14 +173,37 @@ func (s *Store) findNewest(name string) (newest record, outdated []string, err e
 		}
 	}
 	if newest.generation == 0 {
-		return record{}, nil, fmt.Errorf("state file %q in %q: %w", name, s.directories, failure)
+		return record{}, generations, s.wrapReadError(name, failure)
 	}
-	for i, generation := range generations {
-		if generation != newest.generation {
-			outdated = append(outdated, s.directories[i])
+	return newest, generations, nil
+}
+
+func (s *Store) wrapReadError(name string, err error) error {
+	return fmt.Errorf("state file %q in %q: %w", name, s.directories[:s.primaryCount], err)
+}
+
+// distribute requires s.mutex. It brings content to the primary directories and the spares in use,
+// adds spares while copies are missing, and returns the number of copies.
+func (s *Store) distribute(name string, content record, generations []uint64) (copyCount int, _ error) {
+	var outdated, unusedSpares []string
+	for i, directory := range s.directories {
+		if generations[i] == content.generation {
+			copyCount++
+		} else if _, err := os.Stat(directory); i < s.primaryCount || err == nil {
+			outdated = append(outdated, directory)
+		} else {
+			unusedSpares = append(unusedSpares, directory)
 		}
 	}
-	return newest, outdated, nil
+	writtenCount, err := writeCopies(outdated, name, content)
+	copyCount += writtenCount
+	for _, spare := range unusedSpares {
+		if copyCount <= s.primaryCount && IsUsableSpare(filepath.Dir(spare)) {
+			writtenCount, _ = writeCopies([]string{spare}, name, content) // The next spare is tried.
+			copyCount += writtenCount
+		}
+	}
+	return copyCount, err
 }
 
 func validateName(name string) error {

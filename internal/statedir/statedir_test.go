@@ -24,6 +24,13 @@ func requireContent(t *testing.T, store *Store, expected string) {
 	require.Equal(t, expected, string(actual))
 }
 
+func requireCopyCount(t *testing.T, store *Store, expected int) {
+	t.Helper()
+	actual, err := store.Repair()
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
 // detachDisk makes the disk of directory disappear until the returned function is called.
 func detachDisk(t *testing.T, directory string) (attach func()) {
 	disk := filepath.Dir(directory)
@@ -36,7 +43,7 @@ func TestEitherDiskCanBeReplaced(t *testing.T) {
 	require.NoError(t, store.Write("key", []byte("secret")))
 	for _, directory := range directories {
 		require.NoError(t, os.RemoveAll(directory))
-		require.NoError(t, store.Repair())
+		requireCopyCount(t, store, 2)
 		requireContent(t, New(directory), "secret")
 		for path, expected := range map[string]fs.FileMode{"state": 0o700, "state/key": 0o600} {
 			info, err := os.Stat(filepath.Join(directory, path))
@@ -72,7 +79,9 @@ func TestStaleDiskIsRecognized(t *testing.T) {
 	for i, content := range []string{"second", "third"} {
 		attach := detachDisk(t, directories[i])
 		require.NoError(t, store.Write("key", []byte(content)))
-		require.Error(t, store.Repair(), "an absent mount is not recreated")
+		copyCount, err := store.Repair()
+		require.Error(t, err, "an absent mount is not recreated")
+		require.Equal(t, 1, copyCount)
 		attach()
 	}
 	requireContent(t, store, "third")
@@ -80,11 +89,45 @@ func TestStaleDiskIsRecognized(t *testing.T) {
 	attach := detachDisk(t, directories[0])
 	require.NoError(t, store.Remove("key"))
 	attach()
-	require.NoError(t, store.Repair())
+	requireCopyCount(t, store, 2)
 	for _, directory := range directories {
 		_, err := New(directory).Read("key")
 		require.ErrorIs(t, err, fs.ErrNotExist)
 	}
+}
+
+func TestSparesReplaceFailedDisks(t *testing.T) {
+	_, directories := newMirror(t)
+	var spares []string
+	for i := range 4 {
+		disk := t.TempDir()
+		if spares = append(spares, filepath.Join(disk, "core")); i > 0 { // The first is an absent mount.
+			require.NoError(t, os.WriteFile(filepath.Join(disk, "label"), nil, 0o600))
+		}
+	}
+	store := NewWithSpares(directories, spares)
+	require.NoError(t, store.Write("key", []byte("first")))
+	require.NoDirExists(t, spares[0])
+	require.NoDirExists(t, spares[2])
+
+	for _, directory := range directories {
+		require.NoError(t, os.RemoveAll(directory))
+	}
+	requireContent(t, store, "first")
+	requireCopyCount(t, store, 3)
+
+	attach := detachDisk(t, directories[0])
+	copyCount, err := store.Repair()
+	require.Error(t, err)
+	require.Equal(t, 3, copyCount)
+	requireContent(t, New(spares[2]), "first")
+	attach()
+
+	// No disk keeps a superseded key.
+	require.NoError(t, store.Write("key", []byte("second")))
+	requireCopyCount(t, store, 4)
+	requireContent(t, New(spares[2]), "second")
+	require.NoDirExists(t, spares[3])
 }
 
 func TestWriteFailsWithoutAnyDisk(t *testing.T) {

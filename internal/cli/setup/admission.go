@@ -16,7 +16,6 @@ import (
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/profile"
-	"github.com/fedstore/fedstore/internal/statedir"
 )
 
 // admissionOutput is the JSON form of an invitation or a request to join.
@@ -123,7 +122,7 @@ func joinFederation(ctx context.Context, plan *installation, token *enrollment.T
 	if err != nil {
 		return nil, err
 	}
-	gatewayState := statedir.New(plan.gateway.StateDirectories...)
+	gatewayState := plan.gateway.OpenState()
 	authority, err := identity.LoadAuthority(gatewayState, token.Name)
 	isNewAuthority := err != nil
 	if trust, err := identity.LoadTrust(gatewayState); isNewAuthority || err == nil && trust.GetDirectory().FederationId != token.Issuer.FederationId {
@@ -147,6 +146,9 @@ func joinFederation(ctx context.Context, plan *installation, token *enrollment.T
 	}
 	// A refused request leaves the disks unlabelled, so that they can join under another name.
 	if err := plan.labelDisks(); err != nil {
+		return nil, err
+	}
+	if err := plan.saveAuthority(authority); err != nil { // Now also on a labelled disk.
 		return nil, err
 	}
 	return response.Admission, plan.writeFiles(authority, response.Directory)

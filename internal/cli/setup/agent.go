@@ -74,7 +74,9 @@ func getDefaultAgentName(userName, hostName string) string {
 
 // prepareAgent validates the agent's configuration and creates its state directories.
 func prepareAgent(configPath string, agent *config.Node) error {
-	if err := errors.Join(makeAbsolute(agent.PublishRoots), makeAbsolute(agent.StateDirectories)); err != nil {
+	// A copy of the key beside the configuration lets the agent start after its state is erased.
+	agent.SpareDirectories = []string{strings.TrimSuffix(configPath, ".toml") + ".keys"}
+	if err := errors.Join(makeAbsolute(agent.PublishRoots), makeAbsolute(agent.StateDirectories), makeAbsolute(agent.SpareDirectories)); err != nil {
 		return err
 	}
 	if err := identity.ValidateName("agent", agent.Name); err != nil {

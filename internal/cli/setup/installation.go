@@ -21,7 +21,6 @@ import (
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/profile"
-	"github.com/fedstore/fedstore/internal/statedir"
 	"github.com/fedstore/fedstore/internal/store"
 )
 
@@ -83,6 +82,11 @@ func (f *siteFlags) planInstallation(environment *command.Environment, siteName 
 	if len(f.metadataDisks) < 2 && !f.allowSharedDevice {
 		return nil, errcode.New(errcode.Invalid, "give --metadata-disk twice, so that the site's keys and metadata survive the loss of a disk")
 	}
+	for _, disk := range f.disks {
+		if slices.Contains(f.metadataDisks, disk) {
+			return nil, errcode.New(errcode.Invalid, "%q is both --disk and --metadata-disk; use two directories", disk)
+		}
+	}
 	if f.basePort == 0 || f.basePort > 65533 {
 		return nil, errcode.New(errcode.Invalid, "--base-port is %d, expected 1 to 65533", f.basePort)
 	}
@@ -109,11 +113,6 @@ func (f *siteFlags) planInstallation(environment *command.Environment, siteName 
 			return nil, err
 		}
 	}
-	for _, disk := range f.disks {
-		if slices.Contains(f.metadataDisks, disk) {
-			return nil, errcode.New(errcode.Invalid, "%q is both --disk and --metadata-disk; use two directories", disk)
-		}
-	}
 	return plan, errors.Join(f.prepareDisks("--metadata-disk", f.metadataDisks), f.prepareDisks("--disk", f.disks))
 }
 
@@ -135,6 +134,9 @@ func (f *siteFlags) planNode(site string, role identity.Role, portOffset int) *c
 	}
 	for _, disk := range f.metadataDisks {
 		node.StateDirectories = append(node.StateDirectories, filepath.Join(disk, string(role)))
+	}
+	for _, disk := range f.disks {
+		node.SpareDirectories = append(node.SpareDirectories, filepath.Join(disk, string(role)))
 	}
 	return node
 }
@@ -192,10 +194,10 @@ func statDirectory(flagName, path string) (fs.FileInfo, error) {
 	return info, nil
 }
 
-// requireEmptyState refuses metadata disks that hold the state of any site.
+// requireEmptyState refuses disks that hold the state of any site.
 func (i *installation) requireEmptyState() error {
 	for _, node := range i.getNodes() {
-		for _, directory := range node.StateDirectories {
+		for _, directory := range slices.Concat(node.StateDirectories, node.SpareDirectories) {
 			if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 				return errcode.New(errcode.Conflict, "%q holds the keys or metadata of a site; use other disks, or erase them if that site is no longer needed", directory)
 			}
@@ -207,7 +209,7 @@ func (i *installation) requireEmptyState() error {
 // eraseState undoes a failed installation whose state directories were empty.
 func (i *installation) eraseState() (err error) {
 	for _, node := range i.getNodes() {
-		for _, directory := range node.StateDirectories {
+		for _, directory := range slices.Concat(node.StateDirectories, node.SpareDirectories) {
 			err = errors.Join(err, os.RemoveAll(directory))
 		}
 	}
@@ -227,11 +229,12 @@ func (i *installation) labelDisks() error {
 
 // saveAuthority writes the site's authority to every metadata disk.
 func (i *installation) saveAuthority(authority *identity.Authority) error {
-	state := statedir.New(i.gateway.StateDirectories...)
+	state := i.gateway.OpenState()
 	if err := authority.Save(state); err != nil {
 		return err
 	}
-	return state.Repair()
+	_, err := state.Repair()
+	return err
 }
 
 // writeFiles creates the nodes and then the administrator's profile, which completes the site.
@@ -240,7 +243,7 @@ func (i *installation) writeFiles(authority *identity.Authority, directory *pb.D
 	for _, node := range i.getNodes() {
 		group.Go(func() error {
 			// A repeated command keeps the keys of nodes that may already have run.
-			credentials, err := identity.LoadCredentials(statedir.New(node.StateDirectories...))
+			credentials, err := identity.LoadCredentials(node.OpenState())
 			if errors.Is(err, fs.ErrNotExist) {
 				credentials, err = authority.IssueCredentials(node.GetPrincipal(), identity.CertificateLifetime)
 			}
@@ -264,16 +267,17 @@ func createAdminProfile(profileDirectory string, settings profile.Settings, site
 	return profile.Create(profileDirectory, settings, credentials, directory)
 }
 
-// installNode writes a node's state to all its state directories, and then its configuration.
+// installNode writes a node's state and configuration. Every state directory must work.
 func installNode(configPath string, node *config.Node, credentials *identity.Credentials, directory *pb.Directory) error {
-	state := statedir.New(node.StateDirectories...)
-	if err := errors.Join(credentials.Save(state), identity.SaveDirectory(state, directory), state.Repair()); err != nil {
-		return fmt.Errorf("write the state of the %s: %w", node.Role, err)
-	}
 	if err := os.MkdirAll(filepath.Dir(configPath), 0o755); err != nil {
 		return err
 	}
-	return node.Save(configPath)
+	state := node.OpenState()
+	if err := errors.Join(credentials.Save(state), identity.SaveDirectory(state, directory), node.Save(configPath)); err != nil {
+		return fmt.Errorf("install the %s: %w", node.Role, err)
+	}
+	_, err := state.Repair()
+	return err
 }
 
 // getConfigPaths returns the configuration file of each role.

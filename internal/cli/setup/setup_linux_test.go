@@ -172,8 +172,10 @@ func TestUsersAndAgents(t *testing.T) {
 	h.run(0, "alice", enroll("agent")...)
 	require.Contains(t, h.run(1, "bob", enroll("by-bob")...), "belongs to another user")
 
-	// Both the agent and the laptop have been off since their certificates expired.
-	h.expireCertificate("agent")
+	// Both the agent and the laptop have been off since their certificates expired, and the agent
+	// has lost its state directory.
+	h.expireCertificate("agent.keys")
+	require.NoError(t, os.RemoveAll(h.getPath("agent")))
 	h.expireCertificate("laptop")
 	h.serve("agent", h.getPath("agent.toml"))
 	h.run(0, "laptop", "agent", "use", "lab")
@@ -260,5 +262,5 @@ func TestInitChecksInputAndKeepsKeys(t *testing.T) {
 		}
 		return err
 	}))
-	require.Equal(t, 2*4+1, keyCount, "three nodes and the authority on two disks, and the administrator")
+	require.Equal(t, 3*4+1, keyCount, "three nodes and the authority on three disks, and the administrator")
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/profile"
-	"github.com/fedstore/fedstore/internal/statedir"
 )
 
 const (
@@ -157,7 +156,7 @@ func newCreateAdminCommand(environment *command.Environment) *cobra.Command {
 			if gateway.Role != identity.RoleGateway {
 				return config.NewKeyError(configPath, "role", gateway.Role, fmt.Errorf("expected %q", identity.RoleGateway))
 			}
-			state := statedir.New(gateway.StateDirectories...)
+			state := gateway.OpenState()
 			authority, err := identity.LoadAuthority(state, gateway.Site)
 			if err != nil {
 				return err
