@@ -7,92 +7,90 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
+	"github.com/fedstore/fedstore/internal/consensus/simulation"
 )
-
-// restoreDisk restarts s from backup.
-func (w *world) restoreDisk(s *site, backup *disk) {
-	s.disk = backup
-	w.startCore(s)
-}
 
 // Site 1 leads five voters. Site 2 acknowledges an entry, loses it, and recovers from sites 3 to 5,
 // which lack it. If site 1 then counted site 2 together with site 3, the entry would be committed
 // on two disks only, and sites 2, 4 and 5 would overwrite it.
 func TestAcknowledgementOfAnEarlierBootDoesNotCount(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, 5, 5, 1, makeFixedDelay(2*time.Millisecond))
-	leader, restored := w.getSite(1), w.getSite(2)
-	require.True(t, leader.core.statuses[0].IsLeader)
-	backup := restored.disk.clone()
-	w.isolateSites(1, 2)
-	isAcknowledged := w.proposeCommand(leader.core, 0)
-	w.runFor(20 * time.Millisecond)
+	w := simulation.NewWorld(t, makeOptions(5, 1, 2*time.Millisecond))
+	require.True(t, w.GetStatus(1, 0).IsLeader)
+	w.BackUpDisk(2)
+	w.IsolateSites(1, 2)
+	isAcknowledged := proposeCommand(w, 1, 0)
+	w.RunFor(20 * time.Millisecond)
 
-	clear(w.cuts)
-	w.isolateSites(1)
-	w.restoreDisk(restored, backup)
-	w.runUntil("the recovery of site 2", 400*time.Millisecond, func() bool { return !restored.core.statuses[0].IsRecovering })
+	w.HealLinks()
+	w.IsolateSites(1)
+	w.RestoreDisk(2)
+	w.StartSite(2)
+	w.RunUntil("the recovery of site 2", 400*time.Millisecond, func() bool { return !w.GetStatus(2, 0).IsRecovering })
 
-	clear(w.cuts)
-	w.isolateSites(1, 3)
-	w.runFor(5 * time.Second)
+	w.HealLinks()
+	w.IsolateSites(1, 3)
+	w.RunFor(5 * time.Second)
 	require.False(t, isAcknowledged())
-	w.checkFinalStates()
+	w.Finish()
 }
 
 // Sites 1 and 2 commit an entry. Site 2 loses it, and must not elect site 3, which never had it.
 func TestRestoredVoterDoesNotElectAnIncompleteLog(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, 3, 3, 1, makeFixedDelay(2*time.Millisecond))
-	backup := w.getSite(2).disk.clone()
-	w.isolateSites(3)
-	w.runUntil("a commit", time.Second, w.proposeCommand(w.getSite(1).core, 0))
+	w := simulation.NewWorld(t, makeOptions(3, 1, 2*time.Millisecond))
+	w.BackUpDisk(2)
+	w.IsolateSites(3)
+	w.RunUntil("a commit", time.Second, proposeCommand(w, 1, 0))
 
 	// Site 1 answers the queries of site 2, and nothing else.
-	clear(w.cuts)
-	w.filter = func(from uint32, send protocol.Send) bool {
+	w.HealLinks()
+	w.Filter = func(from uint32, send protocol.Send) bool {
 		return from != 1 && send.SiteID != 1 || len(send.Envelope.GetMessages()) == 0
 	}
-	w.restoreDisk(w.getSite(2), backup)
-	w.runFor(10 * time.Second)
-	require.Equal(t, []int{0, 0}, getLeaderCounts(w)[1:])
-	w.checkFinalStates()
+	w.RestoreDisk(2)
+	w.StartSite(2)
+	w.RunFor(10 * time.Second)
+	require.False(t, w.GetStatus(2, 0).IsLeader || w.GetStatus(3, 0).IsLeader)
+	w.Finish()
 }
 
 func TestRestoredLearnerCatchesUp(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, 4, 3, 1, makeFixedDelay(20*time.Millisecond))
-	backup := w.getSite(4).disk.clone()
-	w.runUntil("a commit", time.Second, w.proposeCommand(w.getSite(1).core, 0))
-	w.runFor(time.Second)
-	w.getSite(4).clockOffset = -time.Hour
-	w.restoreDisk(w.getSite(4), backup)
-	w.checkFinalStates()
+	options := makeOptions(4, 1, 20*time.Millisecond)
+	options.VoterCount = 3
+	w := simulation.NewWorld(t, options)
+	w.BackUpDisk(4)
+	w.RunUntil("a commit", time.Second, proposeCommand(w, 1, 0))
+	w.RunFor(time.Second)
+	w.SetClockOffset(4, -time.Hour)
+	w.RestoreDisk(4)
+	w.Finish()
 }
 
 func TestCleanRestartOfAFollowerCausesNoElection(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, 7, 7, 1, makeFixedDelay(40*time.Millisecond))
-	termCount := len(w.leaders)
-	for _, s := range w.sites[1:] {
-		w.runUntil("a commit", time.Second, w.proposeCommand(s.core, 0))
-		s.core = nil
-		w.runFor(200 * time.Millisecond)
-		w.startCore(s)
-		w.runUntil("recovery", time.Second, w.hasConverged)
+	w := simulation.NewWorld(t, makeOptions(7, 1, 40*time.Millisecond))
+	for siteID := uint32(2); siteID <= 7; siteID++ {
+		w.RunUntil("a commit", time.Second, proposeCommand(w, siteID, 0))
+		w.CrashSite(siteID)
+		w.RunFor(200 * time.Millisecond)
+		w.StartSite(siteID)
+		w.RunUntil("recovery", time.Second, w.HasConverged)
 	}
-	require.Equal(t, termCount, len(w.leaders))
+	require.Zero(t, w.Counts["leaders elected"])
 }
 
 func TestFiveSurvivorsOfSevenRestartTogether(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, 7, 7, 2, makeFixedDelay(40*time.Millisecond))
-	w.proposeCommand(w.getSite(1).core, 0)
-	w.runFor(30 * time.Millisecond)
-	w.getSite(1).core, w.getSite(2).core = nil, nil
-	for _, s := range w.sites[2:] {
-		w.startCore(s)
+	w := simulation.NewWorld(t, makeOptions(7, 2, 40*time.Millisecond))
+	proposeCommand(w, 1, 0)
+	w.RunFor(30 * time.Millisecond)
+	for siteID := uint32(1); siteID <= 7; siteID++ {
+		if w.CrashSite(siteID); siteID > 2 {
+			w.StartSite(siteID)
+		}
 	}
-	w.runUntil("a commit", 3*time.Second, w.proposeCommand(w.getSite(7).core, 0))
-	w.checkFinalStates()
+	w.RunUntil("a commit", 3*time.Second, proposeCommand(w, 7, 0))
+	w.Finish()
 }

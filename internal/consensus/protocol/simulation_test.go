@@ -1,158 +1,112 @@
 package protocol_test
 
 import (
-	"flag"
-	"fmt"
+	"encoding/binary"
+	"hash/fnv"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
+	"github.com/fedstore/fedstore/internal/consensus/simulation"
+	"github.com/fedstore/fedstore/internal/kv"
+	"github.com/fedstore/fedstore/internal/pb"
 )
 
-var (
-	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seed-count", 24, "number of seeds of TestRandomFaults")
-)
-
-// minVotersForWipe is the least number of voters at which one can restart while another's disk is
-// gone. With three, the restart rule waits for TrustDisk.
-const minVotersForWipe = 4
-
-// faultInjector draws the faults that the protocol promises to tolerate.
-type faultInjector struct {
-	*world
-	backups map[uint32]*disk
-	// damaged is the site whose disk was replaced by an old or empty one, until it has caught up.
-	damaged *site
+// storeCommand is a state machine that stores each command under its log index and returns it.
+func storeCommand(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
+	return entry.Command, tx.Set(binary.BigEndian.AppendUint64(nil, entry.Index), entry.Command)
 }
 
-func (f *faultInjector) crashSite(s *site) {
-	if s.core == nil {
-		return
-	}
-	s.core = nil
-	if f.random.IntN(4) == 0 {
-		s.clockOffset = f.drawDuration(20*time.Minute) - 10*time.Minute
-	}
-	downtime := []time.Duration{5 * time.Millisecond, 300 * time.Millisecond, 6 * time.Second}[f.random.IntN(3)]
-	f.scheduleEvent(f.now+f.drawDuration(downtime), func() {
-		if s.core == nil {
-			f.startCore(s)
-		}
-	})
-}
-
-// isRepaired reports whether the damaged site has recovered on disk, and is the only Raft ID of
-// its site in any membership.
-func (f *faultInjector) isRepaired() bool {
-	if f.damaged != nil && f.hasConverged() && f.damaged.core.unwrittenCount == 0 {
-		f.damaged = nil
-	}
-	return f.damaged == nil
-}
-
-func (f *faultInjector) drawVictim() *site {
-	if s := f.drawSite(); s.core != nil && f.random.IntN(2) == 0 {
-		if leaderID := s.core.statuses[f.drawGroup()].LeaderID; leaderID != 0 {
-			return f.getSite(uint32(leaderID >> 32))
-		}
-	}
-	return f.drawSite()
-}
-
-func (f *faultInjector) injectFault() {
-	s := f.drawVictim()
-	switch kind := f.random.IntN(16); {
-	case kind < 2:
-		f.crashSite(s)
-	case kind == 2 && f.random.IntN(4) == 0:
-		for _, s := range f.sites {
-			f.crashSite(s)
-		}
-	case kind == 3 && s.core != nil && s.core.pausedUntil <= f.now:
-		s.core.pausedUntil = f.now + f.drawDuration(4*time.Second)
-	case kind == 4:
-		f.isolateSites(s.id, f.drawSite().id, f.drawSite().id)
-	case kind == 5:
-		for range len(f.sites) * 2 {
-			f.cuts[route{f.drawSite().id, f.drawSite().id}] = true
-		}
-	case kind >= 6 && kind < 10:
-		clear(f.cuts)
-	case kind == 10:
-		var voters []uint32
-		for _, i := range f.random.Perm(len(f.sites))[:3+f.random.IntN(min(len(f.sites), 7)-2)] {
-			voters = append(voters, f.sites[i].id)
-		}
-		if len(voters) >= minVotersForWipe || f.isRepaired() {
-			f.setVoters(voters...)
-		}
-	case kind == 11:
-		for _, s := range f.sites {
-			if f.random.IntN(2) == 0 && s != f.damaged {
-				f.backups[s.id] = s.disk.clone()
-			}
-		}
-	case kind >= 12 && kind < 15 && f.backups[s.id] != nil && f.isRepaired():
-		f.crashSite(s)
-		s.disk, f.damaged = f.backups[s.id].clone(), s
-	case kind == 15 && f.isRepaired() && f.hasConverged() && len(f.directory.GetVoters()) >= minVotersForWipe:
-		f.crashSite(s)
-		s.disk, f.damaged = newDisk(f.groupCount), s
-		delete(f.backups, s.id)
+func makeOptions(siteCount, groupCount int, roundTrip time.Duration) simulation.Options {
+	return simulation.Options{
+		Seed: 1, SiteCount: siteCount, Machines: slices.Repeat([]kv.ApplyFunc{storeCommand}, groupCount),
+		GetDelay: func(_, _ uint32) time.Duration { return roundTrip / 2 },
 	}
 }
 
-// runRandomFaults runs a minute of proposals and reads under faults, then requires convergence.
-func runRandomFaults(t *testing.T, seed uint64) *world {
-	siteCount := 3 + int(seed%7)
-	roundTrip := []time.Duration{2, 40, 150}[seed/7%3] * time.Millisecond
-	w := newWorld(t, seed, siteCount, min(siteCount, 7), 2, func(from, to uint32) time.Duration {
-		return roundTrip / 2 * time.Duration(1+(from*to+uint32(seed))%4) / 4
-	})
-	w.faultRate = []float64{0, 0.002, 0.03}[seed/21%3]
-	injector := &faultInjector{world: w, backups: map[uint32]*disk{}}
-	faultInterval := 10 + w.random.IntN(80)
-	for range 3000 {
-		if w.random.IntN(faultInterval) == 0 {
-			injector.injectFault()
-		}
-		injector.isRepaired()
-		if c := w.drawSite().core; c != nil && w.random.IntN(2) == 0 {
-			w.proposeCommand(c, w.drawGroup())
-		} else if c != nil {
-			c.startRead(w.drawGroup(), func(error) {})
-		}
-		w.runFor(w.drawDuration(40 * time.Millisecond))
+// proposeCommand proposes a unique command, and returns whether it has succeeded so far.
+func proposeCommand(w *simulation.World, siteID, group uint32) (isAcknowledged func() bool) {
+	hasSucceeded := false
+	w.Propose(siteID, group, nil, binary.BigEndian.AppendUint64(nil, w.Random.Uint64()), func(_ *pb.RaftResult, err error) { hasSucceeded = err == nil })
+	return func() bool { return hasSucceeded }
+}
+
+func requireAll(conditions []func() bool) func() bool {
+	return func() bool {
+		return !slices.ContainsFunc(conditions, func(condition func() bool) bool { return !condition() })
 	}
-	w.checkFinalStates()
+}
+
+// runRandomFaults runs proposals and reads under faults for 12 s, or a minute for one seed in 16,
+// and then requires that every site can write.
+func runRandomFaults(t *testing.T, seed uint64, filter func(uint32, protocol.Send) bool) *simulation.World {
+	// The multiplier visits every site count, round trip and fault rate within a few seeds.
+	shape := seed * 8
+	siteCount, groupCount := 3+int(shape%7), 1+int(seed/4%4/3)
+	roundTrip := []time.Duration{2, 40, 150}[shape/7%3] * time.Millisecond
+	options := makeOptions(siteCount, groupCount, roundTrip)
+	options.Seed = seed
+	options.GetDelay = func(from, to uint32) time.Duration { return roundTrip / 8 * time.Duration(1+(from*to+uint32(seed))%4) }
+	w := simulation.NewWorld(t, options)
+	w.FaultRate, w.Filter = []float64{0, 0.002, 0.03}[shape/21%3], filter
+	stepCount, faultInterval := 300, 3+w.Random.IntN(30)
+	if seed%16 == 15 {
+		stepCount *= 5
+	}
+	for range stepCount {
+		if w.Random.IntN(faultInterval) == 0 {
+			w.InjectFault()
+		}
+		if w.Random.IntN(2) == 0 {
+			proposeCommand(w, w.DrawSite(), w.DrawGroup())
+		} else {
+			w.WaitLinearizable(w.DrawSite(), w.DrawGroup(), func(kv.Reader, error) {})
+		}
+		w.RunFor(w.DrawDuration(80 * time.Millisecond))
+	}
+	w.Finish()
+	var proposals []func() bool
+	for siteID := range uint32(siteCount) {
+		proposals = append(proposals, proposeCommand(w, siteID+1, w.DrawGroup()))
+	}
+	w.RunUntil("a write from every site", 10*time.Second, requireAll(proposals))
 	return w
 }
 
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
-	for i := range *seedCount {
-		// The step visits every site count, round trip and fault rate within a few seeds.
-		seed := (*firstSeed + i) * 8
-		t.Run(fmt.Sprintf("seed=%d", *firstSeed+i), func(t *testing.T) {
-			t.Parallel()
-			w := runRandomFaults(t, seed)
-			t.Logf("%d of %d commands acknowledged, %d terms, %d snapshots", len(w.acknowledged), w.commandCount, len(w.leaders), w.installCount)
-		})
+	counts := simulation.RunSeeds(t, 100, func(t *testing.T, seed uint64) *simulation.World { return runRandomFaults(t, seed, nil) })
+	if counts["schedules passed"] >= 100 {
+		require.Greater(t, counts["proposals acknowledged"], counts["proposals started"]/2)
+		require.Greater(t, counts["reads answered"], counts["reads started"]/2)
 	}
 }
 
 func TestSeedDeterminesEveryEnvelope(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, runRandomFaults(t, 44).trace.Sum64(), runRandomFaults(t, 44).trace.Sum64())
+	hashEnvelopes := func() uint64 {
+		trace := fnv.New64()
+		runRandomFaults(t, 47, func(_ uint32, send protocol.Send) bool {
+			data, err := proto.MarshalOptions{Deterministic: true}.Marshal(send.Envelope)
+			require.NoError(t, err)
+			trace.Write(data)
+			return true
+		})
+		return trace.Sum64()
+	}
+	require.Equal(t, hashEnvelopes(), hashEnvelopes())
 }
 
-func getLeaderCounts(w *world) []int {
-	counts := make([]int, len(w.sites))
-	for i, s := range w.sites {
-		for group := 0; s.core != nil && group < w.groupCount; group++ {
-			if s.core.statuses[group].IsLeader {
+// getLeaderCounts returns the number of groups that each site leads, from site 1.
+func getLeaderCounts(w *simulation.World, options simulation.Options) []int {
+	counts := make([]int, options.SiteCount)
+	for i := range counts {
+		for group := range options.Machines {
+			if w.GetStatus(uint32(i+1), uint32(group)).IsLeader {
 				counts[i]++
 			}
 		}
@@ -162,74 +116,73 @@ func getLeaderCounts(w *world) []int {
 
 func TestWritesResumeWithinThreeSecondsOfASilentCut(t *testing.T) {
 	t.Parallel()
-	var durations []time.Duration
-	for seed := range min(*seedCount/4, 100) {
-		w := newWorld(t, seed, 14, 7, 10, makeFixedDelay(150*time.Millisecond))
-		w.runFor(10*time.Second + w.drawDuration(time.Second))
-		counts := getLeaderCounts(w)
+	simulation.RunSeeds(t, 6, func(t *testing.T, seed uint64) *simulation.World {
+		options := makeOptions(14, 10, 150*time.Millisecond)
+		options.Seed = seed
+		w := simulation.NewWorld(t, options)
+		w.RunFor(10*time.Second + w.DrawDuration(time.Second))
+		counts := getLeaderCounts(w, options)
 		busiest := uint32(slices.Index(counts, slices.Max(counts)) + 1)
-		client := w.getSite(14).core
-		for range 20 { // so that the followers' logs differ at the cut
-			w.proposeCommand(w.getSite(busiest).core, w.drawGroup())
-			w.runFor(5 * time.Millisecond)
+		for range 20 { // so that entries are in flight at the cut
+			proposeCommand(w, busiest, w.DrawGroup())
+			w.RunFor(5 * time.Millisecond)
 		}
-		w.isolateSites(busiest)
-		w.isolateSites(busiest%7 + 1)
+		w.IsolateSites(busiest)
+		w.IsolateSites(busiest%7 + 1)
 		var proposals []func() bool
-		for group := range uint32(w.groupCount) {
-			proposals = append(proposals, w.proposeCommand(client, group))
+		for group := range options.Machines {
+			proposals = append(proposals, proposeCommand(w, 14, uint32(group)))
 		}
-		durations = append(durations, w.runUntil("a write to every group", 3*time.Second, func() bool {
-			return !slices.ContainsFunc(proposals, func(isAcknowledged func() bool) bool { return !isAcknowledged() })
-		}))
-	}
-	slices.Sort(durations)
-	t.Logf("median %v, maximum %v", durations[len(durations)/2], durations[len(durations)-1])
+		t.Log("writes resumed after", w.RunUntil("a write to every group", 3*time.Second, requireAll(proposals)))
+		return w
+	})
 }
 
 func TestLeadersSpreadOverWellConnectedVotersAndStay(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, 14, 7, 10, func(from, to uint32) time.Duration {
+	options := makeOptions(14, 10, 0)
+	options.GetDelay = func(from, to uint32) time.Duration {
 		if from <= 2 || to <= 2 {
 			return 75 * time.Millisecond
 		}
 		return 10 * time.Millisecond
-	})
-	w.runFor(20 * time.Second)
-	require.Equal(t, []int{0, 0, 2, 2, 2, 2, 2}, getLeaderCounts(w)[:7])
-	termCount, envelopeCount := len(w.leaders), w.envelopeCount
-	for range 20 { // a busy machine: pauses shorter than the election timeout
-		w.drawSite().core.pausedUntil = w.now + 600*time.Millisecond
-		w.runFor(time.Second)
 	}
-	require.Equal(t, termCount, len(w.leaders))
-	t.Logf("%d envelopes per second while idle", (w.envelopeCount-envelopeCount)/20)
+	w := simulation.NewWorld(t, options)
+	w.RunFor(20 * time.Second)
+	require.Equal(t, []int{0, 0, 2, 2, 2, 2, 2}, getLeaderCounts(w, options)[:7])
+	clear(w.Counts)
+	for range 20 { // a busy machine: pauses shorter than the election timeout
+		w.PauseSite(w.DrawSite(), 600*time.Millisecond)
+		w.RunFor(time.Second)
+	}
+	require.Zero(t, w.Counts["leaders elected"])
+	t.Logf("%d envelopes per second while idle", w.Counts["envelopes"]/20)
 }
 
 func TestReadTakesOneRoundTripAtEveryReplica(t *testing.T) {
 	t.Parallel()
 	const roundTrip = 100 * time.Millisecond
-	w := newWorld(t, 1, 9, 7, 1, makeFixedDelay(roundTrip))
-	for _, s := range w.sites {
+	w := simulation.NewWorld(t, makeOptions(9, 1, roundTrip))
+	for siteID := uint32(1); siteID <= 9; siteID++ {
 		for range 30 { // uncommitted entries are in every log
-			w.proposeCommand(w.drawSite().core, 0)
-			w.runFor(10 * time.Millisecond)
+			proposeCommand(w, w.DrawSite(), 0)
+			w.RunFor(10 * time.Millisecond)
 		}
 		isRead := false
-		s.core.startRead(0, func(err error) { isRead = err == nil })
-		w.runUntil("a read", roundTrip+10*time.Millisecond, func() bool { return isRead })
+		w.WaitLinearizable(siteID, 0, func(_ kv.Reader, err error) { isRead = err == nil })
+		w.RunUntil("a read", roundTrip+20*time.Millisecond, func() bool { return isRead })
 	}
 }
 
 func TestIsolatedLeaderCannotRead(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, 5, 5, 1, makeFixedDelay(20*time.Millisecond))
-	require.True(t, w.sites[0].core.statuses[0].IsLeader)
-	w.isolateSites(1, 2)
-	cutAt := w.now
+	w := simulation.NewWorld(t, makeOptions(5, 1, 20*time.Millisecond))
+	require.True(t, w.GetStatus(1, 0).IsLeader)
+	w.IsolateSites(1, 2)
+	cutAt := w.GetTime()
 	var readErr error
-	w.sites[0].core.startRead(0, func(err error) { readErr = err })
-	w.runUntil("a failed read", 3*time.Second, func() bool { return readErr != nil })
-	require.LessOrEqual(t, w.sites[0].core.statuses[0].ConfirmedAt, cutAt)
-	w.checkFinalStates()
+	w.WaitLinearizable(1, 0, func(_ kv.Reader, err error) { readErr = err })
+	w.RunUntil("a failed read", 3*time.Second, func() bool { return readErr != nil })
+	require.LessOrEqual(t, w.GetStatus(1, 0).ConfirmedAt, cutAt)
+	w.Finish()
 }

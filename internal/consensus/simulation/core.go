@@ -1,0 +1,183 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// retainedLogBytes is so small that a replica which misses 30 commands needs a snapshot.
+const retainedLogBytes = 4 << 10
+
+// site is a disk and the core that runs on it, if any.
+type site struct {
+	id           uint32
+	disk, backup *disk
+	core         *core
+	clockOffset  time.Duration
+}
+
+// core performs the effects of one boot of a replica, with simulated delays.
+type core struct {
+	world    *World
+	site     *site
+	replica  *protocol.Replica
+	states   []groupState
+	appliers []*protocol.Applier
+	statuses []protocol.Status
+	// calls are the unfinished proposals and reads, oldest first.
+	calls []*call
+
+	pausedUntil time.Duration
+	// deferred holds the events that fell into the pause, in order.
+	deferred       []func()
+	writesDoneAt   time.Duration
+	appliesDoneAt  []time.Duration
+	unwrittenCount int
+}
+
+// StartSite starts the core of a site unless it runs.
+func (w *World) StartSite(siteID uint32) {
+	s, groupCount := w.getSite(siteID), len(w.options.Machines)
+	if s.core != nil {
+		return
+	}
+	c := &core{world: w, site: s, statuses: make([]protocol.Status, groupCount), appliesDoneAt: make([]time.Duration, groupCount)}
+	options := protocol.Options{
+		IsNew: s.disk.raftID == 0, BootTable: s.disk.bootTable, Log: s.disk, RetainedLogBytes: retainedLogBytes, UnixNanos: w.GetUnixNanos(siteID),
+		Random: rand.New(rand.NewPCG(w.Random.Uint64(), 0)), Logger: w.logger.With("site", siteID),
+	}
+	if options.IsNew {
+		s.disk.raftID = protocol.MakeRaftID(siteID, w.Random.Uint32())
+	}
+	options.RaftID = s.disk.raftID
+	for group, state := range s.disk.states {
+		options.Groups = append(options.Groups, protocol.StoredGroup{Log: s.disk.logs[group], Applied: state.applied})
+		c.states, c.appliers = append(c.states, state.clone()), append(c.appliers, w.newApplier(uint32(group), state))
+	}
+	var err error
+	if c.replica, err = protocol.NewReplica(options); err != nil {
+		w.Failf("start site %d: %v", siteID, err)
+	}
+	s.core = c
+	c.runEvent(func() { c.replica.SetDirectory(w.directory) })
+	var tick func()
+	tick = func() {
+		c.replica.Tick()
+		c.scheduleEvent(protocol.TickInterval, tick)
+	}
+	c.scheduleEvent(w.DrawDuration(protocol.TickInterval), tick)
+}
+
+// scheduleEvent runs event after delay, or after the pause that covers that time, unless the core
+// has crashed.
+func (c *core) scheduleEvent(delay time.Duration, event func()) {
+	c.world.ScheduleEvent(delay, func() { c.runOrDefer(event) })
+}
+
+func (c *core) runOrDefer(event func()) {
+	if c.pausedUntil != 0 {
+		c.deferred = append(c.deferred, event)
+	} else if c.site.core == c {
+		c.runEvent(event)
+	}
+}
+
+// scheduleDiskOperation is scheduleEvent for an operation that follows the one ending at *doneAt.
+func (c *core) scheduleDiskOperation(doneAt *time.Duration, event func()) {
+	w, maxDuration := c.world, 4*time.Millisecond
+	if w.drawFault("fault: slow disk operation") {
+		maxDuration = 400 * time.Millisecond
+	}
+	*doneAt = max(*doneAt, w.now) + w.DrawDuration(maxDuration)
+	c.scheduleEvent(*doneAt-w.now, event)
+}
+
+func (c *core) runEvent(event func()) {
+	w := c.world
+	c.replica.SetTime(w.now, w.GetUnixNanos(c.site.id))
+	event()
+	effects := c.replica.TakeEffects()
+	for _, send := range effects.Sends {
+		w.sendEnvelope(c.site.id, send)
+	}
+	if writes := effects.Writes; len(writes) > 0 {
+		c.unwrittenCount++
+		c.scheduleDiskOperation(&c.writesDoneAt, func() {
+			for _, write := range writes {
+				c.site.disk.writeLog(write)
+			}
+			c.unwrittenCount--
+			c.replica.ReportWritten(len(writes))
+		})
+	}
+	for _, task := range effects.Applies {
+		c.scheduleDiskOperation(&c.appliesDoneAt[task.Group], func() { c.runApplyTask(task) })
+	}
+	for _, group := range effects.Flushes {
+		c.scheduleDiskOperation(new(time.Duration), func() {
+			c.site.disk.states[group] = c.states[group].clone()
+			c.replica.ReportFlushed(group, c.states[group].applied.GetIndex())
+		})
+	}
+	for _, task := range effects.Snapshots {
+		c.sendSnapshot(task)
+	}
+	for _, status := range effects.Statuses {
+		c.statuses[status.Group] = status
+		w.checkStatus(c, status)
+	}
+	for _, completion := range effects.Completions {
+		c.finishProposal(completion.Handle.(*call), completion.Result)
+	}
+	for _, result := range effects.Reads {
+		c.recordReadResult(result)
+	}
+}
+
+func (c *core) runApplyTask(task protocol.ApplyTask) {
+	w, state := c.world, &c.states[task.Group]
+	var outcomes []*pb.RaftOutcome
+	if task.Snapshot != nil {
+		c.site.disk.states[task.Group] = task.Snapshot.(groupState)
+		*state = task.Snapshot.(groupState).clone()
+		c.appliers[task.Group] = w.newApplier(task.Group, *state)
+		w.Counts["snapshots installed"]++
+	} else {
+		w.checkEntries(task)
+		var err error
+		state.applied, outcomes, err = c.appliers[task.Group].Apply(protocol.Spaces{Machine: state.machine, Requests: state.requests}, task.Entries)
+		if err != nil {
+			w.Failf("site %d, group %d: %v", c.site.id, task.Group, err)
+		}
+		if w.Random.IntN(20) == 0 { // a memtable filled up
+			c.site.disk.states[task.Group] = state.clone()
+		}
+	}
+	c.replica.ReportApplied(task, state.applied, outcomes)
+	c.finishReads()
+}
+
+func (c *core) sendSnapshot(task protocol.SnapshotTask) {
+	w, state := c.world, c.states[task.Header.GetGroup()].clone()
+	task.Header.State = state.applied
+	w.ScheduleEvent(w.options.GetDelay(c.site.id, task.SiteID)*time.Duration(1+w.Random.IntN(8)), func() {
+		err := fmt.Errorf("site %d did not take the snapshot", task.SiteID)
+		if receiver := w.getSite(task.SiteID).core; receiver != nil && receiver.pausedUntil == 0 && !w.network.cuts[route{c.site.id, task.SiteID}] {
+			receiver.runEvent(func() {
+				if receiver.replica.ReceiveSnapshot(task.Header, state) {
+					err = nil
+				}
+			})
+		}
+		c.scheduleEvent(250*time.Millisecond, func() { c.replica.ReportSnapshotSent(task, err) })
+	})
+}
+
+func (c *core) removeCall(finished *call) {
+	c.calls = slices.DeleteFunc(c.calls, func(other *call) bool { return other == finished })
+}

@@ -1,0 +1,157 @@
+package simulation
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
+)
+
+// minVotersForWipe is the least number of voters at which one can restart while another's disk is
+// gone. With three, the restart rule waits for TrustDisk.
+const minVotersForWipe = 4
+
+// CrashSite stops a site's core. Its unsynced writes and unflushed state are lost.
+func (w *World) CrashSite(siteID uint32) {
+	s := w.getSite(siteID)
+	if s.core == nil {
+		return
+	}
+	w.Counts["fault: crash"]++
+	w.Counts["fault: unsynced log write lost"] += s.core.unwrittenCount
+	for _, interrupted := range s.core.calls {
+		w.finishCall(interrupted, nil, errInterrupted)
+	}
+	s.core = nil
+}
+
+// PauseSite suspends a running core for duration.
+func (w *World) PauseSite(siteID uint32, duration time.Duration) {
+	if !w.IsRunning(siteID) {
+		return
+	}
+	w.Counts["fault: pause"]++
+	c := w.getSite(siteID).core
+	c.pausedUntil = w.now + duration
+	w.ScheduleEvent(duration, func() {
+		deferred := c.deferred
+		c.pausedUntil, c.deferred = 0, nil
+		for _, event := range deferred {
+			c.runOrDefer(event)
+		}
+	})
+}
+
+// SetClockOffset shifts a site's Unix time.
+func (w *World) SetClockOffset(siteID uint32, offset time.Duration) {
+	w.getSite(siteID).clockOffset = offset
+}
+
+// BackUpDisk copies a site's disk for RestoreDisk.
+func (w *World) BackUpDisk(siteID uint32) { w.getSite(siteID).backup = w.getSite(siteID).disk.clone() }
+
+// RestoreDisk crashes a site and replaces its disk by the last backup.
+func (w *World) RestoreDisk(siteID uint32) {
+	w.Counts["fault: disk rolled back"]++
+	w.CrashSite(siteID)
+	w.damaged = w.getSite(siteID)
+	w.damaged.disk = w.damaged.backup.clone()
+}
+
+// WipeDisk crashes a site and empties its disk.
+func (w *World) WipeDisk(siteID uint32) {
+	w.Counts["fault: disk emptied"]++
+	w.CrashSite(siteID)
+	w.damaged = w.getSite(siteID)
+	w.damaged.disk, w.damaged.backup = newDisk(len(w.options.Machines)), nil
+}
+
+// SetVoters publishes a directory with other target voters, which reaches each core within a second.
+func (w *World) SetVoters(siteIDs ...uint32) {
+	w.Counts["fault: voters changed"]++
+	w.directory = proto.CloneOf(w.directory)
+	w.directory.Version++
+	w.directory.Voters = nil
+	for _, id := range siteIDs {
+		w.directory.Voters = append(w.directory.Voters, formatSite(id))
+	}
+	for _, s := range w.sites {
+		if c := s.core; c != nil {
+			c.scheduleEvent(w.DrawDuration(time.Second), func() { c.replica.SetDirectory(w.directory) })
+		}
+	}
+}
+
+// isRepaired reports whether the last damaged site has recovered, on disk.
+func (w *World) isRepaired() bool {
+	if w.damaged != nil && w.HasConverged() && w.damaged.core.unwrittenCount == 0 {
+		w.damaged = nil
+	}
+	return w.damaged == nil
+}
+
+// scheduleRestart starts a crashed site within milliseconds or seconds, sometimes with another clock.
+func (w *World) scheduleRestart(siteID uint32) {
+	if w.Random.IntN(4) == 0 {
+		w.SetClockOffset(siteID, w.DrawDuration(20*time.Minute)-10*time.Minute)
+	}
+	maxDowntime := []time.Duration{5 * time.Millisecond, 300 * time.Millisecond, 4 * time.Second}[w.Random.IntN(3)]
+	w.ScheduleEvent(w.DrawDuration(maxDowntime), func() { w.StartSite(siteID) })
+}
+
+// drawVictim returns a site, half of the time a leader.
+func (w *World) drawVictim() uint32 {
+	if leaderID := w.GetStatus(w.DrawSite(), w.DrawGroup()).LeaderID; leaderID != 0 && w.Random.IntN(2) == 0 {
+		return protocol.GetSiteID(leaderID)
+	}
+	return w.DrawSite()
+}
+
+// InjectFault causes or heals one random fault among those that the protocol tolerates: any
+// crashes, pauses, partitions and voter changes, and one old or empty disk at a time. Crashed
+// sites restart by themselves; partitions stay until a later call heals them.
+func (w *World) InjectFault() {
+	siteID, isRepaired := w.drawVictim(), w.isRepaired()
+	switch kind := w.Random.IntN(16); {
+	case kind < 2:
+		w.CrashSite(siteID)
+		w.scheduleRestart(siteID)
+	case kind == 2 && w.Random.IntN(3) == 0:
+		for _, s := range w.sites {
+			w.CrashSite(s.id)
+			w.scheduleRestart(s.id)
+		}
+	case kind == 3:
+		w.PauseSite(siteID, w.DrawDuration(4*time.Second))
+	case kind == 4:
+		w.Counts["fault: partition"]++
+		w.IsolateSites(siteID, w.DrawSite(), w.DrawSite())
+	case kind == 5:
+		w.Counts["fault: one-way cuts"]++
+		for range 2 * len(w.sites) {
+			w.CutLink(w.DrawSite(), w.DrawSite())
+		}
+	case kind >= 6 && kind < 9:
+		w.HealLinks()
+	case kind == 9 && len(w.sites) >= 3:
+		var voters []uint32
+		for _, i := range w.Random.Perm(len(w.sites))[:3+w.Random.IntN(min(len(w.sites), 7)-2)] {
+			voters = append(voters, w.sites[i].id)
+		}
+		if len(voters) >= minVotersForWipe || isRepaired {
+			w.SetVoters(voters...)
+		}
+	case kind >= 10 && kind < 15 && w.getSite(siteID).backup != nil && isRepaired && len(w.sites) >= 3:
+		w.RestoreDisk(siteID)
+		w.scheduleRestart(siteID)
+	case kind == 15 && isRepaired && w.HasConverged() && len(w.directory.GetVoters()) >= minVotersForWipe:
+		w.WipeDisk(siteID)
+		w.scheduleRestart(siteID)
+	}
+	for _, s := range w.sites {
+		if s != w.damaged && (s.backup == nil || w.Random.IntN(4) == 0) {
+			w.BackUpDisk(s.id)
+		}
+	}
+}
