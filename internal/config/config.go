@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/statedir"
@@ -23,6 +25,10 @@ func ReadFile(path string, destination any) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return errcode.New(errcode.Invalid, "read configuration: %w", err)
+	}
+	// Windows editors add a byte order mark, or write UTF-16.
+	if data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data); err != nil {
+		return errcode.New(errcode.Invalid, "%s: %w", path, err)
 	}
 	var header struct{ Version int }
 	if toml.Unmarshal(data, &header) == nil && header.Version > FormatVersion {

@@ -54,6 +54,8 @@ type Node struct {
 	MetricsAddress string `toml:"metrics_address,omitempty"`
 	// LogLevel is debug, info (the default), warn or error.
 	LogLevel string `toml:"log_level,omitempty"`
+	// OIDC lets the users of a gateway's site log in without a token.
+	OIDC *OIDC `toml:"oidc,omitempty"`
 }
 
 // LoadNode reads and validates the file at path.
@@ -134,6 +136,9 @@ func (n *Node) Validate(path string) error {
 		if check.err != nil {
 			return NewKeyError(path, check.key, check.value, check.err)
 		}
+	}
+	if n.OIDC != nil {
+		return n.OIDC.validate(path, n.Role)
 	}
 	return nil
 }

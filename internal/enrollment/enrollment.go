@@ -52,6 +52,37 @@ func EnrollUser(ctx context.Context, token *Token, key ed25519.PrivateKey, proxy
 	return credentials, response.Directory, err
 }
 
+// SignIn has key certified for the user who authenticates at the identity provider of the site in
+// siteFile. It passes the provider's prompt to showPrompt, and then waits for the user, however
+// long that takes. connectTimeout bounds the time before the prompt.
+func SignIn(ctx context.Context, siteFile *Token, key ed25519.PrivateKey, proxy transport.Proxy, connectTimeout time.Duration, showPrompt func(*pb.SignInPrompt)) (*identity.Credentials, *pb.Directory, error) {
+	dialer := transport.NewDialer(nil, identity.NewTrust(siteFile.Issuer), proxy)
+	defer dialer.Close()
+	site, publicKey := siteFile.Issuer.Sites[0], key.Public().(ed25519.PublicKey)
+	proof := identity.EncodeKeyProof(siteFile.Issuer.FederationId, identity.Principal{Site: site.Name, Role: identity.RoleUser}, publicKey)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(connectTimeout, cancel)
+	defer timer.Stop()
+	response, err := callGateway(ctx, dialer, site, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+		stream, err := client.SignIn(ctx, &pb.SignInRequest{PublicKey: publicKey, KeySignature: ed25519.Sign(key, proof)})
+		var progress *pb.SignInProgress
+		for err == nil && progress.GetEnrollment() == nil {
+			if progress, err = stream.Recv(); progress.GetPrompt() != nil {
+				timer.Stop()
+				defer timer.Reset(connectTimeout) // for another attempt
+				showPrompt(progress.GetPrompt())
+			}
+		}
+		return progress.GetEnrollment(), err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	credentials, err := identity.NewCredentials(key, response.Certificate)
+	return credentials, response.Directory, err
+}
+
 // EnrollAgent generates a key and has it certified as agent, whose owner is the user of dialer.
 func EnrollAgent(ctx context.Context, dialer *transport.Dialer, trust *identity.Trust, agent identity.Principal) (*identity.Credentials, *pb.Directory, error) {
 	key := identity.NewKey()
@@ -99,7 +130,7 @@ func RenewCertificate(ctx context.Context, credentials *identity.Credentials, st
 
 // callGateway tries the gateways of site in turn while they are unavailable, until ctx ends.
 func callGateway(ctx context.Context, dialer *transport.Dialer, site *pb.Site, call func(pb.EnrollmentClient) (*pb.EnrollmentResponse, error)) (*pb.EnrollmentResponse, error) {
-	cause := errors.New("it has none")
+	cause := errors.New("no answer")
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		for _, gateway := range transport.GetGatewayTargets(site) {
 			connection, err := dialer.GetConnection(gateway, "")
@@ -107,10 +138,12 @@ func callGateway(ctx context.Context, dialer *transport.Dialer, site *pb.Site, c
 				return nil, err
 			}
 			response, err := call(pb.NewEnrollmentClient(connection))
-			if errcode.Get(err) != errcode.Unavailable {
+			if err == nil || errcode.Get(err) != errcode.Unavailable && ctx.Err() == nil {
 				return response, errcode.FromRPC(err)
 			}
-			cause = errors.New(transport.GetRPCMessage(err))
+			if ctx.Err() == nil {
+				cause = errors.New(transport.GetRPCMessage(err))
+			}
 		}
 		select {
 		case <-time.After(delay):

@@ -24,6 +24,8 @@ type TokenKind string
 const (
 	SiteToken TokenKind = "fedstore-site-v1."
 	UserToken TokenKind = "fedstore-user-v1."
+	// SiteFile is public and has no key. It tells a user where to sign in with OpenID Connect.
+	SiteFile TokenKind = "fedstore-login-v1."
 )
 
 // Token is a single-use secret that also says whom to contact and how to verify them.
@@ -47,7 +49,11 @@ func (t *Token) GetPublicKey() ed25519.PublicKey { return t.key.Public().(ed2551
 
 // Encode returns the token as one word of text.
 func (t *Token) Encode() (string, error) {
-	data, err := proto.Marshal(&pb.EnrollmentToken{Seed: t.key.Seed(), Name: t.Name, Issuer: t.Issuer})
+	token := &pb.EnrollmentToken{Name: t.Name, Issuer: t.Issuer}
+	if t.Kind != SiteFile {
+		token.Seed = t.key.Seed()
+	}
+	data, err := proto.Marshal(token)
 	data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 	return string(t.Kind) + base64.RawURLEncoding.EncodeToString(data), err
 }
@@ -61,20 +67,26 @@ func ParseToken(kind TokenKind, text string) (*Token, error) {
 	case strings.HasPrefix(text, string(SiteToken)):
 		return nil, errcode.New(errcode.Invalid, "the token invites a site; use it with 'fedstore site join'")
 	case strings.HasPrefix(text, string(UserToken)):
-		return nil, errcode.New(errcode.Invalid, "the token enrols a user; use it with 'fedstore login'")
+		return nil, errcode.New(errcode.Invalid, "the token enrols a user; use it with 'fedstore login --token-file'")
+	case strings.HasPrefix(text, string(SiteFile)):
+		return nil, errcode.New(errcode.Invalid, "this is a site file; use it with 'fedstore login --site-file'")
 	default:
 		return nil, errcode.New(errcode.Invalid, "expected a token that begins with %q", kind)
 	}
 	data, err := base64.RawURLEncoding.DecodeString(encoded)
 	end, token := len(data)-crc32.Size, &pb.EnrollmentToken{}
 	if err != nil || end < 0 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) ||
-		proto.Unmarshal(data[:end], token) != nil || len(token.Seed) != ed25519.SeedSize || len(token.Issuer.GetSites()) != 1 {
+		proto.Unmarshal(data[:end], token) != nil || kind != SiteFile && len(token.Seed) != ed25519.SeedSize || len(token.Issuer.GetSites()) != 1 {
 		return nil, errcode.New(errcode.Invalid, "the token is incomplete or damaged; copy it again")
 	}
 	if err := identity.ValidateName("the token's", token.Name); err != nil {
 		return nil, err
 	}
-	return &Token{Kind: kind, Name: token.Name, Issuer: token.Issuer, key: ed25519.NewKeyFromSeed(token.Seed)}, nil
+	parsed := &Token{Kind: kind, Name: token.Name, Issuer: token.Issuer}
+	if kind != SiteFile {
+		parsed.key = ed25519.NewKeyFromSeed(token.Seed)
+	}
+	return parsed, nil
 }
 
 // signJoinRequest returns the request to admit candidate.

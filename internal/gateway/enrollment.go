@@ -22,11 +22,15 @@ type enrollment struct {
 	runtime   *node.Runtime
 	authority *identity.Authority
 	core      pb.MembershipClient
+	provider  *provider // nil without OpenID Connect
 }
 
 func (e *enrollment) EnrollUser(ctx context.Context, request *pb.EnrollUserRequest) (*pb.EnrollmentResponse, error) {
 	redemption := request.GetRedemption()
 	user := identity.Principal{Site: e.runtime.Principal.Site, Role: identity.RoleUser, Name: redemption.GetName()}
+	if err := identity.ValidateName("user", user.Name); err != nil {
+		return nil, err
+	}
 	if err := e.verifyKeyProof(user, redemption.GetPublicKey(), request.KeySignature); err != nil {
 		return nil, err
 	}
@@ -46,6 +50,9 @@ func (e *enrollment) EnrollAgent(ctx context.Context, request *pb.EnrollAgentReq
 	agent := identity.Principal{Site: e.runtime.Principal.Site, Role: identity.RoleAgent, Name: request.Name}
 	if owner.Site != agent.Site {
 		return nil, errcode.New(errcode.Denied, "%s cannot enrol an agent at site %s", owner, agent.Site)
+	}
+	if err := identity.ValidateName("agent", agent.Name); err != nil {
+		return nil, err
 	}
 	if err := e.verifyKeyProof(agent, request.PublicKey, request.KeySignature); err != nil {
 		return nil, err
@@ -86,9 +93,6 @@ func (e *enrollment) RenewCertificate(ctx context.Context, _ *pb.Empty) (*pb.Enr
 }
 
 func (e *enrollment) verifyKeyProof(principal identity.Principal, key ed25519.PublicKey, signature []byte) error {
-	if err := identity.ValidateName(string(principal.Role), principal.Name); err != nil {
-		return err
-	}
 	proof := identity.EncodeKeyProof(e.runtime.Trust.GetDirectory().FederationId, principal, key)
 	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, proof, signature) {
 		return errcode.New(errcode.Denied, "the request does not prove possession of the key for %s", principal)

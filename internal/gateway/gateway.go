@@ -20,8 +20,12 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the site's certificate authority: %w", err)
 	}
-	pb.RegisterEnrollmentServer(runtime.Server, &enrollment{runtime: runtime, authority: authority, core: pb.NewMembershipClient(runtime.Core)})
-	runtime.Server.SetPublic(pb.Enrollment_EnrollUser_FullMethodName, pb.Enrollment_RenewCertificate_FullMethodName)
+	service := &enrollment{runtime: runtime, authority: authority, core: pb.NewMembershipClient(runtime.Core)}
+	if runtime.Config.OIDC != nil {
+		service.provider = newProvider(runtime.Config.OIDC, runtime.Dialer.GetProxy())
+	}
+	pb.RegisterEnrollmentServer(runtime.Server, service)
+	runtime.Server.SetPublic(pb.Enrollment_EnrollUser_FullMethodName, pb.Enrollment_SignIn_FullMethodName, pb.Enrollment_RenewCertificate_FullMethodName)
 	runtime.Server.SetRelay(relay.NewHub(runtime.Principal.Site))
 	return keyholder.New(runtime)
 }

@@ -343,7 +343,9 @@ type User struct {
 	Address  string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Disabled bool   `protobuf:"varint,2,opt,name=disabled,proto3" json:"disabled,omitempty"`
 	// Index of the access entry that last changed the user.
-	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// Hash of the OpenID Connect issuer and subject of the first sign-in. Disabling clears it.
+	AccountDigest []byte `protobuf:"bytes,4,opt,name=account_digest,json=accountDigest,proto3" json:"account_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *User) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *User) GetAccountDigest() []byte {
+	if x != nil {
+		return x.AccountDigest
+	}
+	return nil
 }
 
 // Publisher is an enrolled agent.
@@ -507,11 +516,12 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x06voters\x18\x05 \x03(\tR\x06voters\x123\n" +
 	"\x16repair_grace_period_ns\x18\x06 \x01(\x03R\x13repairGracePeriodNs\x12&\n" +
 	"\x0fpeak_site_count\x18\a \x01(\rR\rpeakSiteCount\x12.\n" +
-	"\x13retention_period_ns\x18\b \x01(\x03R\x11retentionPeriodNs\"V\n" +
+	"\x13retention_period_ns\x18\b \x01(\x03R\x11retentionPeriodNs\"}\n" +
 	"\x04User\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bdisabled\x18\x02 \x01(\bR\bdisabled\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"o\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12%\n" +
+	"\x0eaccount_digest\x18\x04 \x01(\fR\raccountDigest\"o\n" +
 	"\tPublisher\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +

@@ -21,7 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// EnrollmentToken is the secret that `site invite` and `user add` print.
+// EnrollmentToken is the secret that `site invite` and `user add` print, or the public site file
+// of `site export`, which has no seed.
 type EnrollmentToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Seed of the Ed25519 key whose public half the core stores.
@@ -252,6 +253,194 @@ func (x *EnrollmentResponse) GetDirectory() *Directory {
 	return nil
 }
 
+type SignInRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// Of identity.EncodeKeyProof for a user without a name, by the key to certify.
+	KeySignature  []byte `protobuf:"bytes,2,opt,name=key_signature,json=keySignature,proto3" json:"key_signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignInRequest) Reset() {
+	*x = SignInRequest{}
+	mi := &file_fedstore_v1_enrollment_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignInRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignInRequest) ProtoMessage() {}
+
+func (x *SignInRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_enrollment_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignInRequest.ProtoReflect.Descriptor instead.
+func (*SignInRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_enrollment_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SignInRequest) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *SignInRequest) GetKeySignature() []byte {
+	if x != nil {
+		return x.KeySignature
+	}
+	return nil
+}
+
+// SignInPrompt tells the user where to authenticate.
+type SignInPrompt struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	VerificationUrl string                 `protobuf:"bytes,1,opt,name=verification_url,json=verificationUrl,proto3" json:"verification_url,omitempty"`
+	UserCode        string                 `protobuf:"bytes,2,opt,name=user_code,json=userCode,proto3" json:"user_code,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SignInPrompt) Reset() {
+	*x = SignInPrompt{}
+	mi := &file_fedstore_v1_enrollment_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignInPrompt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignInPrompt) ProtoMessage() {}
+
+func (x *SignInPrompt) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_enrollment_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignInPrompt.ProtoReflect.Descriptor instead.
+func (*SignInPrompt) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_enrollment_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SignInPrompt) GetVerificationUrl() string {
+	if x != nil {
+		return x.VerificationUrl
+	}
+	return ""
+}
+
+func (x *SignInPrompt) GetUserCode() string {
+	if x != nil {
+		return x.UserCode
+	}
+	return ""
+}
+
+type SignInProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Step:
+	//
+	//	*SignInProgress_Prompt
+	//	*SignInProgress_Enrollment
+	Step          isSignInProgress_Step `protobuf_oneof:"step"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignInProgress) Reset() {
+	*x = SignInProgress{}
+	mi := &file_fedstore_v1_enrollment_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignInProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignInProgress) ProtoMessage() {}
+
+func (x *SignInProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_enrollment_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignInProgress.ProtoReflect.Descriptor instead.
+func (*SignInProgress) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_enrollment_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SignInProgress) GetStep() isSignInProgress_Step {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *SignInProgress) GetPrompt() *SignInPrompt {
+	if x != nil {
+		if x, ok := x.Step.(*SignInProgress_Prompt); ok {
+			return x.Prompt
+		}
+	}
+	return nil
+}
+
+func (x *SignInProgress) GetEnrollment() *EnrollmentResponse {
+	if x != nil {
+		if x, ok := x.Step.(*SignInProgress_Enrollment); ok {
+			return x.Enrollment
+		}
+	}
+	return nil
+}
+
+type isSignInProgress_Step interface {
+	isSignInProgress_Step()
+}
+
+type SignInProgress_Prompt struct {
+	Prompt *SignInPrompt `protobuf:"bytes,1,opt,name=prompt,proto3,oneof"`
+}
+
+type SignInProgress_Enrollment struct {
+	Enrollment *EnrollmentResponse `protobuf:"bytes,2,opt,name=enrollment,proto3,oneof"`
+}
+
+func (*SignInProgress_Prompt) isSignInProgress_Step() {}
+
+func (*SignInProgress_Enrollment) isSignInProgress_Step() {}
+
 var File_fedstore_v1_enrollment_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_enrollment_proto_rawDesc = "" +
@@ -273,11 +462,25 @@ const file_fedstore_v1_enrollment_proto_rawDesc = "" +
 	"\rkey_signature\x18\x03 \x01(\fR\fkeySignature\"l\n" +
 	"\x12EnrollmentResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x124\n" +
-	"\tdirectory\x18\x02 \x01(\v2\x16.fedstore.v1.DirectoryR\tdirectory2\xf5\x01\n" +
+	"\tdirectory\x18\x02 \x01(\v2\x16.fedstore.v1.DirectoryR\tdirectory\"S\n" +
+	"\rSignInRequest\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12#\n" +
+	"\rkey_signature\x18\x02 \x01(\fR\fkeySignature\"V\n" +
+	"\fSignInPrompt\x12)\n" +
+	"\x10verification_url\x18\x01 \x01(\tR\x0fverificationUrl\x12\x1b\n" +
+	"\tuser_code\x18\x02 \x01(\tR\buserCode\"\x90\x01\n" +
+	"\x0eSignInProgress\x123\n" +
+	"\x06prompt\x18\x01 \x01(\v2\x19.fedstore.v1.SignInPromptH\x00R\x06prompt\x12A\n" +
+	"\n" +
+	"enrollment\x18\x02 \x01(\v2\x1f.fedstore.v1.EnrollmentResponseH\x00R\n" +
+	"enrollmentB\x06\n" +
+	"\x04step2\xba\x02\n" +
 	"\n" +
 	"Enrollment\x12M\n" +
 	"\n" +
-	"EnrollUser\x12\x1e.fedstore.v1.EnrollUserRequest\x1a\x1f.fedstore.v1.EnrollmentResponse\x12O\n" +
+	"EnrollUser\x12\x1e.fedstore.v1.EnrollUserRequest\x1a\x1f.fedstore.v1.EnrollmentResponse\x12C\n" +
+	"\x06SignIn\x12\x1a.fedstore.v1.SignInRequest\x1a\x1b.fedstore.v1.SignInProgress0\x01\x12O\n" +
 	"\vEnrollAgent\x12\x1f.fedstore.v1.EnrollAgentRequest\x1a\x1f.fedstore.v1.EnrollmentResponse\x12G\n" +
 	"\x10RenewCertificate\x12\x12.fedstore.v1.Empty\x1a\x1f.fedstore.v1.EnrollmentResponseB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
 
@@ -293,31 +496,38 @@ func file_fedstore_v1_enrollment_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_enrollment_proto_rawDescData
 }
 
-var file_fedstore_v1_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_fedstore_v1_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_fedstore_v1_enrollment_proto_goTypes = []any{
 	(*EnrollmentToken)(nil),    // 0: fedstore.v1.EnrollmentToken
 	(*EnrollUserRequest)(nil),  // 1: fedstore.v1.EnrollUserRequest
 	(*EnrollAgentRequest)(nil), // 2: fedstore.v1.EnrollAgentRequest
 	(*EnrollmentResponse)(nil), // 3: fedstore.v1.EnrollmentResponse
-	(*Directory)(nil),          // 4: fedstore.v1.Directory
-	(*RedeemTokenRequest)(nil), // 5: fedstore.v1.RedeemTokenRequest
-	(*Empty)(nil),              // 6: fedstore.v1.Empty
+	(*SignInRequest)(nil),      // 4: fedstore.v1.SignInRequest
+	(*SignInPrompt)(nil),       // 5: fedstore.v1.SignInPrompt
+	(*SignInProgress)(nil),     // 6: fedstore.v1.SignInProgress
+	(*Directory)(nil),          // 7: fedstore.v1.Directory
+	(*RedeemTokenRequest)(nil), // 8: fedstore.v1.RedeemTokenRequest
+	(*Empty)(nil),              // 9: fedstore.v1.Empty
 }
 var file_fedstore_v1_enrollment_proto_depIdxs = []int32{
-	4, // 0: fedstore.v1.EnrollmentToken.issuer:type_name -> fedstore.v1.Directory
-	5, // 1: fedstore.v1.EnrollUserRequest.redemption:type_name -> fedstore.v1.RedeemTokenRequest
-	4, // 2: fedstore.v1.EnrollmentResponse.directory:type_name -> fedstore.v1.Directory
-	1, // 3: fedstore.v1.Enrollment.EnrollUser:input_type -> fedstore.v1.EnrollUserRequest
-	2, // 4: fedstore.v1.Enrollment.EnrollAgent:input_type -> fedstore.v1.EnrollAgentRequest
-	6, // 5: fedstore.v1.Enrollment.RenewCertificate:input_type -> fedstore.v1.Empty
-	3, // 6: fedstore.v1.Enrollment.EnrollUser:output_type -> fedstore.v1.EnrollmentResponse
-	3, // 7: fedstore.v1.Enrollment.EnrollAgent:output_type -> fedstore.v1.EnrollmentResponse
-	3, // 8: fedstore.v1.Enrollment.RenewCertificate:output_type -> fedstore.v1.EnrollmentResponse
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 0: fedstore.v1.EnrollmentToken.issuer:type_name -> fedstore.v1.Directory
+	8, // 1: fedstore.v1.EnrollUserRequest.redemption:type_name -> fedstore.v1.RedeemTokenRequest
+	7, // 2: fedstore.v1.EnrollmentResponse.directory:type_name -> fedstore.v1.Directory
+	5, // 3: fedstore.v1.SignInProgress.prompt:type_name -> fedstore.v1.SignInPrompt
+	3, // 4: fedstore.v1.SignInProgress.enrollment:type_name -> fedstore.v1.EnrollmentResponse
+	1, // 5: fedstore.v1.Enrollment.EnrollUser:input_type -> fedstore.v1.EnrollUserRequest
+	4, // 6: fedstore.v1.Enrollment.SignIn:input_type -> fedstore.v1.SignInRequest
+	2, // 7: fedstore.v1.Enrollment.EnrollAgent:input_type -> fedstore.v1.EnrollAgentRequest
+	9, // 8: fedstore.v1.Enrollment.RenewCertificate:input_type -> fedstore.v1.Empty
+	3, // 9: fedstore.v1.Enrollment.EnrollUser:output_type -> fedstore.v1.EnrollmentResponse
+	6, // 10: fedstore.v1.Enrollment.SignIn:output_type -> fedstore.v1.SignInProgress
+	3, // 11: fedstore.v1.Enrollment.EnrollAgent:output_type -> fedstore.v1.EnrollmentResponse
+	3, // 12: fedstore.v1.Enrollment.RenewCertificate:output_type -> fedstore.v1.EnrollmentResponse
+	9, // [9:13] is the sub-list for method output_type
+	5, // [5:9] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_enrollment_proto_init() }
@@ -328,13 +538,17 @@ func file_fedstore_v1_enrollment_proto_init() {
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_membership_proto_init()
+	file_fedstore_v1_enrollment_proto_msgTypes[6].OneofWrappers = []any{
+		(*SignInProgress_Prompt)(nil),
+		(*SignInProgress_Enrollment)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_enrollment_proto_rawDesc), len(file_fedstore_v1_enrollment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Enrollment_EnrollUser_FullMethodName       = "/fedstore.v1.Enrollment/EnrollUser"
+	Enrollment_SignIn_FullMethodName           = "/fedstore.v1.Enrollment/SignIn"
 	Enrollment_EnrollAgent_FullMethodName      = "/fedstore.v1.Enrollment/EnrollAgent"
 	Enrollment_RenewCertificate_FullMethodName = "/fedstore.v1.Enrollment/RenewCertificate"
 )
@@ -32,6 +33,9 @@ const (
 type EnrollmentClient interface {
 	// Public: the token authenticates the request.
 	EnrollUser(ctx context.Context, in *EnrollUserRequest, opts ...grpc.CallOption) (*EnrollmentResponse, error)
+	// Public: SignIn runs the device flow at the site's OpenID Connect provider. It sends a prompt,
+	// and the certificate once the user has authenticated.
+	SignIn(ctx context.Context, in *SignInRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SignInProgress], error)
 	// For the user who will own the agent.
 	EnrollAgent(ctx context.Context, in *EnrollAgentRequest, opts ...grpc.CallOption) (*EnrollmentResponse, error)
 	// RenewCertificate certifies the caller's key again. Its certificate may have expired.
@@ -55,6 +59,25 @@ func (c *enrollmentClient) EnrollUser(ctx context.Context, in *EnrollUserRequest
 	}
 	return out, nil
 }
+
+func (c *enrollmentClient) SignIn(ctx context.Context, in *SignInRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SignInProgress], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Enrollment_ServiceDesc.Streams[0], Enrollment_SignIn_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[SignInRequest, SignInProgress]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Enrollment_SignInClient = grpc.ServerStreamingClient[SignInProgress]
 
 func (c *enrollmentClient) EnrollAgent(ctx context.Context, in *EnrollAgentRequest, opts ...grpc.CallOption) (*EnrollmentResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -84,6 +107,9 @@ func (c *enrollmentClient) RenewCertificate(ctx context.Context, in *Empty, opts
 type EnrollmentServer interface {
 	// Public: the token authenticates the request.
 	EnrollUser(context.Context, *EnrollUserRequest) (*EnrollmentResponse, error)
+	// Public: SignIn runs the device flow at the site's OpenID Connect provider. It sends a prompt,
+	// and the certificate once the user has authenticated.
+	SignIn(*SignInRequest, grpc.ServerStreamingServer[SignInProgress]) error
 	// For the user who will own the agent.
 	EnrollAgent(context.Context, *EnrollAgentRequest) (*EnrollmentResponse, error)
 	// RenewCertificate certifies the caller's key again. Its certificate may have expired.
@@ -100,6 +126,9 @@ type UnimplementedEnrollmentServer struct{}
 
 func (UnimplementedEnrollmentServer) EnrollUser(context.Context, *EnrollUserRequest) (*EnrollmentResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method EnrollUser not implemented")
+}
+func (UnimplementedEnrollmentServer) SignIn(*SignInRequest, grpc.ServerStreamingServer[SignInProgress]) error {
+	return status.Error(codes.Unimplemented, "method SignIn not implemented")
 }
 func (UnimplementedEnrollmentServer) EnrollAgent(context.Context, *EnrollAgentRequest) (*EnrollmentResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method EnrollAgent not implemented")
@@ -145,6 +174,17 @@ func _Enrollment_EnrollUser_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Enrollment_SignIn_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(SignInRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(EnrollmentServer).SignIn(m, &grpc.GenericServerStream[SignInRequest, SignInProgress]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Enrollment_SignInServer = grpc.ServerStreamingServer[SignInProgress]
 
 func _Enrollment_EnrollAgent_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(EnrollAgentRequest)
@@ -202,6 +242,12 @@ var Enrollment_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Enrollment_RenewCertificate_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "SignIn",
+			Handler:       _Enrollment_SignIn_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "fedstore/v1/enrollment.proto",
 }

@@ -44,6 +44,7 @@ type MembershipCommand struct {
 	//	*MembershipCommand_SetUserDisabled
 	//	*MembershipCommand_RedeemToken
 	//	*MembershipCommand_RegisterPublisher
+	//	*MembershipCommand_SignInUser
 	Command       isMembershipCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -237,6 +238,15 @@ func (x *MembershipCommand) GetRegisterPublisher() *RegisterPublisherRequest {
 	return nil
 }
 
+func (x *MembershipCommand) GetSignInUser() *SignInUserRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_SignInUser); ok {
+			return x.SignInUser
+		}
+	}
+	return nil
+}
+
 type isMembershipCommand_Command interface {
 	isMembershipCommand_Command()
 }
@@ -307,6 +317,10 @@ type MembershipCommand_RegisterPublisher struct {
 	RegisterPublisher *RegisterPublisherRequest `protobuf:"bytes,17,opt,name=register_publisher,json=registerPublisher,proto3,oneof"`
 }
 
+type MembershipCommand_SignInUser struct {
+	SignInUser *SignInUserRequest `protobuf:"bytes,18,opt,name=sign_in_user,json=signInUser,proto3,oneof"`
+}
+
 func (*MembershipCommand_CreateFederation) isMembershipCommand_Command() {}
 
 func (*MembershipCommand_InviteSite) isMembershipCommand_Command() {}
@@ -338,6 +352,8 @@ func (*MembershipCommand_SetUserDisabled) isMembershipCommand_Command() {}
 func (*MembershipCommand_RedeemToken) isMembershipCommand_Command() {}
 
 func (*MembershipCommand_RegisterPublisher) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_SignInUser) isMembershipCommand_Command() {}
 
 // SetSiteStateCommand fails unless the site is still in the state that began at expected_since_ns.
 type SetSiteStateCommand struct {
@@ -1331,6 +1347,68 @@ func (x *RedeemTokenRequest) GetTokenSignature() []byte {
 	return nil
 }
 
+// SignInUserRequest states that the site's identity provider has authenticated a user.
+type SignInUserRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	AccountDigest []byte                 `protobuf:"bytes,2,opt,name=account_digest,json=accountDigest,proto3" json:"account_digest,omitempty"`
+	// Create the user if absent.
+	Create        bool `protobuf:"varint,3,opt,name=create,proto3" json:"create,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignInUserRequest) Reset() {
+	*x = SignInUserRequest{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignInUserRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignInUserRequest) ProtoMessage() {}
+
+func (x *SignInUserRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignInUserRequest.ProtoReflect.Descriptor instead.
+func (*SignInUserRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SignInUserRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SignInUserRequest) GetAccountDigest() []byte {
+	if x != nil {
+		return x.AccountDigest
+	}
+	return nil
+}
+
+func (x *SignInUserRequest) GetCreate() bool {
+	if x != nil {
+		return x.Create
+	}
+	return false
+}
+
 type RegisterPublisherRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1342,7 +1420,7 @@ type RegisterPublisherRequest struct {
 
 func (x *RegisterPublisherRequest) Reset() {
 	*x = RegisterPublisherRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1432,7 @@ func (x *RegisterPublisherRequest) String() string {
 func (*RegisterPublisherRequest) ProtoMessage() {}
 
 func (x *RegisterPublisherRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1445,7 @@ func (x *RegisterPublisherRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterPublisherRequest.ProtoReflect.Descriptor instead.
 func (*RegisterPublisherRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RegisterPublisherRequest) GetName() string {
@@ -1388,7 +1466,7 @@ var File_fedstore_v1_membership_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/membership.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\"\x8b\t\n" +
+	"\x1cfedstore/v1/membership.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\"\xcf\t\n" +
 	"\x11MembershipCommand\x12\x1d\n" +
 	"\n" +
 	"actor_site\x18\x01 \x01(\tR\tactorSite\x12E\n" +
@@ -1413,7 +1491,9 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\badd_user\x18\x0e \x01(\v2\x1b.fedstore.v1.AddUserRequestH\x00R\aaddUser\x12Q\n" +
 	"\x11set_user_disabled\x18\x0f \x01(\v2#.fedstore.v1.SetUserDisabledRequestH\x00R\x0fsetUserDisabled\x12D\n" +
 	"\fredeem_token\x18\x10 \x01(\v2\x1f.fedstore.v1.RedeemTokenRequestH\x00R\vredeemToken\x12V\n" +
-	"\x12register_publisher\x18\x11 \x01(\v2%.fedstore.v1.RegisterPublisherRequestH\x00R\x11registerPublisherB\t\n" +
+	"\x12register_publisher\x18\x11 \x01(\v2%.fedstore.v1.RegisterPublisherRequestH\x00R\x11registerPublisher\x12B\n" +
+	"\fsign_in_user\x18\x12 \x01(\v2\x1e.fedstore.v1.SignInUserRequestH\x00R\n" +
+	"signInUserB\t\n" +
 	"\acommand\"\xc2\x01\n" +
 	"\x13SetSiteStateCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12=\n" +
@@ -1489,11 +1569,16 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12'\n" +
-	"\x0ftoken_signature\x18\x03 \x01(\fR\x0etokenSignature\"M\n" +
+	"\x0ftoken_signature\x18\x03 \x01(\fR\x0etokenSignature\"f\n" +
+	"\x11SignInUserRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0eaccount_digest\x18\x02 \x01(\fR\raccountDigest\x12\x16\n" +
+	"\x06create\x18\x03 \x01(\bR\x06create\"M\n" +
 	"\x18RegisterPublisherRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"owner_name\x18\x02 \x01(\tR\townerName2\xd6\t\n" +
+	"owner_name\x18\x02 \x01(\tR\townerName2\x97\n" +
+	"\n" +
 	"\n" +
 	"Membership\x12H\n" +
 	"\fGetDirectory\x12 .fedstore.v1.GetDirectoryRequest\x1a\x16.fedstore.v1.Directory\x12:\n" +
@@ -1516,7 +1601,9 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x0fSetUserDisabled\x12#.fedstore.v1.SetUserDisabledRequest\x1a\x11.fedstore.v1.User\x124\n" +
 	"\tListUsers\x12\x12.fedstore.v1.Empty\x1a\x11.fedstore.v1.User0\x01\x129\n" +
 	"\aGetUser\x12\x1b.fedstore.v1.GetUserRequest\x1a\x11.fedstore.v1.User\x12A\n" +
-	"\vRedeemToken\x12\x1f.fedstore.v1.RedeemTokenRequest\x1a\x11.fedstore.v1.User\x12R\n" +
+	"\vRedeemToken\x12\x1f.fedstore.v1.RedeemTokenRequest\x1a\x11.fedstore.v1.User\x12?\n" +
+	"\n" +
+	"SignInUser\x12\x1e.fedstore.v1.SignInUserRequest\x1a\x11.fedstore.v1.User\x12R\n" +
 	"\x11RegisterPublisher\x12%.fedstore.v1.RegisterPublisherRequest\x1a\x16.fedstore.v1.PublisherB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
 
 var (
@@ -1531,7 +1618,7 @@ func file_fedstore_v1_membership_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_membership_proto_rawDescData
 }
 
-var file_fedstore_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_fedstore_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_fedstore_v1_membership_proto_goTypes = []any{
 	(*MembershipCommand)(nil),        // 0: fedstore.v1.MembershipCommand
 	(*SetSiteStateCommand)(nil),      // 1: fedstore.v1.SetSiteStateCommand
@@ -1551,16 +1638,17 @@ var file_fedstore_v1_membership_proto_goTypes = []any{
 	(*SetUserDisabledRequest)(nil),   // 15: fedstore.v1.SetUserDisabledRequest
 	(*GetUserRequest)(nil),           // 16: fedstore.v1.GetUserRequest
 	(*RedeemTokenRequest)(nil),       // 17: fedstore.v1.RedeemTokenRequest
-	(*RegisterPublisherRequest)(nil), // 18: fedstore.v1.RegisterPublisherRequest
-	(*Directory)(nil),                // 19: fedstore.v1.Directory
-	(SiteState)(0),                   // 20: fedstore.v1.SiteState
-	(*Site)(nil),                     // 21: fedstore.v1.Site
-	(*Empty)(nil),                    // 22: fedstore.v1.Empty
-	(*Publisher)(nil),                // 23: fedstore.v1.Publisher
-	(*User)(nil),                     // 24: fedstore.v1.User
+	(*SignInUserRequest)(nil),        // 18: fedstore.v1.SignInUserRequest
+	(*RegisterPublisherRequest)(nil), // 19: fedstore.v1.RegisterPublisherRequest
+	(*Directory)(nil),                // 20: fedstore.v1.Directory
+	(SiteState)(0),                   // 21: fedstore.v1.SiteState
+	(*Site)(nil),                     // 22: fedstore.v1.Site
+	(*Empty)(nil),                    // 23: fedstore.v1.Empty
+	(*Publisher)(nil),                // 24: fedstore.v1.Publisher
+	(*User)(nil),                     // 25: fedstore.v1.User
 }
 var file_fedstore_v1_membership_proto_depIdxs = []int32{
-	19, // 0: fedstore.v1.MembershipCommand.create_federation:type_name -> fedstore.v1.Directory
+	20, // 0: fedstore.v1.MembershipCommand.create_federation:type_name -> fedstore.v1.Directory
 	6,  // 1: fedstore.v1.MembershipCommand.invite_site:type_name -> fedstore.v1.InviteSiteRequest
 	7,  // 2: fedstore.v1.MembershipCommand.join_site:type_name -> fedstore.v1.JoinSiteRequest
 	9,  // 3: fedstore.v1.MembershipCommand.approve_site:type_name -> fedstore.v1.ApproveSiteRequest
@@ -1575,56 +1663,59 @@ var file_fedstore_v1_membership_proto_depIdxs = []int32{
 	14, // 12: fedstore.v1.MembershipCommand.add_user:type_name -> fedstore.v1.AddUserRequest
 	15, // 13: fedstore.v1.MembershipCommand.set_user_disabled:type_name -> fedstore.v1.SetUserDisabledRequest
 	17, // 14: fedstore.v1.MembershipCommand.redeem_token:type_name -> fedstore.v1.RedeemTokenRequest
-	18, // 15: fedstore.v1.MembershipCommand.register_publisher:type_name -> fedstore.v1.RegisterPublisherRequest
-	20, // 16: fedstore.v1.SetSiteStateCommand.expected_state:type_name -> fedstore.v1.SiteState
-	20, // 17: fedstore.v1.SetSiteStateCommand.state:type_name -> fedstore.v1.SiteState
-	3,  // 18: fedstore.v1.SiteAdmission.token:type_name -> fedstore.v1.TokenRecord
-	21, // 19: fedstore.v1.SiteAdmission.candidate:type_name -> fedstore.v1.Site
-	21, // 20: fedstore.v1.JoinSiteRequest.candidate:type_name -> fedstore.v1.Site
-	4,  // 21: fedstore.v1.JoinSiteResponse.admission:type_name -> fedstore.v1.SiteAdmission
-	19, // 22: fedstore.v1.JoinSiteResponse.directory:type_name -> fedstore.v1.Directory
-	4,  // 23: fedstore.v1.ListAdmissionsResponse.admissions:type_name -> fedstore.v1.SiteAdmission
-	5,  // 24: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
-	22, // 25: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
-	7,  // 26: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
-	22, // 27: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
-	6,  // 28: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
-	9,  // 29: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
-	22, // 30: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
-	11, // 31: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
-	12, // 32: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
-	13, // 33: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
-	11, // 34: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
-	11, // 35: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
-	14, // 36: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
-	15, // 37: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
-	22, // 38: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
-	16, // 39: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
-	17, // 40: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
-	18, // 41: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
-	19, // 42: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
-	23, // 43: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
-	8,  // 44: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
-	19, // 45: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
-	4,  // 46: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
-	4,  // 47: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
-	10, // 48: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
-	19, // 49: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
-	19, // 50: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
-	19, // 51: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
-	19, // 52: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
-	19, // 53: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
-	24, // 54: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
-	24, // 55: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
-	24, // 56: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
-	24, // 57: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
-	24, // 58: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
-	23, // 59: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
-	42, // [42:60] is the sub-list for method output_type
-	24, // [24:42] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	19, // 15: fedstore.v1.MembershipCommand.register_publisher:type_name -> fedstore.v1.RegisterPublisherRequest
+	18, // 16: fedstore.v1.MembershipCommand.sign_in_user:type_name -> fedstore.v1.SignInUserRequest
+	21, // 17: fedstore.v1.SetSiteStateCommand.expected_state:type_name -> fedstore.v1.SiteState
+	21, // 18: fedstore.v1.SetSiteStateCommand.state:type_name -> fedstore.v1.SiteState
+	3,  // 19: fedstore.v1.SiteAdmission.token:type_name -> fedstore.v1.TokenRecord
+	22, // 20: fedstore.v1.SiteAdmission.candidate:type_name -> fedstore.v1.Site
+	22, // 21: fedstore.v1.JoinSiteRequest.candidate:type_name -> fedstore.v1.Site
+	4,  // 22: fedstore.v1.JoinSiteResponse.admission:type_name -> fedstore.v1.SiteAdmission
+	20, // 23: fedstore.v1.JoinSiteResponse.directory:type_name -> fedstore.v1.Directory
+	4,  // 24: fedstore.v1.ListAdmissionsResponse.admissions:type_name -> fedstore.v1.SiteAdmission
+	5,  // 25: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
+	23, // 26: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
+	7,  // 27: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
+	23, // 28: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
+	6,  // 29: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
+	9,  // 30: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
+	23, // 31: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
+	11, // 32: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
+	12, // 33: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
+	13, // 34: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
+	11, // 35: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
+	11, // 36: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
+	14, // 37: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
+	15, // 38: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
+	23, // 39: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
+	16, // 40: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
+	17, // 41: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
+	18, // 42: fedstore.v1.Membership.SignInUser:input_type -> fedstore.v1.SignInUserRequest
+	19, // 43: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
+	20, // 44: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
+	24, // 45: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
+	8,  // 46: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
+	20, // 47: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
+	4,  // 48: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
+	4,  // 49: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
+	10, // 50: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
+	20, // 51: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
+	20, // 52: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
+	20, // 53: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
+	20, // 54: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
+	20, // 55: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
+	25, // 56: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
+	25, // 57: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
+	25, // 58: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
+	25, // 59: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
+	25, // 60: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
+	25, // 61: fedstore.v1.Membership.SignInUser:output_type -> fedstore.v1.User
+	24, // 62: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
+	44, // [44:63] is the sub-list for method output_type
+	25, // [25:44] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_membership_proto_init() }
@@ -1651,6 +1742,7 @@ func file_fedstore_v1_membership_proto_init() {
 		(*MembershipCommand_SetUserDisabled)(nil),
 		(*MembershipCommand_RedeemToken)(nil),
 		(*MembershipCommand_RegisterPublisher)(nil),
+		(*MembershipCommand_SignInUser)(nil),
 	}
 	file_fedstore_v1_membership_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
@@ -1659,7 +1751,7 @@ func file_fedstore_v1_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_membership_proto_rawDesc), len(file_fedstore_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

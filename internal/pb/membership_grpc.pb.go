@@ -36,6 +36,7 @@ const (
 	Membership_ListUsers_FullMethodName         = "/fedstore.v1.Membership/ListUsers"
 	Membership_GetUser_FullMethodName           = "/fedstore.v1.Membership/GetUser"
 	Membership_RedeemToken_FullMethodName       = "/fedstore.v1.Membership/RedeemToken"
+	Membership_SignInUser_FullMethodName        = "/fedstore.v1.Membership/SignInUser"
 	Membership_RegisterPublisher_FullMethodName = "/fedstore.v1.Membership/RegisterPublisher"
 )
 
@@ -72,6 +73,7 @@ type MembershipClient interface {
 	// For the site's own gateways; GetUser also for its administrators. All are linearizable.
 	GetUser(ctx context.Context, in *GetUserRequest, opts ...grpc.CallOption) (*User, error)
 	RedeemToken(ctx context.Context, in *RedeemTokenRequest, opts ...grpc.CallOption) (*User, error)
+	SignInUser(ctx context.Context, in *SignInUserRequest, opts ...grpc.CallOption) (*User, error)
 	RegisterPublisher(ctx context.Context, in *RegisterPublisherRequest, opts ...grpc.CallOption) (*Publisher, error)
 }
 
@@ -262,6 +264,16 @@ func (c *membershipClient) RedeemToken(ctx context.Context, in *RedeemTokenReque
 	return out, nil
 }
 
+func (c *membershipClient) SignInUser(ctx context.Context, in *SignInUserRequest, opts ...grpc.CallOption) (*User, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(User)
+	err := c.cc.Invoke(ctx, Membership_SignInUser_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *membershipClient) RegisterPublisher(ctx context.Context, in *RegisterPublisherRequest, opts ...grpc.CallOption) (*Publisher, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Publisher)
@@ -305,6 +317,7 @@ type MembershipServer interface {
 	// For the site's own gateways; GetUser also for its administrators. All are linearizable.
 	GetUser(context.Context, *GetUserRequest) (*User, error)
 	RedeemToken(context.Context, *RedeemTokenRequest) (*User, error)
+	SignInUser(context.Context, *SignInUserRequest) (*User, error)
 	RegisterPublisher(context.Context, *RegisterPublisherRequest) (*Publisher, error)
 	mustEmbedUnimplementedMembershipServer()
 }
@@ -366,6 +379,9 @@ func (UnimplementedMembershipServer) GetUser(context.Context, *GetUserRequest) (
 }
 func (UnimplementedMembershipServer) RedeemToken(context.Context, *RedeemTokenRequest) (*User, error) {
 	return nil, status.Error(codes.Unimplemented, "method RedeemToken not implemented")
+}
+func (UnimplementedMembershipServer) SignInUser(context.Context, *SignInUserRequest) (*User, error) {
+	return nil, status.Error(codes.Unimplemented, "method SignInUser not implemented")
 }
 func (UnimplementedMembershipServer) RegisterPublisher(context.Context, *RegisterPublisherRequest) (*Publisher, error) {
 	return nil, status.Error(codes.Unimplemented, "method RegisterPublisher not implemented")
@@ -690,6 +706,24 @@ func _Membership_RedeemToken_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Membership_SignInUser_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SignInUserRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).SignInUser(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_SignInUser_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).SignInUser(ctx, req.(*SignInUserRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Membership_RegisterPublisher_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RegisterPublisherRequest)
 	if err := dec(in); err != nil {
@@ -778,6 +812,10 @@ var Membership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RedeemToken",
 			Handler:    _Membership_RedeemToken_Handler,
+		},
+		{
+			MethodName: "SignInUser",
+			Handler:    _Membership_SignInUser_Handler,
 		},
 		{
 			MethodName: "RegisterPublisher",

@@ -138,6 +138,8 @@ func (t *transaction) execute(command *pb.MembershipCommand) (_ proto.Message, e
 		return t.setUserDisabled(command.SetUserDisabled)
 	case *pb.MembershipCommand_RedeemToken:
 		return t.redeemToken(command.RedeemToken)
+	case *pb.MembershipCommand_SignInUser:
+		return t.signInUser(command.SignInUser)
 	case *pb.MembershipCommand_RegisterPublisher:
 		return t.registerPublisher(command.RegisterPublisher)
 	default:

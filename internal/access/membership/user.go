@@ -2,6 +2,7 @@ package membership
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"strings"
 
@@ -85,12 +86,16 @@ func (t *transaction) saveUser(name string, user *pb.User) (*pb.User, error) {
 	return user, kv.SetMessage(t, getMemberKey(userPrefix, t.actorSite, name), user)
 }
 
-func (t *transaction) addUser(request *pb.AddUserRequest) (*pb.User, error) {
-	if err := identity.ValidateName("user", request.Name); err != nil {
-		return nil, err
+func validateUserName(name string) error {
+	if name == AdminName {
+		return errcode.New(errcode.Invalid, "user name %q is reserved for the site's administrator", AdminName)
 	}
-	if request.Name == AdminName {
-		return nil, errcode.New(errcode.Invalid, "user name %q is reserved for the site's administrator", AdminName)
+	return identity.ValidateName("user", name)
+}
+
+func (t *transaction) addUser(request *pb.AddUserRequest) (*pb.User, error) {
+	if err := validateUserName(request.Name); err != nil {
+		return nil, err
 	}
 	token, err := t.newTokenRecord(request.TokenPublicKey, request.LifetimeNs)
 	if err != nil {
@@ -122,6 +127,7 @@ func (t *transaction) setUserDisabled(request *pb.SetUserDisabledRequest) (*pb.U
 		return nil, errcode.New(errcode.Conflict, "user %s was disabled again after this request was made", user.Address)
 	}
 	if user.Disabled = request.Disabled; user.Disabled {
+		user.AccountDigest = nil
 		if err := t.Delete(getMemberKey(userTokenPrefix, t.actorSite, request.Name)); err != nil {
 			return nil, err
 		}
@@ -143,6 +149,34 @@ func (t *transaction) redeemToken(request *pb.RedeemTokenRequest) (*pb.User, err
 		return nil, err
 	}
 	return user, kv.SetMessage(t, getMemberKey(userTokenPrefix, t.actorSite, request.Name), token)
+}
+
+// signInUser binds a user to the provider's account at the first sign-in, so that an account that
+// later takes over the name does not take over the user's data.
+func (t *transaction) signInUser(request *pb.SignInUserRequest) (*pb.User, error) {
+	if err := validateUserName(request.Name); err != nil {
+		return nil, err
+	}
+	if len(request.AccountDigest) != sha256.Size {
+		return nil, errcode.New(errcode.Invalid, "account digest has %d bytes, expected %d", len(request.AccountDigest), sha256.Size)
+	}
+	user, err := t.getEnabledUser(request.Name)
+	if errcode.Get(err) == errcode.NotFound {
+		if !request.Create {
+			return nil, errcode.New(errcode.Denied, "%w; ask the site's administrator to run 'fedstore user add %s'", err, request.Name)
+		}
+		user, err = &pb.User{Address: request.Name + "@" + t.actorSite}, nil
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case len(user.AccountDigest) == 0:
+		user.AccountDigest = request.AccountDigest
+		return t.saveUser(request.Name, user)
+	case !bytes.Equal(user.AccountDigest, request.AccountDigest):
+		return nil, errcode.New(errcode.Denied, "user %s belongs to another account at the identity provider; the site's administrator can unbind it by disabling and enabling the user", user.Address)
+	}
+	return user, nil
 }
 
 // registerPublisher assigns shards in rotation. An owner may enrol the same name again, which

@@ -83,14 +83,13 @@ func newInviteCommand(environment *command.Environment) *cobra.Command {
 
 func newJoinCommand(environment *command.Environment) *cobra.Command {
 	var flags siteFlags
-	var tokenFile string
 	subcommand := &cobra.Command{
 		Use:   "join",
 		Short: "Ask to join a federation with an invitation",
 		Long:  "Ask to join a federation with an invitation. It labels the disks, writes the configuration of the site's core,\ngateway and store, and creates the administrator's profile in --profile. The nodes can be started at once; they\nwait until enough sites have approved the request.",
 		Args:  cobra.NoArgs,
 		RunE: func(subcommand *cobra.Command, _ []string) error {
-			token, err := readToken(subcommand, tokenFile, enrollment.SiteToken)
+			token, err := readToken(subcommand, "token-file", enrollment.SiteToken)
 			if err != nil {
 				return err
 			}
@@ -110,7 +109,7 @@ func newJoinCommand(environment *command.Environment) *cobra.Command {
 		},
 	}
 	flags.register(subcommand)
-	subcommand.Flags().StringVar(&tokenFile, "token-file", "", "file with the output of 'fedstore site invite', or - for standard input")
+	subcommand.Flags().String("token-file", "", "file with the output of 'fedstore site invite', or - for standard input")
 	markRequired(subcommand, "token-file")
 	return subcommand
 }

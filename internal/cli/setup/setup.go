@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/fedstore/fedstore/internal/access/membership"
 	"github.com/fedstore/fedstore/internal/cli/command"
@@ -23,12 +25,12 @@ import (
 // maxTokenFileSize bounds what is read from a token file, in bytes. A token has about 600.
 const maxTokenFileSize = 64 << 10
 
-// AddCommands adds init, site, user, login, agent and serve to root.
+// AddCommands adds init, site, user, login, agent, serve and version to root.
 func AddCommands(root *cobra.Command, environment *command.Environment) {
-	root.AddCommand(newInitCommand(environment), newLoginCommand(environment), newServeCommand(environment))
+	root.AddCommand(newInitCommand(environment), newLoginCommand(environment), newServeCommand(environment), newVersionCommand(environment))
 	command.GetGroup(root, "site", "Admit and manage sites").AddCommand(
 		newInviteCommand(environment), newJoinCommand(environment), newRequestsCommand(environment), newApproveCommand(environment),
-		newSiteSetCommand(environment), newAwayCommand(environment), newResumeCommand(environment), newDeclareLostCommand(environment), newCreateAdminCommand(environment))
+		newSiteSetCommand(environment), newAwayCommand(environment), newResumeCommand(environment), newDeclareLostCommand(environment), newCreateAdminCommand(environment), newExportCommand(environment))
 	command.GetGroup(root, "user", "Manage the users of your site").AddCommand(
 		newUserAddCommand(environment), newUserListCommand(environment), newUserDisableCommand(environment), newUserEnableCommand(environment))
 	command.GetGroup(root, "agent", "Set up the agents that publish your files").AddCommand(
@@ -117,28 +119,31 @@ func printToken(environment *command.Environment, token *enrollment.Token, lifet
 	return environment.PrintResult(output, text)
 }
 
-// readToken reads a token, or its JSON form, from the file at path or from standard input for "-".
-func readToken(subcommand *cobra.Command, path string, kind enrollment.TokenKind) (*enrollment.Token, error) {
+// readToken reads a token, or its JSON form, from the file that a flag names, or from standard
+// input for "-".
+func readToken(subcommand *cobra.Command, flagName string, kind enrollment.TokenKind) (*enrollment.Token, error) {
+	path := subcommand.Flag(flagName).Value.String()
 	source := subcommand.InOrStdin()
 	if path != "-" {
 		file, err := os.Open(path)
 		if err != nil {
-			return nil, errcode.New(errcode.Invalid, "--token-file: %w", err)
+			return nil, errcode.New(errcode.Invalid, "--%s: %w", flagName, err)
 		}
 		defer file.Close()
 		source = file
 	}
-	data, err := io.ReadAll(io.LimitReader(source, maxTokenFileSize))
+	// Redirection in Windows PowerShell writes UTF-16.
+	data, err := io.ReadAll(transform.NewReader(io.LimitReader(source, maxTokenFileSize), unicode.BOMOverride(transform.Nop)))
 	if err != nil {
-		return nil, errcode.New(errcode.Invalid, "--token-file: %w", err)
+		return nil, errcode.New(errcode.Invalid, "--%s: %w", flagName, err)
 	}
-	var output tokenOutput
+	var output struct{ Token string }
 	if json.Unmarshal(data, &output) != nil {
 		output.Token = string(data)
 	}
 	token, err := enrollment.ParseToken(kind, output.Token)
 	if err != nil {
-		return nil, fmt.Errorf("--token-file %q: %w", path, err)
+		return nil, fmt.Errorf("--%s %q: %w", flagName, path, err)
 	}
 	return token, nil
 }

@@ -2,11 +2,8 @@ package setup
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"io"
-	"os"
 	"strings"
 	"time"
 
@@ -18,11 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/profile"
-	"github.com/fedstore/fedstore/internal/statedir"
 )
-
-// pendingKeyFile holds the key of a login that has not completed.
-const pendingKeyFile = "pending-key"
 
 // parseUserName accepts NAME, or NAME@SITE for the administrator's own site.
 func parseUserName(admin *profile.Profile, text string) (string, error) {
@@ -118,64 +111,4 @@ func newUserStateCommand(environment *command.Environment, usage, summary string
 			return printUser(environment, user)
 		}),
 	}
-}
-
-func newLoginCommand(environment *command.Environment) *cobra.Command {
-	var proxy proxyFlags
-	var tokenFile string
-	subcommand := &cobra.Command{
-		Use:   "login",
-		Short: "Create your profile with a token from your site's administrator",
-		Args:  cobra.NoArgs,
-		RunE: func(subcommand *cobra.Command, _ []string) error {
-			if err := requireNewProfile(environment); err != nil {
-				return err
-			}
-			token, err := readToken(subcommand, tokenFile, enrollment.UserToken)
-			if err != nil {
-				return err
-			}
-			ctx, cancel := environment.WithTimeout(subcommand.Context())
-			defer cancel()
-			directory := profile.ResolveDirectory(environment.ProfileDirectory)
-			user, err := createUserProfile(ctx, directory, token, proxy)
-			if err != nil {
-				return err
-			}
-			return environment.PrintResult(map[string]string{"user": user.GetAddress(), "profile": directory},
-				fmt.Sprintf("Logged in as %s. The profile is in %s.", user.GetAddress(), command.EscapeText(directory)))
-		},
-	}
-	proxy.register(subcommand)
-	subcommand.Flags().StringVar(&tokenFile, "token-file", "", "file with the output of 'fedstore user add', or - for standard input")
-	markRequired(subcommand, "token-file")
-	return subcommand
-}
-
-// createUserProfile saves the key before it uses the token, so that an interrupted login can be
-// repeated with the same token.
-func createUserProfile(ctx context.Context, directory string, token *enrollment.Token, flags proxyFlags) (user identity.Principal, _ error) {
-	proxy, err := flags.parse()
-	if err != nil {
-		return user, err
-	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return user, fmt.Errorf("create profile: %w", err)
-	}
-	state := statedir.New(directory)
-	seed, err := state.Read(pendingKeyFile)
-	if err != nil || len(seed) != ed25519.SeedSize {
-		seed = identity.NewKey().Seed()
-		if err := state.Write(pendingKeyFile, seed); err != nil {
-			return user, err
-		}
-	}
-	credentials, federation, err := enrollment.EnrollUser(ctx, token, ed25519.NewKeyFromSeed(seed), proxy)
-	if err != nil {
-		return user, err
-	}
-	if err := profile.Create(directory, flags.getSettings(), credentials, federation); err != nil {
-		return user, err
-	}
-	return credentials.GetPrincipal(), state.Remove(pendingKeyFile)
 }

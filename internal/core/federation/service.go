@@ -284,6 +284,10 @@ func (s *service) RedeemToken(ctx context.Context, request *pb.RedeemTokenReques
 	return proposeAs(ctx, s, identity.RoleGateway, &pb.MembershipCommand{Command: &pb.MembershipCommand_RedeemToken{RedeemToken: request}}, &pb.User{})
 }
 
+func (s *service) SignInUser(ctx context.Context, request *pb.SignInUserRequest) (*pb.User, error) {
+	return proposeAs(ctx, s, identity.RoleGateway, &pb.MembershipCommand{Command: &pb.MembershipCommand_SignInUser{SignInUser: request}}, &pb.User{})
+}
+
 func (s *service) RegisterPublisher(ctx context.Context, request *pb.RegisterPublisherRequest) (*pb.Publisher, error) {
 	return proposeAs(ctx, s, identity.RoleGateway, &pb.MembershipCommand{Command: &pb.MembershipCommand_RegisterPublisher{RegisterPublisher: request}}, &pb.Publisher{})
 }

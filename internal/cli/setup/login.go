@@ -1,0 +1,115 @@
+package setup
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/enrollment"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/profile"
+	"github.com/fedstore/fedstore/internal/statedir"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+// pendingKeyFile holds the key of a login that has not completed.
+const pendingKeyFile = "pending-key"
+
+func newLoginCommand(environment *command.Environment) *cobra.Command {
+	var proxy proxyFlags
+	subcommand := &cobra.Command{
+		Use:   "login",
+		Short: "Create your profile, with a token or through your site's identity provider",
+		Args:  cobra.NoArgs,
+		RunE: func(subcommand *cobra.Command, _ []string) error {
+			if err := requireNewProfile(environment); err != nil {
+				return err
+			}
+			flagName, kind := "token-file", enrollment.UserToken
+			if subcommand.Flags().Changed("site-file") {
+				flagName, kind = "site-file", enrollment.SiteFile
+			}
+			token, err := readToken(subcommand, flagName, kind)
+			if err != nil {
+				return err
+			}
+			directory := profile.ResolveDirectory(environment.ProfileDirectory)
+			user, err := createUserProfile(subcommand.Context(), environment, directory, token, proxy)
+			if err != nil {
+				return err
+			}
+			return environment.PrintResult(map[string]string{"user": user.GetAddress(), "profile": directory},
+				fmt.Sprintf("Logged in as %s. The profile is in %s.", user.GetAddress(), command.EscapeText(directory)))
+		},
+	}
+	proxy.register(subcommand)
+	subcommand.Flags().String("token-file", "", "file with the output of 'fedstore user add', or - for standard input")
+	subcommand.Flags().String("site-file", "", "file with the output of 'fedstore site export', to sign in with OpenID Connect")
+	subcommand.MarkFlagsOneRequired("token-file", "site-file")
+	subcommand.MarkFlagsMutuallyExclusive("token-file", "site-file")
+	return subcommand
+}
+
+// createUserProfile saves the key before it uses the token, so that an interrupted login can be
+// repeated with the same token.
+func createUserProfile(ctx context.Context, environment *command.Environment, directory string, token *enrollment.Token, flags proxyFlags) (user identity.Principal, _ error) {
+	proxy, err := flags.parse()
+	if err != nil {
+		return user, err
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return user, fmt.Errorf("create profile: %w", err)
+	}
+	state := statedir.New(directory)
+	seed, err := state.Read(pendingKeyFile)
+	if err != nil || len(seed) != ed25519.SeedSize {
+		seed = identity.NewKey().Seed()
+		if err := state.Write(pendingKeyFile, seed); err != nil {
+			return user, err
+		}
+	}
+	credentials, federation, err := certifyUserKey(ctx, environment, token, ed25519.NewKeyFromSeed(seed), proxy)
+	if err != nil {
+		return user, err
+	}
+	if err := profile.Create(directory, flags.getSettings(), credentials, federation); err != nil {
+		return user, err
+	}
+	return credentials.GetPrincipal(), state.Remove(pendingKeyFile)
+}
+
+func certifyUserKey(ctx context.Context, environment *command.Environment, token *enrollment.Token, key ed25519.PrivateKey, proxy transport.Proxy) (*identity.Credentials, *pb.Directory, error) {
+	if token.Kind == enrollment.SiteFile {
+		return enrollment.SignIn(ctx, token, key, proxy, environment.Timeout, func(prompt *pb.SignInPrompt) {
+			environment.PrintMessage("To sign in, open %s and enter or confirm the code %s", prompt.VerificationUrl, prompt.UserCode)
+		})
+	}
+	ctx, cancel := environment.WithTimeout(ctx)
+	defer cancel()
+	return enrollment.EnrollUser(ctx, token, key, proxy)
+}
+
+func newExportCommand(environment *command.Environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "export",
+		Short: "Print your site's public file for 'fedstore login --site-file'",
+		Long:  "Print your site's public file for 'fedstore login --site-file'. It holds the site's addresses and the certificate\nof its authority, and no secret.",
+		Args:  cobra.NoArgs,
+		RunE: runWithProfile(environment, func(ctx context.Context, member *profile.Profile, _ []string) error {
+			siteFile, err := newToken(ctx, member, enrollment.SiteFile, member.Principal.Site)
+			if err != nil {
+				return err
+			}
+			text, err := siteFile.Encode()
+			if err != nil {
+				return err
+			}
+			return environment.PrintResult(map[string]string{"token": text}, text)
+		}),
+	}
+}

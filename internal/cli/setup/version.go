@@ -1,0 +1,22 @@
+package setup
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/version"
+)
+
+func newVersionCommand(environment *command.Environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version of this build",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			build := version.GetBuild()
+			return environment.PrintResult(build, fmt.Sprintf("fedstore %s, built with %s for %s", build.Version, build.GoVersion, build.Platform))
+		},
+	}
+}

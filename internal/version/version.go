@@ -1,0 +1,32 @@
+// Package version identifies the running build.
+package version
+
+import (
+	"cmp"
+	"runtime"
+	"runtime/debug"
+)
+
+// Build is what the Go toolchain recorded in the binary.
+type Build struct {
+	// Version is the module's tag or pseudo-version, or "(devel)".
+	Version string `json:"version"`
+	// Commit is empty for a build outside a git checkout.
+	Commit    string `json:"commit"`
+	GoVersion string `json:"go_version"`
+	Platform  string `json:"platform"`
+}
+
+// GetBuild returns the running build.
+func GetBuild() Build {
+	build := Build{Version: "(devel)", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+	if info, found := debug.ReadBuildInfo(); found {
+		build.Version = cmp.Or(info.Main.Version, build.Version)
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				build.Commit = setting.Value
+			}
+		}
+	}
+	return build
+}
