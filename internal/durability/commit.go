@@ -41,7 +41,7 @@ func (t *transaction) commitStripe(caller sessionCaller, command *pb.CommitStrip
 		if position < 0 {
 			return errcode.New(errcode.Invalid, "group %d of stripe %d has no acknowledgement", groupIndex, stripe.Id)
 		}
-		if !t.isAcknowledged(stripe.Id, group, command.Acknowledgements[position]) {
+		if !t.isWorking(group) || !isAcknowledged(stripe.Id, group, command.Acknowledgements[position]) {
 			t.result.StaleGroupIndexes = append(t.result.StaleGroupIndexes, uint32(groupIndex))
 		}
 	}
@@ -89,12 +89,15 @@ func setFragmentHashes(stripe *pb.Stripe, hashes [][]byte) error {
 	return nil
 }
 
-// isAcknowledged reports whether acknowledgement has the generation, disks and hashes of group, and
-// none of its site, store and disks is known to be down.
-func (t *transaction) isAcknowledged(stripeID uint64, group *pb.Group, acknowledgement *pb.GroupAcknowledgement) bool {
+// isWorking reports whether none of the site, store and disks of group is known to be down.
+func (t *transaction) isWorking(group *pb.Group) bool {
 	store := t.table.GetStore(group.Site, group.Store)
+	return placement.IsStoreOnline(t.table.GetSite(group.Site), store) && placement.CountFailedDisks(store, group) == 0
+}
+
+// isAcknowledged reports whether acknowledgement has the generation, disks and hashes of group.
+func isAcknowledged(stripeID uint64, group *pb.Group, acknowledgement *pb.GroupAcknowledgement) bool {
 	return acknowledgement.GetStripeId() == stripeID && acknowledgement.GetGeneration() == group.Generation &&
-		placement.IsStoreOnline(t.table.GetSite(group.Site), store) && placement.CountFailedDisks(store, group) == 0 &&
 		slices.EqualFunc(group.Fragments, acknowledgement.GetFragments(), func(expected, actual *pb.Fragment) bool {
 			return expected.DiskId == actual.DiskId && bytes.Equal(expected.Hash, actual.Hash)
 		})

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/content"
+	"github.com/fedstore/fedstore/internal/erasure"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/kv"
 	"github.com/fedstore/fedstore/internal/pb"
@@ -99,7 +101,7 @@ func lacksSupplier(stripe *pb.Stripe, pending *pb.GroupPlacement) bool {
 
 // finishRepairs commits each pending group that has a current acknowledgement with the manifest's
 // hashes, and aborts the others that the command names.
-func (t *transaction) finishRepairs(command *pb.FinishRepairsRequest) error {
+func (t *transaction) finishRepairs(command *pb.FinishRepairsCommand) error {
 	if err := checkRepairBatchSize(len(command.Outcomes)); err != nil {
 		return err
 	}
@@ -116,7 +118,7 @@ func (t *transaction) finishRepairs(command *pb.FinishRepairsRequest) error {
 	return nil
 }
 
-func (t *transaction) finishStripeRepairs(outcomes []*pb.RepairOutcome) error {
+func (t *transaction) finishStripeRepairs(outcomes []*pb.RepairResult) error {
 	stripe, fragmentBytes, err := t.loadCommittedStripe(outcomes[0].StripeId)
 	if stripe == nil || err != nil {
 		return err
@@ -127,7 +129,7 @@ func (t *transaction) finishStripeRepairs(outcomes []*pb.RepairOutcome) error {
 		if pending == nil || pending.LogIndex != outcome.LogIndex {
 			continue
 		}
-		isRepaired, err := t.isRepaired(stripe, pending, outcome.Acknowledgement)
+		isRepaired, err := t.isRepaired(stripe, pending, outcome.AcknowledgementDigest)
 		if isRepaired {
 			err = t.commitRepair(stripe, pending, fragmentBytes)
 		} else if err == nil {
@@ -150,19 +152,26 @@ func (t *transaction) finishStripeRepairs(outcomes []*pb.RepairOutcome) error {
 	return t.saveStripe(stripe)
 }
 
-func (t *transaction) isRepaired(stripe *pb.Stripe, pending *pb.GroupPlacement, acknowledgement *pb.GroupAcknowledgement) (bool, error) {
-	if acknowledgement == nil || acknowledgement.GroupIndex != pending.GroupIndex {
+// DigestAcknowledgement returns the hash of what a store signed. The log carries it to every site in
+// place of the acknowledgement, at a twelfth of the size.
+func DigestAcknowledgement(acknowledgement *pb.GroupAcknowledgement) []byte {
+	digest := content.Sum(erasure.EncodeAcknowledgement(acknowledgement))
+	return digest[:]
+}
+
+func (t *transaction) isRepaired(stripe *pb.Stripe, pending *pb.GroupPlacement, digest []byte) (bool, error) {
+	if len(digest) == 0 {
 		return false, nil
 	}
 	current := stripe.Groups[pending.GroupIndex]
 	if _, err := LoadHashes(t.tx, stripe, current); err != nil {
 		return false, err
 	}
-	expected := newPlacement(pending.Group, pending.Group.Generation)
-	for i, fragment := range expected.Fragments {
-		fragment.Hash = current.Fragments[i].Hash
+	expected := &pb.GroupAcknowledgement{StripeId: stripe.Id, GroupIndex: pending.GroupIndex, Generation: pending.Group.Generation}
+	for i, fragment := range pending.Group.Fragments {
+		expected.Fragments = append(expected.Fragments, &pb.Fragment{DiskId: fragment.DiskId, Hash: current.Fragments[i].Hash})
 	}
-	return t.isAcknowledged(stripe.Id, expected, acknowledgement) && placement.Validate(stripe, t.table) == nil, nil
+	return bytes.Equal(digest, DigestAcknowledgement(expected)) && t.isWorking(pending.Group) && placement.Validate(stripe, t.table) == nil, nil
 }
 
 // commitRepair replaces a group with pending, and retires the fragments that it supersedes.

@@ -1340,6 +1340,121 @@ func (x *ReserveRepairsCommand) GetProposals() []*RepairProposal {
 	return nil
 }
 
+// RepairResult is a RepairOutcome whose signature the proposer has verified.
+type RepairResult struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	StripeId   uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
+	GroupIndex uint32                 `protobuf:"varint,2,opt,name=group_index,json=groupIndex,proto3" json:"group_index,omitempty"`
+	LogIndex   uint64                 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// Output of durability.DigestAcknowledgement; empty if the repair failed.
+	AcknowledgementDigest []byte `protobuf:"bytes,4,opt,name=acknowledgement_digest,json=acknowledgementDigest,proto3" json:"acknowledgement_digest,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *RepairResult) Reset() {
+	*x = RepairResult{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairResult) ProtoMessage() {}
+
+func (x *RepairResult) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairResult.ProtoReflect.Descriptor instead.
+func (*RepairResult) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RepairResult) GetStripeId() uint64 {
+	if x != nil {
+		return x.StripeId
+	}
+	return 0
+}
+
+func (x *RepairResult) GetGroupIndex() uint32 {
+	if x != nil {
+		return x.GroupIndex
+	}
+	return 0
+}
+
+func (x *RepairResult) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *RepairResult) GetAcknowledgementDigest() []byte {
+	if x != nil {
+		return x.AcknowledgementDigest
+	}
+	return nil
+}
+
+type FinishRepairsCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of one stripe are adjacent.
+	Outcomes      []*RepairResult `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishRepairsCommand) Reset() {
+	*x = FinishRepairsCommand{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRepairsCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRepairsCommand) ProtoMessage() {}
+
+func (x *FinishRepairsCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRepairsCommand.ProtoReflect.Descriptor instead.
+func (*FinishRepairsCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FinishRepairsCommand) GetOutcomes() []*RepairResult {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
 type ReportDamageCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -1351,7 +1466,7 @@ type ReportDamageCommand struct {
 
 func (x *ReportDamageCommand) Reset() {
 	*x = ReportDamageCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1478,7 @@ func (x *ReportDamageCommand) String() string {
 func (*ReportDamageCommand) ProtoMessage() {}
 
 func (x *ReportDamageCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1491,7 @@ func (x *ReportDamageCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageCommand.ProtoReflect.Descriptor instead.
 func (*ReportDamageCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReportDamageCommand) GetSite() string {
@@ -1411,7 +1526,7 @@ type ChangeDiskCommand struct {
 
 func (x *ChangeDiskCommand) Reset() {
 	*x = ChangeDiskCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1538,7 @@ func (x *ChangeDiskCommand) String() string {
 func (*ChangeDiskCommand) ProtoMessage() {}
 
 func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1551,7 @@ func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDiskCommand.ProtoReflect.Descriptor instead.
 func (*ChangeDiskCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeDiskCommand) GetSite() string {
@@ -1472,7 +1587,7 @@ type UpdateCopiesCommand struct {
 
 func (x *UpdateCopiesCommand) Reset() {
 	*x = UpdateCopiesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1599,7 @@ func (x *UpdateCopiesCommand) String() string {
 func (*UpdateCopiesCommand) ProtoMessage() {}
 
 func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1612,7 @@ func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopiesCommand.ProtoReflect.Descriptor instead.
 func (*UpdateCopiesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdateCopiesCommand) GetAction() CopyAction {
@@ -1551,7 +1666,7 @@ type DurabilityCommand struct {
 
 func (x *DurabilityCommand) Reset() {
 	*x = DurabilityCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1678,7 @@ func (x *DurabilityCommand) String() string {
 func (*DurabilityCommand) ProtoMessage() {}
 
 func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1691,7 @@ func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityCommand.ProtoReflect.Descriptor instead.
 func (*DurabilityCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DurabilityCommand) GetFormatVersion() uint32 {
@@ -1697,7 +1812,7 @@ func (x *DurabilityCommand) GetReserveRepairs() *ReserveRepairsCommand {
 	return nil
 }
 
-func (x *DurabilityCommand) GetFinishRepairs() *FinishRepairsRequest {
+func (x *DurabilityCommand) GetFinishRepairs() *FinishRepairsCommand {
 	if x != nil {
 		if x, ok := x.Command.(*DurabilityCommand_FinishRepairs); ok {
 			return x.FinishRepairs
@@ -1778,8 +1893,7 @@ type DurabilityCommand_ReserveRepairs struct {
 }
 
 type DurabilityCommand_FinishRepairs struct {
-	// The proposer has verified and removed the signatures.
-	FinishRepairs *FinishRepairsRequest `protobuf:"bytes,14,opt,name=finish_repairs,json=finishRepairs,proto3,oneof"`
+	FinishRepairs *FinishRepairsCommand `protobuf:"bytes,14,opt,name=finish_repairs,json=finishRepairs,proto3,oneof"`
 }
 
 type DurabilityCommand_ReportDamage struct {
@@ -1840,7 +1954,7 @@ type DurabilityResult struct {
 
 func (x *DurabilityResult) Reset() {
 	*x = DurabilityResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1966,7 @@ func (x *DurabilityResult) String() string {
 func (*DurabilityResult) ProtoMessage() {}
 
 func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1979,7 @@ func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityResult.ProtoReflect.Descriptor instead.
 func (*DurabilityResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DurabilityResult) GetStripes() []*Stripe {
@@ -2012,7 +2126,15 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"placements\x18\x02 \x03(\v2\x1b.fedstore.v1.GroupPlacementR\n" +
 	"placements\"R\n" +
 	"\x15ReserveRepairsCommand\x129\n" +
-	"\tproposals\x18\x01 \x03(\v2\x1b.fedstore.v1.RepairProposalR\tproposals\"r\n" +
+	"\tproposals\x18\x01 \x03(\v2\x1b.fedstore.v1.RepairProposalR\tproposals\"\xa0\x01\n" +
+	"\fRepairResult\x12\x1b\n" +
+	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
+	"\vgroup_index\x18\x02 \x01(\rR\n" +
+	"groupIndex\x12\x1b\n" +
+	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x125\n" +
+	"\x16acknowledgement_digest\x18\x04 \x01(\fR\x15acknowledgementDigest\"M\n" +
+	"\x14FinishRepairsCommand\x125\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x19.fedstore.v1.RepairResultR\boutcomes\"r\n" +
 	"\x13ReportDamageCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\tR\x05store\x121\n" +
@@ -2043,7 +2165,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\vend_session\x18\f \x01(\v2\x1e.fedstore.v1.EndSessionCommandH\x00R\n" +
 	"endSession\x12M\n" +
 	"\x0freserve_repairs\x18\r \x01(\v2\".fedstore.v1.ReserveRepairsCommandH\x00R\x0ereserveRepairs\x12J\n" +
-	"\x0efinish_repairs\x18\x0e \x01(\v2!.fedstore.v1.FinishRepairsRequestH\x00R\rfinishRepairs\x12G\n" +
+	"\x0efinish_repairs\x18\x0e \x01(\v2!.fedstore.v1.FinishRepairsCommandH\x00R\rfinishRepairs\x12G\n" +
 	"\rreport_damage\x18\x0f \x01(\v2 .fedstore.v1.ReportDamageCommandH\x00R\freportDamage\x12A\n" +
 	"\vchange_disk\x18\x10 \x01(\v2\x1e.fedstore.v1.ChangeDiskCommandH\x00R\n" +
 	"changeDisk\x12G\n" +
@@ -2082,7 +2204,7 @@ func file_fedstore_v1_durability_state_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(DiskAction)(0),                 // 0: fedstore.v1.DiskAction
 	(CopyAction)(0),                 // 1: fedstore.v1.CopyAction
@@ -2103,60 +2225,62 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*EndSessionCommand)(nil),       // 16: fedstore.v1.EndSessionCommand
 	(*RepairProposal)(nil),          // 17: fedstore.v1.RepairProposal
 	(*ReserveRepairsCommand)(nil),   // 18: fedstore.v1.ReserveRepairsCommand
-	(*ReportDamageCommand)(nil),     // 19: fedstore.v1.ReportDamageCommand
-	(*ChangeDiskCommand)(nil),       // 20: fedstore.v1.ChangeDiskCommand
-	(*UpdateCopiesCommand)(nil),     // 21: fedstore.v1.UpdateCopiesCommand
-	(*DurabilityCommand)(nil),       // 22: fedstore.v1.DurabilityCommand
-	(*DurabilityResult)(nil),        // 23: fedstore.v1.DurabilityResult
-	nil,                             // 24: fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	(SiteState)(0),                  // 25: fedstore.v1.SiteState
-	(*FragmentDeletion)(nil),        // 26: fedstore.v1.FragmentDeletion
-	(*Stripe)(nil),                  // 27: fedstore.v1.Stripe
-	(*GroupPlacement)(nil),          // 28: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),    // 29: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),            // 30: fedstore.v1.DamagedGroup
-	(*FileVersion)(nil),             // 31: fedstore.v1.FileVersion
-	(*FinishRepairsRequest)(nil),    // 32: fedstore.v1.FinishRepairsRequest
+	(*RepairResult)(nil),            // 19: fedstore.v1.RepairResult
+	(*FinishRepairsCommand)(nil),    // 20: fedstore.v1.FinishRepairsCommand
+	(*ReportDamageCommand)(nil),     // 21: fedstore.v1.ReportDamageCommand
+	(*ChangeDiskCommand)(nil),       // 22: fedstore.v1.ChangeDiskCommand
+	(*UpdateCopiesCommand)(nil),     // 23: fedstore.v1.UpdateCopiesCommand
+	(*DurabilityCommand)(nil),       // 24: fedstore.v1.DurabilityCommand
+	(*DurabilityResult)(nil),        // 25: fedstore.v1.DurabilityResult
+	nil,                             // 26: fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	(SiteState)(0),                  // 27: fedstore.v1.SiteState
+	(*FragmentDeletion)(nil),        // 28: fedstore.v1.FragmentDeletion
+	(*Stripe)(nil),                  // 29: fedstore.v1.Stripe
+	(*GroupPlacement)(nil),          // 30: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),    // 31: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),            // 32: fedstore.v1.DamagedGroup
+	(*FileVersion)(nil),             // 33: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	3,  // 0: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
 	5,  // 1: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
 	5,  // 2: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	25, // 3: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	27, // 3: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
 	4,  // 4: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
 	6,  // 5: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
 	4,  // 6: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	26, // 7: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	27, // 8: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
-	28, // 9: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	29, // 10: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	28, // 11: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	28, // 7: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	29, // 8: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	30, // 9: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	31, // 10: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	30, // 11: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
 	17, // 12: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
-	30, // 13: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	0,  // 14: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	1,  // 15: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	31, // 16: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	8,  // 17: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	9,  // 18: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	10, // 19: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	11, // 20: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	12, // 21: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	13, // 22: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	14, // 23: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	15, // 24: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	16, // 25: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	18, // 26: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	32, // 27: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsRequest
-	19, // 28: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	20, // 29: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	21, // 30: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	27, // 31: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	24, // 32: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	19, // 13: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
+	32, // 14: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	0,  // 15: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	1,  // 16: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	33, // 17: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	8,  // 18: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	9,  // 19: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	10, // 20: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	11, // 21: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	12, // 22: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	13, // 23: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	14, // 24: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	15, // 25: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	16, // 26: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	18, // 27: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	20, // 28: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	21, // 29: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	22, // 30: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	23, // 31: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	29, // 32: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	26, // 33: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -2169,7 +2293,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_durability_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_repair_proto_init()
-	file_fedstore_v1_durability_state_proto_msgTypes[20].OneofWrappers = []any{
+	file_fedstore_v1_durability_state_proto_msgTypes[22].OneofWrappers = []any{
 		(*DurabilityCommand_SyncSites)(nil),
 		(*DurabilityCommand_UpdateStore)(nil),
 		(*DurabilityCommand_ConfirmDeletions)(nil),
@@ -2191,7 +2315,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_state_proto_rawDesc), len(file_fedstore_v1_durability_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

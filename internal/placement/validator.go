@@ -127,7 +127,7 @@ func validateSharedSite(stripe *pb.Stripe, live, other groupPlacement) error {
 		}
 		return refuse("stripe %d has groups %d and %d at site %q", stripe.Id, live.groupIndex, other.groupIndex, site)
 	}
-	// A deletion removes whichever file of the stripe on that disk has a generation before its entry.
+	// Only a generation after the retirement can be told from the file that is to be deleted.
 	deletionPending := other.retired && live.group.Generation < other.logIndex
 	for i, fragment := range live.group.Fragments {
 		for j, otherFragment := range other.group.Fragments {

@@ -100,7 +100,7 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 		return Plan{}, err
 	}
 	if len(aborts) > 0 {
-		plan.Commands = append(plan.Commands, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_FinishRepairs{FinishRepairs: &pb.FinishRepairsRequest{Outcomes: aborts}}})
+		plan.Commands = append(plan.Commands, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_FinishRepairs{FinishRepairs: &pb.FinishRepairsCommand{Outcomes: aborts}}})
 		plan.HasMore = true
 	}
 	if conditions := p.describeConditions(); conditions != s.conditions || len(aborts) > 0 {
@@ -145,7 +145,7 @@ func (p *pass) describeConditions() string {
 
 // listAborts returns failures for the pending groups whose target store is offline. A store that
 // is online reports its own failures.
-func (p *pass) listAborts() (aborts []*pb.RepairOutcome, err error) {
+func (p *pass) listAborts() (aborts []*pb.RepairResult, err error) {
 	for _, site := range p.table.Sites {
 		for _, store := range site.Stores {
 			if placement.IsStoreOnline(site, store) {
@@ -155,7 +155,7 @@ func (p *pass) listAborts() (aborts []*pb.RepairOutcome, err error) {
 				if len(aborts) == durability.MaxRepairBatchSize {
 					return kv.ErrStopScan
 				}
-				aborts = append(aborts, &pb.RepairOutcome{StripeId: stripe.Id, GroupIndex: pending.GroupIndex, LogIndex: pending.LogIndex})
+				aborts = append(aborts, &pb.RepairResult{StripeId: stripe.Id, GroupIndex: pending.GroupIndex, LogIndex: pending.LogIndex})
 				return nil
 			})
 			if err != nil {

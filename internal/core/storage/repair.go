@@ -106,20 +106,20 @@ func (s *service) FinishRepairs(ctx context.Context, request *pb.FinishRepairsRe
 	}
 	outcomes, err := s.verifyOutcomes(caller, request.Outcomes)
 	if err == nil && len(outcomes) > 0 {
-		_, _, err = s.proposeCommand(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_FinishRepairs{FinishRepairs: &pb.FinishRepairsRequest{Outcomes: outcomes}}})
+		_, _, err = s.proposeCommand(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_FinishRepairs{FinishRepairs: &pb.FinishRepairsCommand{Outcomes: outcomes}}})
 	}
 	return &pb.Empty{}, err
 }
 
 // verifyOutcomes returns the outcomes whose pending groups still exist. It turns one whose
 // acknowledgement was not signed by the target into a failure.
-func (s *service) verifyOutcomes(caller identity.Principal, outcomes []*pb.RepairOutcome) ([]*pb.RepairOutcome, error) {
+func (s *service) verifyOutcomes(caller identity.Principal, outcomes []*pb.RepairOutcome) ([]*pb.RepairResult, error) {
 	state, err := s.openSnapshot()
 	if err != nil {
 		return nil, err
 	}
 	defer state.Close()
-	var verified []*pb.RepairOutcome
+	var verified []*pb.RepairResult
 	for _, outcome := range outcomes {
 		stripe, err := durability.GetStripeWithoutHashes(state, outcome.StripeId)
 		if err != nil {
@@ -136,15 +136,14 @@ func (s *service) verifyOutcomes(caller identity.Principal, outcomes []*pb.Repai
 		if executor.GetGroup().GetSite() != caller.Site || executor.GetGroup().GetStore() != caller.Name {
 			return nil, errcode.New(errcode.Denied, "store %s does not repair group %d of stripe %d", caller.GetAddress(), outcome.GroupIndex, stripe.Id)
 		}
+		result := &pb.RepairResult{StripeId: outcome.StripeId, GroupIndex: outcome.GroupIndex, LogIndex: outcome.LogIndex}
 		if outcome.Acknowledgement != nil && isSignedFor(state.table, pending.Group, outcome.Acknowledgement) {
-			outcome.Acknowledgement.Signature = nil
-		} else {
-			outcome.Acknowledgement = nil
+			result.AcknowledgementDigest = durability.DigestAcknowledgement(outcome.Acknowledgement)
 		}
-		verified = append(verified, outcome)
+		verified = append(verified, result)
 	}
 	// The state machine needs the outcomes of a stripe next to each other.
-	slices.SortStableFunc(verified, func(a, b *pb.RepairOutcome) int { return cmp.Compare(a.StripeId, b.StripeId) })
+	slices.SortStableFunc(verified, func(a, b *pb.RepairResult) int { return cmp.Compare(a.StripeId, b.StripeId) })
 	return verified, nil
 }
 

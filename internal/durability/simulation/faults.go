@@ -93,8 +93,8 @@ func (w *Workload) injectFault() {
 	w.Counts["fault: "+kind]++
 }
 
-// StopFaults stops the writers, brings back what was not destroyed, and adds sites and disks in
-// place of what was.
+// StopFaults stops the writers, brings back what was not destroyed, and replaces the sites and
+// disks that were. The log must deliver its commands from then on.
 func (w *Workload) StopFaults() {
 	w.hasFaults = false
 	for _, s := range w.stores {
@@ -107,6 +107,7 @@ func (w *Workload) StopFaults() {
 		for _, current := range s.disks {
 			if current.hasFailed = current.isWiped; current.isWiped {
 				w.addDisk(s)
+				w.changeDisk(s.site.Name, current.id, pb.DiskAction_DISK_ACTION_EVACUATE)
 			}
 		}
 	}

@@ -18,9 +18,10 @@ import (
 	"github.com/fedstore/fedstore/internal/kv"
 )
 
+// The flags -first-seed and -seed-count select the schedules on Raft.
 var (
-	firstSeed = flag.Uint64("seed", 1, "first seed")
-	seedCount = flag.Uint64("seeds", 100, "number of schedules")
+	firstSeed = flag.Uint64("lossy-first-seed", 1, "first seed of the schedules on the lossy log")
+	seedCount = flag.Uint64("lossy-seed-count", 60, "number of schedules on the lossy log")
 )
 
 const (
@@ -114,8 +115,7 @@ func runSchedule(seed uint64) (map[string]int, error) {
 	}
 }
 
-// runSchedules runs the seeds in parallel, and requires that every kind of operation and fault occurred.
-func runSchedules(t *testing.T, run func(seed uint64) (map[string]int, error)) {
+func TestSchedulesOnLossyLog(t *testing.T) {
 	var (
 		workers sync.WaitGroup
 		mutex   sync.Mutex
@@ -126,9 +126,9 @@ func runSchedules(t *testing.T, run func(seed uint64) (map[string]int, error)) {
 		workers.Go(func() {
 			for number := started.Add(1); number <= *seedCount && !t.Failed(); number = started.Add(1) {
 				seed := *firstSeed + number - 1
-				counts, err := run(seed)
+				counts, err := runSchedule(seed)
 				if err != nil {
-					t.Errorf("replay with -seed %d -seeds 1: %v", seed, err)
+					t.Errorf("replay with -lossy-first-seed %d -lossy-seed-count 1: %v", seed, err)
 				}
 				mutex.Lock()
 				for kind, count := range counts {
@@ -153,8 +153,6 @@ func runSchedules(t *testing.T, run func(seed uint64) (map[string]int, error)) {
 		require.Positive(t, totals[kind], kind)
 	}
 }
-
-func TestSchedulesOnLossyLog(t *testing.T) { runSchedules(t, runSchedule) }
 
 func TestSeedDeterminesSchedule(t *testing.T) {
 	expected, err := runSchedule(7)

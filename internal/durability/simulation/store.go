@@ -31,7 +31,6 @@ type disk struct {
 
 type fragmentFile struct {
 	groupIndex, fragmentIndex int
-	generation                uint64
 	isCorrupt                 bool
 }
 
@@ -84,7 +83,7 @@ func (w *Workload) writeGroup(s *store, stripeID uint64, groupIndex int, group *
 		return nil
 	}
 	for fragmentIndex, fragment := range group.Fragments {
-		if !w.writeFragment(s, s.getDisk(fragment.DiskId), stripeID, fragmentFile{groupIndex: groupIndex, fragmentIndex: fragmentIndex, generation: group.Generation}) {
+		if !w.writeFragment(s, s.getDisk(fragment.DiskId), stripeID, fragmentFile{groupIndex: groupIndex, fragmentIndex: fragmentIndex}) {
 			return nil
 		}
 	}
@@ -107,7 +106,6 @@ func (w *Workload) writeFragment(s *store, target *disk, stripeID uint64, file f
 			w.reportViolation("%s writes %+v of stripe %d to disk %d while disk %d holds %+v", s.site.Name, file, stripeID, target.id, other.id, existing)
 		}
 	}
-	file.generation = max(file.generation, target.files[stripeID].generation)
 	target.files[stripeID] = file
 	return true
 }
@@ -165,7 +163,8 @@ func (w *Workload) runDeletions(s *store) {
 		if target.hasFailed {
 			continue
 		}
-		if file, found := target.files[deletion.StripeId]; found && file.generation < deletion.LogIndex {
+		stripe := requireValue(durability.GetStripeWithoutHashes(view, deletion.StripeId))
+		if _, found := target.files[deletion.StripeId]; found && !isReferenced(stripe, target.id) {
 			w.Counts["fragment deleted"]++
 			delete(target.files, deletion.StripeId)
 		}
@@ -174,6 +173,16 @@ func (w *Workload) runDeletions(s *store) {
 	if len(command.Deletions) > 0 {
 		w.propose(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ConfirmDeletions{ConfirmDeletions: command}}, nil)
 	}
+}
+
+func isReferenced(stripe *pb.Stripe, diskID uint64) bool {
+	groups := slices.Clone(stripe.GetGroups())
+	for _, pending := range stripe.GetPendingGroups() {
+		groups = append(groups, pending.Group)
+	}
+	return slices.ContainsFunc(groups, func(group *pb.Group) bool {
+		return slices.ContainsFunc(group.Fragments, func(fragment *pb.Fragment) bool { return fragment.DiskId == diskID })
+	})
 }
 
 // runScrub reports the groups that have a corrupt fragment. A missing one is a violation, which
@@ -198,7 +207,7 @@ func (w *Workload) runScrub(s *store) {
 }
 
 func (w *Workload) runRepairs(s *store) {
-	view, request := w.log.GetStaleView(), &pb.FinishRepairsRequest{}
+	view, request := w.log.GetStaleView(), &pb.FinishRepairsCommand{}
 	var methods []pb.RepairMethod
 	requireValue(durability.ScanRepairs(view, loadStore(view, s), nil, func(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
 		if pending.Method == pb.RepairMethod_REPAIR_METHOD_SUPPLIED || w.hasFaults && w.random.IntN(4) == 0 {
@@ -206,16 +215,18 @@ func (w *Workload) runRepairs(s *store) {
 		}
 		hasSource := w.hasSource(stripe, pending)
 		for _, placed := range requireValue(durability.NewRepairTask(view, stripe, pending)).Placements {
-			outcome, target := &pb.RepairOutcome{StripeId: stripe.Id, GroupIndex: placed.GroupIndex, LogIndex: placed.LogIndex}, w.getStore(placed.Group.Site)
+			var acknowledgement *pb.GroupAcknowledgement
+			outcome, target := &pb.RepairResult{StripeId: stripe.Id, GroupIndex: placed.GroupIndex, LogIndex: placed.LogIndex}, w.getStore(placed.Group.Site)
 			write := func() *pb.GroupAcknowledgement {
 				return w.writeGroup(target, stripe.Id, int(placed.GroupIndex), placed.Group)
 			}
 			if hasSource && w.hasFaults && w.random.IntN(6) == 0 {
 				target.delayedWrites = append(target.delayedWrites, write)
 			} else if hasSource {
-				outcome.Acknowledgement = write()
+				acknowledgement = write()
 			}
-			if request.Outcomes = append(request.Outcomes, outcome); outcome.Acknowledgement != nil {
+			if request.Outcomes = append(request.Outcomes, outcome); acknowledgement != nil {
+				outcome.AcknowledgementDigest = durability.DigestAcknowledgement(acknowledgement)
 				methods = append(methods, placed.Method)
 			}
 		}
