@@ -26,13 +26,13 @@ func getCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func (f *fixture) writeTree(fileCount, filesPerDirectory int, data []byte) {
+func (f *fixture) writeTree(fileCount, filesPerDirectory, fileSize int) {
 	var writers errgroup.Group
 	writers.SetLimit(8)
 	for first := 0; first < fileCount; first += filesPerDirectory {
 		writers.Go(func() error {
 			for i := first; i < first+filesPerDirectory; i++ {
-				f.writeFile(fmt.Sprintf("run%03d/sample%05d/reading%07d.dat", i/10000, first/filesPerDirectory, i), data)
+				f.writeFile(fmt.Sprintf("run%03d/sample%05d/reading%07d.dat", i/10000, first/filesPerDirectory, i), generateBytes(byte(i), fileSize))
 			}
 			return nil
 		})
@@ -43,7 +43,7 @@ func (f *fixture) writeTree(fileCount, filesPerDirectory int, data []byte) {
 func BenchmarkRescan(b *testing.B) {
 	const fileCount = 200_000
 	f := newFixture(b)
-	f.writeTree(fileCount, 100, nil)
+	f.writeTree(fileCount, 100, 0)
 	start := time.Now()
 	f.requirePublish()
 	firstDuration, startCPU := time.Since(start), getCPUTime()
@@ -61,7 +61,7 @@ func BenchmarkServeSmallFiles(b *testing.B) { benchmarkServing(b, 65536, 8<<10) 
 // benchmarkServing reads as the client does: 12 concurrent requests of at most 1024 runs and 16 MiB.
 func benchmarkServing(b *testing.B, fileCount, fileSize int) {
 	f := newFixture(b)
-	f.writeTree(fileCount, 64, generateBytes(1, fileSize))
+	f.writeTree(fileCount, 64, fileSize)
 	start := time.Now()
 	f.requirePublish()
 	publishDuration := time.Since(start)

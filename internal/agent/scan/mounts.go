@@ -24,15 +24,14 @@ var (
 // checkMounts loads the mount points, and refuses to scan a root that may be unmounted.
 func (s *scanner) checkMounts() error {
 	mountPoints, err := s.Cache.ListMountPoints()
-	hasRecords := false
 	for _, recordErr := range s.snapshot.ListRecords() {
-		hasRecords, err = true, errors.Join(err, recordErr)
+		s.hasRecords, err = true, errors.Join(err, recordErr)
 		break
 	}
 	switch {
 	case err != nil:
 		return err
-	case s.ConfirmDeletions || !hasRecords:
+	case s.ConfirmDeletions || !s.hasRecords:
 		return s.removeFormerMountPoints(mountPoints)
 	case slices.Contains(mountPoints, "") && !s.isMounted(""):
 		return errUnmounted

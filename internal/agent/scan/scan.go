@@ -12,6 +12,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -25,8 +26,11 @@ import (
 )
 
 const (
-	// chunkPathCount is the number of paths in one unit of parallel work.
-	chunkPathCount = 128
+	// A unit of parallel work examines chunkPathCount paths, or looks up chunkEntryCount names.
+	chunkPathCount  = 128
+	chunkEntryCount = 1024
+	// maxSortedEntryCount bounds the names of one directory in memory: about 4 MiB.
+	maxSortedEntryCount = 1 << 16
 	// minWorkerCount hides the latency of cold disks and network file systems on small machines.
 	minWorkerCount = 16
 	// maxReportedDirectoryCount bounds the memory that keeps a directory from being reported twice.
@@ -67,8 +71,9 @@ type scanner struct {
 	// isRecheck hashes files even if their metadata is unchanged.
 	isRecheck bool
 
-	snapshot *statcache.Snapshot
-	workers  *errgroup.Group
+	snapshot   *statcache.Snapshot
+	hasRecords bool
+	workers    *errgroup.Group
 
 	mutex               sync.Mutex
 	reportedDirectories map[string]bool
@@ -190,11 +195,17 @@ func (s *scanner) walkDirectory(ctx context.Context, path string) error {
 		if err != nil {
 			return err
 		}
+		var pending []dataset.Entry
 		readErr = directory.ListEntries(func(entries []dataset.Entry) bool {
 			isEmpty = isEmpty && !s.hasIndexedEntry(path, entries)
-			err = s.runTask(func() error { return s.visitEntries(ctx, path, entries) })
+			if pending = append(pending, entries...); len(pending) >= maxSortedEntryCount {
+				pending, err = nil, s.distributeEntries(ctx, path, pending)
+			}
 			return err == nil
 		})
+		if err == nil {
+			err = s.distributeEntries(ctx, path, pending)
+		}
 		if err != nil {
 			return err
 		}
@@ -208,6 +219,19 @@ func (s *scanner) walkDirectory(ctx context.Context, path string) error {
 		return s.examineUnknownPaths(ctx, []string{path})
 	}
 	return nil
+}
+
+// distributeEntries sorts entries, so that each worker looks up neighbouring records.
+func (s *scanner) distributeEntries(ctx context.Context, directory string, entries []dataset.Entry) error {
+	slices.SortFunc(entries, func(a, b dataset.Entry) int { return strings.Compare(a.Name, b.Name) })
+	for len(entries) > chunkEntryCount {
+		chunk := entries[:chunkEntryCount]
+		if err := s.runTask(func() error { return s.visitEntries(ctx, directory, chunk) }); err != nil {
+			return err
+		}
+		entries = entries[chunkEntryCount:]
+	}
+	return s.visitEntries(ctx, directory, entries)
 }
 
 func (s *scanner) visitEntries(ctx context.Context, directory string, entries []dataset.Entry) error {
@@ -234,12 +258,13 @@ func (s *scanner) visitEntries(ctx context.Context, directory string, entries []
 	return s.examineUnknownPaths(ctx, paths)
 }
 
-// examineUnknownPaths examines those of paths that the first pass did not.
+// examineUnknownPaths examines those of the sorted paths that the first pass did not.
 func (s *scanner) examineUnknownPaths(ctx context.Context, paths []string) error {
-	slices.Sort(paths)
-	paths, err := s.snapshot.RemoveKnownPaths(paths)
-	if err != nil {
-		return err
+	if s.hasRecords {
+		var err error
+		if paths, err = s.snapshot.RemoveKnownPaths(paths); err != nil {
+			return err
+		}
 	}
 	for chunk := range slices.Chunk(paths, chunkPathCount) {
 		if err := s.runTask(func() error { return s.examineNewPaths(ctx, chunk) }); err != nil {

@@ -250,3 +250,19 @@ func TestRecentTimestampIsOutwaitedOrNotTrusted(t *testing.T) {
 	require.False(t, waitForNextTimestamp(dataset.Stat{CtimeNanos: coarse.Add(time.Minute).UnixNano()}))
 	require.False(t, waitForNextTimestamp(dataset.Stat{CtimeNanos: coarse.Add(time.Hour).UnixNano() + 1}))
 }
+
+func TestUnmountDeletesNothing(t *testing.T) {
+	f := newFixture(t, "kept")
+	require.NoError(t, os.Mkdir(f.getPath("mount"), 0o755))
+	if err := syscall.Mount("none", f.getPath("mount"), "tmpfs", 0, ""); err != nil {
+		t.Skipf("mounting is not permitted: %v", err)
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(f.getPath("mount"), syscall.MNT_DETACH) })
+	require.NoError(t, os.WriteFile(f.getPath("mount/file"), nil, 0o644))
+	require.NoError(t, f.runScan(Job{}))
+	expected := f.listExpectedEntries()
+	require.NoError(t, syscall.Unmount(f.getPath("mount"), syscall.MNT_DETACH))
+	require.NoError(t, f.runScan(Job{}))
+	require.Equal(t, expected, f.index)
+	require.Equal(t, []string{"mount"}, f.failures)
+}

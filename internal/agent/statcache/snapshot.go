@@ -1,7 +1,6 @@
 package statcache
 
 import (
-	"bytes"
 	"iter"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -61,17 +60,17 @@ func (s *Snapshot) RemoveKnownPaths(sortedPaths []string) ([]string, error) {
 		return nil, err
 	}
 	defer iterator.Close()
-	unknownPaths, key, valid := sortedPaths[:0], s.collection.getKey(keyRecord, ""), false
-	for i, path := range sortedPaths {
-		key = append(key[:keyPrefixSize], path...)
-		if i == 0 || valid && bytes.Compare(iterator.Key(), key) < 0 {
-			valid = iterator.SeekGE(key)
+	unknownPaths, key := sortedPaths[:0], s.collection.getKey(keyRecord, "")
+	for _, path := range sortedPaths {
+		// The prefix is the whole key. A plain SeekGE would step over every record that has been
+		// written since the snapshot, which makes a first scan quadratic.
+		if key = append(key[:keyPrefixSize], path...); iterator.SeekPrefixGE(key) {
+			continue
 		}
-		if valid && bytes.Equal(iterator.Key(), key) {
-			valid = iterator.Next()
-		} else {
-			unknownPaths = append(unknownPaths, path)
+		if err := iterator.Error(); err != nil {
+			return nil, s.collection.database.recordError(err)
 		}
+		unknownPaths = append(unknownPaths, path)
 	}
-	return unknownPaths, s.collection.database.recordError(iterator.Error())
+	return unknownPaths, nil
 }
