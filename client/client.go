@@ -21,6 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/names"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/profile"
+	"github.com/fedstore/fedstore/internal/statclient"
 )
 
 // DefaultTimeout applies if Options.Timeout is 0.
@@ -42,6 +43,7 @@ type Client struct {
 	ownsProfile bool
 	options     Options
 	catalog     pb.CatalogClient
+	lookups     *statclient.Client
 	engine      *fetch.Engine
 	positions   *positionStore
 }
@@ -67,7 +69,7 @@ func NewFromProfile(user *profile.Profile, options Options) *Client {
 	catalog := pb.NewCatalogClient(user.Core)
 	remote := &federation{Client: keyclient.New(user.Dialer, user.Trust), profile: user, catalog: catalog}
 	return &Client{
-		profile: user, options: options, catalog: catalog,
+		profile: user, options: options, catalog: catalog, lookups: statclient.New(catalog),
 		engine: fetch.NewEngine(remote, options.Timeout), positions: newPositionStore(user.Directory),
 	}
 }

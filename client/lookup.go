@@ -69,7 +69,7 @@ func (c *Client) Stat(ctx context.Context, target Target) (Entry, time.Duration,
 		return Entry{}, 0, err
 	}
 	reply, err := lookUp(ctx, c, func(ctx context.Context, consistency *pb.Consistency) (*pb.StatResponse, error) {
-		return c.catalog.Stat(ctx, &pb.StatRequest{Name: target.Name, Path: []byte(target.Path), Consistency: consistency})
+		return c.lookups.Stat(ctx, &pb.StatRequest{Name: target.Name, Path: []byte(target.Path), Consistency: consistency})
 	})
 	if err != nil {
 		return Entry{}, 0, err

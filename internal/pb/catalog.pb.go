@@ -506,6 +506,59 @@ func (x *StatResponse) GetStalenessNs() int64 {
 	return 0
 }
 
+// StatReply has one of its fields set.
+type StatReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Response      *StatResponse          `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
+	Failure       *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatReply) Reset() {
+	*x = StatReply{}
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatReply) ProtoMessage() {}
+
+func (x *StatReply) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatReply.ProtoReflect.Descriptor instead.
+func (*StatReply) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StatReply) GetResponse() *StatResponse {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *StatReply) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
 // ListRequest selects the file at path or the subtree below it. Results are in byte order of path;
 // a directory that only groups other entries sorts as if its path ended in "/".
 type ListRequest struct {
@@ -524,7 +577,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[7]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +589,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[7]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +602,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListRequest) GetName() string {
@@ -606,7 +659,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[8]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +671,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[8]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +684,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListPage) GetEntries() []*Entry {
@@ -668,7 +721,7 @@ type ResolveFetchRequest struct {
 
 func (x *ResolveFetchRequest) Reset() {
 	*x = ResolveFetchRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[9]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +733,7 @@ func (x *ResolveFetchRequest) String() string {
 func (*ResolveFetchRequest) ProtoMessage() {}
 
 func (x *ResolveFetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[9]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +746,7 @@ func (x *ResolveFetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveFetchRequest.ProtoReflect.Descriptor instead.
 func (*ResolveFetchRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResolveFetchRequest) GetName() string {
@@ -738,7 +791,7 @@ type FetchPage struct {
 
 func (x *FetchPage) Reset() {
 	*x = FetchPage{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +803,7 @@ func (x *FetchPage) String() string {
 func (*FetchPage) ProtoMessage() {}
 
 func (x *FetchPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +816,7 @@ func (x *FetchPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchPage.ProtoReflect.Descriptor instead.
 func (*FetchPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FetchPage) GetEntries() []*Entry {
@@ -806,7 +859,7 @@ type Subject struct {
 
 func (x *Subject) Reset() {
 	*x = Subject{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +871,7 @@ func (x *Subject) String() string {
 func (*Subject) ProtoMessage() {}
 
 func (x *Subject) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +884,7 @@ func (x *Subject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subject.ProtoReflect.Descriptor instead.
 func (*Subject) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Subject) GetSite() string {
@@ -873,7 +926,7 @@ type AuthorizeRequest struct {
 
 func (x *AuthorizeRequest) Reset() {
 	*x = AuthorizeRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +938,7 @@ func (x *AuthorizeRequest) String() string {
 func (*AuthorizeRequest) ProtoMessage() {}
 
 func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +951,7 @@ func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeRequest.ProtoReflect.Descriptor instead.
 func (*AuthorizeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuthorizeRequest) GetSubject() *Subject {
@@ -949,7 +1002,7 @@ type AuthorizeResponse struct {
 
 func (x *AuthorizeResponse) Reset() {
 	*x = AuthorizeResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1014,7 @@ func (x *AuthorizeResponse) String() string {
 func (*AuthorizeResponse) ProtoMessage() {}
 
 func (x *AuthorizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1027,7 @@ func (x *AuthorizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeResponse.ProtoReflect.Descriptor instead.
 func (*AuthorizeResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuthorizeResponse) GetRefusedFiles() map[uint32]*Failure {
@@ -1011,7 +1064,7 @@ type ProjectRequest struct {
 
 func (x *ProjectRequest) Reset() {
 	*x = ProjectRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1076,7 @@ func (x *ProjectRequest) String() string {
 func (*ProjectRequest) ProtoMessage() {}
 
 func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1089,7 @@ func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectRequest.ProtoReflect.Descriptor instead.
 func (*ProjectRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProjectRequest) GetProject() string {
@@ -1096,7 +1149,7 @@ type ProjectResponse struct {
 
 func (x *ProjectResponse) Reset() {
 	*x = ProjectResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1161,7 @@ func (x *ProjectResponse) String() string {
 func (*ProjectResponse) ProtoMessage() {}
 
 func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1174,7 @@ func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectResponse.ProtoReflect.Descriptor instead.
 func (*ProjectResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProjectResponse) GetProject() *Project {
@@ -1165,7 +1218,7 @@ type ChangeNameRequest struct {
 
 func (x *ChangeNameRequest) Reset() {
 	*x = ChangeNameRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1230,7 @@ func (x *ChangeNameRequest) String() string {
 func (*ChangeNameRequest) ProtoMessage() {}
 
 func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1243,7 @@ func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNameRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNameRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeNameRequest) GetName() string {
@@ -1223,7 +1276,7 @@ type ChangeNameResponse struct {
 
 func (x *ChangeNameResponse) Reset() {
 	*x = ChangeNameResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1288,7 @@ func (x *ChangeNameResponse) String() string {
 func (*ChangeNameResponse) ProtoMessage() {}
 
 func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1301,7 @@ func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNameResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNameResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeNameResponse) GetPositions() []*Position {
@@ -1293,7 +1346,10 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vconsistency\x18\x03 \x01(\v2\x18.fedstore.v1.ConsistencyR\vconsistency\"[\n" +
 	"\fStatResponse\x12(\n" +
 	"\x05entry\x18\x01 \x01(\v2\x12.fedstore.v1.EntryR\x05entry\x12!\n" +
-	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\"\xdb\x01\n" +
+	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\"r\n" +
+	"\tStatReply\x125\n" +
+	"\bresponse\x18\x01 \x01(\v2\x19.fedstore.v1.StatResponseR\bresponse\x12.\n" +
+	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\xdb\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12:\n" +
@@ -1358,11 +1414,13 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vReadPurpose\x12\x17\n" +
 	"\x13READ_PURPOSE_ORIGIN\x10\x00\x12\x1a\n" +
 	"\x16READ_PURPOSE_FRAGMENTS\x10\x01\x12\x15\n" +
-	"\x11READ_PURPOSE_KEYS\x10\x022\xdc\t\n" +
+	"\x11READ_PURPOSE_KEYS\x10\x022\xa1\n" +
+	"\n" +
 	"\aCatalog\x12=\n" +
 	"\aGetName\x12\x1b.fedstore.v1.GetNameRequest\x1a\x15.fedstore.v1.NameInfo\x12E\n" +
 	"\tListNames\x12\x18.fedstore.v1.Consistency\x1a\x1e.fedstore.v1.ListNamesResponse\x12;\n" +
-	"\x04Stat\x12\x18.fedstore.v1.StatRequest\x1a\x19.fedstore.v1.StatResponse\x129\n" +
+	"\x04Stat\x12\x18.fedstore.v1.StatRequest\x1a\x19.fedstore.v1.StatResponse\x12C\n" +
+	"\vStreamStats\x12\x18.fedstore.v1.StatRequest\x1a\x16.fedstore.v1.StatReply(\x010\x01\x129\n" +
 	"\x04List\x12\x18.fedstore.v1.ListRequest\x1a\x15.fedstore.v1.ListPage0\x01\x12J\n" +
 	"\fResolveFetch\x12 .fedstore.v1.ResolveFetchRequest\x1a\x16.fedstore.v1.FetchPage0\x01\x12J\n" +
 	"\tAuthorize\x12\x1d.fedstore.v1.AuthorizeRequest\x1a\x1e.fedstore.v1.AuthorizeResponse\x12J\n" +
@@ -1391,7 +1449,7 @@ func file_fedstore_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(ReadPurpose)(0),            // 0: fedstore.v1.ReadPurpose
 	(*Consistency)(nil),         // 1: fedstore.v1.Consistency
@@ -1401,100 +1459,105 @@ var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(*ListNamesResponse)(nil),   // 5: fedstore.v1.ListNamesResponse
 	(*StatRequest)(nil),         // 6: fedstore.v1.StatRequest
 	(*StatResponse)(nil),        // 7: fedstore.v1.StatResponse
-	(*ListRequest)(nil),         // 8: fedstore.v1.ListRequest
-	(*ListPage)(nil),            // 9: fedstore.v1.ListPage
-	(*ResolveFetchRequest)(nil), // 10: fedstore.v1.ResolveFetchRequest
-	(*FetchPage)(nil),           // 11: fedstore.v1.FetchPage
-	(*Subject)(nil),             // 12: fedstore.v1.Subject
-	(*AuthorizeRequest)(nil),    // 13: fedstore.v1.AuthorizeRequest
-	(*AuthorizeResponse)(nil),   // 14: fedstore.v1.AuthorizeResponse
-	(*ProjectRequest)(nil),      // 15: fedstore.v1.ProjectRequest
-	(*ProjectResponse)(nil),     // 16: fedstore.v1.ProjectResponse
-	(*ChangeNameRequest)(nil),   // 17: fedstore.v1.ChangeNameRequest
-	(*ChangeNameResponse)(nil),  // 18: fedstore.v1.ChangeNameResponse
-	nil,                         // 19: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	(*Position)(nil),            // 20: fedstore.v1.Position
-	(*FileVersion)(nil),         // 21: fedstore.v1.FileVersion
-	(*Extent)(nil),              // 22: fedstore.v1.Extent
-	(*Project)(nil),             // 23: fedstore.v1.Project
-	(*Collection)(nil),          // 24: fedstore.v1.Collection
-	(*Stripe)(nil),              // 25: fedstore.v1.Stripe
-	(*KeyEpoch)(nil),            // 26: fedstore.v1.KeyEpoch
-	(*ProjectPath)(nil),         // 27: fedstore.v1.ProjectPath
-	(*Grant)(nil),               // 28: fedstore.v1.Grant
-	(*FileFailure)(nil),         // 29: fedstore.v1.FileFailure
-	(*Failure)(nil),             // 30: fedstore.v1.Failure
-	(*ReadAuditRequest)(nil),    // 31: fedstore.v1.ReadAuditRequest
-	(*AuditPage)(nil),           // 32: fedstore.v1.AuditPage
+	(*StatReply)(nil),           // 8: fedstore.v1.StatReply
+	(*ListRequest)(nil),         // 9: fedstore.v1.ListRequest
+	(*ListPage)(nil),            // 10: fedstore.v1.ListPage
+	(*ResolveFetchRequest)(nil), // 11: fedstore.v1.ResolveFetchRequest
+	(*FetchPage)(nil),           // 12: fedstore.v1.FetchPage
+	(*Subject)(nil),             // 13: fedstore.v1.Subject
+	(*AuthorizeRequest)(nil),    // 14: fedstore.v1.AuthorizeRequest
+	(*AuthorizeResponse)(nil),   // 15: fedstore.v1.AuthorizeResponse
+	(*ProjectRequest)(nil),      // 16: fedstore.v1.ProjectRequest
+	(*ProjectResponse)(nil),     // 17: fedstore.v1.ProjectResponse
+	(*ChangeNameRequest)(nil),   // 18: fedstore.v1.ChangeNameRequest
+	(*ChangeNameResponse)(nil),  // 19: fedstore.v1.ChangeNameResponse
+	nil,                         // 20: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	(*Position)(nil),            // 21: fedstore.v1.Position
+	(*FileVersion)(nil),         // 22: fedstore.v1.FileVersion
+	(*Extent)(nil),              // 23: fedstore.v1.Extent
+	(*Project)(nil),             // 24: fedstore.v1.Project
+	(*Collection)(nil),          // 25: fedstore.v1.Collection
+	(*Failure)(nil),             // 26: fedstore.v1.Failure
+	(*Stripe)(nil),              // 27: fedstore.v1.Stripe
+	(*KeyEpoch)(nil),            // 28: fedstore.v1.KeyEpoch
+	(*ProjectPath)(nil),         // 29: fedstore.v1.ProjectPath
+	(*Grant)(nil),               // 30: fedstore.v1.Grant
+	(*FileFailure)(nil),         // 31: fedstore.v1.FileFailure
+	(*ReadAuditRequest)(nil),    // 32: fedstore.v1.ReadAuditRequest
+	(*AuditPage)(nil),           // 33: fedstore.v1.AuditPage
 }
 var file_fedstore_v1_catalog_proto_depIdxs = []int32{
-	20, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
-	21, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
-	22, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
+	21, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
+	22, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
+	23, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
 	1,  // 3: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
-	23, // 4: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
-	24, // 5: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
-	24, // 6: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
-	23, // 7: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
+	24, // 4: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
+	25, // 5: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
+	25, // 6: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
+	24, // 7: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
 	1,  // 8: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
 	2,  // 9: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
-	1,  // 10: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
-	2,  // 11: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
-	2,  // 12: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
-	24, // 13: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
-	25, // 14: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
-	26, // 15: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
-	12, // 16: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
-	0,  // 17: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
-	21, // 18: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
-	19, // 19: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	25, // 20: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
-	27, // 21: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
-	28, // 22: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	23, // 23: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	20, // 24: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	29, // 25: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	20, // 26: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	30, // 27: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 28: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 29: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	6,  // 30: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	8,  // 31: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	10, // 32: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	13, // 33: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	15, // 34: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	15, // 35: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	15, // 36: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	15, // 37: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	15, // 38: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	15, // 39: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	15, // 40: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	17, // 41: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	17, // 42: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	31, // 43: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	31, // 44: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 45: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 46: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	7,  // 47: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	9,  // 48: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	11, // 49: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	14, // 50: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	16, // 51: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	16, // 52: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	16, // 53: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	16, // 54: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	16, // 55: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	16, // 56: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	16, // 57: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	18, // 58: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	18, // 59: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	32, // 60: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	32, // 61: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	45, // [45:62] is the sub-list for method output_type
-	28, // [28:45] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	7,  // 10: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
+	26, // 11: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
+	1,  // 12: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
+	2,  // 13: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
+	2,  // 14: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
+	25, // 15: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
+	27, // 16: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
+	28, // 17: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
+	13, // 18: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
+	0,  // 19: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
+	22, // 20: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
+	20, // 21: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	27, // 22: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
+	29, // 23: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
+	30, // 24: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
+	24, // 25: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	21, // 26: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	31, // 27: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	21, // 28: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	26, // 29: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	3,  // 30: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	1,  // 31: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	6,  // 32: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	6,  // 33: fedstore.v1.Catalog.StreamStats:input_type -> fedstore.v1.StatRequest
+	9,  // 34: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	11, // 35: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	14, // 36: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	16, // 37: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	16, // 38: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 39: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 40: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 41: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	16, // 42: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	16, // 43: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	18, // 44: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	18, // 45: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	32, // 46: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	32, // 47: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 48: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 49: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	7,  // 50: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	8,  // 51: fedstore.v1.Catalog.StreamStats:output_type -> fedstore.v1.StatReply
+	10, // 52: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	12, // 53: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	15, // 54: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	17, // 55: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	17, // 56: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 57: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 58: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 59: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	17, // 60: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	17, // 61: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	19, // 62: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	19, // 63: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	33, // 64: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	33, // 65: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	48, // [48:66] is the sub-list for method output_type
+	30, // [30:48] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }
@@ -1513,7 +1576,7 @@ func file_fedstore_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_catalog_proto_rawDesc), len(file_fedstore_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -89,7 +89,7 @@ func (s *server) proposeSharing(ctx context.Context, message retryableRequest, c
 	}
 	// The entry reaches this replica at about the time of its result. Applying it before the reply
 	// spares the caller's next request a linearizable read.
-	s.waitBriefly(ctx, consensus.AccessGroup, committed.Index)
+	(&request{server: s}).waitBriefly(ctx, consensus.AccessGroup, committed.Index)
 	result := &pb.SharingResult{}
 	return result, &pb.Position{Group: consensus.AccessGroup, Index: committed.Index}, proto.Unmarshal(committed.Value, result)
 }

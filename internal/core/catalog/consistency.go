@@ -21,12 +21,19 @@ const (
 	// maxLookupStaleness is the age past which a group serves no lookup. A group that has not been
 	// confirmed since the process started is older, so a core with an old disk catches up first.
 	maxLookupStaleness = time.Hour
+	// maxShardLag is how much staler than access a shard may be before lookups prefer its leader.
+	// Staleness is measured every 450 ms, so a change is visible everywhere within about a second.
+	maxShardLag = 750 * time.Millisecond
+	// maxLeaderSilence is the silence after which a leader is not preferred to stale local state.
+	maxLeaderSilence = time.Second
 	// maxCatchUpWait is how long a request waits for the local replica before it is forwarded. It
 	// is two of the longest round trips, which is about what forwarding costs.
 	maxCatchUpWait = 300 * time.Millisecond
 	// maxConsensusWait bounds a wait that forwarding cannot shorten. It spans an election.
 	maxConsensusWait = 10 * time.Second
 )
+
+var errWouldWait = errcode.New(errcode.Unavailable, "the local replica cannot answer without waiting")
 
 // request is the state of one call. It is not safe for concurrent use.
 type request struct {
@@ -35,6 +42,8 @@ type request struct {
 	caller identity.Principal
 	// canForward is false for a call that has been forwarded, or that is never forwarded.
 	canForward bool
+	// mustNotWait turns every wait into errWouldWait.
+	mustNotWait bool
 	// confirmedGroups have applied every write that was acknowledged before the call arrived.
 	confirmedGroups []consensus.GroupID
 }
@@ -58,6 +67,9 @@ func (r *request) confirmGroups(ctx context.Context, groups ...consensus.GroupID
 	}
 	if len(pending) == 0 {
 		return nil
+	}
+	if r.mustNotWait {
+		return errWouldWait
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxConsensusWait)
 	defer cancel()
@@ -84,7 +96,10 @@ func (r *request) waitApplied(ctx context.Context, group consensus.GroupID, logI
 	if r.waitBriefly(ctx, group, logIndex) {
 		return nil
 	}
-	if leader := r.replica.GetStatus(group).Leader; r.canForward && ctx.Err() == nil && leader != "" && leader != r.runtime.Principal.Site {
+	if r.mustNotWait {
+		return errWouldWait
+	}
+	if leader := r.findRemoteLeader(group); leader != "" && ctx.Err() == nil {
 		if !r.isLagging(group) {
 			r.missedIndexes[group].Store(logIndex)
 		}
@@ -98,22 +113,45 @@ func (r *request) waitApplied(ctx context.Context, group consensus.GroupID, logI
 	return nil
 }
 
+// findRemoteLeader returns the site to which the request can be forwarded for group, or "".
+func (r *request) findRemoteLeader(group consensus.GroupID) string {
+	if leader := r.replica.GetStatus(group).Leader; r.canForward && leader != r.runtime.Principal.Site {
+		return leader
+	}
+	return ""
+}
+
+// preferLeader returns an optional *laggingError if one of shards has fallen behind while this site
+// is connected, as it does during a rescan that a thin link cannot carry.
+func (r *request) preferLeader(shards []consensus.GroupID) error {
+	for _, group := range shards {
+		staleness := r.replica.GetStaleness(group)
+		if staleness <= maxShardLag || staleness <= r.replica.GetStaleness(consensus.AccessGroup)+maxShardLag || slices.Contains(r.confirmedGroups, group) {
+			continue
+		}
+		if leader := r.findRemoteLeader(group); leader != "" && time.Since(r.replica.GetPeers()[leader].LastHeard) < maxLeaderSilence {
+			return &laggingError{group: group, leader: leader, isOptional: true}
+		}
+	}
+	return nil
+}
+
 func (s *server) isLagging(group consensus.GroupID) bool {
 	return s.replica.GetAppliedIndex(group) < s.missedIndexes[group].Load()
 }
 
 // waitBriefly reports whether logIndex is applied within maxCatchUpWait. It does not wait for a
 // group that is known to lag.
-func (s *server) waitBriefly(ctx context.Context, group consensus.GroupID, logIndex uint64) bool {
-	if s.replica.GetAppliedIndex(group) >= logIndex {
+func (r *request) waitBriefly(ctx context.Context, group consensus.GroupID, logIndex uint64) bool {
+	if r.replica.GetAppliedIndex(group) >= logIndex {
 		return true
 	}
-	if s.isLagging(group) {
+	if r.mustNotWait || r.isLagging(group) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxCatchUpWait)
 	defer cancel()
-	return s.replica.WaitApplied(ctx, group, logIndex) == nil
+	return r.replica.WaitApplied(ctx, group, logIndex) == nil
 }
 
 // applyConsistency brings groups to the state that the client asked for.
@@ -178,6 +216,9 @@ func (r *request) prepareRead(ctx context.Context, name string, path []byte, con
 	}
 	groups = appendShardGroups(groups, resolved.selectCollections(path))
 	if err := r.applyConsistency(ctx, consistency, groups...); err != nil {
+		return nil, nil, err
+	}
+	if err := r.preferLeader(groups[2:]); err != nil {
 		return nil, nil, err
 	}
 	return resolved, groups, r.waitForItems(ctx, resolved.Project, groups)

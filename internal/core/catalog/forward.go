@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/errcode"
@@ -33,7 +36,12 @@ var readerRoles = []identity.Role{identity.RoleUser, identity.RoleAgent}
 type laggingError struct {
 	group  consensus.GroupID
 	leader string
+	// isOptional is set if the local replica may answer when the leader does not.
+	isOptional bool
 }
+
+// GRPCStatus makes the error errcode.Unavailable where the request is not forwarded.
+func (e *laggingError) GRPCStatus() *status.Status { return status.New(codes.Unavailable, e.Error()) }
 
 func (e *laggingError) Error() string {
 	return fmt.Sprintf("the replica of group %d lags behind its leader at site %s", e.group, e.leader)
@@ -69,8 +77,17 @@ func (s *server) connectToCore(siteName, lane string) (pb.CatalogClient, error) 
 	return nil, errcode.New(errcode.Unavailable, "site %s is not in the directory of site %s yet", siteName, s.runtime.Principal.Site)
 }
 
-func (r *request) attachCaller(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, callerHeader, r.caller.Site, callerHeader, string(r.caller.Role), callerHeader, r.caller.Name)
+// beginForwarding returns the context of the call to the leader. For an optional call, the context
+// ends after maxLeaderSilence unless stopTimer is called first.
+func (r *request) beginForwarding(ctx context.Context, lagging *laggingError) (_ context.Context, stopTimer func() bool) {
+	r.canForward = false
+	ctx = metadata.AppendToOutgoingContext(ctx, callerHeader, r.caller.Site, callerHeader, string(r.caller.Role), callerHeader, r.caller.Name)
+	if !lagging.isOptional {
+		return ctx, func() bool { return true }
+	}
+	// The end of the incoming call releases the context.
+	ctx, cancel := context.WithCancel(ctx)
+	return ctx, time.AfterFunc(maxLeaderSilence, cancel).Stop
 }
 
 // serveUnary answers a call from one of roles with serve, or with forward if the replica lags.
@@ -92,7 +109,11 @@ func serveUnary[Request, Response any](ctx context.Context, s *server, message R
 	if err != nil {
 		return response, err
 	}
-	response, err = forward(client, r.attachCaller(ctx), message)
+	forwardCtx, stopTimer := r.beginForwarding(ctx, lagging)
+	defer stopTimer()
+	if response, err = forward(client, forwardCtx, message); lagging.isOptional && err != nil && !isRefusal(err) {
+		return serve(r, ctx, message)
+	}
 	return response, errcode.FromRPC(err)
 }
 
@@ -116,11 +137,22 @@ func serveStream[Request, Page any](s *server, message Request, stream grpc.Serv
 	if err != nil {
 		return err
 	}
-	pages, err := forward(client, r.attachCaller(ctx), message)
-	if err != nil {
-		return errcode.FromRPC(err)
+	forwardCtx, stopTimer := r.beginForwarding(ctx, lagging)
+	defer stopTimer()
+	isAnswered := false
+	pages, err := forward(client, forwardCtx, message)
+	if err == nil {
+		err = receivePages(pages, func(page *Page) error {
+			if isAnswered = isAnswered || stopTimer(); !isAnswered {
+				return context.Canceled
+			}
+			return stream.Send(page)
+		})
 	}
-	return receivePages(pages, stream.Send)
+	if lagging.isOptional && !isAnswered && err != nil && !isRefusal(err) {
+		return serve(r, ctx, message, stream.Send)
+	}
+	return errcode.FromRPC(err)
 }
 
 func receivePages[Page any](pages grpc.ServerStreamingClient[Page], visit func(*Page) error) error {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/kv"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/statclient"
 	"github.com/fedstore/fedstore/internal/transport/transporttest"
 )
 
@@ -119,7 +121,6 @@ func TestLaggingShardDelaysNoRevocationAndGivesNoWrongAnswer(t *testing.T) {
 	files := []*pb.FileVersion{newFile(id, "a", 2), newFile(id, "b", 3)}
 	position := l.voter.publishFiles(files...)
 	stripeID := l.voter.saveFiles(files...)
-	l.requireListing(alice, &pb.ListRequest{Name: "data"}, "a=1")
 	ownWrites := &pb.Consistency{MinPositions: []*pb.Position{position}}
 	l.requireListing(alice, &pb.ListRequest{Name: "data", Consistency: ownWrites}, "a=2 durable", "b=3 durable")
 	ownWrites.MinPositions[0].Index += 1000
@@ -162,4 +163,25 @@ func TestIsolatedReplicaLooksUpButAuthorizesNothing(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, slices.Equal(file.Hash, stat.Entry.File.Hash))
 	require.Greater(t, time.Duration(stat.StalenessNs), maxStaleness)
+}
+
+func TestLookupPrefersTheLeaderOfAShardThatFellBehind(t *testing.T) {
+	l := newLearnerFixture(t)
+	id := l.voter.registerCollection("data")
+	l.voter.publishFiles(newFile(id, "a", 1))
+	l.waitUntilCurrent()
+	l.pauseGroups(t, consensus.GetIndexGroup(0), consensus.GetIndexGroup(1))
+	l.voter.publishFiles(newFile(id, "a", 2))
+	lookups := statclient.New(l.connect(alice))
+	waitForEntry := func(expected string) {
+		require.Eventually(t, func() bool {
+			stat, statErr := lookups.Stat(l.ctx, &pb.StatRequest{Name: "data", Path: []byte("a")})
+			listing, listErr := l.listEntries(alice, &pb.ListRequest{Name: "data"})
+			return assert.NoError(t, errors.Join(statErr, listErr)) && describeEntry(stat.Entry) == expected && listing[0] == expected
+		}, testTimeout, 10*time.Millisecond)
+	}
+	waitForEntry("a=2")
+	// Without the leader, stale state is better than none.
+	l.voterCore.Stop()
+	waitForEntry("a=1")
 }

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"context"
+	"errors"
+	"io"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -9,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/access/sharing"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/durability"
+	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/index"
 	"github.com/fedstore/fedstore/internal/pb"
 )
@@ -79,6 +82,29 @@ func (r *request) getCallerUser(ctx context.Context) (user string, err error) {
 
 func (s *server) Stat(ctx context.Context, message *pb.StatRequest) (*pb.StatResponse, error) {
 	return serveUnary(ctx, s, message, (*request).statPath, pb.CatalogClient.Stat, readerRoles...)
+}
+
+func (s *server) StreamStats(stream grpc.BidiStreamingServer[pb.StatRequest, pb.StatReply]) error {
+	ctx, message := stream.Context(), &pb.StatRequest{}
+	for {
+		if err := stream.RecvMsg(message); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		r, err := s.beginRequest(ctx, readerRoles...)
+		if err != nil {
+			return err
+		}
+		r.mustNotWait = true
+		reply := &pb.StatReply{}
+		if reply.Response, err = r.statPath(ctx, message); err != nil {
+			reply.Failure = errcode.ToFailure(err)
+		}
+		if err := stream.Send(reply); err != nil {
+			return err
+		}
+	}
 }
 
 func (r *request) statPath(ctx context.Context, message *pb.StatRequest) (*pb.StatResponse, error) {

@@ -1,0 +1,85 @@
+package statclient
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport/transporttest"
+)
+
+// echoCatalog answers with the requested path. Its streams defer paths that end in 1, and break
+// after breakCount replies.
+type echoCatalog struct {
+	pb.UnimplementedCatalogServer
+	breakCount    int
+	streamedCount atomic.Int64
+}
+
+func (*echoCatalog) Stat(_ context.Context, request *pb.StatRequest) (*pb.StatResponse, error) {
+	if strings.HasSuffix(string(request.Path), "0") {
+		return nil, errcode.New(errcode.NotFound, "%s", request.Path)
+	}
+	return &pb.StatResponse{Entry: &pb.Entry{Path: request.Path}}, nil
+}
+
+func (c *echoCatalog) StreamStats(stream pb.Catalog_StreamStatsServer) error {
+	for range c.breakCount {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		reply := &pb.StatReply{}
+		if reply.Response, err = c.Stat(stream.Context(), request); err != nil {
+			reply.Failure = errcode.ToFailure(err)
+		} else if strings.HasSuffix(string(request.Path), "1") {
+			reply = &pb.StatReply{Failure: &pb.Failure{Code: uint32(errcode.Unavailable)}}
+		}
+		c.streamedCount.Add(1)
+		if err := stream.Send(reply); err != nil {
+			return err
+		}
+	}
+	return errcode.New(errcode.Unavailable, "the stream broke")
+}
+
+func TestEveryCallerGetsItsOwnAnswer(t *testing.T) {
+	federation := transporttest.NewFederation(t, "site01")
+	core := federation.NewServer(identity.Principal{Site: "site01", Role: identity.RoleCore, Name: "core"})
+	catalog := &echoCatalog{breakCount: 1000}
+	pb.RegisterCatalogServer(core, catalog)
+	core.Start()
+	client := New(pb.NewCatalogClient(federation.NewProfile(identity.Principal{Site: "site01", Role: identity.RoleUser, Name: "alice"}).Core))
+	var callers errgroup.Group
+	for caller := range maxPendingCount + 50 {
+		callers.Go(func() error {
+			for i := 0; catalog.streamedCount.Load() < int64(5*catalog.breakCount); i++ {
+				path := fmt.Sprintf("%d/%d", caller, i)
+				if i%10 == 5 {
+					// A caller that gives up must not shift the replies of the others.
+					canceled, cancel := context.WithCancel(t.Context())
+					cancel()
+					_, _ = client.Stat(canceled, &pb.StatRequest{Path: []byte("canceled")})
+				}
+				response, err := client.Stat(t.Context(), &pb.StatRequest{Path: []byte(path)})
+				actual := string(response.GetEntry().GetPath())
+				if i%10 == 0 && errcode.Get(err) == errcode.NotFound {
+					actual = err.Error()
+				}
+				if actual != path {
+					return fmt.Errorf("lookup of %s returned %q: %w", path, actual, err)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, callers.Wait())
+}
