@@ -5,6 +5,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/fedstore/fedstore/internal/identity"
@@ -26,6 +27,11 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	}
 	pb.RegisterEnrollmentServer(runtime.Server, service)
 	runtime.Server.SetPublic(pb.Enrollment_EnrollUser_FullMethodName, pb.Enrollment_SignIn_FullMethodName, pb.Enrollment_RenewCertificate_FullMethodName)
-	runtime.Server.SetRelay(relay.NewHub(runtime.Principal.Site))
+	hub := relay.NewHub(runtime.Principal.Site)
+	runtime.Server.SetRelay(hub)
+	runtime.AddCollector(func(_ context.Context, samples node.Samples) error {
+		samples.AddGauge("connected_agents", "Agents that the gateway can relay to.", float64(hub.CountConnectedAgents()))
+		return nil
+	})
 	return keyholder.New(runtime)
 }

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"sync/atomic"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -34,10 +34,16 @@ type Runtime struct {
 	Core        *coreclient.Connection
 	State       *statedir.Store
 	Logger      *slog.Logger
-	// Metrics is served at /metrics of the metrics address.
+	// Metrics is served at /metrics of the metrics address. See also AddCollector.
 	Metrics *prometheus.Registry
 
-	isServing atomic.Bool
+	// The role's constructor sets these two, and they are read only while isServing is set.
+	collectors   []func(context.Context, Samples) error
+	healthChecks []func() error
+	isServing    bool
+	// servingMutex guards isServing. A collector or health check holds it for reading, so that none
+	// outlives the role.
+	servingMutex sync.RWMutex
 }
 
 // Open loads the node's credentials and cached directory. It opens no connection.

@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/enrollment"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/relay"
+	"github.com/fedstore/fedstore/internal/version"
 )
 
 const (
@@ -80,11 +81,17 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
 		listener = relay.Listen(r.Dialer, r.Trust, r.Principal.Site, r.Logger)
 		defer listener.Close()
 	}
-	r.Logger.Info("serving", "address", listener.Addr().String())
-	r.isServing.Store(true)
+	r.Logger.Info("serving", "address", listener.Addr().String(), "version", version.GetBuild().Version)
+	r.setServing(true)
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.Server.Serve(groupContext, listener) })
-	group.Go(func() error { return service(groupContext) })
+	// The role's state closes with its service, so that outlives the handlers and collectors.
+	serviceContext, stopService := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error {
+		defer stopService()
+		defer r.setServing(false)
+		return r.Server.Serve(groupContext, listener)
+	})
+	group.Go(func() error { return service(serviceContext) })
 	if err := group.Wait(); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
 		return err
 	}

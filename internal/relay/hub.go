@@ -54,6 +54,16 @@ func (h *Hub) IsConnected(agentName string) bool {
 	return h.agents[agentName] != nil && len(h.agents[agentName].idle) > 0
 }
 
+// CountConnectedAgents returns the number of agents that have an idle connection.
+func (h *Hub) CountConnectedAgents() (count int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, connections := range h.agents {
+		count += min(len(connections.idle), 1)
+	}
+	return count
+}
+
 // AddConnection keeps connection idle, with heartbeats, until a client takes it or it fails.
 func (h *Hub) AddConnection(ctx context.Context, agent identity.Principal, connection net.Conn) {
 	if agent.Site != h.site {

@@ -36,6 +36,7 @@ func (s *Server) HandleBulk(pattern string, handler func(http.ResponseWriter, *h
 		response.Header()["Date"] = nil
 
 		_, err := RequirePeer(request.Context())
+		defer s.observeCall(pattern, time.Now(), &err)
 		if err == nil {
 			err = handler(writer, request)
 		}

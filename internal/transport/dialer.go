@@ -45,6 +45,8 @@ var errDialerClosed = errcode.New(errcode.Unavailable, "the dialer is closed")
 
 // Dialer opens and pools the outbound connections of one principal. It is safe for concurrent use.
 type Dialer struct {
+	Traffic Traffic
+
 	credentials *identity.Credentials
 	trust       *identity.Trust
 	proxy       Proxy
@@ -187,7 +189,7 @@ func (d *Dialer) dial(ctx context.Context, target Target, protocol string) (*sec
 	if target.Peer.Role == identity.RoleAgent {
 		config.ServerName = target.Peer.Name + agentServerNameSuffix
 	}
-	socket := &socket{Conn: raw}
+	socket := &socket{Conn: raw, traffic: &d.Traffic}
 	secure := tls.Client(socket, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()

@@ -12,11 +12,14 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 
+	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 )
 
@@ -42,6 +45,9 @@ type Relay interface {
 // Server serves gRPC and bulk requests on one listener. All handlers must be registered before
 // Serve, which may be called once.
 type Server struct {
+	// Traffic excludes what the relay forwards.
+	Traffic Traffic
+
 	credentials   *identity.Credentials
 	trust         *identity.Trust
 	logger        *slog.Logger
@@ -49,12 +55,14 @@ type Server struct {
 	bulkRoutes    *http.ServeMux
 	publicMethods map[string]bool
 	relay         Relay
+	observer      Observer
 }
 
 // NewServer returns a server that presents credentials and verifies callers against trust. It
 // already serves the standard gRPC health check.
 func NewServer(credentials *identity.Credentials, trust *identity.Trust, logger *slog.Logger) *Server {
 	s := &Server{credentials: credentials, trust: trust, logger: logger, bulkRoutes: http.NewServeMux(), publicMethods: make(map[string]bool)}
+	s.observer = func(string, errcode.Code, time.Duration) {}
 	s.rpcServer = grpc.NewServer(
 		grpc.Creds(establishedCredentials{}),
 		grpc.StaticStreamWindowSize(streamWindowSize),
@@ -66,13 +74,15 @@ func NewServer(credentials *identity.Credentials, trust *identity.Trust, logger 
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: serverKeepaliveInterval, Timeout: serverKeepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
-		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
+			defer s.observeCall(info.FullMethod, time.Now(), &err)
 			if err := s.admitCall(ctx, info.FullMethod); err != nil {
 				return nil, err
 			}
 			return handler(ctx, request)
 		}),
-		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
+			defer s.observeCall(info.FullMethod, time.Now(), &err)
 			if err := s.admitCall(stream.Context(), info.FullMethod); err != nil {
 				return err
 			}
@@ -99,6 +109,20 @@ func (s *Server) SetPublic(fullMethodNames ...string) {
 
 // SetRelay makes the server a gateway to the agents of its site.
 func (s *Server) SetRelay(relay Relay) { s.relay = relay }
+
+// Observer is told of each finished request. method is a gRPC method or the pattern of a bulk handler.
+type Observer func(method string, code errcode.Code, duration time.Duration)
+
+// SetObserver replaces the observer, which by default does nothing.
+func (s *Server) SetObserver(observer Observer) { s.observer = observer }
+
+func (s *Server) observeCall(method string, start time.Time, err *error) {
+	code := errcode.Get(*err)
+	if code == errcode.Other && (errors.Is(*err, context.Canceled) || status.Code(*err) == codes.Canceled) {
+		code = errcode.Unavailable // The caller left; the handler did not fail.
+	}
+	s.observer(method, code, time.Since(start))
+}
 
 func (s *Server) admitCall(ctx context.Context, fullMethodName string) error {
 	if s.publicMethods[fullMethodName] {
@@ -165,7 +189,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 // protocol, or forwards it to an agent without answering.
 func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueue, bulkQueue *ConnectionQueue) {
 	recorder := &helloRecorder{Conn: raw, isRecording: s.relay != nil}
-	socket := &socket{Conn: recorder}
+	socket := &socket{Conn: recorder, traffic: &s.Traffic}
 	config := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  []string{protocolRPC, protocolBulk},

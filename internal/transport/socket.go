@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -21,10 +22,14 @@ type buffer = [bufferSize]byte
 
 var bufferPool = sync.Pool{New: func() any { return new(buffer) }}
 
+// Traffic counts the bytes of TLS connections.
+type Traffic struct{ SentBytes, ReceivedBytes atomic.Uint64 }
+
 // socket lies beneath TLS and batches its records into few system calls. It holds buffers only
 // while bytes flow.
 type socket struct {
 	net.Conn
+	traffic *Traffic
 
 	// The read fields are guarded by the input mutex of the tls.Conn above.
 	readBuffer *buffer
@@ -41,12 +46,12 @@ type socket struct {
 func (s *socket) Read(p []byte) (int, error) {
 	if len(s.unread) == 0 {
 		if !s.streaming {
-			n, err := s.Conn.Read(p)
+			n, err := s.readSystem(p)
 			s.streaming = n == len(p) && n >= maxRecordSize/2
 			return n, err
 		}
 		s.readBuffer = bufferPool.Get().(*buffer)
-		n, err := s.Conn.Read(s.readBuffer[:])
+		n, err := s.readSystem(s.readBuffer[:])
 		s.streaming = n >= maxRecordSize
 		if n == 0 {
 			s.releaseReadBuffer()
@@ -59,6 +64,18 @@ func (s *socket) Read(p []byte) (int, error) {
 		s.releaseReadBuffer()
 	}
 	return n, nil
+}
+
+func (s *socket) readSystem(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	s.traffic.ReceivedBytes.Add(uint64(n))
+	return n, err
+}
+
+func (s *socket) writeSystem(p []byte) (int, error) {
+	n, err := s.Conn.Write(p)
+	s.traffic.SentBytes.Add(uint64(n))
+	return n, err
 }
 
 func (s *socket) releaseReadBuffer() {
@@ -76,7 +93,7 @@ func (s *socket) Write(p []byte) (int, error) {
 		return 0, s.writeError
 	}
 	if s.batchDepth == 0 || len(p) > bufferSize {
-		return s.Conn.Write(p)
+		return s.writeSystem(p)
 	}
 	if s.writeBuffer == nil {
 		s.writeBuffer = bufferPool.Get().(*buffer)
@@ -108,7 +125,7 @@ func (s *socket) endBatch(err error) error {
 // flush requires s.writeMutex.
 func (s *socket) flush() {
 	if s.writeBuffer != nil {
-		_, s.writeError = s.Conn.Write(s.writeBuffer[:s.pendingSize])
+		_, s.writeError = s.writeSystem(s.writeBuffer[:s.pendingSize])
 		bufferPool.Put(s.writeBuffer)
 		s.writeBuffer, s.pendingSize = nil, 0
 	}

@@ -106,17 +106,22 @@ func (h *harness) runAdmission(profileName string, arguments ...string) (result 
 	return result
 }
 
-func (h *harness) getHealthStatus(address string) int {
-	response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Get("http://" + address + "/healthz")
+// getPage returns status 0 if the metrics server at address does not answer.
+func (h *harness) getPage(address, path string) (status int, text string) {
+	response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Get("http://" + address + path)
 	if err != nil {
-		return 0
+		return 0, ""
 	}
 	defer response.Body.Close()
-	return response.StatusCode
+	body, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(body)
 }
 
 func (h *harness) waitForHealth(address string, expected int) {
-	require.Eventually(h.t, func() bool { return h.getHealthStatus(address) == expected }, testTimeout, 10*time.Millisecond)
+	require.Eventually(h.t, func() bool {
+		actual, _ := h.getPage(address, "/healthz")
+		return actual == expected
+	}, testTimeout, 10*time.Millisecond)
 }
 
 func TestSitesJoinByApproval(t *testing.T) {

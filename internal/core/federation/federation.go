@@ -36,6 +36,8 @@ func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
 	s := &service{runtime: runtime, replica: replica}
 	pb.RegisterMembershipServer(runtime.Server, s)
 	runtime.Server.SetPublic(pb.Membership_GetDirectory_FullMethodName, pb.Membership_JoinSite_FullMethodName, pb.Membership_ReturnSite_FullMethodName)
+	runtime.AddCollector(s.collectMetrics)
+	runtime.AddHealthCheck(s.checkHealth)
 	replica.SetDirectory(runtime.Trust.GetDirectory())
 	return s.run, nil
 }

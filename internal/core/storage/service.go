@@ -47,6 +47,7 @@ func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
 		return nil, err
 	}
 	s := &service{site: runtime.Principal.Site, replica: replica, logger: runtime.Logger, trust: runtime.Trust}
+	runtime.AddCollector(s.collectMetrics)
 	pb.RegisterDurabilityServer(runtime.Server, s)
 	pb.RegisterRepairServer(runtime.Server, s)
 	pb.RegisterStorageMaintenanceServer(runtime.Server, s)

@@ -51,6 +51,11 @@ func (s *service) GetFederationStatus(ctx context.Context, _ *pb.Empty) (*pb.Fed
 	if err != nil {
 		return nil, err
 	}
+	return s.getStatus(ctx, caller.Site)
+}
+
+// getStatus plans its trial write in the default region of writerSite.
+func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.FederationStatus, error) {
 	readContext, cancel := context.WithTimeout(ctx, statusReadTimeout)
 	status := &pb.FederationStatus{Site: s.site, Current: s.catchUp(readContext) == nil, Leaders: map[string]uint32{}}
 	cancel()
@@ -87,7 +92,7 @@ func (s *service) GetFederationStatus(ctx context.Context, _ *pb.Empty) (*pb.Fed
 	planner := placement.Planner{Table: state.table, Random: newRandom()}
 	if !status.Current {
 		status.DurableWriteRefusal = "the core of site " + s.site + " cannot reach a majority of the voters"
-	} else if err := planner.PlanStripe(&pb.Stripe{Region: getDefaultRegion(state.table, caller.Site), PayloadSize: 1}); err != nil {
+	} else if err := planner.PlanStripe(&pb.Stripe{Region: getDefaultRegion(state.table, writerSite), PayloadSize: 1}); err != nil {
 		status.DurableWriteRefusal = err.Error()
 	} else if err := s.checkLossTolerance(); err != nil {
 		status.DurableWriteRefusal = err.Error()

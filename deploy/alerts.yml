@@ -1,0 +1,97 @@
+# Prometheus alert rules for one site's fedstore nodes, scraped as job "fedstore".
+# docs/runbooks.md has a section for each `runbook` annotation.
+groups:
+  - name: fedstore-nodes
+    rules:
+      - alert: FedstoreNodeDown
+        expr: up{job="fedstore"} == 0 or fedstore_healthy == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or fails /healthz"
+          runbook: a-node-is-unhealthy
+      - alert: FedstoreReplicaLagging
+        expr: fedstore_raft_staleness_seconds > 300
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} at {{ $labels.instance }} is over 5 minutes behind"
+          runbook: a-node-is-unhealthy
+      - alert: FedstoreInternalErrors
+        expr: sum by (instance, method) (rate(fedstore_request_duration_seconds_count{code="Unknown"}[10m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.method }} keeps failing at {{ $labels.instance }}"
+          runbook: a-node-is-unhealthy
+      - alert: FedstoreCertificateNotRenewed
+        expr: fedstore_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has failed to renew its certificate for 30 days"
+          runbook: a-certificate-is-not-renewed
+      - alert: FedstoreMetadataDiskFailed
+        expr: fedstore_state_directory_failing == 1 or fedstore_metadata_copies < 2 or fedstore_key_copies < 2
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "A metadata disk of {{ $labels.instance }} has failed"
+          runbook: replace-a-metadata-disk
+  - name: fedstore-federation
+    rules:
+      - alert: FedstoreNoLeader
+        expr: fedstore_raft_has_leader == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} knows no leader of group {{ $labels.group }}"
+          runbook: the-core-has-no-majority
+      - alert: FedstoreSiteUnreachable
+        expr: fedstore_site_state{state="unreachable"} == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.peer }} is unreachable"
+          runbook: a-site-is-unreachable-or-lost
+      - alert: FedstoreStripesUnreadable
+        expr: fedstore_stripes_unreadable > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} stripes cannot be read"
+          runbook: a-site-is-unreachable-or-lost
+      - alert: FedstoreStripesWithoutMargin
+        expr: fedstore_stripes_by_margin{margin="0"} > 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} stripes would not survive the loss of another site"
+          runbook: a-site-is-unreachable-or-lost
+      - alert: FedstoreRepairStalled
+        expr: fedstore_repair_remaining_bytes > 0 and increase(fedstore_repaired_bytes_total[1h]) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Repair has work left and makes no progress"
+          runbook: repair-stalls-or-durable-writes-are-refused
+      - alert: FedstoreDurableWritesRefused
+        expr: fedstore_durable_writes_ready == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Durable writes are refused; 'fedstore status' gives the reason"
+          runbook: repair-stalls-or-durable-writes-are-refused
+      - alert: FedstorePledgeNearlyFull
+        expr: fedstore_site_used_bytes > 0.8 * fedstore_site_pledged_bytes
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.peer }} uses over 80% of its pledge"
+          runbook: repair-stalls-or-durable-writes-are-refused
+      - alert: FedstoreFragmentDiskFailed
+        expr: fedstore_site_failed_disks > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.peer }} has {{ $value }} failed fragment disks"
+          runbook: replace-a-fragment-disk

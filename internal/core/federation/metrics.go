@@ -1,0 +1,54 @@
+package federation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/node"
+)
+
+// maxHealthyStaleness is the staleness of the access group past which a core refuses lookups.
+const maxHealthyStaleness = 15 * time.Second
+
+func (s *service) checkHealth() error {
+	if s.replica.GetStaleness(consensus.AccessGroup) > maxHealthyStaleness {
+		return fmt.Errorf("the replica has not been confirmed as current for over %s", maxHealthyStaleness)
+	}
+	return nil
+}
+
+func getGroupName(group consensus.GroupID) string {
+	switch group {
+	case consensus.AccessGroup:
+		return "access"
+	case consensus.DurabilityGroup:
+		return "durability"
+	default:
+		return fmt.Sprint("index-", group-consensus.GetIndexGroup(0))
+	}
+}
+
+func (s *service) collectMetrics(_ context.Context, samples node.Samples) error {
+	directory := s.runtime.Trust.GetDirectory()
+	for group := range consensus.GetIndexGroup(directory.IndexShardCount) {
+		status, labels := s.replica.GetStatus(group), []string{"group", getGroupName(group)}
+		samples.AddFlag("raft_has_leader", "1 if the core knows the group's leader.", status.Leader != "", labels...)
+		samples.AddFlag("raft_is_leader", "1 if the core leads the group.", s.replica.IsLeader(group), labels...)
+		samples.AddFlag("raft_is_voter", "1 if the core votes in the group.", slices.Contains(status.Voters, s.runtime.Principal.Site), labels...)
+		samples.AddGauge("raft_term", "The group's current term.", float64(status.Term), labels...)
+		samples.AddGauge("raft_applied_index", "Index of the last applied entry.", float64(status.AppliedIndex), labels...)
+		samples.AddGauge("raft_staleness_seconds", "Time since the replica was confirmed as current.", s.replica.GetStaleness(group).Seconds(), labels...)
+	}
+	samples.AddGauge("metadata_copies", "Number of disks that hold the core's log and state.", float64(s.replica.GetMirrorCount()))
+	for site, peer := range s.replica.GetPeers() {
+		samples.AddGauge("peer_round_trip_seconds", "Round trip to another site's core.", peer.RoundTrip.Seconds(), "peer", site)
+	}
+	for _, site := range directory.Sites {
+		samples.AddGauge("site_state", "1 for each site's current state.", 1, "peer", site.Name, "state", membership.FormatState(site.State))
+	}
+	return nil
+}
