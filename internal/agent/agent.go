@@ -19,6 +19,7 @@ import (
 	"github.com/fedstore/fedstore/internal/node"
 	"github.com/fedstore/fedstore/internal/origin"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/protect"
 	"github.com/fedstore/fedstore/internal/transport"
 )
 
@@ -74,6 +75,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	a.lifetime, a.stop = context.WithCancel(context.Background())
 	pb.RegisterAgentServer(runtime.Server, a)
 	runtime.Server.HandleBulk("POST "+origin.Path, a.serveOrigin)
+	protect.RegisterRegeneration(runtime, a.openCollectionSource)
 	return a.run, nil
 }
 

@@ -31,6 +31,19 @@ func (a *agent) newSource() *source {
 	return &source{agent: a, roots: map[uint64]*dataset.Directory{}}
 }
 
+// openCollectionSource implements protect.SourceOpener.
+func (a *agent) openCollectionSource(ctx context.Context, collectionID uint64) (*pb.Collection, content.Source, func(), error) {
+	if _, err := a.getOwner(ctx); err != nil {
+		return nil, nil, nil, err
+	}
+	collection := a.getCollection(collectionID)
+	if collection == nil {
+		return nil, nil, nil, errcode.New(errcode.NotFound, "agent %q does not publish collection %d", a.runtime.Principal.GetAddress(), collectionID)
+	}
+	opened := a.newSource()
+	return collection, opened, opened.closeRoots, nil
+}
+
 // closeRoots requires that no call of OpenFile is running or follows.
 func (s *source) closeRoots() {
 	for _, root := range s.roots {

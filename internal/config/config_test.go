@@ -35,6 +35,8 @@ func TestRoundTrip(t *testing.T) {
 	require.NoError(t, expected.Save(path))
 	actual, err := LoadNode(path)
 	require.NoError(t, err)
+	expected.Path = actual.Path
+	require.FileExists(t, actual.Path)
 	require.Equal(t, expected, actual)
 }
 

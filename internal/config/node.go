@@ -26,6 +26,9 @@ var NodeRoles = []identity.Role{identity.RoleCore, identity.RoleGateway, identit
 
 // Node is the configuration of one process.
 type Node struct {
+	// Path is the file that LoadNode read.
+	Path string `toml:"-"`
+
 	Version int           `toml:"version"`
 	Role    identity.Role `toml:"role"`
 	Site    string        `toml:"site"`
@@ -60,7 +63,7 @@ type Node struct {
 
 // LoadNode reads and validates the file at path.
 func LoadNode(path string) (*Node, error) {
-	node := &Node{}
+	node := &Node{Path: path}
 	if err := ReadFile(path, node); err != nil {
 		return nil, err
 	}

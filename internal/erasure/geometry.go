@@ -84,12 +84,20 @@ func NewGeometry(layout *pb.Layout, payloadSize uint64) (Geometry, error) {
 	}, nil
 }
 
+// CheckFormatVersion refuses a stripe that a newer program wrote.
+func CheckFormatVersion(stripe *pb.Stripe) error {
+	if stripe.GetFormatVersion() > FormatVersion {
+		return errcode.New(errcode.Other, "stripe %d has format version %d, but this program supports up to %d: upgrade it",
+			stripe.GetId(), stripe.GetFormatVersion(), FormatVersion)
+	}
+	return nil
+}
+
 // GetStripeGeometry returns the geometry of stripe after checking its format version and that its
 // groups and fragments match its layout.
 func GetStripeGeometry(stripe *pb.Stripe) (Geometry, error) {
-	if stripe.GetFormatVersion() > FormatVersion {
-		return Geometry{}, errcode.New(errcode.Other, "stripe %d has format version %d, but this program supports up to %d: upgrade it",
-			stripe.GetId(), stripe.GetFormatVersion(), FormatVersion)
+	if err := CheckFormatVersion(stripe); err != nil {
+		return Geometry{}, err
 	}
 	geometry, err := NewGeometry(stripe.GetLayout(), stripe.GetPayloadSize())
 	if err != nil {

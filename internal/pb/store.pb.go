@@ -29,10 +29,13 @@ type ReadGroupRequest struct {
 	// Ascending and disjoint ranges of the group stream.
 	Ranges []*ByteRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// The reader is entitled to file through name, and file has an extent in the stripe.
-	Name          string       `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
-	File          *FileVersion `protobuf:"bytes,5,opt,name=file,proto3" json:"file,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Name string       `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	File *FileVersion `protobuf:"bytes,5,opt,name=file,proto3" json:"file,omitempty"`
+	// Set by a store instead of name and file: at this durability log index, it is the target of a
+	// pending group of the stripe.
+	RepairLogIndex uint64 `protobuf:"varint,6,opt,name=repair_log_index,json=repairLogIndex,proto3" json:"repair_log_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadGroupRequest) Reset() {
@@ -100,6 +103,13 @@ func (x *ReadGroupRequest) GetFile() *FileVersion {
 	return nil
 }
 
+func (x *ReadGroupRequest) GetRepairLogIndex() uint64 {
+	if x != nil {
+		return x.RepairLogIndex
+	}
+	return 0
+}
+
 // UploadStatus is the response of GET /v1/uploads/{stripe}, which only the uploader may call.
 type UploadStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -158,14 +168,15 @@ var File_fedstore_v1_store_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/store.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xc2\x01\n" +
+	"\x17fedstore/v1/store.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xec\x01\n" +
 	"\x10ReadGroupRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +
 	"groupIndex\x12.\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x16.fedstore.v1.ByteRangeR\x06ranges\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12,\n" +
-	"\x04file\x18\x05 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\"S\n" +
+	"\x04file\x18\x05 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12(\n" +
+	"\x10repair_log_index\x18\x06 \x01(\x04R\x0erepairLogIndex\"S\n" +
 	"\fUploadStatus\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

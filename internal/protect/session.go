@@ -14,6 +14,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 const (
@@ -70,15 +71,6 @@ func callCore[Request, Response any](ctx context.Context, call func(context.Cont
 	return call(ctx, request)
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
 func (s *session) reserveStripe(ctx context.Context, payloadSize uint64) (*pb.ReserveStripesResponse, error) {
 	response, err := callCore(ctx, s.durability.ReserveStripes, &pb.ReserveStripesRequest{
 		SessionId: s.template.SessionId, RequestId: newRequestID(), CollectionId: s.template.CollectionId,
@@ -110,7 +102,7 @@ func (s *session) abortStripe(ctx context.Context, stripeID uint64) error {
 
 // renewUntilDone keeps the session open until ctx ends. If it expires anyway, the next commit fails.
 func (s *session) renewUntilDone(ctx context.Context) {
-	for sleep(ctx, renewalInterval) == nil {
+	for watchdog.Sleep(ctx, renewalInterval) == nil {
 		callContext, cancel := context.WithTimeout(ctx, renewalInterval)
 		_, _ = callCore(callContext, s.durability.RenewSession, &pb.SessionRequest{SessionId: s.template.SessionId})
 		cancel()

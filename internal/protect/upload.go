@@ -1,7 +1,6 @@
 package protect
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/pack"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/storeclient"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 const (
@@ -210,10 +210,7 @@ func (u *stripeUpload) transfer(ctx context.Context, current *attempt) (*pb.Grou
 }
 
 func verifyAcknowledgement(finished *attempt, acknowledgement *pb.GroupAcknowledgement) error {
-	isEqual := slices.EqualFunc(finished.hashes, acknowledgement.GetFragments(), func(expected content.Hash, actual *pb.Fragment) bool {
-		return bytes.Equal(expected[:], actual.GetHash())
-	})
-	if !isEqual || len(finished.hashes) == 0 {
+	if !hasFragmentHashes(acknowledgement.GetFragments(), finished.hashes) {
 		return errcode.New(errcode.Unavailable, "site %q acknowledged other fragment hashes than were sent", finished.getGroup().GetSite())
 	}
 	return nil
@@ -231,7 +228,7 @@ func (u *stripeUpload) replaceFailedAttempt(ctx context.Context, failed *attempt
 	}
 	// A site that is tried again, for lack of another, needs time to recover.
 	if groups := reassignment.GetStripe().GetGroups(); failed.number >= 2 || failed.groupIndex < len(groups) && groups[failed.groupIndex].GetSite() == failed.getGroup().GetSite() {
-		if err := sleep(ctx, time.Duration(failed.number)*retryDelayStep); err != nil {
+		if err := watchdog.Sleep(ctx, time.Duration(failed.number)*retryDelayStep); err != nil {
 			return nil, err
 		}
 	}

@@ -4,11 +4,19 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
 )
+
+// maxConcurrentDeletionCount stripes at a time keep every disk busy.
+const maxConcurrentDeletionCount = 16
 
 // runDeletionPass deletes and confirms one page of the fragments that the core has retired. It
 // returns how many it confirmed.
@@ -19,89 +27,93 @@ func (s *server) runDeletionPass(ctx context.Context) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	// From here on no upload can see a listed fragment as reserved.
-	s.deletionLogIndex.Store(max(s.deletionLogIndex.Load(), listed.GetLogIndex()))
+	// From here on no write can see a listed fragment as reserved.
+	s.raiseMinLogIndex(listed.GetLogIndex())
 	s.markReady()
 
-	byDisk := map[uint64][]*pb.FragmentDeletion{}
+	byStripe := map[uint64][]*pb.FragmentDeletion{}
 	for _, deletion := range listed.GetDeletions() {
-		byDisk[deletion.GetDiskId()] = append(byDisk[deletion.GetDiskId()], deletion)
+		byStripe[deletion.GetStripeId()] = append(byStripe[deletion.GetStripeId()], deletion)
 	}
-	results := make(chan []*pb.FragmentDeletion, len(byDisk))
-	for diskID, deletions := range byDisk {
-		go func() {
-			deleted, err := s.deleteFromDisk(ctx, diskID, deletions)
-			if err != nil && ctx.Err() == nil {
-				s.logger.Warn("deleting fragments failed", "disk_id", diskID, "error", err)
+	disks := s.disks.listWritable()
+	var mutex sync.Mutex
+	deletedByDisk := map[uint64][]*pb.FragmentDeletion{}
+	var deleting errgroup.Group
+	deleting.SetLimit(maxConcurrentDeletionCount)
+	for _, deletions := range byStripe {
+		deleting.Go(func() error {
+			deleted, err := s.deleteFragments(ctx, disks, deletions)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, deletion := range deleted {
+				deletedByDisk[deletion.GetDiskId()] = append(deletedByDisk[deletion.GetDiskId()], deletion)
 			}
-			results <- deleted
-		}()
+			return err
+		})
 	}
+	deletionError := deleting.Wait()
+
 	confirmed := &pb.FragmentDeletions{}
-	for range byDisk {
-		confirmed.Deletions = append(confirmed.Deletions, <-results...)
+	syncError := runConcurrently(slices.Collect(maps.Keys(deletedByDisk)), func(diskID uint64) error {
+		err := s.syncDeletions(diskID, disks[diskID], deletedByDisk[diskID])
+		if err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			confirmed.Deletions = append(confirmed.Deletions, deletedByDisk[diskID]...)
+		}
+		return err
+	})
+	if len(confirmed.Deletions) > 0 {
+		confirmContext, cancel := context.WithTimeout(ctx, coreTimeout)
+		defer cancel()
+		_, err = s.durability.ConfirmDeletions(confirmContext, confirmed)
 	}
-	if len(confirmed.Deletions) == 0 {
-		return 0, nil
-	}
-	confirmContext, cancel := context.WithTimeout(ctx, coreTimeout)
-	defer cancel()
-	_, err = s.durability.ConfirmDeletions(confirmContext, confirmed)
-	return len(confirmed.Deletions), err
+	return len(confirmed.Deletions), errors.Join(err, deletionError, syncError)
 }
 
-// deleteFromDisk returns the members of deletions that are now durably absent from the disk.
-func (s *server) deleteFromDisk(ctx context.Context, diskID uint64, deletions []*pb.FragmentDeletion) ([]*pb.FragmentDeletion, error) {
-	target, err := s.disks.getWritable(diskID)
+// deleteFragments stops the writes of one stripe's retired placements, and returns the members of
+// deletions that are done. A disk that a live placement has taken over keeps its file.
+func (s *server) deleteFragments(ctx context.Context, disks map[uint64]*disk, deletions []*pb.FragmentDeletion) (deleted []*pb.FragmentDeletion, err error) {
+	stripeID, lock := deletions[0].GetStripeId(), &stripeLock{logIndex: 1}
+	for _, deletion := range deletions {
+		// The retiring entry may also have assigned the successor, whose write must continue.
+		lock.logIndex = max(lock.logIndex, max(deletion.GetLogIndex(), 1)-1)
+	}
+	release, err := s.locks.acquire(ctx, stripeID, lock)
+	if errcode.Get(err) == errcode.Conflict {
+		return nil, nil // a later pass follows that write
+	} else if err != nil {
+		return nil, err
+	}
+	defer release()
+	view, err := s.getView(ctx, stripeID, 0)
 	if err != nil {
 		return nil, err
 	}
-	var deleted []*pb.FragmentDeletion
-	var lastError error
+	for _, deletion := range deletions {
+		if target := disks[deletion.GetDiskId()]; target == nil {
+			continue
+		} else if _, removalError := removeDeadFiles(s.disks, view, deletion.GetDiskId(), target); removalError != nil {
+			err = removalError
+			continue
+		}
+		deleted = append(deleted, deletion)
+	}
+	return deleted, err
+}
+
+// syncDeletions makes the absence of one disk's deleted fragments durable.
+func (s *server) syncDeletions(diskID uint64, target *disk, deletions []*pb.FragmentDeletion) error {
 	directories := map[string]bool{}
 	for _, deletion := range deletions {
-		switch err := s.deleteFragment(ctx, target, deletion); {
-		case err == nil:
-			deleted = append(deleted, deletion)
-			directories[filepath.Dir(target.getFragmentPath(deletion.GetStripeId()))] = true
-		case errcode.Get(err) != errcode.Conflict: // a newer upload holds the stripe: the next pass retries
-			lastError = err
-		}
+		directories[filepath.Dir(target.getFragmentPath(deletion.GetStripeId()))] = true
 	}
-	// An absent file is synced too, because a failed upload removes its files without a sync.
+	// This includes files that were already absent, because a failed write removes its own without a sync.
 	for directory := range directories {
 		if err := s.disks.syncDirectory(target, directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, s.disks.recordWriteError(target, err)
+			return s.disks.recordWriteError(target, err)
 		}
 	}
 	// The files of an unmounted disk also look absent.
-	if err := s.disks.confirmAttached(target, diskID); err != nil {
-		return nil, err
-	}
-	return deleted, lastError
-}
-
-// deleteFragment stops any upload of the deletion's generation and removes its file, but not the
-// file of another generation.
-func (s *server) deleteFragment(ctx context.Context, target *disk, deletion *pb.FragmentDeletion) error {
-	release, err := s.locks.acquire(ctx, deletion.GetStripeId(), &stripeLock{generation: deletion.GetGeneration()})
-	if err != nil {
-		return err
-	}
-	defer release()
-	path := target.getFragmentPath(deletion.GetStripeId())
-	header, err := readHeaderPrefix(s.disks.files, path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case errcode.Get(err) == errcode.Corrupt: // unreadable, whichever generation wrote it
-	case err != nil:
-		return err
-	case header.Generation != deletion.GetGeneration():
-		return nil
-	}
-	if err := s.disks.files.Remove(path); err != nil {
-		return s.disks.recordWriteError(target, err)
-	}
-	return nil
+	return s.disks.confirmAttached(target, diskID)
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -24,7 +25,11 @@ const (
 	diskCheckTimeout = 30 * time.Second
 	// directoryIDBitCount puts at most 2^20 consecutive stripe IDs in one directory.
 	directoryIDBitCount = 20
+	// replacementSuffix marks a file that will be renamed over a damaged copy of the same fragment.
+	replacementSuffix = ".new"
 )
+
+var errUnchecked = errors.New("the disk has not been checked yet")
 
 // disk is one configured path. Fields other than path require diskSet.mutex.
 type disk struct {
@@ -62,10 +67,12 @@ type diskSet struct {
 	site              string
 	allowSharedDevice bool
 	logger            *slog.Logger
-	disks             []*disk
 	// changed receives a value when a disk fails, returns or is replaced.
 	changed chan struct{}
-	mutex   sync.Mutex
+	// attached receives a value when a disk becomes usable.
+	attached chan struct{}
+	mutex    sync.Mutex
+	disks    []*disk
 }
 
 // open checks every path. A missing or unreadable disk starts as failed; a configuration that
@@ -74,15 +81,37 @@ func (s *diskSet) open(paths []string) error {
 	if len(paths) == 0 {
 		return errcode.New(errcode.Invalid, "the store's configuration lists no disks")
 	}
-	s.changed = make(chan struct{}, 1)
-	for _, path := range paths {
-		added := &disk{path: path}
-		s.disks = append(s.disks, added)
+	s.changed, s.attached = make(chan struct{}, 1), make(chan struct{}, 1)
+	for _, added := range s.setPaths(paths) {
 		if err := s.check(added); errcode.Get(err) == errcode.Invalid {
 			return err
 		}
 	}
 	return nil
+}
+
+// setPaths makes paths the set's disks. It returns the new ones, which are unusable until checked.
+func (s *diskSet) setPaths(paths []string) (added []*disk) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.disks
+	s.disks = nil
+	for _, path := range paths {
+		if index := slices.IndexFunc(previous, func(candidate *disk) bool { return candidate.path == path }); index >= 0 {
+			s.disks, previous = append(s.disks, previous[index]), slices.Delete(previous, index, index+1)
+		} else {
+			added = append(added, &disk{path: path, checkFailure: errUnchecked})
+			s.disks = append(s.disks, added[len(added)-1])
+		}
+	}
+	notifyChannel(s.changed)
+	return added
+}
+
+func (s *diskSet) listAll() []*disk {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.disks)
 }
 
 // check reads the disk's label and usage, updates its state, and returns why it is unusable.
@@ -94,22 +123,22 @@ func (s *diskSet) check(target *disk) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	target.checkStart = time.Time{}
 	if isResourceError(err) && target.id != 0 {
 		return err // says nothing about the disk
 	}
 	if err == nil {
 		err = s.validateIndependence(target, label.ID, usage.deviceID)
 	}
-	previousID, wasUsable := target.id, target.getFailure() == nil
+	previousID, wasUsable, isFirstCheck := target.id, target.getFailure() == nil, errors.Is(target.checkFailure, errUnchecked)
 	if target.checkFailure = err; err == nil {
 		if target.id != label.ID {
 			target.writeFailure, target.syncedDirectory = nil, ""
 		}
 		target.id, target.usage = label.ID, usage
 	}
-	target.checkStart = time.Time{}
 	failure := target.getFailure()
-	if wasUsable != (failure == nil) || previousID != target.id {
+	if isFirstCheck || wasUsable != (failure == nil) || previousID != target.id {
 		s.announceChange(target)
 	}
 	return failure
@@ -136,27 +165,34 @@ func (s *diskSet) announceChange(target *disk) {
 		s.logger.Error("disk failed", "path", target.path, "disk_id", target.id, "error", failure)
 	} else {
 		s.logger.Info("disk is usable", "path", target.path, "disk_id", target.id)
+		notifyChannel(s.attached)
 	}
+	notifyChannel(s.changed)
+}
+
+// notifyChannel sends on a channel of capacity 1, unless a value is already waiting.
+func notifyChannel(channel chan<- struct{}) {
 	select {
-	case s.changed <- struct{}{}:
+	case channel <- struct{}{}:
 	default:
 	}
 }
 
-// monitor checks target until ctx ends. Each disk has its own goroutine, since a check can block.
+// monitor checks target until ctx ends or the disk leaves the set. Each disk has its own goroutine,
+// since a check can block.
 func (s *diskSet) monitor(ctx context.Context, target *disk) {
 	ticker := time.NewTicker(diskCheckInterval)
 	defer ticker.Stop()
-	for {
+	for slices.Contains(s.listAll(), target) {
+		s.mutex.Lock()
+		target.checkStart = time.Now()
+		s.mutex.Unlock()
+		_ = s.check(target) // recorded in target
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		s.mutex.Lock()
-		target.checkStart = time.Now()
-		s.mutex.Unlock()
-		_ = s.check(target) // recorded in target
 	}
 }
 
@@ -174,7 +210,7 @@ func (s *diskSet) recordWriteError(target *disk, err error) error {
 }
 
 func isResourceError(err error) bool {
-	for _, number := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
+	for _, number := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
 		if errors.Is(err, number) {
 			return true
 		}
@@ -209,13 +245,14 @@ func (s *diskSet) getReadable(id uint64) (*disk, error) {
 	return nil, errcode.New(errcode.Unavailable, "disk %d is not attached or has failed", id)
 }
 
-// listWritable returns the disks that have not failed.
-func (s *diskSet) listWritable() (disks []*disk) {
+// listWritable returns the disks that have not failed, by ID.
+func (s *diskSet) listWritable() map[uint64]*disk {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	disks := map[uint64]*disk{}
 	for _, candidate := range s.disks {
 		if candidate.getFailure() == nil {
-			disks = append(disks, candidate)
+			disks[candidate.id] = candidate
 		}
 	}
 	return disks

@@ -20,6 +20,9 @@ type fileSystem interface {
 	// Open opens a file for reading.
 	Open(path string) (file, error)
 	Remove(path string) error
+	Rename(oldPath, newPath string) error
+	// ListNames returns the names in a directory, in any order.
+	ListNames(path string) ([]string, error)
 	Stat(path string) (fs.FileInfo, error)
 	// MakeDirectory creates one directory, never its parents.
 	MakeDirectory(path string) error
@@ -63,6 +66,17 @@ func (osFileSystem) Open(path string) (file, error)        { return openFile(pat
 func (osFileSystem) Remove(path string) error              { return os.Remove(path) }
 func (osFileSystem) Stat(path string) (fs.FileInfo, error) { return os.Stat(path) }
 func (osFileSystem) MakeDirectory(path string) error       { return os.Mkdir(path, directoryMode) }
+
+func (osFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+func (osFileSystem) ListNames(path string) ([]string, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	return directory.Readdirnames(0)
+}
 
 func (osFileSystem) SyncDirectory(path string) error {
 	if runtime.GOOS == "windows" {

@@ -121,7 +121,7 @@ func (f *fixture) requireReadable(stripe *pb.Stripe, expected []byte) {
 }
 
 func (f *fixture) getFragmentPath(stripe *pb.Stripe, diskIndex int) string {
-	return f.server.disks.disks[diskIndex].getFragmentPath(stripe.Id)
+	return f.server.disks.listAll()[diskIndex].getFragmentPath(stripe.Id)
 }
 
 // listFragments returns the header of the stripe's file on each disk that has one.
@@ -186,6 +186,10 @@ func (s *faultFileSystem) Remove(path string) error {
 		s.unsynced[filepath.Dir(path)] = true
 		delete(s.unsynced, path)
 	})
+}
+
+func (s *faultFileSystem) Rename(oldPath, newPath string) error {
+	return s.runOperation(func() error { return os.Rename(oldPath, newPath) }, func() { s.unsynced[filepath.Dir(newPath)] = true })
 }
 
 func (s *faultFileSystem) MakeDirectory(path string) error {

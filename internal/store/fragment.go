@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -121,10 +122,13 @@ func (r *fragmentReader) readCell(rowIndex int, cell []byte) error {
 }
 
 // verify reads every cell, and compares their hash with the header's.
-func (r *fragmentReader) verify() error {
+func (r *fragmentReader) verify(ctx context.Context) error {
 	geometry, hasher := r.header.Geometry, content.NewHasher()
 	buffer := make([]byte, geometry.GetRow(0).CellSize)
 	for rowIndex := range geometry.GetRowCount() {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
 		cell := buffer[:geometry.GetRow(rowIndex).CellSize]
 		if err := r.readCell(rowIndex, cell); err != nil {
 			return err
@@ -148,15 +152,26 @@ type fragmentWriter struct {
 	file   file
 	// isRetained means that an earlier upload of the same generation left the fragment intact. It may
 	// have been acknowledged, so it is synced but never written or removed.
-	isRetained      bool
+	isRetained bool
+	// isReplacing means that path has a complete copy of the fragment, parts of which may be needed
+	// until the new file has been verified and synced under a temporary name.
+	isReplacing     bool
+	isRenamed       bool
 	writebackOffset int64
 }
 
+func (w *fragmentWriter) getCreationPath() string {
+	if w.isReplacing {
+		return w.path + replacementSuffix
+	}
+	return w.path
+}
+
 func (w *fragmentWriter) create() (err error) {
-	w.file, err = w.disks.files.Create(w.path)
+	w.file, err = w.disks.files.Create(w.getCreationPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = w.disks.makeDirectory(w.disk, filepath.Dir(w.path)); err == nil {
-			w.file, err = w.disks.files.Create(w.path)
+			w.file, err = w.disks.files.Create(w.getCreationPath())
 		}
 	}
 	if err == nil {
@@ -187,7 +202,7 @@ func (w *fragmentWriter) writeCell(rowIndex int, cell []byte) error {
 	return nil
 }
 
-// finish completes the header and syncs the file. The caller syncs the directory.
+// finish completes the header, and makes the file and its name durable.
 func (w *fragmentWriter) finish(hash content.Hash) error {
 	if w.isRetained && hash != w.header.Hash {
 		return errcode.New(errcode.Conflict, "fragment %d of generation %d is stored with hash %x, but was uploaded again with hash %x",
@@ -199,11 +214,19 @@ func (w *fragmentWriter) finish(hash content.Hash) error {
 			return w.recordError(err)
 		}
 	}
-	return w.recordError(w.file.Sync())
-}
-
-func (w *fragmentWriter) syncDirectory() error {
-	return w.recordError(w.disks.syncDirectory(w.disk, filepath.Dir(w.path)))
+	syncDirectory := func() error { return w.disks.syncDirectory(w.disk, filepath.Dir(w.path)) }
+	if !w.isReplacing {
+		// Neither sync depends on the other.
+		return w.recordError(runConcurrently([]func() error{w.file.Sync, syncDirectory}, func(sync func() error) error { return sync() }))
+	}
+	err := w.file.Sync()
+	if err == nil {
+		err = w.disks.files.Rename(w.getCreationPath(), w.path)
+	}
+	if w.isRenamed = err == nil; w.isRenamed {
+		err = syncDirectory()
+	}
+	return w.recordError(err)
 }
 
 // confirmPresent guards against a disk that was erased or unmounted during the upload, since
@@ -216,10 +239,10 @@ func (w *fragmentWriter) confirmPresent() error {
 }
 
 // discard removes a file that this writer created. A removal that fails or is undone by a crash
-// leaves a file of an unacknowledged generation, which the core later lists for deletion.
+// leaves an unacknowledged file, which a deletion or a reconciliation removes later.
 func (w *fragmentWriter) discard() {
-	if w.file != nil && !w.isRetained {
-		_ = w.disks.files.Remove(w.path)
+	if w.file != nil && !w.isRetained && !w.isRenamed {
+		_ = w.disks.files.Remove(w.getCreationPath())
 	}
 }
 

@@ -33,6 +33,8 @@ type groupReader struct {
 	openErrors []error
 	// damage has the first error of each fragment, including those that local parity corrected.
 	damage []error
+	// isBeyondParity is set when a row has lost two cells.
+	isBeyondParity bool
 	// buffer holds the cells of row rowIndex that are set in verifiedCells.
 	buffer        *[]byte
 	rowIndex      int
@@ -76,6 +78,7 @@ func (r *groupReader) getCell(rowIndex, fragmentIndex int) ([]byte, error) {
 				continue
 			}
 			if otherErr := r.loadCell(cells, cellSize, otherIndex); otherErr != nil {
+				r.isBeyondParity = !isResourceError(err) && !isResourceError(otherErr)
 				code := errcode.Unavailable
 				if errcode.Get(err) == errcode.Corrupt && errcode.Get(otherErr) == errcode.Corrupt {
 					code = errcode.Corrupt

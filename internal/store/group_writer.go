@@ -1,9 +1,13 @@
 package store
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,35 +18,39 @@ import (
 
 // groupWriter turns a group stream into fragments. Its caller holds the stripe's lock.
 type groupWriter struct {
-	location  groupLocation
-	encoder   *erasure.LocalEncoder
+	location groupLocation
+	encoder  *erasure.LocalEncoder
+	// fragments are those being written, which need not be all.
 	fragments []*fragmentWriter
 	isDurable bool
 }
 
-// newGroupWriter creates the fragments of location after removing every other fragment of its
-// stripe. The caller has checked that, at durability log index logIndex, location is the stripe's
-// only live placement at this store.
-func newGroupWriter(disks *diskSet, location groupLocation, logIndex uint64) (*groupWriter, error) {
+// newGroupWriter removes the stripe's dead files, and creates the fragments of location that are in
+// fragmentIndexes, or all if that is nil. location is one of the placements of view.
+func newGroupWriter(ctx context.Context, disks *diskSet, view *stripeView, location groupLocation, fragmentIndexes []int) (*groupWriter, error) {
 	writer := &groupWriter{location: location, encoder: erasure.NewLocalEncoder(location.geometry)}
-	byDisk := map[*disk]*fragmentWriter{}
+	seenDisks := map[uint64]bool{}
 	for fragmentIndex, fragment := range location.group.GetFragments() {
+		if seenDisks[fragment.GetDiskId()] {
+			return nil, errcode.New(errcode.Placement, "two fragments are placed on disk %d", fragment.GetDiskId())
+		}
+		if seenDisks[fragment.GetDiskId()] = true; fragmentIndexes != nil && !slices.Contains(fragmentIndexes, fragmentIndex) {
+			continue
+		}
 		target, err := disks.getWritable(fragment.GetDiskId())
 		if err != nil {
 			return nil, err
 		}
-		if byDisk[target] != nil {
-			return nil, errcode.New(errcode.Placement, "two fragments are placed on disk %d", fragment.GetDiskId())
-		}
-		byDisk[target] = &fragmentWriter{
+		writer.fragments = append(writer.fragments, &fragmentWriter{
 			disks: disks, disk: target, diskID: fragment.GetDiskId(),
 			path: target.getFragmentPath(location.stripeID), header: location.newHeader(fragmentIndex),
-		}
-		writer.fragments = append(writer.fragments, byDisk[target])
+		})
 	}
-	err := runConcurrently(disks.listWritable(), func(target *disk) error {
-		return writer.resolveExistingFile(disks, target, byDisk[target], logIndex)
-	})
+	// Every removal is durable before another position of the stripe is written.
+	err := removeDeadFilesDurably(disks, view)
+	if err == nil {
+		err = runConcurrently(writer.fragments, func(fragment *fragmentWriter) error { return writer.resolveExistingFile(ctx, fragment, view) })
+	}
 	if err == nil {
 		err = runConcurrently(writer.fragments, func(fragment *fragmentWriter) error {
 			if fragment.isRetained {
@@ -58,48 +66,67 @@ func newGroupWriter(disks *diskSet, location groupLocation, logIndex uint64) (*g
 	return writer, nil
 }
 
-// resolveExistingFile retains or removes the stripe's file on target, if it has one. fragment is nil
-// if target gets none of the new fragments.
-func (w *groupWriter) resolveExistingFile(disks *diskSet, target *disk, fragment *fragmentWriter, logIndex uint64) error {
-	path := target.getFragmentPath(w.location.stripeID)
-	header, err := readHeaderPrefix(disks.files, path)
+// removeDeadFilesDurably applies removeDeadFiles to every working disk.
+func removeDeadFilesDurably(disks *diskSet, view *stripeView) error {
+	writable := disks.listWritable()
+	return runConcurrently(slices.Collect(maps.Keys(writable)), func(diskID uint64) error {
+		target := writable[diskID]
+		hasRemoved, err := removeDeadFiles(disks, view, diskID, target)
+		if err != nil || !hasRemoved {
+			return err
+		}
+		if err := disks.syncDirectory(target, filepath.Dir(target.getFragmentPath(view.stripeID))); err != nil {
+			return disks.recordWriteError(target, err)
+		}
+		return nil
+	})
+}
+
+// resolveExistingFile decides about a file that already has the fragment's name. An intact one of
+// the same generation is retained, a complete one of the same position is replaced at the end, and
+// anything else is removed.
+func (w *groupWriter) resolveExistingFile(ctx context.Context, fragment *fragmentWriter, view *stripeView) error {
+	files := fragment.disks.files
+	header, err := readHeaderPrefix(files, fragment.path)
+	if err == nil && header.Generation > view.logIndex {
+		return newFutureGenerationError(fragment.path, header, view)
+	}
+	var existing *fragmentReader
+	if err == nil {
+		existing, err = openFragment(files, fragment.disk, w.location, fragment.header.FragmentIndex)
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case errcode.Get(err) == errcode.Corrupt:
+		if err = files.Remove(fragment.path); err == nil {
+			err = fragment.disks.syncDirectory(fragment.disk, filepath.Dir(fragment.path))
+		}
+		return fragment.recordError(err)
+	case isMediaError(err):
 	case err != nil:
-		return errcode.New(errcode.Unavailable, "identify %q: %w", path, err)
-	case header.Generation > logIndex:
-		return errcode.New(errcode.Conflict, "%q has generation %d, which is newer than the reservation at log index %d", path, header.Generation, logIndex)
-	case fragment != nil && header.Generation == fragment.header.Generation:
-		existing, err := openFragment(disks.files, target, w.location, fragment.header.FragmentIndex)
-		if err == nil {
-			if err = existing.verify(); err == nil {
-				fragment.file, fragment.header, fragment.isRetained = existing.file, existing.header, true
-				return nil
-			}
-			_ = existing.file.Close()
+		return errcode.New(errcode.Unavailable, "identify %q: %w", fragment.path, err)
+	case existing.header.Generation == fragment.header.Generation:
+		if err = existing.verify(ctx); err == nil {
+			fragment.file, fragment.header, fragment.isRetained = existing.file, existing.header, true
+			return nil
 		}
-		if errcode.Get(err) != errcode.Corrupt {
-			return errcode.New(errcode.Unavailable, "verify %q: %w", path, err)
+		if _ = existing.file.Close(); !isDamage(err) {
+			return errcode.New(errcode.Unavailable, "verify %q: %w", fragment.path, err)
 		}
+	default:
+		_ = existing.file.Close()
 	}
-	// The removal must be durable before another position of the stripe is written.
-	if err = disks.files.Remove(path); err == nil {
-		err = disks.syncDirectory(target, filepath.Dir(path))
-	}
-	if err != nil {
-		return disks.recordWriteError(target, err)
-	}
+	fragment.isReplacing = true
 	return nil
 }
 
 // writeRow takes the r cells of each row in order.
 func (w *groupWriter) writeRow(rowIndex int, cells []byte) error {
 	parity := w.encoder.AddRow(cells)
-	for fragmentIndex, fragment := range w.fragments {
+	for _, fragment := range w.fragments {
 		cell := parity
-		if offset := fragmentIndex * len(parity); offset < len(cells) {
+		if offset := fragment.header.FragmentIndex * len(parity); offset < len(cells) {
 			cell = cells[offset:][:len(parity)]
 		}
 		if err := fragment.writeCell(rowIndex, cell); err != nil {
@@ -109,20 +136,22 @@ func (w *groupWriter) writeRow(rowIndex int, cells []byte) error {
 	return nil
 }
 
-// finish makes the fragments durable and returns their unsigned acknowledgement. No sync depends on
-// another, so all files and directories are synced concurrently.
+// finish checks the hashes that the location expects, makes the fragments durable, and returns the
+// unsigned acknowledgement of the whole group.
 func (w *groupWriter) finish() (*pb.GroupAcknowledgement, error) {
 	acknowledgement := &pb.GroupAcknowledgement{
 		StripeId: w.location.stripeID, GroupIndex: uint32(w.location.groupIndex), Generation: w.location.group.GetGeneration(),
 	}
-	var syncs errgroup.Group
-	for fragmentIndex, hash := range w.encoder.GetHashes() {
-		fragment := w.fragments[fragmentIndex]
-		syncs.Go(func() error { return fragment.finish(hash) })
-		syncs.Go(fragment.syncDirectory)
-		acknowledgement.Fragments = append(acknowledgement.Fragments, &pb.Fragment{DiskId: fragment.diskID, Hash: hash[:]})
+	hashes := w.encoder.GetHashes()
+	for fragmentIndex, fragment := range w.location.group.GetFragments() {
+		actual := hashes[fragmentIndex][:]
+		if expected := fragment.GetHash(); len(expected) > 0 && !bytes.Equal(expected, actual) {
+			return nil, errcode.New(errcode.Corrupt, "rebuilt fragment %d has hash %x, expected %x", fragmentIndex, actual, expected)
+		}
+		acknowledgement.Fragments = append(acknowledgement.Fragments, &pb.Fragment{DiskId: fragment.GetDiskId(), Hash: actual})
 	}
-	if err := syncs.Wait(); err != nil {
+	err := runConcurrently(w.fragments, func(fragment *fragmentWriter) error { return fragment.finish(hashes[fragment.header.FragmentIndex]) })
+	if err != nil {
 		return nil, err
 	}
 	for _, fragment := range w.fragments {

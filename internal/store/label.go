@@ -31,17 +31,20 @@ type diskLabel struct {
 }
 
 // LabelDisk makes the directory at path, which it creates if necessary, a fragment disk of site,
-// and returns the disk's ID. A disk that site has already labelled keeps its ID. A disk of another
-// site, or one with fragments and no label, is refused.
+// and returns the disk's ID. An empty disk that site has already labelled keeps its ID. A disk of
+// another site is refused. So is a disk with fragments, since a new federation would delete them.
 func LabelDisk(path, site string) (uint64, error) {
 	files := osFileSystem{}
+	fragmentDirectory := filepath.Join(path, fragmentDirectoryName)
+	directories, _ := files.ListNames(fragmentDirectory)
+	for _, directory := range directories {
+		if names, err := files.ListNames(filepath.Join(fragmentDirectory, directory)); err != nil || len(names) > 0 {
+			return 0, errcode.New(errcode.Invalid, "disk %q already holds fragments: erase it, or list it in the configuration of its own store", path)
+		}
+	}
 	label, err := readLabel(files, path, site)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return label.ID, err
-	}
-	fragmentDirectory := filepath.Join(path, fragmentDirectoryName)
-	if entries, _ := os.ReadDir(fragmentDirectory); len(entries) > 0 {
-		return 0, errcode.New(errcode.Invalid, "disk %q has no label, but %q is not empty: restore the label or erase the disk", path, fragmentDirectory)
 	}
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // never fails

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"google.golang.org/protobuf/proto"
@@ -13,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/repair/bandwidth"
 	"github.com/fedstore/fedstore/internal/storeclient"
 	"github.com/fedstore/fedstore/internal/transport"
 )
@@ -27,7 +29,7 @@ const (
 // handleRead serves ranges of a group stream.
 func (s *server) handleRead(writer http.ResponseWriter, httpRequest *http.Request) error {
 	ctx := httpRequest.Context()
-	peer, err := transport.RequirePeer(ctx, identity.RoleUser, identity.RoleAgent, identity.RoleGateway)
+	peer, err := transport.RequirePeer(ctx, identity.RoleUser, identity.RoleAgent, identity.RoleGateway, identity.RoleStore)
 	if err != nil {
 		return err
 	}
@@ -44,18 +46,42 @@ func (s *server) handleRead(writer http.ResponseWriter, httpRequest *http.Reques
 		return err
 	}
 	groupIndex := int(request.GetGroupIndex())
-	if groupIndex >= len(stripe.GetGroups()) || !s.isLocal(stripe.GetGroups()[groupIndex]) {
+	if groupIndex >= len(stripe.GetGroups()) || !isStoreOf(s.principal, stripe.GetGroups()[groupIndex]) {
 		return errcode.New(errcode.Unavailable, "group %d of stripe %d is not placed at store %s", groupIndex, stripe.GetId(), s.principal.GetAddress())
 	}
 	location, err := newGroupLocation(stripe, groupIndex, stripe.GetGroups()[groupIndex])
 	if err != nil {
 		return err
 	}
-	return s.sendRanges(writer, location, request.GetRanges())
+	totalSize, err := validateRanges(request.GetRanges(), location.geometry.GetGroupSize())
+	if err != nil {
+		return err
+	}
+	var pacer *bandwidth.Pacer
+	if peer.Role == identity.RoleStore {
+		pacer = bandwidth.NewPacer(s.limiter.WaitToSend, totalSize)
+	}
+	writer.Header().Set("Content-Length", strconv.FormatUint(totalSize, 10))
+	return s.sendRanges(ctx, writer, location, request.GetRanges(), pacer)
+}
+
+// authorizeRepairRead returns the manifest if peer is the target of one of its pending groups.
+func (s *server) authorizeRepairRead(ctx context.Context, peer identity.Principal, stripeID, logIndex uint64) (*pb.Stripe, error) {
+	view, err := s.getView(ctx, stripeID, logIndex)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(view.stripe.GetPendingGroups(), func(pending *pb.GroupPlacement) bool { return isStoreOf(peer, pending.GetGroup()) }) {
+		return nil, errcode.New(errcode.Denied, "store %s is not repairing stripe %d", peer.GetAddress(), stripeID)
+	}
+	return view.stripe, nil
 }
 
 // authorizeRead returns the manifest if a core confirms, linearizably, that peer may read a file in it.
 func (s *server) authorizeRead(ctx context.Context, peer identity.Principal, request *pb.ReadGroupRequest) (*pb.Stripe, error) {
+	if peer.Role == identity.RoleStore {
+		return s.authorizeRepairRead(ctx, peer, request.GetStripeId(), request.GetRepairLogIndex())
+	}
 	if request.GetFile() == nil {
 		return nil, errcode.New(errcode.Invalid, "read of stripe %d names no file", request.GetStripeId())
 	}
@@ -79,20 +105,18 @@ func (s *server) authorizeRead(ctx context.Context, peer identity.Principal, req
 	return nil, errcode.New(errcode.Denied, "stripe %d holds no part of %q in %q", request.GetStripeId(), request.GetFile().GetPath(), request.GetName())
 }
 
-func (s *server) sendRanges(writer http.ResponseWriter, location groupLocation, ranges []*pb.ByteRange) error {
-	totalSize, err := validateRanges(ranges, location.geometry.GetGroupSize())
-	if err != nil {
-		return err
-	}
+func (s *server) sendRanges(ctx context.Context, writer io.Writer, location groupLocation, ranges []*pb.ByteRange, pacer *bandwidth.Pacer) error {
 	reader := newGroupReader(s.disks, location)
 	defer reader.close()
-	defer s.reportDamage(reader)
-	writer.Header().Set("Content-Length", strconv.FormatUint(totalSize, 10))
+	defer s.queueCorrectionIfDamaged(reader)
 	// Each write is a system call, so short ranges are gathered.
 	output := bufio.NewWriterSize(writer, gatherSize)
 	for _, byteRange := range ranges {
 		for offset, end := byteRange.GetOffset(), byteRange.GetOffset()+byteRange.GetLength(); offset < end; {
 			data, err := reader.read(offset, end)
+			if err == nil {
+				err = pacer.WaitForBytes(ctx, len(data))
+			}
 			if err != nil {
 				return err
 			}
@@ -121,16 +145,4 @@ func validateRanges(ranges []*pb.ByteRange, groupSize uint64) (totalSize uint64,
 		totalSize += length
 	}
 	return totalSize, nil
-}
-
-// reportDamage logs the fragments that reader could not use, except those on disks known to have failed.
-func (s *server) reportDamage(reader *groupReader) {
-	for fragmentIndex, damage := range reader.damage {
-		if damage != nil && errcode.Get(damage) != errcode.Unavailable {
-			s.damageLogLimit.Do(func() {
-				s.logger.Warn("fragment is unreadable", "stripe_id", reader.location.stripeID,
-					"disk_id", reader.location.group.GetFragments()[fragmentIndex].GetDiskId(), "error", damage)
-			})
-		}
-	}
 }

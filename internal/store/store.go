@@ -4,23 +4,26 @@
 // signed hashes, only after its files and directories are synced. It never holds two groups of a
 // stripe, or two fragments of a stripe on one disk. It deletes a fragment only when the durability log
 // shows its generation to be dead. Every read is authorized by a core and verified by checksums, and
-// is rebuilt from local parity around one lost or corrupt fragment.
+// is rebuilt from local parity around one lost or corrupt fragment. The store also runs the repairs
+// that target it, and scrubs its disks.
 package store
 
 import (
 	"context"
+	"io/fs"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/fedstore/fedstore/internal/erasure"
-	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/config"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/node"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/repair/bandwidth"
+	"github.com/fedstore/fedstore/internal/statedir"
+	"github.com/fedstore/fedstore/internal/store/rebuild"
 )
 
 const (
@@ -32,24 +35,32 @@ const (
 
 // server is the state of a running store.
 type server struct {
+	pb.UnimplementedStoreMaintenanceServer
 	principal   identity.Principal
 	credentials *identity.Credentials
 	address     string
 	durability  pb.DurabilityClient
 	catalog     pb.CatalogClient
+	repair      pb.RepairClient
+	limiter     *bandwidth.Limiter
+	fetcher     *rebuild.Fetcher
+	state       *statedir.Store
 	logger      *slog.Logger
 	disks       *diskSet
 	locks       stripeLocks
+	// configInfo identifies the version of the file at configPath that was last applied.
+	configPath string
+	configInfo fs.FileInfo
 
-	// deletionLogIndex is a durability log index at which every fragment that the store has ever
-	// confirmed as deleted is retired. An upload needs a view at least that new. It is valid once
-	// ready is closed.
-	deletionLogIndex atomic.Uint64
-	ready            chan struct{}
-	markReady        func()
+	// minLogIndex is the newest durability log index that any change to the disks has relied on, in
+	// this run or an earlier one. Every view is at least that new. It is valid once ready is closed.
+	minLogIndex atomic.Uint64
+	ready       chan struct{}
+	markReady   func()
 	// deletionsPending receives a value when the core may have fragments to delete.
 	deletionsPending chan struct{}
-	damageLogLimit   rate.Sometimes
+	corrections      correctionQueue
+	scrubInterval    time.Duration
 }
 
 // New opens the configured disks and registers the store's handlers.
@@ -68,8 +79,11 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 		disks: &diskSet{files: files, site: runtime.Principal.Site, allowSharedDevice: runtime.Config.AllowSharedDevice, logger: runtime.Logger},
 		locks: stripeLocks{holders: map[uint64]*stripeLock{}},
 		ready: make(chan struct{}), deletionsPending: make(chan struct{}, 1),
-		damageLogLimit: rate.Sometimes{Interval: time.Second},
+		repair: pb.NewRepairClient(runtime.Core), limiter: bandwidth.NewLimiter(runtime.Core), state: runtime.State,
+		corrections:   correctionQueue{stripeIDs: make(chan uint64, maxQueuedCorrectionCount)},
+		scrubInterval: runtime.Config.GetScrubInterval(), configPath: runtime.Config.Path,
 	}
+	s.fetcher = rebuild.NewFetcher(runtime.Dialer, runtime.Trust, s.limiter)
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })
 	if err := s.disks.open(runtime.Config.Disks); err != nil {
 		return nil, err
@@ -77,17 +91,19 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 	runtime.Server.HandleBulk("PUT /v1/groups/{stripe}/{group}/{generation}/{log_index}", s.handleUpload)
 	runtime.Server.HandleBulk("GET /v1/uploads/{stripe}", s.handleUploadStatus)
 	runtime.Server.HandleBulk("POST /v1/read", s.handleRead)
+	pb.RegisterStoreMaintenanceServer(runtime.Server, s)
 	return s, nil
 }
 
 func (s *server) run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, target := range s.disks.disks {
+	for _, target := range s.disks.listAll() {
 		// A check of a hung disk must not block shutdown, so these are not awaited.
 		go s.disks.monitor(ctx, target)
 	}
-	loops.Go(func() { s.runReports(ctx) })
-	loops.Go(func() { s.runDeletions(ctx) })
+	for _, loop := range []func(context.Context){s.runReports, s.runDeletions, s.runRepairs, s.runCorrections, s.runReconciliations, s.runScrubs} {
+		loops.Go(func() { loop(ctx) })
+	}
 	loops.Wait()
 	return nil
 }
@@ -97,6 +113,7 @@ func (s *server) runReports(ctx context.Context) {
 	ticker := time.NewTicker(reportInterval)
 	defer ticker.Stop()
 	for wasFailing := false; ; {
+		s.reloadDisks(ctx)
 		err := s.sendReport(ctx)
 		if err != nil && !wasFailing && ctx.Err() == nil {
 			s.logger.Warn("reporting to the core failed; retrying", "error", err)
@@ -111,6 +128,26 @@ func (s *server) runReports(ctx context.Context) {
 	}
 }
 
+// reloadDisks applies changes to the list of disks in the configuration file. It keeps the present
+// list while the file is unreadable or invalid.
+func (s *server) reloadDisks(ctx context.Context) {
+	info, err := os.Stat(s.configPath)
+	if err != nil || s.configInfo != nil && os.SameFile(info, s.configInfo) && info.ModTime().Equal(s.configInfo.ModTime()) && info.Size() == s.configInfo.Size() {
+		return
+	}
+	s.configInfo = info
+	configuration, err := config.LoadNode(s.configPath)
+	if err != nil {
+		s.logger.Error("the changed configuration is ignored", "error", err)
+		return
+	}
+	if configuration.GetPrincipal() == s.principal {
+		for _, added := range s.disks.setPaths(configuration.Disks) {
+			go s.disks.monitor(ctx, added)
+		}
+	}
+}
+
 func (s *server) sendReport(ctx context.Context) error {
 	// A short timeout keeps retries from delivering an old state of the disks.
 	ctx, cancel := context.WithTimeout(ctx, 2*reportInterval)
@@ -119,10 +156,7 @@ func (s *server) sendReport(ctx context.Context) error {
 		Address: s.address, PublicKey: s.credentials.GetPublicKey(), Disks: s.disks.getReports(),
 	})
 	if err == nil && (response.GetHasDeletions() || !s.isReady()) {
-		select {
-		case s.deletionsPending <- struct{}{}:
-		default:
-		}
+		notifyChannel(s.deletionsPending)
 	}
 	return err
 }
@@ -153,20 +187,4 @@ func (s *server) runDeletions(ctx context.Context) {
 			}
 		}
 	}
-}
-
-func (s *server) isLocal(group *pb.Group) bool {
-	return group.GetSite() == s.principal.Site && group.GetStore() == s.principal.Name
-}
-
-func newGroupLocation(stripe *pb.Stripe, groupIndex int, group *pb.Group) (groupLocation, error) {
-	geometry, err := erasure.GetStripeGeometry(stripe)
-	if err != nil {
-		return groupLocation{}, err
-	}
-	if len(group.GetFragments()) != geometry.GetFragmentCount() {
-		return groupLocation{}, errcode.New(errcode.Other, "group %d of stripe %d has %d fragments, expected %d",
-			groupIndex, stripe.GetId(), len(group.GetFragments()), geometry.GetFragmentCount())
-	}
-	return groupLocation{stripe.GetId(), groupIndex, geometry, group}, nil
 }

@@ -82,7 +82,7 @@ func TestUploadNeedsTheReservation(t *testing.T) {
 	_, err = f.upload(f.updateStripe(stripe.Id, func(state *storetest.State, stripe *pb.Stripe) {
 		stripe.Groups[0], stripe.Groups[1] = state.PlaceGroup(testSite), state.PlaceGroup(testSite)
 	}), 0, stream)
-	requireCode(t, errcode.Conflict, err)
+	requireCode(t, errcode.Placement, err)
 	require.Empty(t, f.listFragments(stripe))
 }
 
@@ -294,6 +294,8 @@ func TestDeletionRemovesOnlyDeadGenerations(t *testing.T) {
 		for _, stripe := range []*pb.Stripe{retired, replaced, stalled} {
 			state.RetireGroup(stripe, 0)
 		}
+		delete(state.Stripes, retired.Id)
+		delete(state.Stripes, stalled.Id)
 	})
 	f.waitUntil(func(state *storetest.State) bool { return len(state.Deletions[testSite]) == 0 })
 	_, unsyncedCount := f.files.getState()
@@ -318,9 +320,9 @@ func TestDiskConfiguration(t *testing.T) {
 	_, err = LabelDisk(getPath("second"), testSite)
 	require.NoError(t, err)
 	require.NoError(t, os.CopyFS(getPath("copy"), os.DirFS(getPath("first"))))
-	require.NoError(t, os.MkdirAll(getPath("newer/fragments/0"), directoryMode))
+	require.NoError(t, os.MkdirAll(getPath("newer/fragments/0/7"), directoryMode))
 	_, err = LabelDisk(getPath("newer"), testSite)
-	require.ErrorContains(t, err, "is not empty")
+	require.ErrorContains(t, err, "already holds fragments")
 	require.NoError(t, os.WriteFile(getPath("newer/"+labelFileName), fmt.Appendf(nil, `{"format_version":%d}`, labelFormatVersion+1), fileMode))
 
 	openDisks := func(disks *diskSet, names ...string) error {

@@ -15,10 +15,12 @@ type stripeLocks struct {
 	holders map[uint64]*stripeLock // by stripe ID
 }
 
-// stripeLock is held by an upload or a deletion of one generation.
+// stripeLock is held by an upload, a repair, a deletion or a local correction.
 type stripeLock struct {
-	generation uint64
-	// uploader is zero for a deletion.
+	// logIndex orders the holders: it is the index of the entry that assigned the placement being
+	// written. It is 0 for a correction, which yields to everything.
+	logIndex uint64
+	// uploader is zero except for an upload.
 	uploader     identity.Principal
 	writtenBytes atomic.Uint64
 	// cancel asks the holder to stop. It is nil for a holder that finishes without waiting for a peer.
@@ -26,8 +28,8 @@ type stripeLock struct {
 	released chan struct{}
 }
 
-// acquire installs lock. It cancels and waits for a holder of the same or an older generation, which
-// is dead or being retried, and returns Conflict if the holder has a newer one.
+// acquire installs lock. It cancels and waits for a holder of the same or an older placement, which is
+// dead or being retried, and returns Conflict if the holder writes a newer one.
 func (l *stripeLocks) acquire(ctx context.Context, stripeID uint64, lock *stripeLock) (release func(), err error) {
 	lock.released = make(chan struct{})
 	for {
@@ -45,11 +47,11 @@ func (l *stripeLocks) acquire(ctx context.Context, stripeID uint64, lock *stripe
 				close(lock.released)
 			}, nil
 		}
-		if holder.generation > lock.generation {
-			return nil, errcode.New(errcode.Conflict, "generation %d of stripe %d is superseded by generation %d", lock.generation, stripeID, holder.generation)
-		}
 		if holder.cancel != nil {
-			holder.cancel(errcode.New(errcode.Conflict, "upload of generation %d was superseded or aborted", holder.generation))
+			if holder.logIndex > lock.logIndex || lock.logIndex == 0 {
+				return nil, errcode.New(errcode.Conflict, "stripe %d is being written for log index %d, which supersedes %d", stripeID, holder.logIndex, lock.logIndex)
+			}
+			holder.cancel(errcode.New(errcode.Conflict, "the write for log index %d was superseded or aborted", holder.logIndex))
 		}
 		select {
 		case <-holder.released:

@@ -14,6 +14,9 @@ import (
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/placement"
+	"github.com/fedstore/fedstore/internal/repair/bandwidth"
+	"github.com/fedstore/fedstore/internal/storeclient"
 	"github.com/fedstore/fedstore/internal/transport"
 )
 
@@ -26,121 +29,107 @@ type uploadRequest struct {
 	stripeID, groupIndex, generation, logIndex uint64
 }
 
-func parsePathNumber(request *http.Request, name string) (uint64, error) {
-	value, err := strconv.ParseUint(request.PathValue(name), 10, 64)
-	if err != nil {
-		return 0, errcode.New(errcode.Invalid, "%s %q is not a 64-bit decimal number", name, request.PathValue(name))
-	}
-	return value, nil
-}
-
-func parseUploadRequest(httpRequest *http.Request) (request uploadRequest, err error) {
-	var errs [5]error
-	request.peer, errs[0] = transport.RequirePeer(httpRequest.Context(), identity.RoleAgent)
-	request.stripeID, errs[1] = parsePathNumber(httpRequest, "stripe")
-	request.groupIndex, errs[2] = parsePathNumber(httpRequest, "group")
-	request.generation, errs[3] = parsePathNumber(httpRequest, "generation")
-	request.logIndex, errs[4] = parsePathNumber(httpRequest, "log_index")
-	return request, cmp.Or(errs[:]...)
-}
-
 // handleUpload stores a group stream and responds with its signed acknowledgement.
 func (s *server) handleUpload(writer http.ResponseWriter, httpRequest *http.Request) error {
-	request, err := parseUploadRequest(httpRequest)
+	peer, err := transport.RequirePeer(httpRequest.Context(), identity.RoleAgent, identity.RoleStore)
 	if err != nil {
 		return err
 	}
+	numbers, err := storeclient.ParsePathNumbers(httpRequest, "stripe", "group", "generation", "log_index")
+	if err != nil {
+		return err
+	}
+	request := uploadRequest{peer, numbers[0], numbers[1], numbers[2], numbers[3]}
 	ctx, cancel := context.WithCancelCause(httpRequest.Context())
 	defer cancel(nil)
-	location, logIndex, err := s.getReservation(ctx, request)
+	view, location, err := s.getReservation(ctx, request)
 	if err != nil {
 		return err
 	}
-	if groupSize := location.geometry.GetGroupSize(); httpRequest.ContentLength != int64(groupSize) {
+	groupSize := location.geometry.GetGroupSize()
+	if httpRequest.ContentLength != int64(groupSize) {
 		return errcode.New(errcode.Invalid, "upload has length %d, expected the group's %d bytes", httpRequest.ContentLength, groupSize)
 	}
-	lock := &stripeLock{generation: request.generation, uploader: request.peer, cancel: cancel}
+	lock := &stripeLock{logIndex: request.generation, uploader: request.peer, cancel: cancel}
 	release, err := s.locks.acquire(ctx, request.stripeID, lock)
 	if err != nil {
 		return err
 	}
 	defer release()
 	// A deletion listed after this check finds the lock, and cancels the upload.
-	if logIndex < s.deletionLogIndex.Load() {
-		if location, logIndex, err = s.getReservation(ctx, request); err != nil {
+	if view.logIndex < s.minLogIndex.Load() {
+		if view, location, err = s.getReservation(ctx, request); err != nil {
 			return err
 		}
 	}
-	group, err := newGroupWriter(s.disks, location, logIndex)
+	group, err := newGroupWriter(ctx, s.disks, view, location, nil)
 	if err != nil {
 		return err
 	}
 	defer group.close()
-	if err := receiveRows(ctx, http.NewResponseController(writer), httpRequest.Body, group, lock); err != nil {
+	var pacer *bandwidth.Pacer
+	if peer.Role == identity.RoleStore {
+		pacer = bandwidth.NewPacer(s.limiter.WaitToReceive, groupSize)
+	}
+	stopInterrupting := interruptReadsWhenDone(ctx, http.NewResponseController(writer))
+	err = receiveRows(ctx, httpRequest.Body, group, lock, pacer)
+	if stopInterrupting(); err != nil {
 		return err
 	}
-	acknowledgement, err := group.finish()
+	acknowledgement, err := s.finishGroup(group)
 	if err != nil {
 		return err
 	}
-	acknowledgement.Signature = s.credentials.Sign(erasure.EncodeAcknowledgement(acknowledgement))
 	return writeMessage(writer, acknowledgement)
 }
 
-// getReservation returns the placement that request may write, and the log index of the view that shows it.
-func (s *server) getReservation(ctx context.Context, request uploadRequest) (groupLocation, uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
-	defer cancel()
-	select {
-	case <-s.ready:
-	case <-ctx.Done():
-		return groupLocation{}, 0, errcode.New(errcode.Unavailable, "store %s has not reached a core since it started", s.principal.GetAddress())
+// finishGroup makes a group durable and signs its acknowledgement.
+func (s *server) finishGroup(group *groupWriter) (*pb.GroupAcknowledgement, error) {
+	acknowledgement, err := group.finish()
+	if err == nil {
+		acknowledgement.Signature = s.credentials.Sign(erasure.EncodeAcknowledgement(acknowledgement))
 	}
-	response, err := s.durability.GetStripe(ctx, &pb.GetStripeRequest{
-		StripeId: request.stripeID, MinLogIndex: max(request.logIndex, s.deletionLogIndex.Load()),
-	})
-	if err != nil {
-		return groupLocation{}, 0, err
-	}
-	location, err := s.validateReservation(request, response)
-	return location, response.GetLogIndex(), err
+	return acknowledgement, err
 }
 
-func (s *server) validateReservation(request uploadRequest, response *pb.GetStripeResponse) (groupLocation, error) {
-	stripe := response.GetStripe()
-	if stripe == nil || stripe.GetState() != pb.StripeState_STRIPE_STATE_RESERVED {
-		return groupLocation{}, errcode.New(errcode.Conflict, "stripe %d has no open reservation", request.stripeID)
+// getReservation returns the placement that request may write, and the view that shows it. An agent
+// writes the groups of its reservation, and a store the second group of its repair.
+func (s *server) getReservation(ctx context.Context, request uploadRequest) (*stripeView, groupLocation, error) {
+	view, err := s.getView(ctx, request.stripeID, request.logIndex)
+	if err != nil {
+		return nil, groupLocation{}, err
 	}
-	if !proto.Equal(response.GetWriter(), transport.ToSubject(request.peer)) {
-		return groupLocation{}, errcode.New(errcode.Denied, "agent %s does not hold the reservation of stripe %d", request.peer.GetAddress(), request.stripeID)
+	var target *pb.GroupPlacement
+	isEntitled := false
+	if request.peer.Role == identity.RoleStore {
+		target = view.pending
+		supplier := placement.GetPendingGroup(view.stripe, target.GetSupplierGroupIndex())
+		isEntitled = target.GetMethod() == pb.RepairMethod_REPAIR_METHOD_SUPPLIED && isStoreOf(request.peer, supplier.GetGroup())
+	} else if view.stripe.GetState() == pb.StripeState_STRIPE_STATE_RESERVED {
+		target, isEntitled = view.current, proto.Equal(view.writer, transport.ToSubject(request.peer))
 	}
-	var target *pb.Group
-	for groupIndex, group := range stripe.GetGroups() {
-		switch {
-		case !s.isLocal(group):
-		case uint64(groupIndex) != request.groupIndex:
-			return groupLocation{}, errcode.New(errcode.Conflict, "store %s holds group %d of stripe %d, so it refuses group %d",
-				s.principal.GetAddress(), groupIndex, request.stripeID, request.groupIndex)
-		case group.GetGeneration() == request.generation:
-			target = group
-		}
-	}
-	if target == nil {
-		return groupLocation{}, errcode.New(errcode.Conflict, "generation %d of group %d of stripe %d is not reserved at store %s",
+	if target == nil || uint64(target.GetGroupIndex()) != request.groupIndex || target.GetGroup().GetGeneration() != request.generation {
+		return nil, groupLocation{}, errcode.New(errcode.Conflict, "generation %d of group %d of stripe %d is not reserved at store %s",
 			request.generation, request.groupIndex, request.stripeID, s.principal.GetAddress())
 	}
-	return newGroupLocation(stripe, int(request.groupIndex), target)
+	if !isEntitled {
+		return nil, groupLocation{}, errcode.New(errcode.Denied, "%s %s does not hold the reservation of stripe %d", request.peer.Role, request.peer.GetAddress(), request.stripeID)
+	}
+	location, err := view.getLocation(target)
+	return view, location, err
 }
 
 // receiveRows passes the whole group stream in body to group.
-func receiveRows(ctx context.Context, controller *http.ResponseController, body io.Reader, group *groupWriter, lock *stripeLock) error {
-	defer interruptReadsWhenDone(ctx, controller)()
+func receiveRows(ctx context.Context, body io.Reader, group *groupWriter, lock *stripeLock, pacer *bandwidth.Pacer) error {
 	geometry := group.location.geometry
 	buffer := getRowBuffer(geometry)
 	defer putRowBuffer(geometry, buffer)
 	for rowIndex := range geometry.GetRowCount() {
 		cellSize := geometry.GetRow(rowIndex).CellSize
 		cells := (*buffer)[:cellSize*geometry.GetDataFragmentCount()]
+		if err := pacer.WaitForBytes(ctx, len(cells)); err != nil {
+			return err
+		}
 		for offset := 0; offset < len(cells); offset += cellSize {
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
@@ -184,15 +173,16 @@ func (s *server) handleUploadStatus(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
-	stripeID, err := parsePathNumber(request, "stripe")
+	numbers, err := storeclient.ParsePathNumbers(request, "stripe")
 	if err != nil {
 		return err
 	}
+	stripeID := numbers[0]
 	lock := s.locks.getHolder(stripeID)
 	if lock == nil || lock.uploader != peer {
 		return errcode.New(errcode.NotFound, "%s has no upload of stripe %d in progress", peer.GetAddress(), stripeID)
 	}
-	return writeMessage(writer, &pb.UploadStatus{Generation: lock.generation, WrittenBytes: lock.writtenBytes.Load()})
+	return writeMessage(writer, &pb.UploadStatus{Generation: lock.logIndex, WrittenBytes: lock.writtenBytes.Load()})
 }
 
 func writeMessage(writer http.ResponseWriter, message proto.Message) error {

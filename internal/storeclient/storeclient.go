@@ -1,5 +1,5 @@
-// Package storeclient makes the bulk requests that a store serves. It never retries: the caller
-// decides whether to use the same store again.
+// Package storeclient makes the bulk requests that carry group streams. It never retries: the
+// caller decides whether to use the same peer again.
 package storeclient
 
 import (
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
@@ -74,6 +75,28 @@ func ReadGroup(ctx context.Context, dialer *transport.Dialer, group *pb.Group, r
 		return nil, fmt.Errorf("read group %d of stripe %d at site %q: %w", request.GetGroupIndex(), request.GetStripeId(), group.GetSite(), err)
 	}
 	return response, nil
+}
+
+// RegenerateGroup asks the owner's agent at target to encode a group of a committed stripe again, and
+// returns the group stream. The caller is the target of that group's repair, reserved at logIndex.
+func RegenerateGroup(ctx context.Context, dialer *transport.Dialer, target transport.Target, stripeID uint64, groupIndex int, logIndex uint64) (io.ReadCloser, error) {
+	response, err := dialer.DoBulk(ctx, target, http.MethodGet, fmt.Sprintf("/v1/regenerated-groups/%d/%d/%d", stripeID, groupIndex, logIndex), nil, 0)
+	if err != nil {
+		return nil, fmt.Errorf("regenerate group %d of stripe %d at %s: %w", groupIndex, stripeID, target, err)
+	}
+	return response, nil
+}
+
+// ParsePathNumbers returns the named decimal wildcards of the path of one of this package's requests.
+func ParsePathNumbers(request *http.Request, names ...string) ([]uint64, error) {
+	numbers := make([]uint64, len(names))
+	for index, name := range names {
+		var err error
+		if numbers[index], err = strconv.ParseUint(request.PathValue(name), 10, 64); err != nil {
+			return nil, errcode.New(errcode.Invalid, "%s %q is not a 64-bit decimal number", name, request.PathValue(name))
+		}
+	}
+	return numbers, nil
 }
 
 func readMessage(response io.ReadCloser, message proto.Message) error {

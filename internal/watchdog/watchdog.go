@@ -62,7 +62,12 @@ func (c *Clock) Watch(ctx context.Context, timeout time.Duration) (context.Conte
 // WaitBeforeRetry sleeps for a delay that grows with failureCount. It returns early, with the
 // cause, if ctx ends.
 func WaitBeforeRetry(ctx context.Context, failureCount int) error {
-	timer := time.NewTimer(min(minRetryDelay<<min(failureCount, 8), maxRetryDelay))
+	return Sleep(ctx, min(minRetryDelay<<min(failureCount, 8), maxRetryDelay))
+}
+
+// Sleep waits for duration. It returns early, with the cause, if ctx ends.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
 	defer timer.Stop()
 	select {
 	case <-ctx.Done():

@@ -119,7 +119,7 @@ func (s *State) RetireGroup(stripe *pb.Stripe, groupIndex uint32) {
 	group := stripe.GetGroups()[groupIndex]
 	for _, fragment := range group.GetFragments() {
 		s.Deletions[group.GetSite()] = append(s.Deletions[group.GetSite()],
-			&pb.FragmentDeletion{DiskId: fragment.GetDiskId(), StripeId: stripe.GetId(), Generation: group.GetGeneration(), GroupIndex: groupIndex})
+			&pb.FragmentDeletion{DiskId: fragment.GetDiskId(), StripeId: stripe.GetId(), Generation: group.GetGeneration(), GroupIndex: groupIndex, LogIndex: s.LogIndex})
 	}
 }
 

@@ -1,0 +1,185 @@
+package protect
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fedstore/fedstore/internal/content"
+	"github.com/fedstore/fedstore/internal/erasure"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/keyclient"
+	"github.com/fedstore/fedstore/internal/node"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/placement"
+	"github.com/fedstore/fedstore/internal/repair/bandwidth"
+	"github.com/fedstore/fedstore/internal/storeclient"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+const (
+	// maxRegenerationCount bounds the item lists in memory, of up to 3 MiB each. Small groups need
+	// this many at a time to hide the round trips to the key holders.
+	maxRegenerationCount = 64
+	// maxRegenerationBytes bounds the encoders' windows.
+	maxRegenerationBytes = 256 << 20
+)
+
+// SourceOpener returns one of the agent's collections with a source of its files, and a function
+// that closes the source.
+type SourceOpener func(ctx context.Context, collectionID uint64) (collection *pb.Collection, source content.Source, closeSource func(), err error)
+
+// regenerator encodes lost groups again from the originals, for the stores that repair them.
+type regenerator struct {
+	runtime    *node.Runtime
+	openSource SourceOpener
+	keys       *keyclient.Client
+	limiter    *bandwidth.Limiter
+	requests   *semaphore.Weighted
+	memory     *semaphore.Weighted
+	workers    *semaphore.Weighted
+}
+
+// RegisterRegeneration serves regenerated groups on runtime.Server. The agent keeps no seed: it
+// unwraps each for one request. No byte leaves before the whole group has matched the manifest's hashes.
+func RegisterRegeneration(runtime *node.Runtime, openSource SourceOpener) {
+	r := &regenerator{
+		runtime: runtime, openSource: openSource, keys: keyclient.New(runtime.Dialer, runtime.Trust), limiter: bandwidth.NewLimiter(runtime.Core),
+		requests: semaphore.NewWeighted(maxRegenerationCount), memory: semaphore.NewWeighted(maxRegenerationBytes),
+		workers: semaphore.NewWeighted(int64(getWorkerCount())),
+	}
+	runtime.Server.HandleBulk("GET /v1/regenerated-groups/{stripe}/{group}/{log_index}", r.handleRequest)
+}
+
+func (r *regenerator) handleRequest(writer http.ResponseWriter, request *http.Request) error {
+	ctx := request.Context()
+	peer, err := transport.RequirePeer(ctx, identity.RoleStore)
+	if err != nil {
+		return err
+	}
+	numbers, err := storeclient.ParsePathNumbers(request, "stripe", "group", "log_index")
+	if err != nil {
+		return err
+	}
+	stripeID, groupIndex := numbers[0], uint32(numbers[1])
+	if err := r.requests.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.requests.Release(1)
+	manifest, err := callCore(ctx, pb.NewDurabilityClient(r.runtime.Core).GetStripe, &pb.GetStripeRequest{StripeId: stripeID, MinLogIndex: numbers[2], IncludeItems: true})
+	if err != nil {
+		return err
+	}
+	stripe := manifest.GetStripe()
+	if target := placement.GetPendingGroup(stripe, groupIndex).GetGroup(); target.GetSite() != peer.Site || target.GetStore() != peer.Name {
+		return errcode.New(errcode.Denied, "store %s is not repairing group %d of stripe %d", peer.GetAddress(), groupIndex, stripeID)
+	}
+	geometry, err := erasure.GetStripeGeometry(stripe)
+	if err != nil {
+		return err
+	}
+	collection, source, closeSource, err := r.openSource(ctx, stripe.GetCollectionId())
+	if err != nil {
+		return err
+	}
+	defer closeSource()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	payload, err := r.openPayload(ctx, manifest, collection.GetName(), source, func(_ *pb.FileVersion, err error) {
+		// The store is no reader of the collection, so it learns neither the path nor the hash.
+		r.runtime.Logger.Info("cannot regenerate a group", "stripe_id", stripeID, "error", err)
+		cancel(errcode.New(errcode.Corrupt, "an original of stripe %d has changed or cannot be read", stripeID))
+	})
+	if err != nil {
+		return err
+	}
+	defer payload.close()
+	weight := int64(min(geometry.GetGroupSize()*uint64(geometry.GetGroupCount()), singleWindowSize*2*batchPayloadSize))
+	if err := r.memory.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer r.memory.Release(weight)
+	return sendRegeneratedGroup(ctx, writer, newStripeEncoder(payload, geometry, r.workers), stripe, int(groupIndex), r.limiter.WaitToSend)
+}
+
+// openPayload unwraps the stripe's seed, and lays out its items as its writer did.
+func (r *regenerator) openPayload(ctx context.Context, manifest *pb.GetStripeResponse, name string, source content.Source, reportFailure func(*pb.FileVersion, error)) (*payload, error) {
+	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	defer cancel()
+	stripeID := manifest.GetStripe().GetId()
+	epoch, err := pb.NewKeysClient(r.runtime.Core).GetKeyEpoch(ctx, &pb.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	seeds, err := r.keys.GetPackSeeds(ctx, epoch, name, []uint64{stripeID})
+	if err != nil {
+		return nil, errcode.New(errcode.Unavailable, "unwrap the seed of stripe %d: %w", stripeID, err)
+	}
+	seed, isEntitled := seeds[stripeID]
+	if !isEntitled {
+		return nil, errcode.New(errcode.Denied, "the key holders refused the seed of stripe %d", stripeID)
+	}
+	plan := newPlanFromItems(manifest.GetItems())
+	if plan.payloadSize != manifest.GetStripe().GetPayloadSize() {
+		return nil, errcode.New(errcode.Corrupt, "the items of stripe %d have %d bytes, expected %d", stripeID, plan.payloadSize, manifest.GetStripe().GetPayloadSize())
+	}
+	return newPayload(source, plan, stripeID, epoch.GetPublicKey(), seed, reportFailure)
+}
+
+// newPlanFromItems takes every abandoned record to be all zeros, which holds if its first block failed.
+func newPlanFromItems(items []*pb.PackItem) *stripePlan {
+	plan := &stripePlan{}
+	for _, item := range items {
+		file := &sourceFile{version: item.GetFile()}
+		file.hasFailed.Store(item.GetAbandoned())
+		plan.addRun(blockRun{file, item.GetExtent().GetFirstBlock(), item.GetExtent().GetBlockCount()})
+	}
+	return plan
+}
+
+// sendRegeneratedGroup encodes the group twice: to compare its hashes with the manifest, and to send
+// it. The second pass yields the same bytes or fails, because it verifies every block again.
+func sendRegeneratedGroup(ctx context.Context, writer http.ResponseWriter, encoder *stripeEncoder, stripe *pb.Stripe, groupIndex int, waitToSend func(context.Context, int) error) error {
+	defer encoder.running.Wait()
+	encodeGroup := func(writer io.Writer) ([]content.Hash, error) {
+		stream := encoder.openStream(ctx, groupIndex, nil)
+		_, err := stream.WriteTo(writer)
+		hashes, _ := stream.close()
+		return hashes, cmp.Or(context.Cause(ctx), err)
+	}
+	hashes, err := encodeGroup(io.Discard)
+	if err != nil {
+		return err
+	}
+	if !hasFragmentHashes(stripe.GetGroups()[groupIndex].GetFragments(), hashes) {
+		return errcode.New(errcode.Corrupt, "regenerated group %d of stripe %d does not match its manifest", groupIndex, stripe.GetId())
+	}
+	groupSize := encoder.geometry.GetGroupSize()
+	writer.Header().Set("Content-Length", strconv.FormatUint(groupSize, 10))
+	_, err = encodeGroup(pacedWriter{ctx, writer, bandwidth.NewPacer(waitToSend, groupSize)})
+	return err
+}
+
+func hasFragmentHashes(fragments []*pb.Fragment, hashes []content.Hash) bool {
+	return len(hashes) > 0 && slices.EqualFunc(fragments, hashes, func(fragment *pb.Fragment, hash content.Hash) bool { return bytes.Equal(fragment.GetHash(), hash[:]) })
+}
+
+type pacedWriter struct {
+	ctx    context.Context
+	writer io.Writer
+	pacer  *bandwidth.Pacer
+}
+
+func (w pacedWriter) Write(data []byte) (int, error) {
+	if err := w.pacer.WaitForBytes(w.ctx, len(data)); err != nil {
+		return 0, err
+	}
+	return w.writer.Write(data)
+}
