@@ -38,6 +38,9 @@ func (t *transaction) retireGroup(stripe *pb.Stripe, groupIndex uint32, group *p
 }
 
 func (t *transaction) queueDeletions(stripeID uint64, retiredGroups []*pb.GroupPlacement) error {
+	if t.keepsFragments {
+		return nil
+	}
 	for _, retired := range retiredGroups {
 		store := t.table.GetStore(retired.Group.Site, retired.Group.Store)
 		for fragmentIndex, fragment := range retired.Group.Fragments {
@@ -59,10 +62,8 @@ func (t *transaction) deleteStripe(stripe *pb.Stripe) error {
 	if err != nil {
 		return err
 	}
-	for len(stripe.PendingGroups) > 0 {
-		if err := t.abortRepair(stripe, stripe.PendingGroups[0], fragmentBytes); err != nil {
-			return err
-		}
+	if err := t.abortRepairs(stripe, fragmentBytes); err != nil {
+		return err
 	}
 	if stripe.State == pb.StripeState_STRIPE_STATE_RESERVED {
 		t.header.ReservedStripeCount--

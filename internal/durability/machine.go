@@ -97,8 +97,10 @@ type transaction struct {
 	table  *SiteTable
 	// changedSites names the sites of table that flushTable must store.
 	changedSites map[string]bool
-	hasWritten   bool
-	result       *pb.DurabilityResult
+	// keepsFragments suppresses the deletion of retired fragments.
+	keepsFragments bool
+	hasWritten     bool
+	result         *pb.DurabilityResult
 }
 
 func beginTransaction(tx kv.Writer, entry kv.LogEntry) (*transaction, error) {

@@ -202,6 +202,15 @@ func (t *transaction) abortRepair(stripe *pb.Stripe, pending *pb.GroupPlacement,
 	return t.endRepair(stripe, pending, placement.SubtractGroup(pending.Group, stripe.Groups[pending.GroupIndex]), fragmentBytes)
 }
 
+func (t *transaction) abortRepairs(stripe *pb.Stripe, fragmentBytes uint64) error {
+	for len(stripe.PendingGroups) > 0 {
+		if err := t.abortRepair(stripe, stripe.PendingGroups[0], fragmentBytes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (t *transaction) endRepair(stripe *pb.Stripe, pending *pb.GroupPlacement, superseded *pb.Group, fragmentBytes uint64) error {
 	if err := t.deleteKey(t.editRepair(stripe, pending)); err != nil {
 		return err

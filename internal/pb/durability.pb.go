@@ -891,7 +891,9 @@ type GetStripeResponse struct {
 	LogIndex uint64      `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	Items    []*PackItem `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
 	// The agent that may upload the stripe's groups.
-	Writer        *Subject `protobuf:"bytes,4,opt,name=writer,proto3" json:"writer,omitempty"`
+	Writer *Subject `protobuf:"bytes,4,opt,name=writer,proto3" json:"writer,omitempty"`
+	// Set also when stripe is absent. See durability.IsPreserved.
+	Restores      []*MetadataRestore `protobuf:"bytes,5,rep,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -954,6 +956,75 @@ func (x *GetStripeResponse) GetWriter() *Subject {
 	return nil
 }
 
+func (x *GetStripeResponse) GetRestores() []*MetadataRestore {
+	if x != nil {
+		return x.Restores
+	}
+	return nil
+}
+
+// MetadataRestore records that the log entries between two indexes were lost.
+type MetadataRestore struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	BackupLogIndex uint64                 `protobuf:"varint,1,opt,name=backup_log_index,json=backupLogIndex,proto3" json:"backup_log_index,omitempty"`
+	// First index after the restore. Stripe IDs continue above it.
+	LogIndex           uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	BackupLastStripeId uint64 `protobuf:"varint,3,opt,name=backup_last_stripe_id,json=backupLastStripeId,proto3" json:"backup_last_stripe_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *MetadataRestore) Reset() {
+	*x = MetadataRestore{}
+	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetadataRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetadataRestore) ProtoMessage() {}
+
+func (x *MetadataRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetadataRestore.ProtoReflect.Descriptor instead.
+func (*MetadataRestore) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *MetadataRestore) GetBackupLogIndex() uint64 {
+	if x != nil {
+		return x.BackupLogIndex
+	}
+	return 0
+}
+
+func (x *MetadataRestore) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *MetadataRestore) GetBackupLastStripeId() uint64 {
+	if x != nil {
+		return x.BackupLastStripeId
+	}
+	return 0
+}
+
 type ListStripesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Resumes after this stripe ID.
@@ -964,7 +1035,7 @@ type ListStripesRequest struct {
 
 func (x *ListStripesRequest) Reset() {
 	*x = ListStripesRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1047,7 @@ func (x *ListStripesRequest) String() string {
 func (*ListStripesRequest) ProtoMessage() {}
 
 func (x *ListStripesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1060,7 @@ func (x *ListStripesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStripesRequest.ProtoReflect.Descriptor instead.
 func (*ListStripesRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListStripesRequest) GetStartAfter() uint64 {
@@ -1008,7 +1079,7 @@ type StripePage struct {
 
 func (x *StripePage) Reset() {
 	*x = StripePage{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1091,7 @@ func (x *StripePage) String() string {
 func (*StripePage) ProtoMessage() {}
 
 func (x *StripePage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1104,7 @@ func (x *StripePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripePage.ProtoReflect.Descriptor instead.
 func (*StripePage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StripePage) GetStripes() []*Stripe {
@@ -1059,7 +1130,7 @@ type StripeCounts struct {
 
 func (x *StripeCounts) Reset() {
 	*x = StripeCounts{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1142,7 @@ func (x *StripeCounts) String() string {
 func (*StripeCounts) ProtoMessage() {}
 
 func (x *StripeCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1155,7 @@ func (x *StripeCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeCounts.ProtoReflect.Descriptor instead.
 func (*StripeCounts) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StripeCounts) GetTotal() uint64 {
@@ -1139,7 +1210,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1222,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1235,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -1247,7 +1318,7 @@ type FederationStatus struct {
 
 func (x *FederationStatus) Reset() {
 	*x = FederationStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1330,7 @@ func (x *FederationStatus) String() string {
 func (*FederationStatus) ProtoMessage() {}
 
 func (x *FederationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1343,7 @@ func (x *FederationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FederationStatus.ProtoReflect.Descriptor instead.
 func (*FederationStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FederationStatus) GetSite() string {
@@ -1368,7 +1439,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1451,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1464,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RepairStatus) GetPendingGroupCount() uint64 {
@@ -1510,12 +1581,17 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x10GetStripeRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\"\n" +
 	"\rmin_log_index\x18\x02 \x01(\x04R\vminLogIndex\x12#\n" +
-	"\rinclude_items\x18\x03 \x01(\bR\fincludeItems\"\xb8\x01\n" +
+	"\rinclude_items\x18\x03 \x01(\bR\fincludeItems\"\xf2\x01\n" +
 	"\x11GetStripeResponse\x12+\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x13.fedstore.v1.StripeR\x06stripe\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12+\n" +
 	"\x05items\x18\x03 \x03(\v2\x15.fedstore.v1.PackItemR\x05items\x12,\n" +
-	"\x06writer\x18\x04 \x01(\v2\x14.fedstore.v1.SubjectR\x06writer\"5\n" +
+	"\x06writer\x18\x04 \x01(\v2\x14.fedstore.v1.SubjectR\x06writer\x128\n" +
+	"\brestores\x18\x05 \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\"\x8b\x01\n" +
+	"\x0fMetadataRestore\x12(\n" +
+	"\x10backup_log_index\x18\x01 \x01(\x04R\x0ebackupLogIndex\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x121\n" +
+	"\x15backup_last_stripe_id\x18\x03 \x01(\x04R\x12backupLastStripeId\"5\n" +
 	"\x12ListStripesRequest\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\x04R\n" +
 	"startAfter\";\n" +
@@ -1593,7 +1669,7 @@ func file_fedstore_v1_durability_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_durability_proto_rawDescData
 }
 
-var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*DiskReport)(nil),             // 0: fedstore.v1.DiskReport
 	(*ReportStoreRequest)(nil),     // 1: fedstore.v1.ReportStoreRequest
@@ -1609,65 +1685,67 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*AbortStripeRequest)(nil),     // 11: fedstore.v1.AbortStripeRequest
 	(*GetStripeRequest)(nil),       // 12: fedstore.v1.GetStripeRequest
 	(*GetStripeResponse)(nil),      // 13: fedstore.v1.GetStripeResponse
-	(*ListStripesRequest)(nil),     // 14: fedstore.v1.ListStripesRequest
-	(*StripePage)(nil),             // 15: fedstore.v1.StripePage
-	(*StripeCounts)(nil),           // 16: fedstore.v1.StripeCounts
-	(*SiteStatus)(nil),             // 17: fedstore.v1.SiteStatus
-	(*FederationStatus)(nil),       // 18: fedstore.v1.FederationStatus
-	(*RepairStatus)(nil),           // 19: fedstore.v1.RepairStatus
-	nil,                            // 20: fedstore.v1.FederationStatus.LeadersEntry
-	(*Stripe)(nil),                 // 21: fedstore.v1.Stripe
-	(*PackItem)(nil),               // 22: fedstore.v1.PackItem
-	(*GroupAcknowledgement)(nil),   // 23: fedstore.v1.GroupAcknowledgement
-	(*Subject)(nil),                // 24: fedstore.v1.Subject
-	(SiteState)(0),                 // 25: fedstore.v1.SiteState
-	(*Empty)(nil),                  // 26: fedstore.v1.Empty
-	(*Position)(nil),               // 27: fedstore.v1.Position
+	(*MetadataRestore)(nil),        // 14: fedstore.v1.MetadataRestore
+	(*ListStripesRequest)(nil),     // 15: fedstore.v1.ListStripesRequest
+	(*StripePage)(nil),             // 16: fedstore.v1.StripePage
+	(*StripeCounts)(nil),           // 17: fedstore.v1.StripeCounts
+	(*SiteStatus)(nil),             // 18: fedstore.v1.SiteStatus
+	(*FederationStatus)(nil),       // 19: fedstore.v1.FederationStatus
+	(*RepairStatus)(nil),           // 20: fedstore.v1.RepairStatus
+	nil,                            // 21: fedstore.v1.FederationStatus.LeadersEntry
+	(*Stripe)(nil),                 // 22: fedstore.v1.Stripe
+	(*PackItem)(nil),               // 23: fedstore.v1.PackItem
+	(*GroupAcknowledgement)(nil),   // 24: fedstore.v1.GroupAcknowledgement
+	(*Subject)(nil),                // 25: fedstore.v1.Subject
+	(SiteState)(0),                 // 26: fedstore.v1.SiteState
+	(*Empty)(nil),                  // 27: fedstore.v1.Empty
+	(*Position)(nil),               // 28: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
 	3,  // 1: fedstore.v1.FragmentDeletions.deletions:type_name -> fedstore.v1.FragmentDeletion
-	21, // 2: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
-	22, // 3: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
-	23, // 4: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	21, // 5: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
-	22, // 6: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	24, // 7: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
-	21, // 8: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	25, // 9: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	16, // 10: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	17, // 11: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	20, // 12: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	19, // 13: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	1,  // 14: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	26, // 15: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 16: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 17: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 18: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 19: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 20: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 21: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 22: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 23: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	14, // 24: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	26, // 25: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 26: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 27: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	26, // 28: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 29: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	13, // 30: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 31: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	26, // 32: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	26, // 33: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	27, // 34: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	13, // 35: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	15, // 36: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	18, // 37: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	26, // [26:38] is the sub-list for method output_type
-	14, // [14:26] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	22, // 2: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
+	23, // 3: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
+	24, // 4: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	22, // 5: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
+	23, // 6: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
+	25, // 7: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
+	14, // 8: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
+	22, // 9: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	26, // 10: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	17, // 11: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	18, // 12: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	21, // 13: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	20, // 14: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	1,  // 15: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	27, // 16: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 17: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 18: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 19: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 20: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 21: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 22: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 23: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 24: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	15, // 25: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	27, // 26: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 27: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 28: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	27, // 29: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 30: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	13, // 31: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 32: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	27, // 33: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	27, // 34: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	28, // 35: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	13, // 36: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	16, // 37: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	19, // 38: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	27, // [27:39] is the sub-list for method output_type
+	15, // [15:27] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }
@@ -1685,7 +1763,7 @@ func file_fedstore_v1_durability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_proto_rawDesc), len(file_fedstore_v1_durability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -137,8 +137,10 @@ type DurabilityHeader struct {
 	// Totals since the federation was founded.
 	RepairedGroupCount uint64 `protobuf:"varint,9,opt,name=repaired_group_count,json=repairedGroupCount,proto3" json:"repaired_group_count,omitempty"`
 	RepairedBytes      uint64 `protobuf:"varint,10,opt,name=repaired_bytes,json=repairedBytes,proto3" json:"repaired_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Oldest first.
+	Restores      []*MetadataRestore `protobuf:"bytes,11,rep,name=restores,proto3" json:"restores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DurabilityHeader) Reset() {
@@ -239,6 +241,13 @@ func (x *DurabilityHeader) GetRepairedBytes() uint64 {
 		return x.RepairedBytes
 	}
 	return 0
+}
+
+func (x *DurabilityHeader) GetRestores() []*MetadataRestore {
+	if x != nil {
+		return x.Restores
+	}
+	return nil
 }
 
 type StorageDisk struct {
@@ -2021,7 +2030,7 @@ var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
-	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x18fedstore/v1/repair.proto\"\xc3\x03\n" +
+	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x18fedstore/v1/repair.proto\"\xfd\x03\n" +
 	"\x10DurabilityHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x19\n" +
@@ -2033,7 +2042,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x16repair_grace_period_ns\x18\b \x01(\x03R\x13repairGracePeriodNs\x120\n" +
 	"\x14repaired_group_count\x18\t \x01(\x04R\x12repairedGroupCount\x12%\n" +
 	"\x0erepaired_bytes\x18\n" +
-	" \x01(\x04R\rrepairedBytes\"\xeb\x01\n" +
+	" \x01(\x04R\rrepairedBytes\x128\n" +
+	"\brestores\x18\v \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\"\xeb\x01\n" +
 	"\vStorageDisk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -2233,54 +2243,56 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*DurabilityCommand)(nil),       // 24: fedstore.v1.DurabilityCommand
 	(*DurabilityResult)(nil),        // 25: fedstore.v1.DurabilityResult
 	nil,                             // 26: fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	(SiteState)(0),                  // 27: fedstore.v1.SiteState
-	(*FragmentDeletion)(nil),        // 28: fedstore.v1.FragmentDeletion
-	(*Stripe)(nil),                  // 29: fedstore.v1.Stripe
-	(*GroupPlacement)(nil),          // 30: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),    // 31: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),            // 32: fedstore.v1.DamagedGroup
-	(*FileVersion)(nil),             // 33: fedstore.v1.FileVersion
+	(*MetadataRestore)(nil),         // 27: fedstore.v1.MetadataRestore
+	(SiteState)(0),                  // 28: fedstore.v1.SiteState
+	(*FragmentDeletion)(nil),        // 29: fedstore.v1.FragmentDeletion
+	(*Stripe)(nil),                  // 30: fedstore.v1.Stripe
+	(*GroupPlacement)(nil),          // 31: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),    // 32: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),            // 33: fedstore.v1.DamagedGroup
+	(*FileVersion)(nil),             // 34: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
-	3,  // 0: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
-	5,  // 1: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
-	5,  // 2: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	27, // 3: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
-	4,  // 4: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
-	6,  // 5: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
-	4,  // 6: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	28, // 7: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	29, // 8: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
-	30, // 9: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	31, // 10: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	30, // 11: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
-	17, // 12: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
-	19, // 13: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	32, // 14: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	0,  // 15: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	1,  // 16: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	33, // 17: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	8,  // 18: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	9,  // 19: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	10, // 20: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	11, // 21: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	12, // 22: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	13, // 23: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	14, // 24: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	15, // 25: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	16, // 26: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	18, // 27: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	20, // 28: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	21, // 29: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	22, // 30: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	23, // 31: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	29, // 32: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	26, // 33: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	27, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
+	3,  // 1: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
+	5,  // 2: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
+	5,  // 3: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
+	28, // 4: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	4,  // 5: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
+	6,  // 6: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
+	4,  // 7: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
+	29, // 8: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	30, // 9: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	31, // 10: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	32, // 11: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	31, // 12: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	17, // 13: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
+	19, // 14: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
+	33, // 15: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	0,  // 16: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	1,  // 17: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	34, // 18: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	8,  // 19: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	9,  // 20: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	10, // 21: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	11, // 22: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	12, // 23: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	13, // 24: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	14, // 25: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	15, // 26: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	16, // 27: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	18, // 28: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	20, // 29: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	21, // 30: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	22, // 31: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	23, // 32: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	30, // 33: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	26, // 34: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }

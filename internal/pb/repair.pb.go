@@ -719,9 +719,11 @@ type CheckStoreProgress struct {
 	// Stripes with fragments of two groups in the store.
 	ViolationCount uint64 `protobuf:"varint,5,opt,name=violation_count,json=violationCount,proto3" json:"violation_count,omitempty"`
 	// Descriptions of problems, new since the last message; at most 100 in all.
-	Problems      []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problems []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
+	// Unreferenced, and kept because they were written before a restore of the metadata.
+	PreservedCount uint64 `protobuf:"varint,7,opt,name=preserved_count,json=preservedCount,proto3" json:"preserved_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CheckStoreProgress) Reset() {
@@ -796,6 +798,13 @@ func (x *CheckStoreProgress) GetProblems() []string {
 	return nil
 }
 
+func (x *CheckStoreProgress) GetPreservedCount() uint64 {
+	if x != nil {
+		return x.PreservedCount
+	}
+	return 0
+}
+
 var File_fedstore_v1_repair_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_repair_proto_rawDesc = "" +
@@ -849,14 +858,15 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\rreceive_bytes\x18\x02 \x01(\x04R\freceiveBytes\"5\n" +
 	"\x18AcquireBandwidthResponse\x12\x19\n" +
 	"\bdelay_ns\x18\x01 \x01(\x03R\adelayNs\"\x13\n" +
-	"\x11CheckStoreRequest\"\xeb\x01\n" +
+	"\x11CheckStoreRequest\"\x94\x02\n" +
 	"\x12CheckStoreProgress\x12#\n" +
 	"\rchecked_count\x18\x01 \x01(\x04R\fcheckedCount\x12#\n" +
 	"\rmissing_count\x18\x02 \x01(\x04R\fmissingCount\x12#\n" +
 	"\rcorrupt_count\x18\x03 \x01(\x04R\fcorruptCount\x12!\n" +
 	"\forphan_count\x18\x04 \x01(\x04R\vorphanCount\x12'\n" +
 	"\x0fviolation_count\x18\x05 \x01(\x04R\x0eviolationCount\x12\x1a\n" +
-	"\bproblems\x18\x06 \x03(\tR\bproblems2\xa7\x03\n" +
+	"\bproblems\x18\x06 \x03(\tR\bproblems\x12'\n" +
+	"\x0fpreserved_count\x18\a \x01(\x04R\x0epreservedCount2\xa7\x03\n" +
 	"\x06Repair\x12P\n" +
 	"\vListRepairs\x12\x1f.fedstore.v1.ListRepairsRequest\x1a .fedstore.v1.ListRepairsResponse\x12F\n" +
 	"\rFinishRepairs\x12!.fedstore.v1.FinishRepairsRequest\x1a\x12.fedstore.v1.Empty\x12D\n" +

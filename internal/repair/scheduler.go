@@ -41,6 +41,10 @@ const (
 	minSweepDelay  = 500 * time.Millisecond
 	maxSweepDelay  = time.Minute
 	delayPerCostNs = 5000
+	// activePassInterval batches the reservations, and is a small part of a window.
+	activePassInterval = 100 * time.Millisecond
+	// IdlePassInterval separates the passes while there is no work.
+	IdlePassInterval = time.Second
 )
 
 // Scheduler plans repairs. Its memory does not depend on the number of stripes.
@@ -86,6 +90,18 @@ type Plan struct {
 	HasMore bool
 	// IsActive means that a sweep is waiting for repairs to finish.
 	IsActive bool
+}
+
+// GetDelay returns how long to wait, once the commands are applied, before the next pass.
+func (p Plan) GetDelay() time.Duration {
+	switch {
+	case p.HasMore:
+		return 0
+	case p.IsActive || len(p.Commands) > 0:
+		return activePassInterval
+	default:
+		return IdlePassInterval
+	}
 }
 
 // PlanPass advances the sweeps until the links' windows or one batch are full.
@@ -178,7 +194,7 @@ func (s *sweep) advance(p *pass, level priority) (hasMore bool, err error) {
 		if p.nowNanos < s.nextStartNanos {
 			return false, nil
 		}
-		s.segments, s.cost = splitStripeIDs(p.header.LastStripeId), 0
+		s.segments, s.cost = splitStripeIDs(p.header), 0
 	}
 	p.cost = 0
 	defer func() { s.cost += p.cost }()
@@ -209,12 +225,19 @@ func (s *sweep) advance(p *pass, level priority) (hasMore bool, err error) {
 	return false, nil
 }
 
-func splitStripeIDs(lastStripeID uint64) []segment {
-	var segments []segment
-	size := lastStripeID/segmentCount + 1
-	for start := uint64(0); start < lastStripeID; start += size {
-		segments = append(segments, segment{startAfter: start, lastID: min(start+size, lastStripeID)})
+// splitStripeIDs divides each range of assigned IDs. A restore of the metadata starts a new range.
+func splitStripeIDs(header *pb.DurabilityHeader) (segments []segment) {
+	var start uint64
+	addRange := func(lastID uint64) {
+		for size := (lastID-start)/segmentCount + 1; start < lastID; start += size {
+			segments = append(segments, segment{startAfter: start, lastID: min(start+size, lastID)})
+		}
 	}
+	for _, restore := range header.Restores {
+		addRange(restore.BackupLastStripeId)
+		start = restore.LogIndex
+	}
+	addRange(header.LastStripeId)
 	return segments
 }
 

@@ -22,6 +22,7 @@ type fsckJSON struct {
 	CorruptCount   uint64 `json:"corrupt_count"`
 	OrphanCount    uint64 `json:"orphan_count"`
 	ViolationCount uint64 `json:"violation_count"`
+	PreservedCount uint64 `json:"preserved_count"`
 	// UncheckedStores did not finish, so the counts do not cover them.
 	UncheckedStores []string `json:"unchecked_stores"`
 }
@@ -110,6 +111,7 @@ func (r *fsckRun) checkStore(ctx context.Context, site *pb.StorageSite, store *p
 	r.result.MissingCount += last.MissingCount
 	r.result.CorruptCount += last.CorruptCount
 	r.result.OrphanCount += last.OrphanCount
+	r.result.PreservedCount += last.PreservedCount
 	r.result.ViolationCount += last.ViolationCount
 	if err != nil {
 		r.result.UncheckedStores = append(r.result.UncheckedStores, name)
@@ -123,6 +125,9 @@ func (r *fsckRun) printResult() error {
 		result.StripeCount, result.CheckedCount, result.MissingCount, result.CorruptCount, result.OrphanCount, result.ViolationCount))
 	if err != nil {
 		return err
+	}
+	if result.PreservedCount > 0 {
+		r.PrintMessage("%d fragments that no manifest names are kept, because they were written before a restore of the metadata", result.PreservedCount)
 	}
 	for _, err := range r.errs {
 		r.PrintMessage("%v", err)

@@ -36,7 +36,11 @@ func (s *service) GetStripe(ctx context.Context, request *pb.GetStripeRequest) (
 		return nil, err
 	}
 	defer state.Close()
-	response := &pb.GetStripeResponse{LogIndex: state.AppliedIndex}
+	header, err := durability.GetHeader(state)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.GetStripeResponse{LogIndex: state.AppliedIndex, Restores: header.Restores}
 	if response.Stripe, err = durability.GetStripe(state, request.StripeId); response.Stripe == nil {
 		return response, err
 	}

@@ -12,30 +12,22 @@ import (
 	"github.com/fedstore/fedstore/internal/repair"
 )
 
-// activeScheduleInterval separates passes while a sweep waits for its windows to empty. It batches
-// the reservations, and is a small part of a window.
-const activeScheduleInterval = 100 * time.Millisecond
-
 // runScheduler plans repairs while this core leads the durability group.
 func (s *service) runScheduler(ctx context.Context) {
 	scheduler := repair.NewScheduler(newRandom())
-	for delay := controlInterval; sleep(ctx, delay); {
-		delay = controlInterval
-		if !s.replica.IsLeader(consensus.DurabilityGroup) {
-			scheduler.RestartSweeps()
-			continue
-		}
-		switch plan, err := s.runSchedulerPass(ctx, scheduler); {
-		case err != nil:
+	for delay := time.Duration(0); sleep(ctx, delay); {
+		if s.replica.IsLeader(consensus.DurabilityGroup) {
+			plan, err := s.runSchedulerPass(ctx, scheduler)
+			if err == nil {
+				delay = plan.GetDelay()
+				continue
+			}
 			if ctx.Err() == nil {
 				s.logger.Warn("repair scheduling failed", "error", err)
 			}
-			scheduler.RestartSweeps()
-		case plan.HasMore:
-			delay = 0
-		case plan.IsActive || len(plan.Commands) > 0:
-			delay = activeScheduleInterval
 		}
+		scheduler.RestartSweeps()
+		delay = repair.IdlePassInterval
 	}
 }
 

@@ -1,0 +1,155 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/internal/content"
+	"github.com/fedstore/fedstore/internal/durability"
+	"github.com/fedstore/fedstore/internal/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/erasure"
+	"github.com/fedstore/fedstore/internal/kv"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/placement"
+)
+
+const (
+	// loadCommand stands in the log for the next batch of a loader. It is not a valid command.
+	loadCommand   = "\xffload"
+	loadBatchSize = 500
+	// loadGeneration is the log index with which the loaded commands are applied.
+	loadGeneration = 1
+	loadFileSize   = 1020 << 20
+	// stripesPerCollection is the length of a run of stripes with one owner.
+	stripesPerCollection = 2000
+)
+
+// loader commits stripes with the state machine's own commands, but keeps those out of the log,
+// where a million of them would take 7 GB.
+type loader struct {
+	batches chan [][]byte
+}
+
+func newLoader() *loader { return &loader{batches: make(chan [][]byte, 4)} }
+
+func getOwnerSite(collectionID uint64) string {
+	return fmt.Sprintf("site%02d", 1+collectionID%(metadataSiteCount-1))
+}
+
+func (l *loader) applyEntry(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
+	if string(entry.Command) != loadCommand {
+		return durability.Apply(tx, entry)
+	}
+	buffer := &writeBuffer{Writer: tx, values: map[string][]byte{}}
+	for _, command := range <-l.batches {
+		if _, err := durability.Apply(buffer, kv.LogEntry{Index: loadGeneration, TimeNanos: entry.TimeNanos, Command: command}); err != nil {
+			return nil, fmt.Errorf("load stripes: %s", err.Error())
+		}
+	}
+	return nil, buffer.flush()
+}
+
+func (l *loader) loadStripes(ctx context.Context, driver *durabilitytest.Driver, stripeCount int) error {
+	table, err := durability.LoadSiteTable(driver.Reader)
+	if err != nil {
+		return err
+	}
+	planner, ready := &placement.Planner{Table: table, Random: driver.Random}, make(chan struct{}, cap(l.batches))
+	stages, ctx := errgroup.WithContext(ctx)
+	stages.Go(func() error {
+		defer close(ready)
+		for firstID := 1; firstID <= stripeCount; firstID += loadBatchSize {
+			commands, err := planBatch(planner, uint64(firstID), min(loadBatchSize, stripeCount+1-firstID))
+			if err != nil {
+				return err
+			}
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case l.batches <- commands:
+				ready <- struct{}{}
+			}
+		}
+		return nil
+	})
+	stages.Go(func() error {
+		for range ready {
+			if _, err := driver.Propose([]byte(loadCommand)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return stages.Wait()
+}
+
+// planBatch returns the commands that reserve and commit stripeCount stripes from firstID.
+func planBatch(planner *placement.Planner, firstID uint64, stripeCount int) ([][]byte, error) {
+	reservation, collectionID := &pb.ReserveStripesCommand{}, firstID/stripesPerCollection
+	commands := []*pb.DurabilityCommand{{SessionId: 1, Command: &pb.DurabilityCommand_ReserveStripes{ReserveStripes: reservation}}}
+	planner.OwnerSite = getOwnerSite(collectionID)
+	for stripeID := firstID; stripeID < firstID+uint64(stripeCount); stripeID++ {
+		path := fmt.Appendf(nil, "run%07d.dat", stripeID)
+		hash := content.Sum(path)
+		items, payloadSize := durabilitytest.NewItems(&pb.FileVersion{CollectionId: collectionID, Path: path, Hash: hash[:], Size: loadFileSize})
+		stripe := &pb.Stripe{Id: stripeID, SessionId: 1, FormatVersion: erasure.FormatVersion, CollectionId: collectionID, Region: durabilitytest.Region, PayloadSize: payloadSize}
+		if err := planner.PlanStripe(stripe); err != nil {
+			return nil, err
+		}
+		for _, group := range stripe.Groups {
+			group.Generation = loadGeneration
+		}
+		reservation.Stripes, commands = append(reservation.Stripes, stripe), append(commands, durabilitytest.NewCommitCommand(stripe, items))
+	}
+	encoded := make([][]byte, len(commands))
+	for i, command := range commands {
+		var err error
+		if encoded[i], err = durability.EncodeCommand(command); err != nil {
+			return nil, err
+		}
+	}
+	return encoded, nil
+}
+
+// writeBuffer passes on only the last write of each key. Its iterators do not see the buffered
+// writes, which the loaded commands do not need.
+type writeBuffer struct {
+	kv.Writer
+	// values has nil for a deleted key.
+	values map[string][]byte
+}
+
+func (b *writeBuffer) Get(key []byte) ([]byte, bool, error) {
+	if value, isBuffered := b.values[string(key)]; isBuffered {
+		return value, value != nil, nil
+	}
+	return b.Writer.Get(key)
+}
+
+func (b *writeBuffer) Set(key, value []byte) error {
+	b.values[string(key)] = append([]byte{}, value...)
+	return nil
+}
+
+func (b *writeBuffer) Delete(key []byte) error {
+	b.values[string(key)] = nil
+	return nil
+}
+
+func (b *writeBuffer) flush() (err error) {
+	for _, key := range slices.Sorted(maps.Keys(b.values)) {
+		if value := b.values[key]; value == nil {
+			err = b.Writer.Delete([]byte(key))
+		} else {
+			err = b.Writer.Set([]byte(key), value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
