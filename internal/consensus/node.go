@@ -21,7 +21,7 @@ import (
 const (
 	// maxQueuedEventCount is also the most events that share one batch of effects.
 	maxQueuedEventCount = 1024
-	mirrorCheckInterval = time.Second
+	mirrorCheckInterval = 2 * time.Second
 )
 
 var errStopped = errcode.New(errcode.Unavailable, "the core is stopping")
@@ -174,35 +174,42 @@ func (n *Node) reportEvent(event func()) { _ = n.submitEvent(context.Background(
 // runLoop feeds the replica and starts its effects. It waits for neither disk writes nor the network.
 func (n *Node) runLoop(ctx context.Context) {
 	defer close(n.stopped)
-	ticker, reads := time.NewTicker(protocol.TickInterval), newReadScheduler(n)
-	defer ticker.Stop()
+	timer, reads := time.NewTimer(time.Hour), newReadScheduler(n)
+	defer timer.Stop()
 	event := func() { n.applyDirectory(ctx) }
+	var wakeAt, peersPublishedAt time.Duration
 	for {
 		now := time.Now()
-		n.replica.SetTime(now.Sub(n.startedAt), now.UnixNano())
+		elapsed := now.Sub(n.startedAt)
+		n.replica.SetMirrorCount(n.GetMirrorCount())
+		n.replica.AdvanceTime(elapsed, now.UnixNano())
 		event()
 		for range len(n.events) {
 			(<-n.events)()
 		}
 		reads.startRounds(now)
-		n.startEffects(ctx, n.replica.TakeEffects())
+		effects := n.replica.TakeEffects()
+		n.startEffects(ctx, effects)
+		if elapsed-peersPublishedAt >= protocol.TickInterval {
+			n.peers.Store(new(n.replica.GetPeers()))
+			peersPublishedAt = elapsed
+		}
+		if effects.WakeAt != wakeAt {
+			wakeAt = effects.WakeAt
+			timer.Reset(wakeAt - elapsed)
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case event = <-n.events:
-		case <-ticker.C:
-			event = n.tickReplica
 		case <-n.directorySignal:
 			event = func() { n.applyDirectory(ctx) }
+		case <-timer.C:
+			event, wakeAt = func() {}, 0
 		case <-n.readSignal:
 			event = func() {}
 		}
 	}
-}
-
-func (n *Node) tickReplica() {
-	n.replica.Tick()
-	n.peers.Store(new(n.replica.GetPeers()))
 }
 
 func (n *Node) startEffects(ctx context.Context, effects protocol.Effects) {

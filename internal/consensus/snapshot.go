@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
@@ -32,7 +33,11 @@ func (n *Node) startSnapshot(ctx context.Context, task protocol.SnapshotTask) {
 			err = n.sendSnapshot(l, task.Header)
 		}
 		if err != nil && ctx.Err() == nil {
-			n.config.Logger.Warn("a snapshot was not delivered", "group", task.Header.GetGroup(), "site", n.getSiteName(task.SiteID), "error", errcode.FromRPC(err))
+			level := slog.LevelWarn
+			if errcode.Get(err) == errcode.Conflict {
+				level = slog.LevelDebug // the receiver has or is getting the state
+			}
+			n.config.Logger.Log(ctx, level, "a snapshot was not delivered", "group", task.Header.GetGroup(), "site", n.getSiteName(task.SiteID), "error", errcode.FromRPC(err))
 			time.Sleep(snapshotRetryDelay)
 		}
 		n.reportEvent(func() { n.replica.ReportSnapshotSent(task, err) })

@@ -30,6 +30,8 @@ type GroupStatus struct {
 type PeerStatus struct {
 	LastHeard time.Time
 	RoundTrip time.Duration
+	// MirrorCount is the number of disks that held the core's log and state when it was last heard.
+	MirrorCount int
 }
 
 // View is the state of one group at one index.
@@ -74,7 +76,7 @@ func (n *Node) GetAppliedIndex(group GroupID) uint64 { return n.groups[group].ap
 func (n *Node) IsLeader(group GroupID) bool { return n.groups[group].isLeader.Load() }
 
 // GetStaleness returns a duration such that the local state of group has every command committed
-// earlier than that. A connected node that keeps up stays below half a second plus a round trip.
+// earlier than that. A connected node that keeps up stays below 1.3 s plus a round trip.
 func (n *Node) GetStaleness(group GroupID) time.Duration {
 	confirmedAt := time.Duration(n.groups[group].confirmedAt.Load())
 	if confirmedAt == 0 {
@@ -126,13 +128,13 @@ func (n *Node) getSiteNames(raftIDs []uint64) []string {
 	return slices.Compact(names)
 }
 
-// GetPeers returns the other sites that are not lost, by name. Connected cores hear each other
-// about twice a second.
+// GetPeers returns the other sites that are not lost, by name. A voter and any other core hear each
+// other every second, and two learners every two seconds.
 func (n *Node) GetPeers() map[string]PeerStatus {
 	result := map[string]PeerStatus{}
 	if peers := n.peers.Load(); peers != nil {
 		for _, peer := range *peers {
-			status := PeerStatus{RoundTrip: peer.RoundTrip}
+			status := PeerStatus{RoundTrip: peer.RoundTrip, MirrorCount: peer.MirrorCount}
 			if peer.HeardAt != 0 {
 				status.LastHeard = n.startedAt.Add(peer.HeardAt)
 			}

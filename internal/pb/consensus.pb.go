@@ -726,6 +726,8 @@ type RaftQuery struct {
 	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	// Index of the asker's applied voter set. The answer omits voter sets up to it.
 	VoterSetIndex uint64 `protobuf:"varint,3,opt,name=voter_set_index,json=voterSetIndex,proto3" json:"voter_set_index,omitempty"`
+	// Nobody waits for the answer: the round only measures staleness.
+	IsBackground  bool `protobuf:"varint,4,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,6 +781,13 @@ func (x *RaftQuery) GetVoterSetIndex() uint64 {
 		return x.VoterSetIndex
 	}
 	return 0
+}
+
+func (x *RaftQuery) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
 }
 
 type RaftAnswer struct {
@@ -891,6 +900,77 @@ func (x *RaftAnswer) GetPendingVoterSets() []*RaftVoterSet {
 	return nil
 }
 
+// RaftPull subscribes a learner to the committed entries of a replica for a few seconds.
+type RaftPull struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The learner has the entries up to this index.
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// A higher number than before makes the source start again after index.
+	Attempt       uint64 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	IsCancelled   bool   `protobuf:"varint,4,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftPull) Reset() {
+	*x = RaftPull{}
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftPull) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftPull) ProtoMessage() {}
+
+func (x *RaftPull) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftPull.ProtoReflect.Descriptor instead.
+func (*RaftPull) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RaftPull) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *RaftPull) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RaftPull) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *RaftPull) GetIsCancelled() bool {
+	if x != nil {
+		return x.IsCancelled
+	}
+	return false
+}
+
 // RaftEnvelope carries everything that one core has for another at one moment, for all groups.
 type RaftEnvelope struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -910,13 +990,20 @@ type RaftEnvelope struct {
 	Outcomes          []*RaftOutcome `protobuf:"bytes,10,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	Queries           []*RaftQuery   `protobuf:"bytes,11,rep,name=queries,proto3" json:"queries,omitempty"`
 	Answers           []*RaftAnswer  `protobuf:"bytes,12,rep,name=answers,proto3" json:"answers,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The number of disks that hold the sender's log and state.
+	MirrorCount uint32 `protobuf:"varint,13,opt,name=mirror_count,json=mirrorCount,proto3" json:"mirror_count,omitempty"`
+	// Identifies the history since the last restore from a backup; 0 if the sender has no state.
+	Lineage uint64      `protobuf:"varint,14,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Pulls   []*RaftPull `protobuf:"bytes,15,rep,name=pulls,proto3" json:"pulls,omitempty"`
+	// Appends of committed entries from a replica that need not lead; or, with reject, its refusal.
+	Relays        []*RaftMessage `protobuf:"bytes,16,rep,name=relays,proto3" json:"relays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftEnvelope) Reset() {
 	*x = RaftEnvelope{}
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[11]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1015,7 @@ func (x *RaftEnvelope) String() string {
 func (*RaftEnvelope) ProtoMessage() {}
 
 func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[11]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1028,7 @@ func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEnvelope.ProtoReflect.Descriptor instead.
 func (*RaftEnvelope) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaftEnvelope) GetSender() *CoreBoot {
@@ -1028,6 +1115,34 @@ func (x *RaftEnvelope) GetAnswers() []*RaftAnswer {
 	return nil
 }
 
+func (x *RaftEnvelope) GetMirrorCount() uint32 {
+	if x != nil {
+		return x.MirrorCount
+	}
+	return 0
+}
+
+func (x *RaftEnvelope) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *RaftEnvelope) GetPulls() []*RaftPull {
+	if x != nil {
+		return x.Pulls
+	}
+	return nil
+}
+
+func (x *RaftEnvelope) GetRelays() []*RaftMessage {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
 // RaftTermStart is the first index of a run of entries with one term.
 type RaftTermStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1039,7 +1154,7 @@ type RaftTermStart struct {
 
 func (x *RaftTermStart) Reset() {
 	*x = RaftTermStart{}
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[12]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1166,7 @@ func (x *RaftTermStart) String() string {
 func (*RaftTermStart) ProtoMessage() {}
 
 func (x *RaftTermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[12]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1179,7 @@ func (x *RaftTermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftTermStart.ProtoReflect.Descriptor instead.
 func (*RaftTermStart) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaftTermStart) GetIndex() uint64 {
@@ -1102,7 +1217,7 @@ type RaftLogState struct {
 
 func (x *RaftLogState) Reset() {
 	*x = RaftLogState{}
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[13]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1229,7 @@ func (x *RaftLogState) String() string {
 func (*RaftLogState) ProtoMessage() {}
 
 func (x *RaftLogState) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[13]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1242,7 @@ func (x *RaftLogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftLogState.ProtoReflect.Descriptor instead.
 func (*RaftLogState) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaftLogState) GetTerm() uint64 {
@@ -1198,7 +1313,7 @@ type RaftSession struct {
 
 func (x *RaftSession) Reset() {
 	*x = RaftSession{}
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[14]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1325,7 @@ func (x *RaftSession) String() string {
 func (*RaftSession) ProtoMessage() {}
 
 func (x *RaftSession) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[14]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1338,7 @@ func (x *RaftSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSession.ProtoReflect.Descriptor instead.
 func (*RaftSession) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaftSession) GetSiteId() uint32 {
@@ -1265,7 +1380,7 @@ type RaftAppliedState struct {
 
 func (x *RaftAppliedState) Reset() {
 	*x = RaftAppliedState{}
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[15]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1392,7 @@ func (x *RaftAppliedState) String() string {
 func (*RaftAppliedState) ProtoMessage() {}
 
 func (x *RaftAppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[15]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1405,7 @@ func (x *RaftAppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftAppliedState.ProtoReflect.Descriptor instead.
 func (*RaftAppliedState) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaftAppliedState) GetIndex() uint64 {
@@ -1356,7 +1471,7 @@ type RaftSnapshotHeader struct {
 
 func (x *RaftSnapshotHeader) Reset() {
 	*x = RaftSnapshotHeader{}
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[16]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1483,7 @@ func (x *RaftSnapshotHeader) String() string {
 func (*RaftSnapshotHeader) ProtoMessage() {}
 
 func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[16]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1496,7 @@ func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotHeader.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RaftSnapshotHeader) GetFormatVersion() uint32 {
@@ -1439,7 +1554,7 @@ type RaftSnapshotChunk struct {
 
 func (x *RaftSnapshotChunk) Reset() {
 	*x = RaftSnapshotChunk{}
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[17]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1566,7 @@ func (x *RaftSnapshotChunk) String() string {
 func (*RaftSnapshotChunk) ProtoMessage() {}
 
 func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_consensus_proto_msgTypes[17]
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1579,7 @@ func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RaftSnapshotChunk) GetHeader() *RaftSnapshotHeader {
@@ -1552,11 +1667,12 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\tvoter_set\x18\x01 \x01(\v2\x19.fedstore.v1.RaftVoterSetR\bvoterSet\x12\x1a\n" +
 	"\blearners\x18\x02 \x03(\x04R\blearners\x12#\n" +
 	"\rnext_learners\x18\x03 \x03(\x04R\fnextLearners\x12+\n" +
-	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\"_\n" +
+	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\"\x84\x01\n" +
 	"\tRaftQuery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12&\n" +
-	"\x0fvoter_set_index\x18\x03 \x01(\x04R\rvoterSetIndex\"\xcd\x02\n" +
+	"\x0fvoter_set_index\x18\x03 \x01(\x04R\rvoterSetIndex\x12#\n" +
+	"\ris_background\x18\x04 \x01(\bR\fisBackground\"\xcd\x02\n" +
 	"\n" +
 	"RaftAnswer\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
@@ -1568,7 +1684,12 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\x06commit\x18\x06 \x01(\x04R\x06commit\x12\x1b\n" +
 	"\tis_leader\x18\a \x01(\bR\bisLeader\x12E\n" +
 	"\x11applied_voter_set\x18\b \x01(\v2\x19.fedstore.v1.RaftVoterSetR\x0fappliedVoterSet\x12G\n" +
-	"\x12pending_voter_sets\x18\t \x03(\v2\x19.fedstore.v1.RaftVoterSetR\x10pendingVoterSets\"\xab\x04\n" +
+	"\x12pending_voter_sets\x18\t \x03(\v2\x19.fedstore.v1.RaftVoterSetR\x10pendingVoterSets\"s\n" +
+	"\bRaftPull\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12!\n" +
+	"\fis_cancelled\x18\x04 \x01(\bR\visCancelled\"\xc7\x05\n" +
 	"\fRaftEnvelope\x12-\n" +
 	"\x06sender\x18\x01 \x01(\v2\x15.fedstore.v1.CoreBootR\x06sender\x12#\n" +
 	"\rreceiver_boot\x18\x02 \x01(\x04R\freceiverBoot\x129\n" +
@@ -1583,7 +1704,11 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\boutcomes\x18\n" +
 	" \x03(\v2\x18.fedstore.v1.RaftOutcomeR\boutcomes\x120\n" +
 	"\aqueries\x18\v \x03(\v2\x16.fedstore.v1.RaftQueryR\aqueries\x121\n" +
-	"\aanswers\x18\f \x03(\v2\x17.fedstore.v1.RaftAnswerR\aanswers\"9\n" +
+	"\aanswers\x18\f \x03(\v2\x17.fedstore.v1.RaftAnswerR\aanswers\x12!\n" +
+	"\fmirror_count\x18\r \x01(\rR\vmirrorCount\x12\x18\n" +
+	"\alineage\x18\x0e \x01(\x04R\alineage\x12+\n" +
+	"\x05pulls\x18\x0f \x03(\v2\x15.fedstore.v1.RaftPullR\x05pulls\x120\n" +
+	"\x06relays\x18\x10 \x03(\v2\x18.fedstore.v1.RaftMessageR\x06relays\"9\n" +
 	"\rRaftTermStart\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\xac\x02\n" +
@@ -1642,7 +1767,7 @@ func file_fedstore_v1_consensus_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_consensus_proto_rawDescData
 }
 
-var file_fedstore_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_fedstore_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_fedstore_v1_consensus_proto_goTypes = []any{
 	(*CoreBoot)(nil),           // 0: fedstore.v1.CoreBoot
 	(*CoreBootTable)(nil),      // 1: fedstore.v1.CoreBootTable
@@ -1655,20 +1780,21 @@ var file_fedstore_v1_consensus_proto_goTypes = []any{
 	(*RaftMembership)(nil),     // 8: fedstore.v1.RaftMembership
 	(*RaftQuery)(nil),          // 9: fedstore.v1.RaftQuery
 	(*RaftAnswer)(nil),         // 10: fedstore.v1.RaftAnswer
-	(*RaftEnvelope)(nil),       // 11: fedstore.v1.RaftEnvelope
-	(*RaftTermStart)(nil),      // 12: fedstore.v1.RaftTermStart
-	(*RaftLogState)(nil),       // 13: fedstore.v1.RaftLogState
-	(*RaftSession)(nil),        // 14: fedstore.v1.RaftSession
-	(*RaftAppliedState)(nil),   // 15: fedstore.v1.RaftAppliedState
-	(*RaftSnapshotHeader)(nil), // 16: fedstore.v1.RaftSnapshotHeader
-	(*RaftSnapshotChunk)(nil),  // 17: fedstore.v1.RaftSnapshotChunk
-	(*Failure)(nil),            // 18: fedstore.v1.Failure
-	(*Empty)(nil),              // 19: fedstore.v1.Empty
+	(*RaftPull)(nil),           // 11: fedstore.v1.RaftPull
+	(*RaftEnvelope)(nil),       // 12: fedstore.v1.RaftEnvelope
+	(*RaftTermStart)(nil),      // 13: fedstore.v1.RaftTermStart
+	(*RaftLogState)(nil),       // 14: fedstore.v1.RaftLogState
+	(*RaftSession)(nil),        // 15: fedstore.v1.RaftSession
+	(*RaftAppliedState)(nil),   // 16: fedstore.v1.RaftAppliedState
+	(*RaftSnapshotHeader)(nil), // 17: fedstore.v1.RaftSnapshotHeader
+	(*RaftSnapshotChunk)(nil),  // 18: fedstore.v1.RaftSnapshotChunk
+	(*Failure)(nil),            // 19: fedstore.v1.Failure
+	(*Empty)(nil),              // 20: fedstore.v1.Empty
 }
 var file_fedstore_v1_consensus_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.CoreBootTable.boots:type_name -> fedstore.v1.CoreBoot
 	2,  // 1: fedstore.v1.RaftMessage.entries:type_name -> fedstore.v1.RaftEntry
-	18, // 2: fedstore.v1.RaftResult.failure:type_name -> fedstore.v1.Failure
+	19, // 2: fedstore.v1.RaftResult.failure:type_name -> fedstore.v1.Failure
 	5,  // 3: fedstore.v1.RaftOutcome.result:type_name -> fedstore.v1.RaftResult
 	7,  // 4: fedstore.v1.RaftMembership.voter_set:type_name -> fedstore.v1.RaftVoterSet
 	7,  // 5: fedstore.v1.RaftAnswer.applied_voter_set:type_name -> fedstore.v1.RaftVoterSet
@@ -1680,22 +1806,24 @@ var file_fedstore_v1_consensus_proto_depIdxs = []int32{
 	6,  // 11: fedstore.v1.RaftEnvelope.outcomes:type_name -> fedstore.v1.RaftOutcome
 	9,  // 12: fedstore.v1.RaftEnvelope.queries:type_name -> fedstore.v1.RaftQuery
 	10, // 13: fedstore.v1.RaftEnvelope.answers:type_name -> fedstore.v1.RaftAnswer
-	12, // 14: fedstore.v1.RaftLogState.term_starts:type_name -> fedstore.v1.RaftTermStart
-	7,  // 15: fedstore.v1.RaftLogState.voter_sets:type_name -> fedstore.v1.RaftVoterSet
-	8,  // 16: fedstore.v1.RaftAppliedState.membership:type_name -> fedstore.v1.RaftMembership
-	14, // 17: fedstore.v1.RaftAppliedState.sessions:type_name -> fedstore.v1.RaftSession
-	0,  // 18: fedstore.v1.RaftSnapshotHeader.sender:type_name -> fedstore.v1.CoreBoot
-	15, // 19: fedstore.v1.RaftSnapshotHeader.state:type_name -> fedstore.v1.RaftAppliedState
-	16, // 20: fedstore.v1.RaftSnapshotChunk.header:type_name -> fedstore.v1.RaftSnapshotHeader
-	11, // 21: fedstore.v1.Raft.SendEnvelopes:input_type -> fedstore.v1.RaftEnvelope
-	17, // 22: fedstore.v1.Raft.SendSnapshot:input_type -> fedstore.v1.RaftSnapshotChunk
-	19, // 23: fedstore.v1.Raft.SendEnvelopes:output_type -> fedstore.v1.Empty
-	19, // 24: fedstore.v1.Raft.SendSnapshot:output_type -> fedstore.v1.Empty
-	23, // [23:25] is the sub-list for method output_type
-	21, // [21:23] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	11, // 14: fedstore.v1.RaftEnvelope.pulls:type_name -> fedstore.v1.RaftPull
+	3,  // 15: fedstore.v1.RaftEnvelope.relays:type_name -> fedstore.v1.RaftMessage
+	13, // 16: fedstore.v1.RaftLogState.term_starts:type_name -> fedstore.v1.RaftTermStart
+	7,  // 17: fedstore.v1.RaftLogState.voter_sets:type_name -> fedstore.v1.RaftVoterSet
+	8,  // 18: fedstore.v1.RaftAppliedState.membership:type_name -> fedstore.v1.RaftMembership
+	15, // 19: fedstore.v1.RaftAppliedState.sessions:type_name -> fedstore.v1.RaftSession
+	0,  // 20: fedstore.v1.RaftSnapshotHeader.sender:type_name -> fedstore.v1.CoreBoot
+	16, // 21: fedstore.v1.RaftSnapshotHeader.state:type_name -> fedstore.v1.RaftAppliedState
+	17, // 22: fedstore.v1.RaftSnapshotChunk.header:type_name -> fedstore.v1.RaftSnapshotHeader
+	12, // 23: fedstore.v1.Raft.SendEnvelopes:input_type -> fedstore.v1.RaftEnvelope
+	18, // 24: fedstore.v1.Raft.SendSnapshot:input_type -> fedstore.v1.RaftSnapshotChunk
+	20, // 25: fedstore.v1.Raft.SendEnvelopes:output_type -> fedstore.v1.Empty
+	20, // 26: fedstore.v1.Raft.SendSnapshot:output_type -> fedstore.v1.Empty
+	25, // [25:27] is the sub-list for method output_type
+	23, // [23:25] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_consensus_proto_init() }
@@ -1710,7 +1838,7 @@ func file_fedstore_v1_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_consensus_proto_rawDesc), len(file_fedstore_v1_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

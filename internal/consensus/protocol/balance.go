@@ -11,7 +11,7 @@ const (
 	// settledTicks is how long a voter must have been active before it is given a group.
 	settledTicks = 40
 	// settledHeartbeats is how long a group's leader and membership must have been unchanged.
-	settledHeartbeats = 6
+	settledHeartbeats = 4
 	// roundTripMargin keeps scheduling noise on short links from moving leaders.
 	roundTripMargin = 15 * time.Millisecond
 )

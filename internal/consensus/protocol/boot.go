@@ -86,6 +86,7 @@ func (r *Replica) renumberBoot(number uint64) {
 // discardPromises stops counting the votes and acknowledgements of a boot that has ended, because
 // its successor may have lost them. Raft forgets them only with the term.
 func (g *group) discardPromises(previous *peer) {
+	g.feeds = slices.DeleteFunc(g.feeds, func(f *feed) bool { return f.siteID == previous.siteID })
 	raftID, status := previous.boot.GetRaftId(), g.raft.BasicStatus()
 	switch status.RaftState {
 	case raft.StateCandidate:

@@ -26,7 +26,9 @@ func GetLane(group uint32) Lane { return AccessLane + Lane(min(group, 2)) }
 // Effects is work for the caller. The caller owns each envelope, but must not modify anything that
 // an envelope or another effect points to.
 type Effects struct {
-	Sends []Send
+	// WakeAt is the monotonic time by which AdvanceTime must be called.
+	WakeAt time.Duration
+	Sends  []Send
 	// Writes must become durable in order. Report them with ReportWritten.
 	Writes []LogWrite
 	// Applies must run in order within each group. Report each with ReportApplied.
@@ -58,6 +60,9 @@ type LogWrite struct {
 	Entries   []*raftpb.Entry
 	// Compacts states that the entries up to State.CompactedIndex can now be deleted.
 	Compacts bool
+	// SkipsSync states that the write may be reported before it is durable. It must become durable
+	// no later than any later write.
+	SkipsSync bool
 }
 
 // ApplyTask is either committed entries or a snapshot that ReceiveSnapshot accepted.
@@ -105,4 +110,5 @@ type Status struct {
 type PeerStatus struct {
 	SiteID             uint32
 	HeardAt, RoundTrip time.Duration
+	MirrorCount        int
 }

@@ -11,9 +11,9 @@ import (
 // drawn from crypto/rand and reach twice the base; these are seeded, and staggered by rank so that
 // the first candidate starts early and usually alone.
 const (
-	// leaderTimeoutTicks is the silence after which a voter accepts candidates: six heartbeats.
-	leaderTimeoutTicks  = 6 * heartbeatTicks
-	learnerTimeoutTicks = 6 * pingTicks
+	// leaderTimeoutTicks is the silence after which a voter accepts candidates: four heartbeats.
+	leaderTimeoutTicks  = 4 * heartbeatTicks
+	learnerTimeoutTicks = 5 * pingTicks
 	// rankDelayTicks separates candidates by more than a one-way delay plus a tick.
 	rankDelayTicks = 3
 	// campaignRetryTicks covers a round trip of 150 ms and a slow fsync.
@@ -81,7 +81,7 @@ func (g *group) drawRetryDelay() int {
 func (g *group) getRank() int {
 	r := g.replica
 	candidates := slices.DeleteFunc(slices.Clone(g.getVoterSet().GetVoters()), func(id uint64) bool {
-		return id != r.options.RaftID && (id == g.election.lastLeaderID || !r.isMemberActive(id))
+		return id != r.options.RaftID && (id == g.election.lastLeaderID || !r.isMemberActive(id) || r.getMember(id).silentTicks > 3*heartbeatTicks)
 	})
 	index := slices.Index(candidates, r.options.RaftID)
 	if index < 0 {

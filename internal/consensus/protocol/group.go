@@ -21,7 +21,7 @@ const (
 	// maxUncommittedBytes is above proposalWindowBytes for each of 50 sites.
 	maxUncommittedBytes = 256 << 20
 	// quorumCheckHeartbeats is the period in which a leader must hear from a majority.
-	quorumCheckHeartbeats = 10
+	quorumCheckHeartbeats = 6
 )
 
 // group is this replica's member of one Raft group.
@@ -52,6 +52,10 @@ type group struct {
 	reads      reads
 	leadership leadership
 	snapshots  snapshots
+	pulling    pulling
+	feeds      []*feed
+	// hasUnsyncedWrite states that the latest write skipped its sync.
+	hasUnsyncedWrite bool
 }
 
 func newGroup(r *Replica, id uint32, stored StoredGroup) (*group, error) {

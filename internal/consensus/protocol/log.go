@@ -14,7 +14,7 @@ import (
 const (
 	// entryOverheadBytes approximates the memory of an entry beyond its data.
 	entryOverheadBytes = 128
-	// A leader caches applied entries for followers that lag by a window. Others only pass them on.
+	// A leader caches applied entries for followers that lag by a window. So does a source of learners.
 	leaderCacheBytes   = 2 * maxInflightBytes
 	followerCacheBytes = 256 << 10
 )
@@ -112,7 +112,7 @@ func (l *raftLog) appendEntries(entries []*raftpb.Entry) {
 func (l *raftLog) evictEntries() {
 	for len(l.cache) > 0 {
 		limit := leaderCacheBytes
-		if !l.group.isLeader() && l.cache[0].GetIndex() <= l.group.applied.GetIndex() {
+		if !l.group.isLeader() && len(l.group.feeds) == 0 && l.cache[0].GetIndex() <= l.group.applied.GetIndex() {
 			limit = followerCacheBytes
 		}
 		if l.cacheBytes <= min(limit, int(l.group.replica.options.RetainedLogBytes)) {

@@ -14,9 +14,9 @@ import (
 
 const (
 	// caughtUpHeartbeats is the age of the commit index that a replica must hold to count as caught up.
-	caughtUpHeartbeats = 6
+	caughtUpHeartbeats = 4
 	// transferTimeoutHeartbeats bounds the time for which a leader transfer holds commands back.
-	transferTimeoutHeartbeats = 4
+	transferTimeoutHeartbeats = 3
 )
 
 // leadership is a leader's state within one term.
@@ -28,17 +28,27 @@ type leadership struct {
 	changeIndex uint64
 	// stableHeartbeats counts the heartbeats since the last membership change or leader transfer.
 	stableHeartbeats int
+	// probedIDs are the replicas whose log the leader is searching, which takes heartbeats.
+	probedIDs []uint64
+	// pullingIDs are the learners that last said that they pull from another replica.
+	pullingIDs []uint64
 }
 
 func (g *group) tickLeader() {
 	if !g.isLeader() || g.raft.BasicStatus().RaftState != raft.StateLeader {
-		// Heartbeat responses of a voter leave at the heartbeat period.
+		// The heartbeat responses of a voter leave at the heartbeat period.
 		if p := g.replica.getMember(g.leaderID); p != nil && isVoter(g.getVoterSet(), g.replica.options.RaftID) {
 			p.isControlDue = true
 		}
 		return
 	}
 	state := &g.leadership
+	state.probedIDs = state.probedIDs[:0]
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progress.State == tracker.StateProbe && !g.isPulling(id) && g.replica.isMemberActive(id) {
+			state.probedIDs = append(state.probedIDs, id)
+		}
+	})
 	state.recentCommits[state.heartbeatCount%caughtUpHeartbeats] = g.log.commit
 	state.heartbeatCount++
 	state.stableHeartbeats++

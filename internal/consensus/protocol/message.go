@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -36,18 +38,18 @@ func (g *group) sendMessage(message *raftpb.Message) {
 	lane, sizeBytes, isDue := ControlLane, 0, true
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		lane, isDue = GetLane(g.id), false
-		for _, entry := range message.GetEntries() {
-			encoded.Entries = append(encoded.Entries, EncodeEntry(entry))
-			sizeBytes += getEntrySize(entry)
-		}
+		encoded.Entries, sizeBytes = encodeEntries(message.GetEntries())
+		lane, isDue = GetLane(g.id), sizeBytes > 0
 	case raftpb.MsgHeartbeat:
-		if !isVoter(g.getVoterSet(), message.GetTo()) && r.tickCount%pingTicks != 0 {
+		isDue = isVoter(g.getVoterSet(), message.GetTo()) || slices.Contains(g.leadership.probedIDs, message.GetTo())
+		if !isDue && r.tickCount%pingTicks >= heartbeatTicks {
 			return
 		}
 	case raftpb.MsgHeartbeatResp:
-		// A follower without an entry of this term waits for the probe that the response triggers.
-		isDue = g.log.getLastPosition().term != message.GetTerm()
+		// A follower that has acknowledged nothing in this term waits for the probe that this triggers.
+		if isDue = g.acknowledged.term != message.GetTerm(); g.pulling.sourceID != 0 {
+			encoded.Type, isDue = int32(raftpb.MsgUnreachable), false
+		}
 	case raftpb.MsgAppResp:
 		if acknowledged := (position{message.GetTerm(), message.GetIndex()}); !message.GetReject() {
 			isDue, g.acknowledged = acknowledged != g.acknowledged, acknowledged
@@ -56,9 +58,32 @@ func (g *group) sendMessage(message *raftpb.Message) {
 		g.postponeCampaign(message)
 	default:
 	}
-	envelope := r.getOutbox(p, lane, sizeBytes)
+	getOutbox := r.getDeferrableOutbox
+	if isDue {
+		getOutbox = r.getOutbox
+	}
+	envelope := getOutbox(p, lane, sizeBytes)
 	envelope.Messages = append(envelope.Messages, encoded)
-	p.isControlDue = p.isControlDue || isDue
+}
+
+func encodeEntries(entries []*raftpb.Entry) (encoded []*pb.RaftEntry, sizeBytes int) {
+	for _, entry := range entries {
+		encoded = append(encoded, EncodeEntry(entry))
+		sizeBytes += getEntrySize(entry)
+	}
+	return encoded, sizeBytes
+}
+
+func (g *group) decodeMessage(senderID uint64, encoded *pb.RaftMessage) *raftpb.Message {
+	message := &raftpb.Message{
+		Type: raftpb.MessageType(encoded.GetType()).Enum(), From: &senderID, To: &g.replica.options.RaftID,
+		Term: &encoded.Term, LogTerm: &encoded.LogTerm, Index: &encoded.Index, Commit: &encoded.Commit,
+		Reject: &encoded.Reject, RejectHint: &encoded.RejectHint,
+	}
+	for i, entry := range encoded.GetEntries() {
+		message.Entries = append(message.Entries, DecodeEntry(encoded.GetIndex()+1+uint64(i), entry))
+	}
+	return message
 }
 
 // receiveMessage passes a peer's message to raft unless the restart rule forbids it.
@@ -66,16 +91,9 @@ func (g *group) receiveMessage(p *peer, encoded *pb.RaftMessage) {
 	if !g.recovery.canAcknowledge() || encoded.GetTerm() == 0 {
 		return
 	}
-	message := &raftpb.Message{
-		Type: raftpb.MessageType(encoded.GetType()).Enum(), From: new(p.boot.GetRaftId()), To: &g.replica.options.RaftID,
-		Term: &encoded.Term, LogTerm: &encoded.LogTerm, Index: &encoded.Index, Commit: &encoded.Commit,
-		Reject: &encoded.Reject, RejectHint: &encoded.RejectHint,
-	}
+	message := g.decodeMessage(p.boot.GetRaftId(), encoded)
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		for i, entry := range encoded.GetEntries() {
-			message.Entries = append(message.Entries, DecodeEntry(encoded.GetIndex()+1+uint64(i), entry))
-		}
 		g.recordLeaderContact(encoded.GetTerm())
 	case raftpb.MsgHeartbeat:
 		// The leader bounds Commit by what this replica once acknowledged, which an old disk may
@@ -99,7 +117,12 @@ func (g *group) receiveMessage(p *peer, encoded *pb.RaftMessage) {
 			g.restartTerm("a replica lost entries that it had acknowledged")
 			return
 		}
-	case raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	case raftpb.MsgUnreachable:
+		g.recordPullingLearner(message)
+		return
+	case raftpb.MsgHeartbeatResp:
+		g.leadership.pullingIDs = slices.DeleteFunc(g.leadership.pullingIDs, func(id uint64) bool { return id == message.GetFrom() })
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 	default:
 		return
 	}

@@ -9,10 +9,8 @@ import (
 )
 
 const (
-	// activeTicks is the silence after which a peer is passed over for new duties: two missed pings.
-	activeTicks = 2*pingTicks + heartbeatTicks
-	// envelopeTargetBytes is the size at which an envelope is closed.
-	envelopeTargetBytes = 1 << 20
+	// activeTicks is the silence after which a peer is passed over for new duties.
+	activeTicks = learnerPingTicks + 2*heartbeatTicks
 )
 
 // peer is the core of another site.
@@ -33,19 +31,37 @@ type peer struct {
 	// isControlDue states that the control outbox is sent by the next TakeEffects. Without it the
 	// contents wait for the next tick that needs the lane.
 	isControlDue bool
+	// isIndexDue is the same for the index lane. deferrableCount counts its other envelopes in this tick.
+	isIndexDue      bool
+	deferrableCount int
+	// unsentTicks is the time since the last control envelope to the peer.
+	unsentTicks     int
+	mirrorCount     uint32
+	hasOtherLineage bool
 	// deferredQueries are recovery queries that wait for the boot table to become durable.
 	deferredQueries []*pb.RaftQuery
 }
 
 func (p *peer) isActive() bool { return p != nil && p.hasSpoken && p.silentTicks <= activeTicks }
 
-func (p *peer) tick(isPingTick bool) {
+func (r *Replica) tickPeer(p *peer) {
 	p.silentTicks++
+	p.unsentTicks++
 	p.activeTickCount++
-	if !p.isActive() {
+	if p.deferrableCount = 0; !p.isActive() {
 		p.activeTickCount = 0
 	}
-	p.isControlDue = p.isControlDue || isPingTick
+	if r.tickCount%heartbeatTicks != 0 {
+		return
+	}
+	// A learner's periodic read and the answers to it already serve as pings.
+	set, period := r.groups[0].getVoterSet(), learnerPingTicks
+	if isOwnVoter, isPeerVoter := isVoter(set, r.options.RaftID), isVoter(set, p.boot.GetRaftId()); isOwnVoter && isPeerVoter {
+		period = 0
+	} else if isOwnVoter || !p.hasSpoken {
+		period = pingTicks + heartbeatTicks
+	}
+	p.isControlDue = p.isControlDue || p.unsentTicks >= period
 }
 
 // SetDirectory sets the peers and the target voters.
@@ -75,7 +91,7 @@ func (r *Replica) SetDirectory(directory *pb.Directory) {
 func (r *Replica) GetPeers() []PeerStatus {
 	statuses := make([]PeerStatus, len(r.peers))
 	for i, p := range r.peers {
-		statuses[i] = PeerStatus{SiteID: p.siteID, HeardAt: p.heardAt, RoundTrip: p.roundTrip}
+		statuses[i] = PeerStatus{SiteID: p.siteID, HeardAt: p.heardAt, RoundTrip: p.roundTrip, MirrorCount: int(p.mirrorCount)}
 	}
 	return statuses
 }
@@ -107,6 +123,9 @@ func (r *Replica) Receive(siteID uint32, envelope *pb.RaftEnvelope) {
 	if p == nil || GetSiteID(sender.GetRaftId()) != siteID {
 		return
 	}
+	if !r.sharesLineage(p, envelope.GetLineage()) {
+		return
+	}
 	// The boot table comes first: it can invalidate votes and acknowledgements that would
 	// otherwise form a majority with those in this envelope.
 	for _, boot := range envelope.GetBootTable().GetBoots() {
@@ -134,7 +153,7 @@ func (r *Replica) Receive(siteID uint32, envelope *pb.RaftEnvelope) {
 
 func (p *peer) recordPing(envelope *pb.RaftEnvelope, now time.Duration) {
 	p.echoNanos, p.echoReceivedAt = envelope.GetSentNs(), now
-	p.quorumRoundTrip = time.Duration(envelope.GetQuorumRoundTripNs())
+	p.quorumRoundTrip, p.mirrorCount = time.Duration(envelope.GetQuorumRoundTripNs()), envelope.GetMirrorCount()
 	if envelope.GetEchoNs() == 0 {
 		return
 	}
@@ -151,6 +170,16 @@ func (r *Replica) dispatchContents(p *peer, envelope *pb.RaftEnvelope) {
 	for _, message := range envelope.GetMessages() {
 		if g := r.getGroup(message.GetGroup()); g != nil {
 			g.receiveMessage(p, message)
+		}
+	}
+	for _, relay := range envelope.GetRelays() {
+		if g := r.getGroup(relay.GetGroup()); g != nil {
+			g.receiveRelay(p, relay)
+		}
+	}
+	for _, pull := range envelope.GetPulls() {
+		if g := r.getGroup(pull.GetGroup()); g != nil {
+			g.receivePull(p, pull)
 		}
 	}
 	for _, command := range envelope.GetCommands() {
@@ -177,49 +206,6 @@ func (r *Replica) dispatchContents(p *peer, envelope *pb.RaftEnvelope) {
 	}
 }
 
-// getOutbox returns the envelope that takes sizeBytes more on a lane to p.
-func (r *Replica) getOutbox(p *peer, lane Lane, sizeBytes int) *pb.RaftEnvelope {
-	outbox := &p.outboxes[lane]
-	if outbox.SizeBytes > 0 && outbox.SizeBytes+sizeBytes > envelopeTargetBytes {
-		r.sendOutbox(p, lane)
-	}
-	if outbox.Envelope == nil {
-		*outbox = Send{SiteID: p.siteID, Lane: lane, Envelope: &pb.RaftEnvelope{}}
-	}
-	outbox.SizeBytes += sizeBytes
-	return outbox.Envelope
-}
-
-// getControlOutbox returns the control envelope for p, which the next TakeEffects sends.
-func (r *Replica) getControlOutbox(p *peer) *pb.RaftEnvelope {
-	p.isControlDue = true
-	return r.getOutbox(p, ControlLane, 0)
-}
-
-func (r *Replica) flushEnvelopes(p *peer) {
-	if p.isControlDue {
-		r.getControlOutbox(p)
-		r.sendOutbox(p, ControlLane)
-	}
-	for lane := AccessLane; lane < LaneCount; lane++ {
-		if p.outboxes[lane].Envelope != nil {
-			r.sendOutbox(p, lane)
-		}
-	}
-}
-
-func (r *Replica) sendOutbox(p *peer, lane Lane) {
-	envelope := p.outboxes[lane].Envelope
-	envelope.Sender, envelope.ReceiverBoot, envelope.BootTable = r.boot, p.boot.GetNumber(), r.bootTable
-	if lane == ControlLane {
-		p.isControlDue = false
-		envelope.SentNs, envelope.QuorumRoundTripNs = int64(r.now), int64(r.quorumRoundTrip)
-		envelope.EchoNs, envelope.EchoDelayNs = p.echoNanos, int64(r.now-p.echoReceivedAt)
-	}
-	r.effects.Sends = append(r.effects.Sends, p.outboxes[lane])
-	p.outboxes[lane] = Send{}
-}
-
 // ReportLoss tells the replica that envelopes on a lane to a site were lost and that the lane
 // works again.
 func (r *Replica) ReportLoss(siteID uint32, lane Lane) {
@@ -236,6 +222,9 @@ func (r *Replica) ReportLoss(siteID uint32, lane Lane) {
 		} else if lane == GetLane(g.id) && GetSiteID(g.leaderID) == siteID {
 			g.retransmitProposals()
 		}
+		if lane == GetLane(g.id) {
+			g.rewindFeed(siteID)
+		}
 	}
 }
 
@@ -244,7 +233,7 @@ func (r *Replica) ReportLoss(siteID uint32, lane Lane) {
 func (r *Replica) ReportDisconnected(siteID uint32) {
 	for _, g := range r.groups {
 		if GetSiteID(g.leaderID) == siteID {
-			g.election.silentTicks = max(g.election.silentTicks, leaderTimeoutTicks-heartbeatTicks)
+			g.election.silentTicks = max(g.election.silentTicks, leaderTimeoutTicks-heartbeatTicks-1)
 		}
 	}
 }

@@ -196,12 +196,11 @@ func (g *group) routeOutcome(outcome *pb.RaftOutcome) {
 	if !g.isLeader() || p == nil || p.boot.GetNumber() != outcome.GetBoot() {
 		return
 	}
-	var envelope *pb.RaftEnvelope
-	if sizeBytes := len(outcome.GetResult().GetValue()); sizeBytes > maxSmallResultBytes {
-		envelope = r.getOutbox(p, GetLane(g.id), sizeBytes)
-	} else {
-		envelope = r.getControlOutbox(p)
+	lane, sizeBytes := ControlLane, len(outcome.GetResult().GetValue())
+	if sizeBytes > maxSmallResultBytes {
+		lane = GetLane(g.id)
 	}
+	envelope := r.getOutbox(p, lane, sizeBytes)
 	envelope.Outcomes = append(envelope.Outcomes, outcome)
 }
 

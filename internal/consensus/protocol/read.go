@@ -9,12 +9,14 @@ import (
 )
 
 const (
-	// readRetryTicks is the age of the newest round at which another is started, to all peers.
+	// readRetryTicks is the age of a round at which another is started, to all peers.
 	readRetryTicks = 6
+	// backgroundRetryTicks allows for answers that wait for a heartbeat.
+	backgroundRetryTicks = pingTicks
 	// readTimeoutTicks outlasts an election, which a read needs if the last entry is uncommitted.
 	readTimeoutTicks = 100
 	// isolationTicks is the silence of a majority after which reads fail without the full timeout.
-	isolationTicks = 50
+	isolationTicks = activeTicks
 	// maxConfirmationCount bounds the read indexes that wait for a lagging state to reach them.
 	maxConfirmationCount = 256
 )
@@ -28,8 +30,9 @@ const (
 //   - if no member of a majority is past the term of an answering leader, no later leader had been
 //     elected, so that leader's commit index covers it.
 type reads struct {
-	lastRound uint64
-	rounds    []*readRound // unfinished, ascending
+	// lastAwaitedRound is the last round that StartRead returned.
+	lastRound, lastAwaitedRound uint64
+	rounds                      []*readRound // unfinished, ascending
 	// confirmations are finished rounds whose index is not yet applied, ascending.
 	confirmations []confirmation
 	confirmedAt   time.Duration
@@ -50,8 +53,14 @@ type confirmation struct {
 // StartRead starts a read of group and returns its round. A ReadResult ends it.
 func (r *Replica) StartRead(group uint32) uint64 {
 	g := r.groups[group]
+	g.reads.lastAwaitedRound = g.reads.lastRound + 1
 	g.startReadRound(g.getVoterSet())
 	return g.reads.lastRound
+}
+
+// isAwaited reports whether a caller waits for an unfinished round.
+func (r *reads) isAwaited() bool {
+	return len(r.rounds) > 0 && r.rounds[0].number <= r.lastAwaitedRound
 }
 
 // startReadRound queries the voters of set, or all peers if set is nil.
@@ -60,17 +69,20 @@ func (g *group) startReadRound(set *pb.RaftVoterSet) {
 	g.reads.lastRound++
 	round := &readRound{number: g.reads.lastRound, startedAt: r.now, answers: survey{}}
 	g.reads.rounds, g.isDirty = append(g.reads.rounds, round), true
+	query := g.makeQuery(round.number)
+	query.IsBackground = !g.reads.isAwaited() && g.reads.confirmedAt != 0
 	for _, p := range r.peers {
 		id := p.boot.GetRaftId()
 		if set == nil || isVoter(set, id) || slices.ContainsFunc(g.log.voterSets, func(later *pb.RaftVoterSet) bool {
 			return later.GetIndex() > set.GetIndex() && isVoter(later, id)
 		}) {
-			g.sendQuery(p, round.number)
+			g.sendQuery(p, query)
 		}
 	}
 }
 
 func (g *group) receiveReadAnswer(p *peer, answer *pb.RaftAnswer) {
+	g.recordSourceCommit(p, answer.GetCommit())
 	if len(g.reads.rounds) == 0 {
 		return
 	}
@@ -89,6 +101,7 @@ func (g *group) evaluateReads() {
 		}
 		if index, found := g.findReadIndex(round.answers); found {
 			g.finishReads(i+1, ReadResult{Index: index})
+			g.pulling.readIndex = index
 			g.recordConfirmation(confirmation{index, round.startedAt})
 			return
 		}
@@ -133,11 +146,14 @@ func (g *group) tickReads(isPingTick bool) {
 	if expiredCount > 0 {
 		g.finishReads(expiredCount, ReadResult{Err: errcode.New(errcode.Unavailable, "no majority of the voters of metadata group %d answers", g.id)})
 	}
-	if rounds = g.reads.rounds; len(rounds) > 0 {
-		if rounds[0].ageTicks > 0 && rounds[0].ageTicks%readRetryTicks == 0 {
-			g.startReadRound(nil)
-		}
-	} else if isPingTick || g.reads.lastRound == 0 {
+	retryTicks, isUrgent := backgroundRetryTicks, g.reads.isAwaited() || g.reads.confirmedAt == 0
+	if isUrgent {
+		retryTicks = readRetryTicks
+	}
+	// The age of the oldest round counts, because a stream of new reads asks only the known voters.
+	if rounds = g.reads.rounds; len(rounds) > 0 && rounds[0].ageTicks%retryTicks == 0 {
+		g.startReadRound(nil)
+	} else if len(rounds) == 0 && (isPingTick || isUrgent) {
 		g.startReadRound(g.getVoterSet())
 	}
 }

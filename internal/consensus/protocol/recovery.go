@@ -41,7 +41,7 @@ func (g *group) startRecovery() {
 
 func (g *group) sendRecoveryQuery(p *peer) {
 	if g.recovery.isActive {
-		g.sendQuery(p, recoveryRound)
+		g.sendQuery(p, g.makeQuery(recoveryRound))
 	}
 }
 

@@ -19,17 +19,6 @@ import (
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
-// TickInterval is the period at which the caller invokes Tick. Timeouts count ticks, so that a
-// process that was descheduled does not blame its peers for the silence.
-const TickInterval = 50 * time.Millisecond
-
-const (
-	heartbeatTicks = 3                  // leader to voters
-	pingTicks      = 3 * heartbeatTicks // leader to learners, and any core to any other
-	// maintenanceTicks is the period of log compaction and of saving the commit index.
-	maintenanceTicks = 2 * pingTicks
-)
-
 // LogReader reads entries whose write has been reported.
 type LogReader interface {
 	// ReadEntries returns a non-empty prefix of [low, high) of at most maxBytes, or one entry.
@@ -67,6 +56,9 @@ type Replica struct {
 	now       time.Duration // monotonic, positive
 	unixNanos int64
 	tickCount uint64
+	// nextTickAt is when the next tick is due; wakeAt is the last Effects.WakeAt.
+	nextTickAt, wakeAt time.Duration
+	mirrorCount        uint32
 
 	boot *pb.CoreBoot
 	// bootTable is immutable and is replaced on a change. It includes boot.
@@ -102,47 +94,20 @@ func NewReplica(options Options) (*Replica, error) {
 	return r, nil
 }
 
-// SetTime sets the clocks for the following calls. monotonic must be positive and never decrease.
-func (r *Replica) SetTime(monotonic time.Duration, unixNanos int64) {
-	r.now, r.unixNanos = monotonic, unixNanos
-}
-
-// Tick advances every timeout by TickInterval.
-func (r *Replica) Tick() {
-	r.tickCount++
-	isPingTick := r.tickCount%pingTicks == 0
-	for _, p := range r.peers {
-		p.tick(isPingTick)
-	}
-	for _, g := range r.groups {
-		g.tickElection()
-		g.tickProposals()
-		g.tickReads(isPingTick)
-		if r.tickCount%heartbeatTicks == 0 {
-			g.tickLeader()
-			g.sendRecoveryQueries()
-		}
-		if r.tickCount%maintenanceTicks == 0 {
-			g.maintainLog()
-		}
-	}
-	if isPingTick {
-		r.quorumRoundTrip = r.measureQuorumRoundTrip()
-		r.balanceLeaders()
-	}
-}
-
 // TakeEffects returns what the calls since the last TakeEffects require.
 func (r *Replica) TakeEffects() Effects {
 	for _, g := range r.groups {
 		if g.isDirty {
 			g.processReady()
+			g.feedLearners()
 			r.effects.Statuses = append(r.effects.Statuses, g.getStatus())
 		}
 	}
 	for _, p := range r.peers {
 		r.flushEnvelopes(p)
 	}
+	r.wakeAt = r.nextTickAt + time.Duration(r.getIdleTickCount())*TickInterval
+	r.effects.WakeAt = r.wakeAt
 	effects := r.effects
 	r.effects = Effects{}
 	return effects
@@ -162,3 +127,6 @@ func MakeInitialState(raftID uint64, unixNanos int64) *pb.RaftAppliedState {
 	voterSet := &pb.RaftVoterSet{Index: 1, Term: 1, Voters: []uint64{raftID}}
 	return &pb.RaftAppliedState{Index: 1, Term: 1, TimeNs: unixNanos, Membership: &pb.RaftMembership{VoterSet: voterSet}}
 }
+
+// SetMirrorCount sets the number of disks that peers are told hold this replica.
+func (r *Replica) SetMirrorCount(count int) { r.mirrorCount = uint32(count) }

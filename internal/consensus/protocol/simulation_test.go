@@ -46,10 +46,10 @@ func requireAll(conditions []func() bool) func() bool {
 func runRandomFaults(t *testing.T, seed uint64, filter func(uint32, protocol.Send) bool) *simulation.World {
 	// The multiplier visits every site count, round trip and fault rate within a few seeds.
 	shape := seed * 8
-	siteCount, groupCount := 3+int(shape%7), 1+int(seed/4%4/3)
+	siteCount, groupCount := 3+int(shape%7), 1+int(seed/4%3/2)*2
 	roundTrip := []time.Duration{2, 40, 150}[shape/7%3] * time.Millisecond
 	options := makeOptions(siteCount, groupCount, roundTrip)
-	options.Seed = seed
+	options.Seed, options.VoterCount = seed, min(siteCount, 7-int(seed/12%3)*2)
 	options.GetDelay = func(from, to uint32) time.Duration { return roundTrip / 8 * time.Duration(1+(from*to+uint32(seed))%4) }
 	w := simulation.NewWorld(t, options)
 	w.FaultRate, w.Filter = []float64{0, 0.002, 0.03}[shape/21%3], filter

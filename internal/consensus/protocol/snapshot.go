@@ -64,6 +64,10 @@ func (r *Replica) ReceiveSnapshot(header *pb.RaftSnapshotHeader, handle any) boo
 	if g == nil || header.GetReceiverId() != r.options.RaftID || !g.recovery.canAcknowledge() || g.snapshots.installingIndex != 0 {
 		return false
 	}
+	if lineage := r.getLineage(); lineage != 0 && lineage != toLineage(header.GetTerm()) {
+		return false
+	}
+	g.stopPulling()
 	g.processReady()
 	senderID, term := header.GetSender().GetRaftId(), header.GetTerm()
 	if g.log.term > term && g.leaderID != raft.None && !g.isLeader() && g.log.term >= header.GetState().GetTerm() {
@@ -96,7 +100,7 @@ func (g *group) finishInstall() {
 
 // maintainLog saves the commit index, and compacts a log that has twice the retained size.
 func (g *group) maintainLog() {
-	if g.savedCommit != g.log.commit {
+	if g.savedCommit != g.log.commit || g.hasUnsyncedWrite {
 		g.saveLog(LogWrite{})
 	}
 	index := g.getCompactionIndex()
@@ -121,9 +125,15 @@ func (g *group) getCompactionIndex() uint64 {
 	}
 	retainedCount := min(retainedBytes/max(g.log.sizeBytes/entryCount, 1), entryCount)
 	index := min(g.log.lastIndex-retainedCount, g.applied.GetIndex())
-	if g.isLeader() && g.log.sizeBytes < maxLogRetentionFactor*retainedBytes {
+	canRetain := g.log.sizeBytes < maxLogRetentionFactor*retainedBytes
+	for _, f := range g.feeds {
+		if canRetain {
+			index = min(index, f.acknowledgedIndex)
+		}
+	}
+	if g.isLeader() && canRetain {
 		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if needed := max(progress.Match, progress.PendingSnapshot); g.replica.isMemberActive(id) {
+			if needed := max(progress.Match, progress.PendingSnapshot); g.replica.isMemberActive(id) && !g.isPulling(id) {
 				if progress.State == tracker.StateProbe {
 					needed = progress.Next - 1
 				}

@@ -23,9 +23,13 @@ func isVoter(set *pb.RaftVoterSet, raftID uint64) bool {
 
 func getMajority(voterCount int) int { return voterCount/2 + 1 }
 
-func (g *group) sendQuery(p *peer, round uint64) {
-	envelope := g.replica.getControlOutbox(p)
-	envelope.Queries = append(envelope.Queries, &pb.RaftQuery{Group: g.id, Round: round, VoterSetIndex: g.getVoterSet().GetIndex()})
+func (g *group) sendQuery(p *peer, query *pb.RaftQuery) {
+	envelope := g.replica.getOutbox(p, ControlLane, 0)
+	envelope.Queries = append(envelope.Queries, query)
+}
+
+func (g *group) makeQuery(round uint64) *pb.RaftQuery {
+	return &pb.RaftQuery{Group: g.id, Round: round, VoterSetIndex: g.getVoterSet().GetIndex()}
 }
 
 func (g *group) receiveQuery(p *peer, query *pb.RaftQuery) {
@@ -40,7 +44,13 @@ func (g *group) receiveQuery(p *peer, query *pb.RaftQuery) {
 		}
 		return
 	}
-	envelope := r.getControlOutbox(p)
+	envelope := r.getDeferrableOutbox(p, ControlLane, 0)
+	if !query.GetIsBackground() {
+		// The reader will wait for what the index lane holds back.
+		p.isControlDue, p.isIndexDue = true, p.isIndexDue || GetLane(g.id) == IndexLane
+	} else if set := r.groups[0].getVoterSet(); !isVoter(set, p.boot.GetRaftId()) || !isVoter(set, r.options.RaftID) {
+		p.isControlDue = true // no heartbeat will carry it
+	}
 	envelope.Answers = append(envelope.Answers, g.makeAnswer(query.GetRound(), query.GetVoterSetIndex()))
 }
 

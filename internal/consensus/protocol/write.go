@@ -34,7 +34,7 @@ func (g *group) processStorage(ready *raft.Ready) {
 	}
 	// A change of only the commit index is saved with the next write.
 	if ready.MustSync || hasSnapshot {
-		g.saveLog(LogWrite{Entries: ready.Entries, Compacts: hasSnapshot})
+		g.saveLog(LogWrite{Entries: ready.Entries, Compacts: hasSnapshot, SkipsSync: g.pulling.sourceID != 0})
 	}
 	if len(ready.CommittedEntries) > 0 {
 		g.replica.effects.Applies = append(g.replica.effects.Applies, ApplyTask{Group: g.id, Entries: ready.CommittedEntries})
@@ -51,7 +51,7 @@ func (g *group) processStorage(ready *raft.Ready) {
 // saveLog starts write with the current state of the log.
 func (g *group) saveLog(write LogWrite) {
 	write.Group, write.State = g.id, g.log.encodeState()
-	g.savedCommit, g.lastWrite = g.log.commit, &pendingWrite{write: write}
+	g.savedCommit, g.lastWrite, g.hasUnsyncedWrite = g.log.commit, &pendingWrite{write: write}, write.SkipsSync
 	if g.snapshots.installingIndex != 0 {
 		g.snapshots.heldWrites = append(g.snapshots.heldWrites, g.lastWrite)
 	} else {
@@ -68,7 +68,13 @@ func (r *Replica) startWrite(pending *pendingWrite) {
 func (g *group) queueResponse(message *raftpb.Message) {
 	queued := response{message: message}
 	if p := g.replica.getMember(message.GetTo()); p != nil {
+		if g.pulling.sourceID != 0 && message.GetType() == raftpb.MsgAppResp && message.GetIndex() != 0 {
+			return // a pulling learner acknowledges nothing, so that the leader sends it nothing
+		}
 		queued.boot = p.boot
+	}
+	if g.hasUnsyncedWrite && message.GetType() != raftpb.MsgStorageAppendResp {
+		g.saveLog(LogWrite{}) // a vote or acknowledgement promises that the log is durable
 	}
 	if g.lastWrite == nil {
 		g.deliverResponse(queued)

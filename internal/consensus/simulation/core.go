@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 	"github.com/fedstore/fedstore/internal/pb"
 )
@@ -38,6 +40,9 @@ type core struct {
 	writesDoneAt   time.Duration
 	appliesDoneAt  []time.Duration
 	unwrittenCount int
+	// unsynced are reported writes that a crash loses.
+	unsynced []protocol.LogWrite
+	wakeAt   time.Duration
 }
 
 // StartSite starts the core of a site unless it runs.
@@ -48,7 +53,7 @@ func (w *World) StartSite(siteID uint32) {
 	}
 	c := &core{world: w, site: s, statuses: make([]protocol.Status, groupCount), appliesDoneAt: make([]time.Duration, groupCount)}
 	options := protocol.Options{
-		IsNew: s.disk.raftID == 0, BootTable: s.disk.bootTable, Log: s.disk, RetainedLogBytes: retainedLogBytes, UnixNanos: w.GetUnixNanos(siteID),
+		IsNew: s.disk.raftID == 0, BootTable: s.disk.bootTable, Log: c, RetainedLogBytes: retainedLogBytes, UnixNanos: w.GetUnixNanos(siteID),
 		Random: rand.New(rand.NewPCG(w.Random.Uint64(), 0)), Logger: w.logger.With("site", siteID),
 	}
 	if options.IsNew {
@@ -65,12 +70,6 @@ func (w *World) StartSite(siteID uint32) {
 	}
 	s.core = c
 	c.runEvent(func() { c.replica.SetDirectory(w.directory) })
-	var tick func()
-	tick = func() {
-		c.replica.Tick()
-		c.scheduleEvent(protocol.TickInterval, tick)
-	}
-	c.scheduleEvent(w.DrawDuration(protocol.TickInterval), tick)
 }
 
 // scheduleEvent runs event after delay, or after the pause that covers that time, unless the core
@@ -99,9 +98,13 @@ func (c *core) scheduleDiskOperation(doneAt *time.Duration, event func()) {
 
 func (c *core) runEvent(event func()) {
 	w := c.world
-	c.replica.SetTime(w.now, w.GetUnixNanos(c.site.id))
+	c.replica.AdvanceTime(w.now, w.GetUnixNanos(c.site.id))
 	event()
 	effects := c.replica.TakeEffects()
+	if effects.WakeAt < c.wakeAt || c.wakeAt <= w.now {
+		c.wakeAt = effects.WakeAt
+		c.scheduleEvent(c.wakeAt-w.now, func() {})
+	}
 	for _, send := range effects.Sends {
 		w.sendEnvelope(c.site.id, send)
 	}
@@ -109,7 +112,9 @@ func (c *core) runEvent(event func()) {
 		c.unwrittenCount++
 		c.scheduleDiskOperation(&c.writesDoneAt, func() {
 			for _, write := range writes {
-				c.site.disk.writeLog(write)
+				if c.unsynced = append(c.unsynced, write); !write.SkipsSync {
+					c.syncWrites()
+				}
 			}
 			c.unwrittenCount--
 			c.replica.ReportWritten(len(writes))
@@ -180,4 +185,28 @@ func (c *core) sendSnapshot(task protocol.SnapshotTask) {
 
 func (c *core) removeCall(finished *call) {
 	c.calls = slices.DeleteFunc(c.calls, func(other *call) bool { return other == finished })
+}
+
+func (c *core) syncWrites() {
+	for _, write := range c.unsynced {
+		c.site.disk.writeLog(write)
+	}
+	c.unsynced = nil
+}
+
+// ReadEntries implements protocol.LogReader.
+func (c *core) ReadEntries(group uint32, low, high, _ uint64) (entries []*raftpb.Entry, err error) {
+	for index := low; index < min(high, low+maxReadEntryCount); index++ {
+		entry := c.site.disk.entries[entryKey{group, index}]
+		for _, write := range c.unsynced {
+			if i := slices.IndexFunc(write.Entries, func(e *raftpb.Entry) bool { return e.GetIndex() == index }); i >= 0 && write.Group == group {
+				entry = write.Entries[i]
+			}
+		}
+		if entry == nil {
+			return nil, fmt.Errorf("entry %d of group %d is not on disk", index, group)
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
@@ -65,16 +64,4 @@ func (d *disk) writeLog(write protocol.LogWrite) {
 		d.entries[entryKey{write.Group, entry.GetIndex()}] = entry
 	}
 	d.logs[write.Group] = write.State
-}
-
-// ReadEntries implements protocol.LogReader.
-func (d *disk) ReadEntries(group uint32, low, high, _ uint64) (entries []*raftpb.Entry, err error) {
-	for index := low; index < min(high, low+maxReadEntryCount); index++ {
-		entry := d.entries[entryKey{group, index}]
-		if entry == nil {
-			return nil, fmt.Errorf("entry %d of group %d is not on disk", index, group)
-		}
-		entries = append(entries, entry)
-	}
-	return entries, nil
 }

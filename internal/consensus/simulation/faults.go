@@ -19,7 +19,7 @@ func (w *World) CrashSite(siteID uint32) {
 		return
 	}
 	w.Counts["fault: crash"]++
-	w.Counts["fault: unsynced log write lost"] += s.core.unwrittenCount
+	w.Counts["fault: unsynced log write lost"] += s.core.unwrittenCount + len(s.core.unsynced)
 	for _, interrupted := range s.core.calls {
 		w.finishCall(interrupted, nil, errInterrupted)
 	}
@@ -146,7 +146,12 @@ func (w *World) InjectFault() {
 		w.RestoreDisk(siteID)
 		w.scheduleRestart(siteID)
 	case kind == 15 && isRepaired && w.HasConverged() && len(w.directory.GetVoters()) >= minVotersForWipe:
-		w.WipeDisk(siteID)
+		if s := w.getSite(siteID); s.backup != nil && w.Random.IntN(2) == 0 {
+			w.RestoreDisk(siteID)
+			s.disk.raftID, s.backup = 0, nil // the site's other disks reveal it, so it takes a new Raft ID
+		} else {
+			w.WipeDisk(siteID)
+		}
 		w.scheduleRestart(siteID)
 	}
 	for _, s := range w.sites {

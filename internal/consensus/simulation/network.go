@@ -60,6 +60,7 @@ func (w *World) transmitMessage(path route, delay time.Duration, deliver func())
 // sendEnvelope delivers to whichever boot of the receiver runs when the envelope arrives.
 func (w *World) sendEnvelope(from uint32, send protocol.Send) {
 	w.Counts["envelopes"]++
+	w.Counts["relays"] += len(send.Envelope.GetRelays())
 	if w.Filter != nil && !w.Filter(from, send) {
 		return
 	}

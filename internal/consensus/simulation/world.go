@@ -109,6 +109,7 @@ func NewWorld(t testing.TB, options Options) *World {
 		first.states[group].applied = protocol.MakeInitialState(first.raftID, int64(startUnixTime))
 	}
 	for _, s := range w.sites {
+		w.RunFor(w.DrawDuration(protocol.TickInterval))
 		w.StartSite(s.id)
 	}
 	w.RunUntil("the initial membership", time.Minute, w.HasConverged)

@@ -25,13 +25,17 @@ func setMessage(batch *pebble.Batch, key []byte, message proto.Message) error {
 	return errors.Join(err, operation.Finish())
 }
 
-// WriteLog makes writes durable, atomically and with one fsync. Entries beyond a group's last
+// WriteLog makes writes durable, atomically and with at most one fsync. Entries beyond a group's last
 // index are left in place: they are overwritten before they can be read.
 func (s *Store) WriteLog(writes []protocol.LogWrite) error {
 	batch := s.log.NewBatch()
 	defer batch.Close()
 	var err error
+	options := pebble.NoSync
 	for _, write := range writes {
+		if !write.SkipsSync {
+			options = pebble.Sync
+		}
 		if write.BootTable != nil {
 			err = errors.Join(err, setMessage(batch, bootTableKey, write.BootTable))
 			continue
@@ -45,7 +49,7 @@ func (s *Store) WriteLog(writes []protocol.LogWrite) error {
 		err = errors.Join(err, setMessage(batch, makePrefix(write.Group, kindLogState), write.State))
 	}
 	if err == nil {
-		err = batch.Commit(pebble.Sync)
+		err = batch.Commit(options)
 	}
 	if err != nil {
 		return fmt.Errorf("write the Raft log: %w", err)

@@ -149,6 +149,9 @@ func (s *Store) makeDatabaseOptions(cache *pebble.Cache, memtableBytes uint64, m
 			},
 		},
 	}
+	// The default scheduler differs only by a timer that wakes the process ten times a second per
+	// database, to raise the concurrency before the running compaction ends.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.TargetFileSizes[0] = 8 << 20
 	return options
 }
