@@ -93,3 +93,16 @@ func advanceIncarnation(tx kv.Writer, target *pb.IndexIncarnation) (uint64, erro
 	}
 	return target.Incarnation, kv.SetMessage(tx, key, target)
 }
+
+// PrepareRestore fences every publisher of a state from a backup, so that each begins a new epoch
+// and reconciles. entry.Index must exceed every index, and so every epoch, of the lost history.
+func PrepareRestore(tx kv.Writer, entry kv.LogEntry) error {
+	return kv.ScanPrefix(tx, makeKey(prefixPublisher), func(key, value []byte) error {
+		var state pb.IndexPublisherState
+		if err := proto.Unmarshal(value, &state); err != nil {
+			return err
+		}
+		state.Epoch = entry.Index
+		return kv.SetMessage(tx, key, &state)
+	})
+}

@@ -230,3 +230,11 @@ func TestStageIsBoundedAndResumes(t *testing.T) {
 	require.Len(t, itemCounts, 2)
 	require.EqualValues(t, batchCount*MaxBatchChangeCount, itemCounts[0]+itemCounts[1])
 }
+
+func TestRestoreFencesPublishers(t *testing.T) {
+	shard := newTestShard(t)
+	require.NoError(t, shard.applyBatch(newBatch(1, 1), 0))
+	require.NoError(t, PrepareRestore(shard.state, kv.LogEntry{Index: 1 << 47}))
+	require.Equal(t, errcode.Conflict, errcode.Get(shard.applyBatch(newBatch(1, 9), 0)))
+	require.True(t, proto.Equal(&pb.IndexPublisherState{Epoch: 1<<47 + 1, LastBatchEpoch: 1, LastBatchSequence: 1}, shard.beginEpoch()))
+}

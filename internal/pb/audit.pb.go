@@ -25,9 +25,10 @@ const (
 type AuditRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	TimeNs int64                  `protobuf:"varint,1,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
-	// NAME@SITE that acted. Empty for the expiry of a grant.
+	// NAME@SITE that acted. Empty for an expiry or a restore.
 	User string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	// Changes: publish, unpublish, create, add, remove, grant, revoke, expire, freeze, transfer.
+	// Changes: publish, unpublish, create, add, remove, grant, revoke, expire, freeze, transfer,
+	// restore.
 	// Reads: fetch, read-origin, read-fragments, read-keys.
 	Action    string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
 	Name      string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`

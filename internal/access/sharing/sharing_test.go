@@ -251,3 +251,15 @@ func TestAbandonedStageCannotBePublished(t *testing.T) {
 	require.True(t, visibility.IsPublished(1))
 	require.False(t, visibility.IsPublished(2))
 }
+
+func TestRestoreRevokesEveryGrant(t *testing.T) {
+	f := newFixture(t)
+	delayed := newGrant(reader, pb.GrantRole_GRANT_ROLE_READER, 0)
+	delayed.ReadVersion = f.project.Version + 100
+	f.entry.Index = 1 << 47
+	revoked, err := PrepareRestore(f.state, f.entry)
+	require.NoError(t, err)
+	require.Equal(t, []RevokedGrant{{"study", manager, "manager"}, {"study", reader, "reader"}}, revoked)
+	require.Equal(t, []Role{RoleOwner, RoleNone, RoleNone}, []Role{f.getRole(owner), f.getRole(manager), f.getRole(reader)})
+	f.requireCode(errcode.Conflict, owner, "study", delayed)
+}

@@ -29,8 +29,10 @@ const (
 	maxPendingCount = 256
 	// acknowledgementTimeout replaces a silent stream. It allows a full batch at 300 kbit/s.
 	acknowledgementTimeout = 30 * time.Second
-	minRetryDelay          = 20 * time.Millisecond
-	maxRetryDelay          = time.Second
+	// idleTimeout closes an unused stream, which would cost a health check every second.
+	idleTimeout   = 2 * time.Second
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = time.Second
 )
 
 // Session publishes batches in one epoch. It is safe for concurrent use.
@@ -188,23 +190,22 @@ func (s *Session) sendBatches(ctx context.Context, stream pb.Publishing_PublishC
 }
 
 // waitForTimeout returns errcode.Unavailable when batches have been pending without progress for
-// acknowledgementTimeout. It sets no timer while the session is idle.
+// acknowledgementTimeout. It returns io.EOF when none has been pending for idleTimeout.
 func (s *Session) waitForTimeout(ctx context.Context) error {
 	for {
-		s.mutex.Lock()
-		err := s.waitUntil(ctx, func() bool { return len(s.pending) > 0 })
-		remaining := acknowledgementTimeout - time.Since(s.lastProgress)
-		s.mutex.Unlock()
-		if err != nil {
-			return err
-		}
-		if remaining <= 0 {
-			return errcode.New(errcode.Unavailable, "no batch was acknowledged for %s", acknowledgementTimeout)
-		}
 		select {
-		case <-time.After(remaining):
+		case <-time.After(idleTimeout / 2):
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		s.mutex.Lock()
+		isIdle, elapsed := len(s.pending) == 0, time.Since(s.lastProgress)
+		s.mutex.Unlock()
+		switch {
+		case isIdle && elapsed >= idleTimeout:
+			return io.EOF
+		case elapsed >= acknowledgementTimeout:
+			return errcode.New(errcode.Unavailable, "no batch was acknowledged for %s", acknowledgementTimeout)
 		}
 	}
 }

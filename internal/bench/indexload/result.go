@@ -3,41 +3,12 @@ package indexload
 import (
 	"cmp"
 	"fmt"
-	"sync"
-	"time"
+	"maps"
+	"slices"
+	"strings"
 
-	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/fedstore/fedstore/internal/bench/traffic"
 )
-
-// recorder accumulates the outcomes of one kind of operation. Failures count in the latency too.
-type recorder struct {
-	mutex                    sync.Mutex
-	microseconds             *hdrhistogram.Histogram
-	successCount, errorCount int
-	firstError               string
-}
-
-func newRecorder() *recorder {
-	return &recorder{microseconds: hdrhistogram.New(1, time.Hour.Microseconds(), 3)}
-}
-
-func (r *recorder) record(intended time.Time, count int, err error) {
-	latency := min(time.Since(intended), time.Hour)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	_ = r.microseconds.RecordValues(latency.Microseconds(), int64(count)) // latency is in range.
-	if err == nil {
-		r.successCount += count
-		return
-	}
-	r.errorCount += count
-	r.firstError = cmp.Or(r.firstError, err.Error())
-}
-
-// getMilliseconds requires r.mutex.
-func (r *recorder) getMilliseconds(percentile float64) float64 {
-	return float64(r.microseconds.ValueAtPercentile(percentile)) / 1000
-}
 
 // Result summarizes a run. Rates count successful operations; a wrong answer is an error.
 type Result struct {
@@ -45,34 +16,53 @@ type Result struct {
 	ChangesPerSecond float64 `json:"changes_per_second"`
 	LookupP50MS      float64 `json:"lookup_p50_ms"`
 	LookupP99MS      float64 `json:"lookup_p99_ms"`
+	LookupMaxMS      float64 `json:"lookup_max_ms"`
 	ChangeP99MS      float64 `json:"change_p99_ms"`
 	ChangeMaxMS      float64 `json:"change_max_ms"`
 	ErrorCount       int     `json:"error_count"`
 	FirstError       string  `json:"first_error,omitempty"`
+	// Figures are the other measurements of a case. Their names end in their units.
+	Figures map[string]float64 `json:"figures,omitempty"`
 }
 
-func newResult(lookups, changes *recorder, elapsed time.Duration) Result {
-	lookups.mutex.Lock()
-	defer lookups.mutex.Unlock()
-	changes.mutex.Lock()
-	defer changes.mutex.Unlock()
+func newResult(lookups, changes traffic.Summary) Result {
 	return Result{
-		LookupsPerSecond: float64(lookups.successCount) / elapsed.Seconds(),
-		ChangesPerSecond: float64(changes.successCount) / elapsed.Seconds(),
-		LookupP50MS:      lookups.getMilliseconds(50),
-		LookupP99MS:      lookups.getMilliseconds(99),
-		ChangeP99MS:      changes.getMilliseconds(99),
-		ChangeMaxMS:      changes.getMilliseconds(100),
-		ErrorCount:       lookups.errorCount + changes.errorCount,
-		FirstError:       cmp.Or(lookups.firstError, changes.firstError),
+		LookupsPerSecond: lookups.PerSecond, LookupP50MS: lookups.P50MS, LookupP99MS: lookups.P99MS, LookupMaxMS: lookups.MaxMS,
+		ChangesPerSecond: changes.PerSecond, ChangeP99MS: changes.P99MS, ChangeMaxMS: changes.MaxMS,
+		ErrorCount: lookups.ErrorCount + changes.ErrorCount, FirstError: cmp.Or(lookups.FirstError, changes.FirstError),
 	}
+}
+
+// addResult adds the errors and figures of other.
+func (r *Result) addResult(other Result) {
+	r.ErrorCount, r.FirstError = r.ErrorCount+other.ErrorCount, cmp.Or(r.FirstError, other.FirstError)
+	for name, value := range other.Figures {
+		r.setFigure(name, value)
+	}
+}
+
+func (r *Result) addError(err error) {
+	if err != nil {
+		r.addResult(Result{ErrorCount: 1, FirstError: err.Error()})
+	}
+}
+
+func (r *Result) setFigure(name string, value float64) {
+	if r.Figures == nil {
+		r.Figures = map[string]float64{}
+	}
+	r.Figures[name] = value
 }
 
 func (r Result) String() string {
-	text := fmt.Sprintf("%.0f lookups/s (p50 %.2f ms, p99 %.2f ms), %.0f changes/s (p99 %.0f ms, maximum %.0f ms), %d errors",
+	var text strings.Builder
+	fmt.Fprintf(&text, "%.0f lookups/s (p50 %.2f ms, p99 %.2f ms), %.0f changes/s (p99 %.0f ms, maximum %.0f ms), %d errors",
 		r.LookupsPerSecond, r.LookupP50MS, r.LookupP99MS, r.ChangesPerSecond, r.ChangeP99MS, r.ChangeMaxMS, r.ErrorCount)
 	if r.FirstError != "" {
-		text += fmt.Sprintf(", the first: %q", r.FirstError)
+		fmt.Fprintf(&text, ", the first: %q", r.FirstError)
 	}
-	return text
+	for _, name := range slices.Sorted(maps.Keys(r.Figures)) {
+		fmt.Fprintf(&text, "\n  %-36s %12.2f", name, r.Figures[name])
+	}
+	return text.String()
 }

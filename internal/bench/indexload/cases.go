@@ -1,0 +1,223 @@
+package indexload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/bench/traffic"
+	"github.com/fedstore/fedstore/internal/errcode"
+)
+
+const (
+	// The closed loops of the peak case. The batch is the largest transaction that etcd accepts by default.
+	peakLookupCallerCount = 256
+	peakChangeCallerCount = 32
+	peakBatchSize         = 128
+	// rescanSampleCount random files of a rescan are looked up afterwards.
+	rescanSampleCount = 10_000
+)
+
+// Case is one measurement on a prepared Load. The case failover needs a simulation.
+type Case struct {
+	Name string
+	// Duration is that of the cases load, failover and each half of peak.
+	Duration time.Duration
+	// LargeFileCount is the size of the rescan or of the project.
+	LargeFileCount int
+}
+
+// underLoad holds the cases that run during the open-loop load. Each adds its figures to result.
+var underLoad = map[string]func(l *Load, ctx context.Context, c Case, result *Result) error{
+	"load":      (*Load).waitForDuration,
+	"failover":  (*Load).destroyBusiestSite,
+	"rescan":    (*Load).rescanFiles,
+	"project":   (*Load).buildProject,
+	"reconnect": (*Load).reconnectAgents,
+}
+
+// GetCaseNames returns the valid values of Case.Name.
+func GetCaseNames() []string { return append(slices.Sorted(maps.Keys(underLoad)), "peak") }
+
+// RunCase measures c, and then checks that the index holds the last version of every file.
+func (l *Load) RunCase(ctx context.Context, c Case) (result Result, err error) {
+	usage, err := l.beginUsage()
+	if err != nil {
+		return result, err
+	}
+	if measure := underLoad[c.Name]; measure == nil {
+		result = l.measurePeak(ctx, c)
+	} else {
+		stop, background := make(chan struct{}), make(chan Result)
+		go func() { background <- l.Run(ctx, stop) }()
+		var measured Result
+		err = measure(l, ctx, c, &measured)
+		close(stop)
+		result = <-background
+		result.addResult(measured)
+	}
+	if err = errors.Join(err, usage.addFigures(&result)); err != nil {
+		return result, err
+	}
+	result.addError(l.visitPublishers(func(publisher *syntheticPublisher) error { return publisher.verifyChanges(ctx) }))
+	if c.Name == "rescan" && l.federation != nil {
+		err = l.measureStorage(ctx, c.LargeFileCount, &result)
+	}
+	return result, errors.Join(err, ctx.Err())
+}
+
+func (l *Load) waitForDuration(ctx context.Context, c Case, _ *Result) error {
+	sleepUntilDone(ctx, c.Duration)
+	return nil
+}
+
+// destroyBusiestSite destroys the site with the most leaders after a third of the duration. Its
+// users and agents keep sending, through other sites.
+func (l *Load) destroyBusiestSite(ctx context.Context, c Case, result *Result) error {
+	sleepUntilDone(ctx, c.Duration/3)
+	health, err := l.federation.GetHealth(ctx, l.allSites[0].name)
+	if err != nil {
+		return err
+	}
+	busiest := slices.MaxFunc(l.allSites, func(a, b *siteLoad) int { return health.Leaders[a.name] - health.Leaders[b.name] })
+	result.setFigure("destroyed_leader_count", float64(health.Leaders[busiest.name]))
+	if err := l.federation.DestroyTarget(ctx, busiest.name); err != nil {
+		return err
+	}
+	sleepUntilDone(ctx, c.Duration*2/3)
+	return nil
+}
+
+// measurePeak runs lookups and then batches in closed loops.
+func (l *Load) measurePeak(ctx context.Context, c Case) Result {
+	lookups := traffic.RunClosedLoop(ctx, c.Duration, peakLookupCallerCount, 1, func(int) func() error {
+		drawFile := l.newFileSource()
+		return func() error {
+			publisher, fileIndex := drawFile()
+			_, err := publisher.lookUpFile(ctx, publisher.owner.client, fileIndex)
+			return err
+		}
+	})
+	batchSize := min(peakBatchSize, len(l.allSites[0].publishers[0].versions))
+	changes := traffic.RunClosedLoop(ctx, c.Duration, peakChangeCallerCount, batchSize, func(callerIndex int) func() error {
+		publishers := l.allSites[callerIndex%len(l.allSites)].publishers
+		publisher := publishers[callerIndex/len(l.allSites)%len(publishers)]
+		return func() error {
+			_, err := publisher.changeFiles(ctx, rand.IntN(len(publisher.versions)), batchSize)
+			return err
+		}
+	})
+	return newResult(lookups, changes)
+}
+
+// rescanFiles sends c.LargeFileCount files from one publisher, and probes what others notice.
+func (l *Load) rescanFiles(ctx context.Context, c Case, result *Result) error {
+	large := l.newPublisher(l.allSites[0], "rescan", c.LargeFileCount)
+	if err := large.enroll(ctx); err != nil {
+		return err
+	}
+	stopProbes, err := l.startProbes(ctx, large.collection.Shard)
+	if err != nil {
+		return err
+	}
+	start := time.Now()
+	err = large.publishAllFiles(ctx)
+	elapsed := time.Since(start).Seconds()
+	result.addResult(stopProbes())
+	if err != nil {
+		return err
+	}
+	result.setFigure("rescan_seconds", elapsed)
+	result.setFigure("rescan_files_per_second", float64(c.LargeFileCount)/elapsed)
+	var samples sync.WaitGroup
+	recorder := traffic.NewRecorder()
+	for range peakChangeCallerCount {
+		samples.Go(func() {
+			for range rescanSampleCount / peakChangeCallerCount {
+				start := time.Now()
+				_, err := large.lookUpFile(ctx, large.owner.client, rand.IntN(c.LargeFileCount))
+				recorder.Record(start, 1, err)
+			}
+		})
+	}
+	samples.Wait()
+	result.addLatency("uniform_lookup", recorder.Summarize(time.Second))
+	return nil
+}
+
+func (r *Result) addLatency(name string, summary traffic.Summary) {
+	r.addResult(Result{ErrorCount: summary.ErrorCount, FirstError: summary.FirstError})
+	r.setFigure(name+"_count", float64(summary.Count))
+	r.setFigure(name+"_p99_ms", summary.P99MS)
+}
+
+// buildProject times each operation on a project of c.LargeFileCount files, and on one of one file.
+func (l *Load) buildProject(ctx context.Context, c Case, result *Result) error {
+	if len(l.allSites) < 2 {
+		return errcode.New(errcode.Invalid, "the case %q needs the profiles of two users", c.Name)
+	}
+	owner, reader := l.allSites[0], l.allSites[1]
+	user := client.NewFromProfile(owner.profile, client.Options{})
+	for label, fileCount := range map[string]int{"large": c.LargeFileCount, "small": 1} {
+		source, project := l.newPublisher(owner, label, fileCount), l.namePrefix+label+"-project"
+		if err := source.enroll(ctx); err != nil {
+			return err
+		}
+		if err := source.publishAllFiles(ctx); err != nil {
+			return err
+		}
+		if _, err := user.CreateProject(ctx, project); err != nil {
+			return err
+		}
+		for _, step := range []struct {
+			name string
+			run  func() error
+		}{
+			{"add", func() error {
+				_, err := user.AddFiles(ctx, project, []client.Target{{Name: source.name}}, client.ItemOptions{})
+				return err
+			}},
+			{"grant", func() error { return user.AddGrant(ctx, project, client.Grant{User: reader.client.GetUser()}) }},
+			{"list", func() error { return source.verifyListing(ctx, reader.client, project) }},
+			{"revoke", func() error { return user.RevokeGrant(ctx, project, reader.client.GetUser()) }},
+		} {
+			start := time.Now()
+			if err := step.run(); err != nil {
+				return fmt.Errorf("%s project %s: %w", step.name, project, err)
+			}
+			result.setFigure(label+"_project_"+step.name+"_seconds", time.Since(start).Seconds())
+		}
+	}
+	return nil
+}
+
+// reconnectAgents drops the connections of all publishers at once, and times until each has
+// connected again and committed a change.
+func (l *Load) reconnectAgents(ctx context.Context, _ Case, result *Result) error {
+	ctx, cancel := context.WithTimeout(ctx, setUpTimeout)
+	defer cancel()
+	recorder, start := traffic.NewRecorder(), time.Now()
+	var agents sync.WaitGroup
+	for _, site := range l.allSites {
+		for _, publisher := range site.publishers {
+			agents.Go(func() {
+				err := publisher.reconnect(ctx)
+				if err == nil {
+					_, err = publisher.changeFiles(ctx, 0, 1)
+				}
+				recorder.Record(start, 1, err)
+			})
+		}
+	}
+	agents.Wait()
+	summary := recorder.Summarize(time.Since(start))
+	result.addLatency("reconnect", summary)
+	result.setFigure("reconnect_seconds", summary.MaxMS/1000)
+	return nil
+}
