@@ -99,18 +99,37 @@ func (f *Federation) killProcesses(ctx context.Context, names []string) error {
 	return nil
 }
 
+// listProcesses returns the names of the processes that were ever started.
+func (f *Federation) listProcesses() ([]string, error) {
+	entries, err := os.ReadDir(f.getPath("run"))
+	var names []string
+	for _, entry := range entries {
+		names = append(names, strings.TrimSuffix(entry.Name(), filepath.Ext(entry.Name())))
+	}
+	return names, err
+}
+
+// cancelOnExit cancels ctx as soon as a process has exited.
+func (f *Federation) cancelOnExit(ctx context.Context, cancel context.CancelCauseFunc) {
+	for ctx.Err() == nil {
+		names, _ := f.listProcesses()
+		time.Sleep(time.Second) // The last ID file may still be empty.
+		for _, name := range names {
+			if pid, _ := f.findProcess(name); pid == 0 {
+				cancel(fmt.Errorf("process %s exited", name))
+			}
+		}
+	}
+}
+
 // Stop ends every process of the simulation and keeps its disks.
 func (f *Federation) Stop(ctx context.Context) error {
 	if _, err := f.loadState(); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(f.getPath("run"))
+	names, err := f.listProcesses()
 	if err != nil {
 		return err
-	}
-	var names []string
-	for _, entry := range entries {
-		names = append(names, strings.TrimSuffix(entry.Name(), filepath.Ext(entry.Name())))
 	}
 	return f.killProcesses(ctx, names)
 }

@@ -49,9 +49,12 @@ func (f *Federation) create(ctx context.Context, topology Topology, publishRoot 
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go f.cancelOnExit(ctx, cancel)
 	defer func() {
 		if err != nil {
-			err = errors.Join(fmt.Errorf("%w (logs are in %q)", err, f.getPath("logs")), f.Stop(context.WithoutCancel(ctx)))
+			err = errors.Join(fmt.Errorf("%w (logs are in %q)", errors.Join(err, context.Cause(ctx)), f.getPath("logs")), f.Stop(context.WithoutCancel(ctx)))
 		}
 	}()
 	if err := f.startNetwork(ctx, current); err != nil {
