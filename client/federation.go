@@ -43,11 +43,15 @@ func (f *federation) OpenOrigin(ctx context.Context, collection *pb.Collection, 
 	if err != nil {
 		return nil, err
 	}
-	return f.profile.Dialer.DoBulk(ctx, target, http.MethodPost, origin.Path, bytes.NewReader(body), int64(len(body)))
+	response, err := f.profile.Dialer.DoBulk(ctx, target, http.MethodPost, origin.Path, bytes.NewReader(body), int64(len(body)))
+	transport.PromiseFullReads(response)
+	return response, err
 }
 
 func (f *federation) OpenGroup(ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error) {
-	return storeclient.ReadGroup(ctx, f.profile.Dialer, group, request)
+	response, err := storeclient.ReadGroup(ctx, f.profile.Dialer, group, request)
+	transport.PromiseFullReads(response)
+	return response, err
 }
 
 // getAgentTarget returns a route to an agent. Each failure moves to the site's next gateway.

@@ -197,6 +197,8 @@ type bulkBody struct {
 	connection *bulkConnection
 	stop       func() bool // cancels the closing of connection at the end of ctx
 	isReusable bool
+	// hasFullReads is set by PromiseFullReads.
+	hasFullReads bool
 
 	readMutex sync.Mutex
 	body      io.Reader
@@ -210,7 +212,11 @@ func (b *bulkBody) Read(p []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err
 	}
+	if b.hasFullReads {
+		b.connection.socket.expectBytes(len(p))
+	}
 	n, err := b.body.Read(p)
+	b.connection.socket.expectBytes(0)
 	if errors.Is(err, io.EOF) {
 		b.err = io.EOF
 		b.releaseConnection(b.isReusable)

@@ -35,6 +35,7 @@ type socket struct {
 	readBuffer *buffer
 	unread     []byte // part of readBuffer
 	streaming  bool   // the last system call suggested that more bytes are waiting
+	lowWater   lowWaterMark
 
 	writeMutex  sync.Mutex
 	batchDepth  int // writes are deferred while it is positive
@@ -67,7 +68,7 @@ func (s *socket) Read(p []byte) (int, error) {
 }
 
 func (s *socket) readSystem(p []byte) (int, error) {
-	n, err := s.Conn.Read(p)
+	n, err := s.readBatch(p)
 	s.traffic.ReceivedBytes.Add(uint64(n))
 	return n, err
 }
