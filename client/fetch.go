@@ -57,7 +57,8 @@ type FetchResult struct {
 	// that already were.
 	FileCount, TotalBytes     uint64
 	SkippedCount, FailedCount uint64
-	// The verified bytes by where they came from. PresentBytes were already in the output directory.
+	// The verified bytes by where they came from. PresentBytes were already in the output directory,
+	// under the same name or another.
 	OriginBytes, DurableBytes, PresentBytes uint64
 	// The planned totals grow while the listing arrives.
 	PlannedFileCount, PlannedBytes uint64

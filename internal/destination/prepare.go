@@ -31,11 +31,8 @@ type Request struct {
 // already holds the version, and errcode.Conflict if it holds something that may not be replaced.
 func (r *Root) Prepare(ctx context.Context, request Request) (*File, error) {
 	filePath := string(request.Path)
-	if err := names.ValidatePath(request.Path); err != nil {
-		return nil, errcode.New(errcode.Other, "%w", err)
-	}
-	if filepath.Separator != '/' && (strings.ContainsAny(filePath, `\:`) || !filepath.IsLocal(filePath)) {
-		return nil, errcode.New(errcode.Other, "path %q is not valid on this operating system", filePath)
+	if err := validatePath(request.Path); err != nil {
+		return nil, err
 	}
 	file := &File{root: r, path: filePath, version: request.Version, reportProgress: request.ReportProgress}
 	if r.wasEmpty {
@@ -52,6 +49,18 @@ func (r *Root) Prepare(ctx context.Context, request Request) (*File, error) {
 		return nil, err
 	}
 	return file, nil
+}
+
+// validatePath refuses a path that could leave the output directory. It comes from the index, so
+// its error is no usage error.
+func validatePath(entryPath []byte) error {
+	if err := names.ValidatePath(entryPath); err != nil {
+		return errcode.New(errcode.Other, "%w", err)
+	}
+	if filepath.Separator != '/' && (strings.ContainsAny(string(entryPath), `\:`) || !filepath.IsLocal(string(entryPath))) {
+		return errcode.New(errcode.Other, "path %q is not valid on this operating system", entryPath)
+	}
+	return nil
 }
 
 // inspect reports whether the final name holds the version, and otherwise decides on replacing it.

@@ -49,6 +49,8 @@ type directoryFetch struct {
 	// next is the job that is being filled, and nextWeight the weight of its files.
 	next       *job
 	nextWeight int64
+	// originals is used only by the goroutine that reads the listing.
+	originals originalTable
 }
 
 // FetchDirectory writes each entry of the query beneath the output directory, which it creates
@@ -151,11 +153,21 @@ func (d *directoryFetch) startJob(ctx context.Context) error {
 		return err
 	}
 	d.next, d.nextWeight = d.newJob(started.files[len(started.files)-1].entry.GetPath()), 0
+	finished := make(chan struct{})
+	duplicates := d.originals.findDuplicates(started.files, finished)
 	d.running.Go(func() {
 		defer d.active.Release(weight)
 		d.prepareFiles(ctx, started.files)
-		started.files = slices.DeleteFunc(started.files, func(f *file) bool { return f.sink == nil })
+		files := started.files
+		started.files = slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.sink == nil || duplicates[f] != nil })
 		started.run(ctx)
+		close(finished)
+		started.files = slices.DeleteFunc(files, func(f *file) bool {
+			return f.sink == nil || duplicates[f] == nil || d.copyDuplicate(ctx, f, duplicates[f])
+		})
+		if len(started.files) > 0 {
+			started.run(ctx)
+		}
 	})
 	return nil
 }

@@ -80,7 +80,8 @@ type Counters struct {
 	// FileCount and TotalBytes cover the files that are complete, whether written or skipped.
 	FileCount, TotalBytes     atomic.Uint64
 	SkippedCount, FailedCount atomic.Uint64
-	// The verified bytes by where they came from. PresentBytes were already in the output directory.
+	// The verified bytes by where they came from. PresentBytes were already in the output directory,
+	// under the same name or another.
 	OriginBytes, DurableBytes, PresentBytes atomic.Uint64
 }
 

@@ -40,7 +40,7 @@ type fakeFederation struct {
 	seed         pack.Seed
 	refusesSeeds bool
 	// wrapOrigin, if set, replaces the response of the agent at "origin".
-	wrapOrigin func(ctx context.Context, response []byte) (io.Reader, error)
+	wrapOrigin func(ctx context.Context, getResponse func() []byte) (io.Reader, error)
 	// authorize, if set, is called for each request, with the file of a fragment read.
 	authorize func(call string, file *pb.FileVersion) error
 
@@ -59,6 +59,10 @@ func newFakeFederation() *fakeFederation {
 func (f *fakeFederation) addFile(collectionID uint64, path string, size int) *pb.Entry {
 	data := make([]byte, size)
 	_, _ = rand.NewChaCha8(content.Sum([]byte(path))).Read(data)
+	return f.addData(collectionID, path, data)
+}
+
+func (f *fakeFederation) addData(collectionID uint64, path string, data []byte) *pb.Entry {
 	f.data[path], f.served[path] = data, bytes.Clone(data)
 	version := f.source.AddFile(collectionID, path, f.served[path])
 	version.Mode = 0o644
@@ -167,14 +171,16 @@ func (f *fakeFederation) OpenOrigin(ctx context.Context, collection *pb.Collecti
 	if err := f.beginCall("origin", nil); err != nil {
 		return nil, err
 	}
-	var response bytes.Buffer
-	if err := origin.WriteResponse(ctx, &response, request, &f.source, nil); err != nil {
-		return nil, err
+	getResponse := func() []byte {
+		var response bytes.Buffer
+		// A response that ends early is detected by its reader.
+		_ = origin.WriteResponse(ctx, &response, request, &f.source, nil)
+		return response.Bytes()
 	}
 	if f.wrapOrigin == nil || collection.GetAgentSite() != "origin" {
-		return io.NopCloser(&response), nil
+		return io.NopCloser(bytes.NewReader(getResponse())), nil
 	}
-	body, err := f.wrapOrigin(ctx, response.Bytes())
+	body, err := f.wrapOrigin(ctx, getResponse)
 	return io.NopCloser(body), err
 }
 
@@ -186,16 +192,19 @@ func (r silentReader) Read([]byte) (int, error) {
 }
 
 // originFaults are values of wrapOrigin.
-var originFaults = map[string]func(context.Context, []byte) (io.Reader, error){
-	"dead":   func(context.Context, []byte) (io.Reader, error) { return nil, errRefused },
-	"silent": func(ctx context.Context, _ []byte) (io.Reader, error) { return silentReader{ctx}, nil },
-	"dead in mid-response": func(_ context.Context, response []byte) (io.Reader, error) {
+var originFaults = map[string]func(context.Context, func() []byte) (io.Reader, error){
+	"dead":   func(context.Context, func() []byte) (io.Reader, error) { return nil, errRefused },
+	"silent": func(ctx context.Context, _ func() []byte) (io.Reader, error) { return silentReader{ctx}, nil },
+	"dead in mid-response": func(_ context.Context, getResponse func() []byte) (io.Reader, error) {
+		response := getResponse()
 		return io.MultiReader(bytes.NewReader(response[:len(response)/2]), iotest.ErrReader(errRefused)), nil
 	},
-	"silent in mid-response": func(ctx context.Context, response []byte) (io.Reader, error) {
+	"silent in mid-response": func(ctx context.Context, getResponse func() []byte) (io.Reader, error) {
+		response := getResponse()
 		return io.MultiReader(bytes.NewReader(response[:len(response)/2]), silentReader{ctx}), nil
 	},
-	"wrong bytes": func(_ context.Context, response []byte) (io.Reader, error) {
+	"wrong bytes": func(_ context.Context, getResponse func() []byte) (io.Reader, error) {
+		response := getResponse()
 		response[len(response)/2]++
 		return bytes.NewReader(response), nil
 	},

@@ -278,9 +278,9 @@ func TestResumeTransfersOnlyMissingBlocks(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f, directory := newFakeFederation(), t.TempDir()
 			f.addFile(1, "large", 40*content.BlockSize)
-			f.wrapOrigin = func(ctx context.Context, response []byte) (io.Reader, error) {
+			f.wrapOrigin = func(ctx context.Context, getResponse func() []byte) (io.Reader, error) {
 				f.wrapOrigin = originFaults["dead"]
-				return originFaults["dead in mid-response"](ctx, response)
+				return originFaults["dead in mid-response"](ctx, getResponse)
 			}
 			first := f.fetchAll(t, directory, SourceAuto)
 			require.Equal(t, map[string]errcode.Code{"large": errcode.Unavailable}, first.failures)
@@ -293,6 +293,29 @@ func TestResumeTransfersOnlyMissingBlocks(t *testing.T) {
 			}
 			f.wrapOrigin = nil
 			require.Equal(t, expected, f.requireFetched(t, directory, SourceAuto).OriginBytes.Load())
+		})
+	}
+}
+
+func TestDuplicateContentIsTransferredOnce(t *testing.T) {
+	for _, size := range []int{minDuplicateSize, 3 * content.BlockSize} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFakeFederation()
+			f.addFile(1, "a", size)
+			f.addData(1, "b", f.data["a"])
+			for i := range minJobWeight {
+				f.addFile(1, fmt.Sprintf("c%04d", i), 0)
+			}
+			f.addData(2, "d", f.data["a"])
+			require.EqualValues(t, size, f.requireFetched(t, t.TempDir(), SourceAuto).OriginBytes.Load())
+
+			// The duplicates of a file that fails, or that has other content here, are fetched.
+			f.served["a"][0]++
+			require.Equal(t, map[string]errcode.Code{"a": errcode.Corrupt}, f.fetchAll(t, t.TempDir(), SourceAuto).failures)
+			directory := t.TempDir()
+			require.NoError(t, os.WriteFile(filepath.Join(directory, "a"), f.served["a"], 0o600))
+			delete(f.data, "a")
+			require.Equal(t, map[string]errcode.Code{"a": errcode.Conflict}, f.fetchAll(t, directory, SourceAuto).failures)
 		})
 	}
 }

@@ -11,21 +11,17 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/fedstore/fedstore/internal/content"
 	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/flowwindow"
 	"github.com/fedstore/fedstore/internal/origin"
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
 const (
-	// originWindowSize bounds the bytes requested from one agent but not yet received. A request
-	// waits up to five round trips for its first byte: 600 ms at 1 Gbit/s is 72 MiB. Responses are
-	// streamed, so the window costs no memory.
-	originWindowSize = 96 << 20
 	// maxBatchSize and maxBatchRunCount bound one request, which is one authorization.
-	maxBatchSize     = 16 << 20
+	maxBatchSize     = flowwindow.MaxRequestSize
 	maxBatchRunCount = 1024
 	// maxBatchPathSize keeps a request below origin.MaxRequestSize.
 	maxBatchPathSize = 2 << 20
@@ -45,17 +41,31 @@ type agentID struct{ site, name string }
 
 // agentState is what an Engine knows of one agent.
 type agentState struct {
-	window *semaphore.Weighted
-	// failureTime is in Unix nanoseconds, and 0 after a success.
-	failureTime  atomic.Int64
+	window *flowwindow.Window
+	// failure is the latest one, and nil after a success.
+	failure      atomic.Pointer[agentFailure]
 	failureCount atomic.Int64
+}
+
+// agentFailure records that an agent was unavailable.
+type agentFailure struct {
+	err  error
+	time time.Time
+}
+
+// getRecentError returns nil unless the agent is to be avoided.
+func (a *agentState) getRecentError() error {
+	if failure := a.failure.Load(); failure != nil && time.Since(failure.time) < agentAvoidance {
+		return failure.err
+	}
+	return nil
 }
 
 func (e *Engine) getAgent(id agentID) *agentState {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.agents[id] == nil {
-		e.agents[id] = &agentState{window: semaphore.NewWeighted(originWindowSize)}
+		e.agents[id] = &agentState{window: flowwindow.New()}
 	}
 	return e.agents[id]
 }
@@ -73,7 +83,12 @@ func (j *job) readOrigins(passIndex int) {
 	running.SetLimit(maxConcurrentAgentCount)
 	for id, files := range filesByAgent {
 		agent := j.getAgent(id)
-		if passIndex == 0 && (j.federation.IsSiteDown(id.site) || time.Since(time.Unix(0, agent.failureTime.Load())) < agentAvoidance) {
+		recentErr := agent.getRecentError()
+		if recentErr != nil && j.hasStalled.Load() {
+			recordOriginError(files, recentErr)
+			continue
+		}
+		if passIndex == 0 && (recentErr != nil || j.federation.IsSiteDown(id.site)) {
 			files = slices.DeleteFunc(files, (*file).hasFallback)
 		}
 		running.Go(func() error {
@@ -138,54 +153,60 @@ func (j *job) readAgent(agent *agentState, files []*file) {
 	if slices.ContainsFunc(files, (*file).hasFallback) {
 		silenceTimeout = min(fallbackSilence, silenceTimeout/2)
 	}
-	failureCount := agent.failureCount.Load()
+	earlierFailure, failureCount := agent.failure.Load(), agent.failureCount.Load()
 	var running sync.WaitGroup
 	for batch := range splitBatches(files) {
-		if agent.window.Acquire(ctx, batch.weight) != nil {
+		share, err := agent.window.Acquire(ctx, batch.weight)
+		if err != nil {
 			break
 		}
-		// Another job found the agent dead while this one waited for the window.
-		if agent.failureCount.Load() != failureCount && !slices.ContainsFunc(files, func(f *file) bool { return !f.hasFallback() }) {
-			agent.window.Release(batch.weight)
+		// Another job may have found the agent dead while this one waited for the window.
+		if failure := agent.failure.Load(); failure != nil && failure != earlierFailure {
+			share.Release()
+			cancel(failure.err)
 			break
 		}
 		running.Go(func() {
-			if err := j.readBatch(ctx, agent, batch, silenceTimeout); err != nil && ctx.Err() == nil {
-				if errcode.Get(err) == errcode.Unavailable && agent.failureCount.CompareAndSwap(failureCount, failureCount+1) {
-					agent.failureTime.Store(time.Now().UnixNano())
-				}
+			// The share is released last, so that the window's waiters see the failure.
+			defer share.Release()
+			if err := j.readBatch(ctx, agent, batch, share, silenceTimeout); err != nil && ctx.Err() == nil {
 				collection := batch.files[0].collection
-				cancel(fmt.Errorf("origin %s@%s: %w", collection.GetAgentName(), collection.GetAgentSite(), err))
+				err = fmt.Errorf("origin %s@%s: %w", collection.GetAgentName(), collection.GetAgentSite(), err)
+				if errcode.Get(err) == errcode.Unavailable {
+					agent.failure.Store(&agentFailure{err: err, time: time.Now()})
+					agent.failureCount.CompareAndSwap(failureCount, failureCount+1)
+				}
+				cancel(err)
 			}
-			// The window is released last, so that its waiters see the failure.
-			agent.window.Release(batch.weight)
 		})
 	}
 	running.Wait()
 	if ctx.Err() != nil && j.ctx.Err() == nil {
-		for _, f := range files {
-			f.recordError(&f.originErr, context.Cause(ctx))
-		}
+		recordOriginError(files, context.Cause(ctx))
 	}
 }
 
-// readBatch makes one request. It releases the window as blocks arrive, and reduces batch.weight by
-// as much: requests that share a link would otherwise end together and leave it idle.
-func (j *job) readBatch(ctx context.Context, agent *agentState, batch *originBatch, silenceTimeout time.Duration) error {
+func recordOriginError(files []*file, err error) {
+	for _, f := range files {
+		f.recordError(&f.originErr, err)
+	}
+}
+
+// readBatch makes one request.
+func (j *job) readBatch(ctx context.Context, agent *agentState, batch *originBatch, share *flowwindow.Share, silenceTimeout time.Duration) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(silenceTimeout, func() { cancel(errcode.New(errcode.Unavailable, "no response for %s", silenceTimeout)) })
 	defer timer.Stop()
 
-	request := &pb.ReadOriginRequest{Name: j.query.GetName(), Runs: batch.runs}
+	request, start := &pb.ReadOriginRequest{Name: j.query.GetName(), Runs: batch.runs}, time.Now()
 	body, err := j.federation.OpenOrigin(ctx, batch.files[0].collection, int(agent.failureCount.Load()), request)
 	if err == nil {
 		defer body.Close()
+		share.ReportLatency(time.Since(start))
 		err = origin.ReadResponse(&timedReader{body: body, timer: timer, timeout: silenceTimeout, transfer: j.transfer}, request,
 			func(runIndex int, blockIndex uint64, data []byte) error {
-				weight := min(getRunWeight(uint64(len(data))), batch.weight)
-				batch.weight -= weight
-				agent.window.Release(weight)
+				share.ReportReceived(getRunWeight(uint64(len(data))))
 				j.deliver(batch.files[runIndex], blockIndex, data, &j.counters.OriginBytes)
 				return nil
 			},
@@ -194,7 +215,7 @@ func (j *job) readBatch(ctx context.Context, agent *agentState, batch *originBat
 			})
 	}
 	if err == nil {
-		agent.failureTime.Store(0)
+		agent.failure.Store(nil)
 	} else if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

@@ -5,12 +5,14 @@ import (
 	"iter"
 	"slices"
 	"sync/atomic"
+
+	"github.com/fedstore/fedstore/internal/flowwindow"
 )
 
 const (
 	// maxChunkSize bounds the bytes that a chunk reads even if it must be decoded. With the default
 	// layout it gives each store a 2 MiB request, which amortizes the authorization.
-	maxChunkSize = 16 << 20
+	maxChunkSize = flowwindow.MaxRequestSize
 	// maxChunkRangeCount ends a chunk at the next row, so that small files are visited in parallel
 	// and a request has few spans.
 	maxChunkRangeCount = 1024
@@ -106,15 +108,16 @@ func (s *stripeRead) addPart(target *chunk, next part) {
 }
 
 // readChunk reads, decodes and visits one chunk.
-func (s *stripeRead) readChunk(ctx context.Context, current *chunk, budget *reservation) error {
-	g := s.newGather(ctx, budget)
+func (s *stripeRead) readChunk(ctx context.Context, current *chunk, share *flowwindow.Share) error {
+	g := s.newGather(ctx, share)
 	complete, err := g.collect(current.needed)
 	g.stop()
 	defer g.held.release()
 	if err != nil {
 		return err
 	}
-	budget.releaseWindow(budget.memoryWeight)
+	share.ReportLatency(g.latency)
+	share.EndTransfer()
 	if !complete {
 		s.recordRangeError(s.getShortageError())
 	}
@@ -138,7 +141,7 @@ func (s *stripeRead) readChunk(ctx context.Context, current *chunk, budget *rese
 		return err
 	}
 	g.held.release()
-	return s.recoverRanges(ctx, rejected, budget)
+	return s.recoverRanges(ctx, rejected)
 }
 
 // Batch is a set of ranges that are in memory. It is valid only during the call of Visit.

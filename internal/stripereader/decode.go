@@ -67,7 +67,7 @@ func (s *stripeRead) decode(held *stripeData, spans spanSet, sources, targets []
 
 // recoverRanges delivers ranges that the visitor rejected. It reads their offsets from every group,
 // and decodes them from each set of k groups until the visitor accepts them.
-func (s *stripeRead) recoverRanges(ctx context.Context, rejected []int, budget *reservation) error {
+func (s *stripeRead) recoverRanges(ctx context.Context, rejected []int) error {
 	current := s.newChunk()
 	for _, rangeIndex := range rejected {
 		s.addPart(current, part{Range: s.Ranges[rangeIndex], rangeIndex: rangeIndex})
@@ -76,7 +76,7 @@ func (s *stripeRead) recoverRanges(ctx context.Context, rejected []int, budget *
 	for _, needed := range current.needed {
 		spans = spans.unite(needed)
 	}
-	g := s.newGather(ctx, budget)
+	g := s.newGather(ctx, nil)
 	defer g.held.release()
 	defer g.stop()
 	for groupIndex := range g.held.groups {

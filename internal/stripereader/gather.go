@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/bufferpool"
 	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/flowwindow"
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
@@ -40,7 +41,7 @@ type gather struct {
 	*stripeRead
 	ctx    context.Context
 	cancel context.CancelFunc
-	budget *reservation
+	share  *flowwindow.Share
 	ticker *time.Ticker
 	// order lists the groups from most to least preferred.
 	order     []int
@@ -48,12 +49,14 @@ type gather struct {
 	pending   []*groupRead
 	finished  chan *groupRead
 	durations []time.Duration
+	// latency is the longest time to the first byte among the finished reads.
+	latency time.Duration
 }
 
-func (s *stripeRead) newGather(ctx context.Context, budget *reservation) *gather {
+func (s *stripeRead) newGather(ctx context.Context, share *flowwindow.Share) *gather {
 	groups := s.Stripe.GetGroups()
 	g := &gather{
-		stripeRead: s, budget: budget, ticker: time.NewTicker(checkInterval), order: s.reader.health.rankGroups(groups),
+		stripeRead: s, share: share, ticker: time.NewTicker(checkInterval), order: s.reader.health.rankGroups(groups),
 		held: &stripeData{groups: make([]groupData, len(groups))}, finished: make(chan *groupRead),
 	}
 	g.ctx, g.cancel = context.WithCancel(ctx)
@@ -172,8 +175,8 @@ func (g *gather) receive(ctx context.Context, read *groupRead) error {
 				g.ReportProgress()
 			}
 		}
-		if offset-reportedOffset >= reportSize {
-			g.budget.releaseWindow(int64(offset - reportedOffset))
+		if offset-reportedOffset >= reportSize || offset == len(read.data) {
+			g.share.ReportReceived(int64(offset - reportedOffset))
 			reportedOffset = offset
 		}
 		if err != nil && offset < len(read.data) {
@@ -200,6 +203,7 @@ func (g *gather) wait() error {
 			g.held.buffers = append(g.held.buffers, read.data)
 			if read.err == nil {
 				g.held.groups[read.groupIndex] = append(g.held.groups[read.groupIndex], newPiece(read.spans, read.data))
+				g.latency = max(g.latency, time.Duration(read.firstByteDelay.Load()))
 				g.durations = append(g.durations, time.Since(read.start))
 			} else if g.ctx.Err() == nil {
 				g.recordGroupError(read.groupIndex, read.err)

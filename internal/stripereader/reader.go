@@ -10,25 +10,12 @@ import (
 	"context"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/fedstore/fedstore/internal/erasure"
 	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/flowwindow"
 	"github.com/fedstore/fedstore/internal/pb"
-)
-
-const (
-	// windowSize bounds the bytes requested but not yet received. A request waits about three round
-	// trips for its authorization and first byte: 450 ms at 1 Gbit/s is 54 MiB.
-	windowSize = 80 << 20
-	// memorySize bounds the bytes of all chunks that are being read or visited.
-	memorySize = 256 << 20
-	// minChunkWeight is the least share of the window that a chunk takes, which bounds the number
-	// of concurrent chunks, and so of connections.
-	minChunkWeight = 2 << 20
 )
 
 // OpenFunc requests ascending, disjoint ranges of a group stream and returns their bytes.
@@ -63,13 +50,13 @@ type Request struct {
 // Reader bounds the memory and outstanding bytes of its concurrent reads, and remembers which
 // stores are slow or down.
 type Reader struct {
-	window, memory *semaphore.Weighted
-	health         healthTable
+	window *flowwindow.Window
+	health healthTable
 }
 
 // New returns a Reader.
 func New() *Reader {
-	return &Reader{window: semaphore.NewWeighted(windowSize), memory: semaphore.NewWeighted(memorySize)}
+	return &Reader{window: flowwindow.New()}
 }
 
 // stripeRead is the state of one call of Read.
@@ -99,13 +86,15 @@ func (r *Reader) Read(ctx context.Context, request Request) error {
 	defer cancel(nil)
 	var running sync.WaitGroup
 	for next := range s.splitChunks() {
-		budget, err := s.reserve(ctx, next.weight)
-		if err != nil {
-			break
+		var share *flowwindow.Share
+		if !request.Nested {
+			if share, err = r.window.Acquire(ctx, int64(next.weight)); err != nil {
+				break
+			}
 		}
 		running.Go(func() {
-			defer budget.release()
-			if err := s.readChunk(ctx, next, budget); err != nil {
+			defer share.Release()
+			if err := s.readChunk(ctx, next, share); err != nil {
 				cancel(err)
 			}
 		})
@@ -183,41 +172,4 @@ func (s *stripeRead) getShortageError() error {
 	}
 	return errcode.New(code, "stripe %d needs %d of its %d groups, but those at %v failed: %w",
 		s.Stripe.GetId(), s.dataGroupCount, len(s.groupErrors), sites, cause)
-}
-
-// reservation is a chunk's share of the Reader's bounds. The window is returned as bytes arrive,
-// not when the chunk ends: chunks that share a link would otherwise end together and leave it idle.
-type reservation struct {
-	reader       *Reader
-	memoryWeight int64
-	windowWeight atomic.Int64
-}
-
-func (s *stripeRead) reserve(ctx context.Context, weight int) (*reservation, error) {
-	budget := &reservation{reader: s.reader}
-	if s.Nested {
-		return budget, ctx.Err()
-	}
-	budget.memoryWeight = int64(min(max(weight, minChunkWeight), windowSize))
-	if err := s.reader.memory.Acquire(ctx, budget.memoryWeight); err != nil {
-		return nil, err
-	}
-	if err := s.reader.window.Acquire(ctx, budget.memoryWeight); err != nil {
-		budget.release()
-		return nil, err
-	}
-	budget.windowWeight.Store(budget.memoryWeight)
-	return budget, nil
-}
-
-// releaseWindow returns size bytes of the window, or what is left of the share.
-func (r *reservation) releaseWindow(size int64) {
-	if held := r.windowWeight.Add(-size) + size; held > 0 {
-		r.reader.window.Release(min(size, held))
-	}
-}
-
-func (r *reservation) release() {
-	r.releaseWindow(r.memoryWeight)
-	r.reader.memory.Release(r.memoryWeight)
 }

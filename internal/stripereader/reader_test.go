@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -195,8 +196,9 @@ func TestVisitErrorEndsTheReadAndFreesTheBounds(t *testing.T) {
 		Visit: func(*Batch) error { return expected },
 	})
 	require.ErrorIs(t, err, expected)
-	require.True(t, reader.memory.TryAcquire(memorySize))
-	require.Eventually(t, func() bool { return reader.window.TryAcquire(windowSize) }, time.Minute, time.Millisecond)
+	share, err := reader.window.Acquire(t.Context(), math.MaxInt64)
+	require.NoError(t, err)
+	share.Release()
 }
 
 func TestInvalidRequestsAreRefused(t *testing.T) {

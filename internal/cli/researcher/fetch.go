@@ -30,7 +30,7 @@ func (c commands) newFetchCommand() *cobra.Command {
 			return c.printOutcome(err, result.PlannedFileCount+result.FailedCount > 0, map[string]any{
 				"file_count": result.FileCount, "total_bytes": result.TotalBytes, "failed_count": result.FailedCount,
 				"skipped_count": result.SkippedCount, "origin_bytes": result.OriginBytes, "durable_bytes": result.DurableBytes,
-			}, fmt.Sprintf("Fetched %s, %s: %s from the origin, %s from fragments, %s already present",
+			}, fmt.Sprintf("Fetched %s, %s: %s from the origin, %s from fragments, %s already here",
 				formatCount(result.FileCount, "file"), humanize.IBytes(result.TotalBytes),
 				humanize.IBytes(result.OriginBytes), humanize.IBytes(result.DurableBytes), humanize.IBytes(result.PresentBytes)))
 		})

@@ -1,0 +1,72 @@
+package fetch
+
+import (
+	"context"
+
+	"github.com/fedstore/fedstore/internal/content"
+	"github.com/fedstore/fedstore/internal/destination"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+const (
+	// minDuplicateSize is the size in bytes from which a local copy is cheaper than a transfer.
+	minDuplicateSize = 4 << 10
+	// maxOriginalCount bounds one generation of an originalTable, at about 200 bytes each.
+	maxOriginalCount = 32 << 10
+)
+
+// original is the first file of a fetch with some content.
+type original struct {
+	path []byte
+	// finished is closed when the file is complete or has failed.
+	finished <-chan struct{}
+}
+
+// originalTable finds files whose content an earlier file of the fetch has. It remembers at least
+// the latest maxOriginalCount hashes.
+type originalTable struct {
+	current, previous map[content.Hash]*original
+}
+
+// findDuplicates returns the original of each duplicate among files, and remembers the other files.
+func (t *originalTable) findDuplicates(files []*file, finished <-chan struct{}) map[*file]*original {
+	duplicates := map[*file]*original{}
+	for _, f := range files {
+		version := f.entry.GetFile()
+		hasSource := f.originErr == nil || f.durableErr == nil
+		if !hasSource || version.GetType() != pb.EntryType_ENTRY_TYPE_FILE || version.GetSize() < minDuplicateSize || len(version.GetHash()) != content.HashSize {
+			continue
+		}
+		hash := content.Hash(version.GetHash())
+		first := t.current[hash]
+		if first == nil {
+			first = t.previous[hash]
+		}
+		if first != nil {
+			duplicates[f] = first
+			continue
+		}
+		if t.current == nil || len(t.current) >= maxOriginalCount {
+			t.current, t.previous = map[content.Hash]*original{}, t.current
+		}
+		t.current[hash] = &original{path: f.entry.GetPath(), finished: finished}
+	}
+	return duplicates
+}
+
+// copyDuplicate completes f from the local copy of its original, and reports whether it could. The
+// listing that named f was authorized, as for a skipped file.
+func (d *directoryFetch) copyDuplicate(ctx context.Context, f *file, first *original) bool {
+	<-first.finished
+	// The transfer that follows a failure reports any cause that persists.
+	if f.sink.(*destination.File).CopyFrom(ctx, first.path) != nil {
+		if ctx.Err() == nil {
+			f.sink.Discard()
+			f.clearBlocks()
+		}
+		return false
+	}
+	d.countComplete(f.entry.GetFile())
+	d.counters.PresentBytes.Add(min(f.missingCount*content.BlockSize, f.entry.GetFile().GetSize()))
+	return true
+}
