@@ -81,7 +81,7 @@ func (j *Job) Run(ctx context.Context) (Result, error) {
 		defer load.Close()
 		load.ExcludeSites(j.lostSites...)
 	}
-	if err := j.changeOriginals(); err != nil {
+	if err := j.changeOriginals(ctx); err != nil {
 		return result, err
 	}
 	// A site's fragments are repaired only once it is declared lost, so the baseline includes its absence.
@@ -165,10 +165,6 @@ func (j *Job) forEachFile(visit func(owner, path string) error) error {
 	return nil
 }
 
-func (j *Job) generateData(ctx context.Context, ownerIndex int, directory string) error {
-	fileCount := (j.StripeCount + j.OwnerCount - 1 - ownerIndex) / j.OwnerCount
-	return dataset.Generate(ctx, directory, dataset.Shape{LargeFileCount: fileCount, LargeBytes: uint64(fileCount) * j.StripeBytes}, j.Seed+uint64(ownerIndex))
-}
 
 func (j *Job) saveData(ctx context.Context) error {
 	for i, site := range j.survivors {
@@ -178,7 +174,9 @@ func (j *Job) saveData(ctx context.Context) error {
 		if i >= j.OwnerCount {
 			continue
 		}
-		if err := j.generateData(ctx, i, j.getDataDirectory(site)); err != nil {
+		fileCount := (j.StripeCount + j.OwnerCount - 1 - i) / j.OwnerCount
+		shape := dataset.Shape{LargeFileCount: fileCount, LargeBytes: uint64(fileCount) * j.StripeBytes}
+		if err := dataset.Generate(ctx, j.getDataDirectory(site), shape, j.Seed+uint64(i)); err != nil {
 			return err
 		}
 		if err := j.Federation.RunJSON(ctx, j.Federation.GetUserProfile(site), &struct{}{}, "publish", j.getDataDirectory(site), "--name", "data-"+site); err != nil {
@@ -201,7 +199,15 @@ func (j *Job) saveData(ctx context.Context) error {
 	return err
 }
 
-func (j *Job) changeOriginals() error {
+// changeOriginals first copies the files of the first owner, for verifyData.
+func (j *Job) changeOriginals(ctx context.Context) error {
+	owner, expected := j.survivors[0], filepath.Join(j.WorkDirectory, "expected")
+	if err := j.Federation.RunJSON(ctx, j.Federation.GetUserProfile(owner), &struct{}{}, "fetch", "data-"+owner+":", expected, "--source", "origin"); err != nil {
+		return err
+	}
+	if err := dataset.CompareTrees(j.getDataDirectory(owner), expected); err != nil {
+		return err
+	}
 	return j.forEachFile(func(_, path string) error {
 		switch j.Originals {
 		case "deleted":
@@ -330,7 +336,7 @@ func (j *Job) newCompletionCheck(ctx context.Context, lostBytes uint64) func(tim
 	}
 }
 
-// verifyData checks every fragment with fsck, and compares one owner's files, read from fragments, with their seed.
+// verifyData checks every fragment with fsck, and compares one owner's files, read from fragments, with the source.
 func (j *Job) verifyData(ctx context.Context) error {
 	if err := j.runAsAdmin(ctx, j.survivors[0], &struct{}{}, "fsck"); err != nil {
 		return err
@@ -339,9 +345,6 @@ func (j *Job) verifyData(ctx context.Context) error {
 	err := j.Federation.RunJSON(ctx, j.Federation.GetUserProfile(owner), &struct{}{},
 		"fetch", "data-"+owner+":", output, "--source", "durable", "--at", time.Now().Format(time.RFC3339Nano))
 	if err != nil {
-		return err
-	}
-	if err := j.generateData(ctx, 0, expected); err != nil {
 		return err
 	}
 	if err := dataset.CompareTrees(expected, output); err != nil {
