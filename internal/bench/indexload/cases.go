@@ -15,14 +15,8 @@ import (
 	"github.com/fedstore/fedstore/internal/errcode"
 )
 
-const (
-	// The closed loops of the peak case. The batch is the largest transaction that etcd accepts by default.
-	peakLookupCallerCount = 256
-	peakChangeCallerCount = 32
-	peakBatchSize         = 128
-	// rescanSampleCount random files of a rescan are looked up afterwards.
-	rescanSampleCount = 10_000
-)
+// rescanSampleCount random files of a rescan are looked up afterwards.
+const rescanSampleCount = 10_000
 
 // Case is one measurement on a prepared Load. The case failover needs a simulation.
 type Case struct {
@@ -60,12 +54,12 @@ func (l *Load) RunCase(ctx context.Context, c Case) (result Result, err error) {
 		err = measure(l, ctx, c, &measured)
 		close(stop)
 		result = <-background
-		result.addResult(measured)
+		result.AddResult(measured)
 	}
 	if err = errors.Join(err, usage.addFigures(&result)); err != nil {
 		return result, err
 	}
-	result.addError(l.visitPublishers(func(publisher *syntheticPublisher) error { return publisher.verifyChanges(ctx) }))
+	result.AddError(l.visitPublishers(func(publisher *syntheticPublisher) error { return publisher.verifyChanges(ctx) }))
 	if c.Name == "rescan" && l.federation != nil {
 		err = l.measureStorage(ctx, c.LargeFileCount, &result)
 	}
@@ -86,7 +80,7 @@ func (l *Load) destroyBusiestSite(ctx context.Context, c Case, result *Result) e
 		return err
 	}
 	busiest := slices.MaxFunc(l.allSites, func(a, b *siteLoad) int { return health.Leaders[a.name] - health.Leaders[b.name] })
-	result.setFigure("destroyed_leader_count", float64(health.Leaders[busiest.name]))
+	result.SetFigure("destroyed_leader_count", float64(health.Leaders[busiest.name]))
 	if err := l.federation.DestroyTarget(ctx, busiest.name); err != nil {
 		return err
 	}
@@ -96,7 +90,7 @@ func (l *Load) destroyBusiestSite(ctx context.Context, c Case, result *Result) e
 
 // measurePeak runs lookups and then batches in closed loops.
 func (l *Load) measurePeak(ctx context.Context, c Case) Result {
-	lookups := traffic.RunClosedLoop(ctx, c.Duration, peakLookupCallerCount, 1, func(int) func() error {
+	lookups := traffic.RunClosedLoop(ctx, c.Duration, traffic.PeakLookupCallerCount, 1, func(int) func() error {
 		drawFile := l.newFileSource()
 		return func() error {
 			publisher, fileIndex := drawFile()
@@ -104,8 +98,8 @@ func (l *Load) measurePeak(ctx context.Context, c Case) Result {
 			return err
 		}
 	})
-	batchSize := min(peakBatchSize, len(l.allSites[0].publishers[0].versions))
-	changes := traffic.RunClosedLoop(ctx, c.Duration, peakChangeCallerCount, batchSize, func(callerIndex int) func() error {
+	batchSize := min(traffic.PeakBatchSize, len(l.allSites[0].publishers[0].versions))
+	changes := traffic.RunClosedLoop(ctx, c.Duration, traffic.PeakChangeCallerCount, batchSize, func(callerIndex int) func() error {
 		publishers := l.allSites[callerIndex%len(l.allSites)].publishers
 		publisher := publishers[callerIndex/len(l.allSites)%len(publishers)]
 		return func() error {
@@ -113,7 +107,7 @@ func (l *Load) measurePeak(ctx context.Context, c Case) Result {
 			return err
 		}
 	})
-	return newResult(lookups, changes)
+	return traffic.NewResult(lookups, changes)
 }
 
 // rescanFiles sends c.LargeFileCount files from one publisher, and probes what others notice.
@@ -129,17 +123,17 @@ func (l *Load) rescanFiles(ctx context.Context, c Case, result *Result) error {
 	start := time.Now()
 	err = large.publishAllFiles(ctx)
 	elapsed := time.Since(start).Seconds()
-	result.addResult(stopProbes())
+	result.AddResult(stopProbes())
 	if err != nil {
 		return err
 	}
-	result.setFigure("rescan_seconds", elapsed)
-	result.setFigure("rescan_files_per_second", float64(c.LargeFileCount)/elapsed)
+	result.SetFigure("rescan_seconds", elapsed)
+	result.SetFigure("rescan_files_per_second", float64(c.LargeFileCount)/elapsed)
 	var samples sync.WaitGroup
 	recorder := traffic.NewRecorder()
-	for range peakChangeCallerCount {
+	for range traffic.PeakChangeCallerCount {
 		samples.Go(func() {
-			for range rescanSampleCount / peakChangeCallerCount {
+			for range rescanSampleCount / traffic.PeakChangeCallerCount {
 				start := time.Now()
 				_, err := large.lookUpFile(ctx, large.owner.client, rand.IntN(c.LargeFileCount))
 				recorder.Record(start, 1, err)
@@ -147,14 +141,8 @@ func (l *Load) rescanFiles(ctx context.Context, c Case, result *Result) error {
 		})
 	}
 	samples.Wait()
-	result.addLatency("uniform_lookup", recorder.Summarize(time.Second))
+	result.AddLatency("uniform_lookup", recorder.Summarize(time.Second))
 	return nil
-}
-
-func (r *Result) addLatency(name string, summary traffic.Summary) {
-	r.addResult(Result{ErrorCount: summary.ErrorCount, FirstError: summary.FirstError})
-	r.setFigure(name+"_count", float64(summary.Count))
-	r.setFigure(name+"_p99_ms", summary.P99MS)
 }
 
 // buildProject times each operation on a project of c.LargeFileCount files, and on one of one file.
@@ -191,7 +179,7 @@ func (l *Load) buildProject(ctx context.Context, c Case, result *Result) error {
 			if err := step.run(); err != nil {
 				return fmt.Errorf("%s project %s: %w", step.name, project, err)
 			}
-			result.setFigure(label+"_project_"+step.name+"_seconds", time.Since(start).Seconds())
+			result.SetFigure(label+"_project_"+step.name+"_seconds", time.Since(start).Seconds())
 		}
 	}
 	return nil
@@ -217,7 +205,7 @@ func (l *Load) reconnectAgents(ctx context.Context, _ Case, result *Result) erro
 	}
 	agents.Wait()
 	summary := recorder.Summarize(time.Since(start))
-	result.addLatency("reconnect", summary)
-	result.setFigure("reconnect_seconds", summary.MaxMS/1000)
+	result.AddLatency("reconnect", summary)
+	result.SetFigure("reconnect_seconds", summary.MaxMS/1000)
 	return nil
 }

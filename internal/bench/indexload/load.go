@@ -28,8 +28,6 @@ const (
 	setUpTimeout   = 10 * time.Minute
 	// setUpConcurrency bounds the publishers that enrol, load or verify their files at once.
 	setUpConcurrency = 200
-	// changesPerBatch is the size of an agent's report of a small edit.
-	changesPerBatch = 25
 )
 
 // Options describe the load. Rates are per second over the whole federation.
@@ -40,6 +38,9 @@ type Options struct {
 	// AgentCount synthetic publishers hold FileCount files in all.
 	AgentCount, FileCount int
 }
+
+// Result summarizes a run.
+type Result = traffic.Result
 
 // siteLoad is one site's user and the publishers that it owns.
 type siteLoad struct {
@@ -178,7 +179,7 @@ func (l *Load) Run(ctx context.Context, stop <-chan struct{}) Result {
 		})
 	})
 	generators.Go(func() {
-		drawFile, batchSize := l.newFileSource(), min(changesPerBatch, len(l.allSites[0].publishers[0].versions))
+		drawFile, batchSize := l.newFileSource(), min(traffic.BatchSize, len(l.allSites[0].publishers[0].versions))
 		for burst := l.options.BurstDuration; arrivalCtx.Err() == nil && l.options.ChangeRate > 0; sleepUntilDone(arrivalCtx, burst) {
 			burstCtx, cancel := context.WithCancel(arrivalCtx)
 			if burst > 0 {
@@ -201,7 +202,7 @@ func (l *Load) Run(ctx context.Context, stop <-chan struct{}) Result {
 	stopArrivals()
 	elapsed := time.Since(start)
 	generators.Wait()
-	return newResult(lookups.Summarize(elapsed), changes.Summarize(elapsed))
+	return traffic.NewResult(lookups.Summarize(elapsed), changes.Summarize(elapsed))
 }
 
 func sleepUntilDone(ctx context.Context, duration time.Duration) {

@@ -69,10 +69,10 @@ func (l *Load) startProbes(ctx context.Context, busyShard uint32) (stopProbes fu
 			var worst traffic.Summary
 			for _, recorder := range recorders {
 				summary := recorder.Summarize(time.Second)
-				result.addResult(Result{ErrorCount: summary.ErrorCount, FirstError: summary.FirstError})
+				result.AddResult(Result{ErrorCount: summary.ErrorCount, FirstError: summary.FirstError})
 				worst.Count, worst.P99MS = worst.Count+summary.Count, max(worst.P99MS, summary.P99MS)
 			}
-			result.addLatency(kind+"_visibility", worst)
+			result.AddLatency(kind+"_visibility", worst)
 		}
 		return result
 	}, nil

@@ -53,10 +53,10 @@ func (m usageMeter) addFigures(result *Result) error {
 			}
 		}
 	}
-	result.setFigure("all_nodes_cpu_cores", cpuSeconds/elapsed)
-	result.setFigure("core_nodes_cpu_cores", coreCPUSeconds/elapsed)
-	result.setFigure("core_peak_rss_mib", peakMebibytes)
-	result.setFigure("busiest_uplink_mbit", maxSentBytes*8/1e6/elapsed)
+	result.SetFigure("all_nodes_cpu_cores", cpuSeconds/elapsed)
+	result.SetFigure("core_nodes_cpu_cores", coreCPUSeconds/elapsed)
+	result.SetFigure("core_peak_rss_mib", peakMebibytes)
+	result.SetFigure("busiest_uplink_mbit", maxSentBytes*8/1e6/elapsed)
 	return nil
 }
 
@@ -99,8 +99,8 @@ func (l *Load) measureStorage(ctx context.Context, rescanFileCount int, result *
 		return err
 	}
 	entryCount := float64(rescanFileCount + l.options.AgentCount*len(site.publishers[0].versions))
-	result.setFigure("index_disk_bytes_per_entry", indexBytes/entryCount)
-	result.setFigure("all_metadata_disk_bytes_per_entry", totalBytes/entryCount)
+	result.SetFigure("index_disk_bytes_per_entry", indexBytes/entryCount)
+	result.SetFigure("all_metadata_disk_bytes_per_entry", totalBytes/entryCount)
 
 	start := time.Now()
 	if err := l.federation.StartTarget(ctx, site.name+"-core"); err != nil {
@@ -109,7 +109,7 @@ func (l *Load) measureStorage(ctx context.Context, rescanFileCount int, result *
 	if err := l.waitForLocalLookup(ctx, site, rescanFileCount); err != nil {
 		return err
 	}
-	result.setFigure("restart_seconds", time.Since(start).Seconds())
+	result.SetFigure("restart_seconds", time.Since(start).Seconds())
 	return nil
 }
 

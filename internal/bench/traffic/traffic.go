@@ -15,6 +15,13 @@ import (
 )
 
 const (
+	// BatchSize is the number of changes in an agent's report of a small edit.
+	BatchSize = 25
+	// The closed loops of the peak case. The batch is the largest transaction of etcd's defaults.
+	PeakLookupCallerCount = 256
+	PeakChangeCallerCount = 32
+	PeakBatchSize         = 128
+
 	// zipfExponent skews the popularity of publishers and of files.
 	zipfExponent = 1.1
 	// maxOutstandingCount bounds memory in an outage; further arrivals count as errors.
@@ -124,13 +131,13 @@ func (r *Recorder) Record(intended time.Time, operationCount int, err error) {
 
 // Summary describes one kind of operation. Count and PerSecond are of the successful ones.
 type Summary struct {
-	Count      int     `json:"count"`
-	PerSecond  float64 `json:"per_second"`
-	P50MS      float64 `json:"p50_ms"`
-	P99MS      float64 `json:"p99_ms"`
-	MaxMS      float64 `json:"max_ms"`
-	ErrorCount int     `json:"error_count"`
-	FirstError string  `json:"first_error,omitempty"`
+	Count      int
+	PerSecond  float64
+	P50MS      float64
+	P99MS      float64
+	MaxMS      float64
+	ErrorCount int
+	FirstError string
 }
 
 // Summarize describes the operations that were recorded during elapsed.
@@ -150,8 +157,4 @@ func (r *Recorder) Summarize(elapsed time.Duration) Summary {
 	summary.PerSecond = float64(summary.Count) / elapsed.Seconds()
 	summary.P50MS, summary.P99MS, summary.MaxMS = getMilliseconds(50), getMilliseconds(99), getMilliseconds(100)
 	return summary
-}
-
-func (s Summary) String() string {
-	return fmt.Sprintf("%.0f/s, p50 %.2f ms, p99 %.2f ms, maximum %.0f ms", s.PerSecond, s.P50MS, s.P99MS, s.MaxMS)
 }

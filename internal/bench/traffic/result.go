@@ -1,4 +1,4 @@
-package indexload
+package traffic
 
 import (
 	"cmp"
@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-
-	"github.com/fedstore/fedstore/internal/bench/traffic"
 )
 
 // Result summarizes a run. Rates count successful operations; a wrong answer is an error.
@@ -25,7 +23,8 @@ type Result struct {
 	Figures map[string]float64 `json:"figures,omitempty"`
 }
 
-func newResult(lookups, changes traffic.Summary) Result {
+// NewResult combines the two kinds of operations.
+func NewResult(lookups, changes Summary) Result {
 	return Result{
 		LookupsPerSecond: lookups.PerSecond, LookupP50MS: lookups.P50MS, LookupP99MS: lookups.P99MS, LookupMaxMS: lookups.MaxMS,
 		ChangesPerSecond: changes.PerSecond, ChangeP99MS: changes.P99MS, ChangeMaxMS: changes.MaxMS,
@@ -33,21 +32,23 @@ func newResult(lookups, changes traffic.Summary) Result {
 	}
 }
 
-// addResult adds the errors and figures of other.
-func (r *Result) addResult(other Result) {
+// AddResult adds the errors and figures of other.
+func (r *Result) AddResult(other Result) {
 	r.ErrorCount, r.FirstError = r.ErrorCount+other.ErrorCount, cmp.Or(r.FirstError, other.FirstError)
 	for name, value := range other.Figures {
-		r.setFigure(name, value)
+		r.SetFigure(name, value)
 	}
 }
 
-func (r *Result) addError(err error) {
+// AddError counts err unless it is nil.
+func (r *Result) AddError(err error) {
 	if err != nil {
-		r.addResult(Result{ErrorCount: 1, FirstError: err.Error()})
+		r.AddResult(Result{ErrorCount: 1, FirstError: err.Error()})
 	}
 }
 
-func (r *Result) setFigure(name string, value float64) {
+// SetFigure sets one of r.Figures.
+func (r *Result) SetFigure(name string, value float64) {
 	if r.Figures == nil {
 		r.Figures = map[string]float64{}
 	}
@@ -65,4 +66,11 @@ func (r Result) String() string {
 		fmt.Fprintf(&text, "\n  %-36s %12.2f", name, r.Figures[name])
 	}
 	return text.String()
+}
+
+// AddLatency adds the errors, count and p99 of a further kind of operation.
+func (r *Result) AddLatency(name string, summary Summary) {
+	r.AddResult(Result{ErrorCount: summary.ErrorCount, FirstError: summary.FirstError})
+	r.SetFigure(name+"_count", float64(summary.Count))
+	r.SetFigure(name+"_p99_ms", summary.P99MS)
 }
