@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/fedstore/fedstore/internal/agent/publisher"
 	"github.com/fedstore/fedstore/internal/agent/statcache"
@@ -36,6 +37,9 @@ type agent struct {
 	catalog, bulkCatalog pb.CatalogClient
 	publishing           pb.PublishingClient
 	treeRebuilds         singleflight.Group
+	// rescanLimiter paces scheduled scans in files, and hashLimiter background hashing in bytes.
+	rescanLimiter, hashLimiter *rate.Limiter
+	metrics                    metrics
 
 	// lifetime ends when the agent stops, and background counts the goroutines that it bounds.
 	lifetime   context.Context
@@ -71,6 +75,9 @@ func New(runtime *node.Runtime) (node.Service, error) {
 		runtime: runtime, cache: cache,
 		catalog: pb.NewCatalogClient(runtime.Core), bulkCatalog: pb.NewCatalogClient(bulkConnection), publishing: pb.NewPublishingClient(bulkConnection),
 		collections: map[uint64]*pb.Collection{}, updaters: map[string]*updater{},
+		rescanLimiter: rate.NewLimiter(rate.Limit(runtime.Config.GetRescanFilesPerSecond()), rescanBurstFileCount),
+		hashLimiter:   rate.NewLimiter(backgroundBytesPerSecond, backgroundBytesPerSecond/10),
+		metrics:       newMetrics(runtime.Metrics),
 	}
 	a.lifetime, a.stop = context.WithCancel(context.Background())
 	pb.RegisterAgentServer(runtime.Server, a)
@@ -147,11 +154,11 @@ func (a *agent) beginSession(ctx context.Context) (*publisher.Session, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, collection := range response.Collections {
+		a.setCollection(collection, 0)
+	}
 	a.mutex.Lock()
 	a.owner = response.GetPublisher().GetOwner()
-	for _, collection := range response.Collections {
-		a.collections[collection.Id] = collection
-	}
 	a.mutex.Unlock()
 	database, err := a.cache.Acquire()
 	if err != nil {

@@ -72,8 +72,11 @@ func TestOverwriteWithSameSizeAndMtimeIsNeverServed(t *testing.T) {
 	f.requirePublish()
 	indexed := f.listFiles()
 	for path, offset := range map[string]int{"small": 0, "a/large": 3 * content.BlockSize} {
+		// A write through a link outside the dataset causes no notification.
+		link := filepath.Join("..", filepath.Base(path))
+		require.NoError(t, os.Link(filepath.Join(f.root, path), filepath.Join(f.root, link)))
 		original := files[path]
-		files[path] = f.overwriteByte(path, original, offset)
+		files[path] = f.overwriteByte(link, original, offset)
 		data, err := f.readFile(f.alice, indexed[path])
 		require.Equal(t, errcode.Corrupt, errcode.Get(err))
 		require.ErrorContains(t, err, "content changed")
@@ -186,7 +189,7 @@ func TestRestartWithEmptyStateServesAndSendsOnlyDifferences(t *testing.T) {
 
 	require.NoError(t, os.Remove(filepath.Join(f.root, "a/other")))
 	delete(files, "a/other")
-	require.EqualValues(t, 1, f.requirePublish().ChangedCount)
+	require.LessOrEqual(t, f.requirePublish().ChangedCount, uint64(1)) // A background scan may be first.
 	f.requireServed(files)
 }
 
@@ -202,13 +205,15 @@ func TestRestartWithOldStateReconciles(t *testing.T) {
 	// The old state knows neither that "added" is in the index nor that "a" is not.
 	f.writeFile("added", nil)
 	require.NoError(t, os.Rename(filepath.Join(f.root, "a"), filepath.Join(f.publishRoot, "a")))
-	require.EqualValues(t, 3, f.requirePublish().ChangedCount)
+	f.requirePublish()
+	f.checkIndex(t, map[string][]byte{"small": files["small"], "added": nil})
+	f.agent.Stop()
 	require.NoError(t, os.Rename(filepath.Join(f.publishRoot, "a"), filepath.Join(f.root, "a")))
 	require.NoError(t, os.Remove(filepath.Join(f.root, "added")))
 
 	f.stateDirectories = oldDirectories
 	f.startAgent()
-	require.EqualValues(t, 3, f.requirePublish().ChangedCount)
+	f.requirePublish()
 	f.requireServed(files)
 }
 

@@ -48,6 +48,7 @@ type fixture struct {
 	alice, bob        *profile.Profile
 	publishRoot, root string
 	stateDirectories  []string
+	rescanInterval    string
 	agent             *transporttest.Server
 }
 
@@ -84,6 +85,7 @@ func (f *fixture) startAgent() {
 	}
 	f.agent = f.federation.NewServer(agentPrincipal)
 	f.agent.Runtime.Config.PublishRoots, f.agent.Runtime.Config.StateDirectories = []string{f.publishRoot}, f.stateDirectories
+	f.agent.Runtime.Config.RescanInterval = f.rescanInterval
 	service, err := New(f.agent.Runtime)
 	require.NoError(f.t, err)
 	f.agent.Start(service)

@@ -46,6 +46,9 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	updater := a.getUpdater(request.Name)
 	reporter := &publishReporter{stream: stream, updater: updater}
 	stopReports := repeatUntilStopped(progressInterval, reporter.sendProgress)
+	if monitor := a.getMonitor(request.Name); monitor != nil {
+		monitor.interruptRound()
+	}
 	err = updater.runExclusive(ctx, func(current *epoch) error {
 		collection, isEmpty, err := a.registerCollection(ctx, request, root, reporter)
 		if err != nil {
@@ -55,15 +58,19 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 		reporter.counts.FileCount.Store(0)
 		reporter.counts.TotalBytes.Store(0)
 		reporter.counts.SkippedCount.Store(0)
-		position, err := updater.updateIndex(ctx, indexUpdate{epoch: current, collection: collection, isIndexEmpty: isEmpty, scan: scan.ScanTree, job: scan.Job{
-			DryRun: request.DryRun, ConfirmDeletions: request.ConfirmDeletions, Counts: &reporter.counts, ReportFailure: reporter.addFailure,
-			ReportUnstable: func(path string) {
-				reporter.addWarning(path, errUnstable)
-				if !request.DryRun {
-					updater.scheduleRecheck(path)
-				}
-			},
-		}})
+		job := scan.Job{ConfirmDeletions: request.ConfirmDeletions, Counts: &reporter.counts, ReportFailure: reporter.addFailure}
+		job.ReportUnstable = func(path string) {
+			reporter.addWarning(path, errUnstable)
+			a.queueChange(request.Name, path, 0)
+		}
+		if request.DryRun {
+			job.Mode = scan.ModeCount
+		} else if monitor := a.getMonitor(request.Name); monitor != nil {
+			job.Watcher = monitor.watcher
+		}
+		position, err := updater.updateIndex(ctx, indexUpdate{
+			epoch: current, collection: collection, isIndexEmpty: isEmpty, confirmsEpoch: !isEmpty, targets: scan.WholeTree, job: job,
+		})
 		reporter.addPosition(position, false)
 		return err
 	})
@@ -93,9 +100,7 @@ func (a *agent) registerCollection(ctx context.Context, request *pb.PublishReque
 	if err != nil {
 		return nil, false, err
 	}
-	a.mutex.Lock()
-	a.collections[response.Collection.GetId()] = response.Collection
-	a.mutex.Unlock()
+	a.setCollection(response.Collection, a.runtime.Config.GetRescanInterval())
 	reporter.addPosition(response.Position, response.Created)
 	return response.Collection, response.Created, nil
 }

@@ -42,7 +42,7 @@ func (u *updater) reconcileCache(ctx context.Context, update indexUpdate, cache 
 func (u *updater) copyEntries(entries iter.Seq2[*pb.Entry, error], cache statcache.Collection) error {
 	snapshot := cache.OpenSnapshot()
 	defer snapshot.Close()
-	nextRecord, stopRecords := iter.Pull2(snapshot.ListRecords())
+	nextRecord, stopRecords := iter.Pull2(snapshot.ListRecords(""))
 	defer stopRecords()
 	nextEntry, stopEntries := iter.Pull2(entries)
 	defer stopEntries()

@@ -238,8 +238,9 @@ func (a *agent) handleReadError(file *pb.FileVersion, err error) error {
 	case errcode.Other:
 		return errcode.New(errcode.Unavailable, "read %q at its origin: %w", file.Path, err)
 	case errcode.Corrupt:
+		a.metrics.changedReads.Inc()
 		if collection := a.getCollection(file.CollectionId); collection != nil && !a.isSuperseded(file) {
-			a.getUpdater(collection.Name).scheduleRecheck(string(file.Path))
+			a.queueChange(collection.Name, string(file.Path), scan.ScopeContent)
 		}
 	}
 	return err

@@ -33,8 +33,8 @@ type updater struct {
 	lock      chan struct{}
 	workCount atomic.Uint64
 
-	// recheckPaths, which agent.mutex guards, is not nil while the recheck goroutine runs.
-	recheckPaths map[string]struct{}
+	// monitor is nil while the collection is not published. agent.mutex guards it.
+	monitor *monitor
 }
 
 // indexUpdate describes a scan whose differences go to the index.
@@ -43,14 +43,21 @@ type indexUpdate struct {
 	collection *pb.Collection
 	// isIndexEmpty saves the listing of a collection that has just been created.
 	isIndexEmpty bool
+	// confirmsEpoch sends a batch even if nothing changed, to prove that no other process has written
+	// the index.
+	confirmsEpoch bool
 	// job needs only its options, Counts and report functions.
-	job  scan.Job
-	scan func(context.Context, scan.Job) error
+	job     scan.Job
+	targets map[string]scan.Scope
 }
 
 func (a *agent) getUpdater(name string) *updater {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	return a.getUpdaterLocked(name)
+}
+
+func (a *agent) getUpdaterLocked(name string) *updater {
 	if a.updaters[name] == nil {
 		a.updaters[name] = &updater{agent: a, name: name, lock: make(chan struct{}, 1)}
 	}
@@ -78,48 +85,62 @@ func (u *updater) runExclusive(ctx context.Context, update func(*epoch) error) e
 	}
 }
 
-// updateIndex runs a scan within runExclusive, and returns once its changes are committed.
-func (u *updater) updateIndex(ctx context.Context, update indexUpdate) (*pb.Position, error) {
-	a, session, job := u.agent, update.epoch.session, update.job
+// prepareJob reconciles the cache, within runExclusive, and returns the job for update. The caller
+// calls release when the scan has ended.
+func (u *updater) prepareJob(ctx context.Context, update indexUpdate) (job scan.Job, release func(), err error) {
+	a, job, root := u.agent, update.job, string(update.collection.Root)
 	// The batches of an interrupted update may still be on their way to the index and the cache.
-	if _, err := session.Flush(ctx); err != nil {
-		return nil, err
+	if _, err := update.epoch.session.Flush(ctx); err != nil {
+		return job, nil, err
+	}
+	privatePaths, err := a.findPrivatePaths(root)
+	if err == nil {
+		job.Filter, err = dataset.NewFilter(update.collection.Excludes, privatePaths)
+	}
+	if err != nil {
+		return job, nil, err
 	}
 	database, err := a.cache.Acquire()
 	if err != nil {
-		return nil, err
+		return job, nil, err
 	}
-	defer database.Release()
 	job.Cache, job.WorkCount = database.GetCollection(update.collection.Id), &u.workCount
-	if err := u.reconcileCache(ctx, update, job.Cache); err != nil {
-		return nil, err
+	if err = u.reconcileCache(ctx, update, job.Cache); err == nil {
+		if job.Root, err = dataset.OpenRoot(a.runtime.Config.PublishRoots, root); err != nil {
+			err = fmt.Errorf("open directory %q: %w", root, err)
+		}
 	}
-	root := string(update.collection.Root)
-	privatePaths, err := a.findPrivatePaths(root)
+	if err != nil {
+		database.Release()
+		return job, nil, err
+	}
+	return job, func() {
+		job.Root.Close()
+		database.StartFlush()
+		database.Release()
+	}, nil
+}
+
+// updateIndex runs a scan within runExclusive, and returns once its changes are committed.
+func (u *updater) updateIndex(ctx context.Context, update indexUpdate) (*pb.Position, error) {
+	job, release, err := u.prepareJob(ctx, update)
 	if err != nil {
 		return nil, err
 	}
-	if job.Filter, err = dataset.NewFilter(update.collection.Excludes, privatePaths); err != nil {
-		return nil, err
+	defer release()
+	if job.Mode == scan.ModeCount {
+		return nil, scan.ScanPaths(ctx, job, update.targets)
 	}
-	if job.Root, err = dataset.OpenRoot(a.runtime.Config.PublishRoots, root); err != nil {
-		return nil, fmt.Errorf("open directory %q: %w", root, err)
-	}
-	defer job.Root.Close()
-	if job.DryRun {
-		return nil, update.scan(ctx, job)
-	}
-
+	session := update.epoch.session
 	batches := &batcher{updater: u, session: session, collectionID: update.collection.Id}
 	job.Submit = batches.submitChanges
-	// Even if nothing changed, an empty batch proves that no other process has written the index.
-	if !update.isIndexEmpty {
+	if update.confirmsEpoch {
 		if err := batches.sendBatch(ctx); err != nil {
 			return nil, err
 		}
 	}
 	stopTimer := repeatUntilStopped(batchDelay, func() { _ = batches.sendPending(ctx) })
-	scanErr := update.scan(ctx, job)
+	scanErr := scan.ScanPaths(ctx, job, update.targets)
 	stopTimer()
 	if err := batches.sendPending(ctx); err != nil {
 		return nil, err
@@ -128,7 +149,6 @@ func (u *updater) updateIndex(ctx context.Context, update indexUpdate) (*pb.Posi
 	if err != nil {
 		return nil, err
 	}
-	database.StartFlush()
 	return position, scanErr
 }
 
@@ -204,6 +224,7 @@ func (b *batcher) sendBatch(ctx context.Context) error {
 func (b *batcher) storeBatch(batch *pb.ChangeBatch, changes []statcache.Change) {
 	b.updater.workCount.Add(1)
 	a := b.updater.agent
+	a.metrics.committedChanges.Add(float64(len(changes)))
 	if database, err := a.cache.Acquire(); err == nil {
 		defer database.Release()
 		checkpoint := a.newCheckpoint(batch.Epoch, batch.Sequence)

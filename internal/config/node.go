@@ -19,7 +19,11 @@ import (
 	"github.com/fedstore/fedstore/internal/transport"
 )
 
-const defaultScrubInterval = 14 * 24 * time.Hour
+const (
+	defaultScrubInterval        = 14 * 24 * time.Hour
+	defaultRescanInterval       = 10 * time.Minute
+	defaultRescanFilesPerSecond = 10_000
+)
 
 // NodeRoles are the roles that `fedstore serve` runs.
 var NodeRoles = []identity.Role{identity.RoleCore, identity.RoleGateway, identity.RoleStore, identity.RoleAgent}
@@ -52,6 +56,10 @@ type Node struct {
 	AllowSharedDevice bool `toml:"allow_shared_device,omitempty"`
 	// PublishRoots are the directories beneath which an agent may publish.
 	PublishRoots []string `toml:"publish_roots,omitempty,multiline"`
+	// RescanInterval is the pause between an agent's scheduled scans of a collection, and
+	// RescanFilesPerSecond their combined rate.
+	RescanInterval       string `toml:"rescan_interval,omitempty"`
+	RescanFilesPerSecond uint32 `toml:"rescan_files_per_second,omitempty"`
 	// MetricsAddress is the HOST:PORT of a plain HTTP server, without authentication, for /metrics,
 	// /healthz and /debug/pprof/. It is off by default.
 	MetricsAddress string `toml:"metrics_address,omitempty"`
@@ -101,6 +109,17 @@ func (n *Node) GetScrubInterval() time.Duration {
 	return cmp.Or(interval, defaultScrubInterval)
 }
 
+// GetRescanInterval returns RescanInterval, or the default if that is empty.
+func (n *Node) GetRescanInterval() time.Duration {
+	interval, _ := time.ParseDuration(n.RescanInterval) // Validate rejects a bad one.
+	return cmp.Or(interval, defaultRescanInterval)
+}
+
+// GetRescanFilesPerSecond returns RescanFilesPerSecond, or the default if that is 0.
+func (n *Node) GetRescanFilesPerSecond() uint32 {
+	return cmp.Or(n.RescanFilesPerSecond, defaultRescanFilesPerSecond)
+}
+
 // GetLogLevel returns the level that LogLevel names.
 func (n *Node) GetLogLevel() (level slog.Level, err error) {
 	if n.LogLevel != "" && level.UnmarshalText([]byte(n.LogLevel)) != nil {
@@ -133,6 +152,7 @@ func (n *Node) Validate(path string) error {
 		{"scrub_interval", n.ScrubInterval, validateIf(n.Role == identity.RoleStore, n.ScrubInterval, validateInterval)},
 		{"disks", n.Disks, validateIf(n.Role == identity.RoleStore, n.Disks, validateDirectories)},
 		{"publish_roots", n.PublishRoots, validateIf(isAgent, n.PublishRoots, validateDirectories)},
+		{"rescan_interval", n.RescanInterval, validateIf(isAgent, n.RescanInterval, validateInterval)},
 		{"metrics_address", n.MetricsAddress, validateIf(n.MetricsAddress != "", n.MetricsAddress, validateListenAddress)},
 		{"log_level", n.LogLevel, logLevelError},
 	} {

@@ -34,6 +34,15 @@ type Entry struct {
 	Type pb.EntryType
 }
 
+// Event is a notification that the entry at Path may have changed.
+type Event struct {
+	Path string
+	// IsSubtree is set if a directory appeared or vanished. With the empty Path, it means that
+	// notifications were lost.
+	IsSubtree bool
+	IsRemoval bool
+}
+
 // IsAbsent reports whether err proves that no entry of the expected type exists at a path. A path
 // through a symbolic link does not exist. Any other error says nothing about existence.
 func IsAbsent(err error) bool {

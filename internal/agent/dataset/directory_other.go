@@ -9,10 +9,11 @@ import (
 
 var errUnsupported = fmt.Errorf("an agent needs Linux, not %s", runtime.GOOS)
 
-// Directory and File let the client build on this system. Neither can be opened.
+// These types let the client build on this system. None can be opened.
 type (
 	Directory struct{}
 	File      int
+	Watcher   struct{}
 )
 
 func openAbsolute(string) (*Directory, error)               { return nil, errUnsupported }
@@ -26,3 +27,7 @@ func (*Directory) ListEntries(func([]Entry) bool) error     { return errUnsuppor
 func (File) GetStat() (Stat, error)                         { return Stat{}, errUnsupported }
 func (File) ReadAt([]byte, int64) (int, error)              { return 0, errUnsupported }
 func (File) Close() error                                   { return errUnsupported }
+func NewWatcher() (*Watcher, error)                         { return nil, errUnsupported }
+func (*Watcher) AddDirectory(*Directory, string)            {}
+func (*Watcher) ReadEvents(func(Event)) error               { return errUnsupported }
+func (*Watcher) Close()                                     {}

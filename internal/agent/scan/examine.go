@@ -18,8 +18,6 @@ const (
 	// maxSmallFileSize is the size in bytes up to which a file is cheap enough to read again at once.
 	// A larger one is also submitted without waiting for the rest of its chunk.
 	maxSmallFileSize = 16 << 20
-	// quietPeriod is how long a large file must have been unchanged for a recheck to read it.
-	quietPeriod = 2 * time.Second
 )
 
 var (
@@ -134,17 +132,17 @@ func (e *examiner) buildRecord(ctx context.Context, path string, stat dataset.St
 			return nil, err
 		}
 	}
-	if old != nil && old.IsTrusted && old.Stat == stat && !e.isRecheck {
+	if old != nil && old.IsTrusted && old.Stat == stat && e.targets[path]&ScopeContent == 0 {
 		return old, nil
 	}
 	record := &statcache.Record{Stat: stat}
-	if e.DryRun && (old == nil || !old.HasSameMetadata(stat)) {
+	if e.Mode == ModeDetect || e.Mode == ModeCount && (old == nil || !old.HasSameMetadata(stat)) {
 		return record, nil
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if age := time.Since(time.Unix(0, stat.CtimeNanos)); e.isRecheck && stat.Size > maxSmallFileSize && age.Abs() < quietPeriod {
+	if age := time.Since(time.Unix(0, stat.CtimeNanos)); !isDirectory && age.Abs() < e.QuietPeriod {
 		return nil, ErrUnstable
 	}
 	record.IsTrusted = waitForNextTimestamp(stat)
@@ -192,8 +190,9 @@ func (e *examiner) hashFile(ctx context.Context, path, name string, stat dataset
 	options := content.HashOptions{ReportProgress: func(byteCount int) {
 		e.Counts.HashedBytes.Add(uint64(byteCount))
 		e.WorkCount.Add(1)
+		waitForTokens(ctx, e.ByteLimiter, byteCount)
 	}}
-	if !e.DryRun {
+	if e.Mode == ModeIndex {
 		options.StorePage = func(id content.PageID, page []byte) error { return e.Cache.StorePage(path, id, page) }
 	}
 	return HashStableFile(ctx, file, stat, options)
@@ -233,7 +232,7 @@ func (e *examiner) flushResults(ctx context.Context) error {
 	e.Counts.ChangedCount.Add(e.changedCount)
 	changes, refreshes := e.changes, e.refreshes
 	e.fileCount, e.totalBytes, e.changedCount, e.changes, e.refreshes = 0, 0, 0, nil, nil
-	if e.DryRun {
+	if e.Mode == ModeCount {
 		return nil
 	}
 	if len(refreshes) > 0 {

@@ -24,7 +24,7 @@ var (
 // checkMounts loads the mount points, and refuses to scan a root that may be unmounted.
 func (s *scanner) checkMounts() error {
 	mountPoints, err := s.Cache.ListMountPoints()
-	for _, recordErr := range s.snapshot.ListRecords() {
+	for _, recordErr := range s.snapshot.ListRecords("") {
 		s.hasRecords, err = true, errors.Join(err, recordErr)
 		break
 	}
@@ -45,7 +45,7 @@ func (s *scanner) checkMounts() error {
 
 func (s *scanner) removeFormerMountPoints(mountPoints []string) error {
 	for _, path := range mountPoints {
-		if !s.DryRun && !s.isMounted(path) {
+		if s.Mode == ModeIndex && !s.isMounted(path) {
 			if err := s.Cache.RemoveMountPoint(path); err != nil {
 				return err
 			}
@@ -55,7 +55,7 @@ func (s *scanner) removeFormerMountPoints(mountPoints []string) error {
 }
 
 func (s *scanner) recordMountPoint(path string, directory *dataset.Directory) error {
-	if isMountPoint, _ := directory.IsMountPoint(); !isMountPoint || s.DryRun || slices.Contains(s.mountPoints, path) {
+	if isMountPoint, _ := directory.IsMountPoint(); !isMountPoint || s.Mode == ModeCount || slices.Contains(s.mountPoints, path) {
 		return nil // Listing the directory reports any error.
 	}
 	return s.Cache.AddMountPoint(path)

@@ -10,13 +10,16 @@ package scan
 
 import (
 	"context"
+	"maps"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/fedstore/fedstore/internal/agent/dataset"
 	"github.com/fedstore/fedstore/internal/agent/statcache"
@@ -31,6 +34,8 @@ const (
 	chunkEntryCount = 1024
 	// maxSortedEntryCount bounds the names of one directory in memory: about 4 MiB.
 	maxSortedEntryCount = 1 << 16
+	// namesPerToken is the number of listed names that cost as much as examining one path.
+	namesPerToken = 16
 	// minWorkerCount hides the latency of cold disks and network file systems on small machines.
 	minWorkerCount = 16
 	// maxReportedDirectoryCount bounds the memory that keeps a directory from being reported twice.
@@ -42,16 +47,33 @@ type Counts struct {
 	FileCount, TotalBytes, ChangedCount, SkippedCount, HashedBytes atomic.Uint64
 }
 
+// Mode is what a scan does about a difference.
+type Mode int
+
+const (
+	// ModeIndex hashes files and submits their records. Cache must equal the index, and have no other
+	// writer of records during the scan.
+	ModeIndex Mode = iota
+	// ModeCount stores and submits nothing, and reads a file only if its metadata leaves a doubt.
+	ModeCount
+	// ModeDetect reads no file, and submits the paths that may differ. Their records are meaningless.
+	ModeDetect
+)
+
 // Job describes a scan. Its functions are called concurrently.
 type Job struct {
 	Root   *dataset.Directory
 	Filter *dataset.Filter
-	// Cache must equal the index, and have no other writer of records during the scan.
-	Cache statcache.Collection
-	// DryRun counts changes without storing or submitting them.
-	DryRun bool
+	Cache  statcache.Collection
+	Mode   Mode
 	// ConfirmDeletions treats absent files as deleted even where a file system may be unmounted.
 	ConfirmDeletions bool
+	// A file that has changed within QuietPeriod is reported as unstable without being read.
+	QuietPeriod time.Duration
+	// FileLimiter and ByteLimiter, if set, pace the examined paths and the hashed bytes.
+	FileLimiter, ByteLimiter *rate.Limiter
+	// Watcher, if set, gets every directory before it is listed.
+	Watcher *dataset.Watcher
 
 	Counts *Counts
 	// WorkCount grows with all work.
@@ -64,12 +86,22 @@ type Job struct {
 	ReportUnstable func(path string)
 }
 
+// Scope extends the examination of a path. Its values combine as bits.
+type Scope uint8
+
+const (
+	// ScopeSubtree also covers everything beneath the path.
+	ScopeSubtree Scope = 1 << iota
+	// ScopeContent hashes the file even if its metadata is unchanged.
+	ScopeContent
+)
+
 type scanner struct {
 	Job
 	// mountPoints are the directories that were mount points in earlier scans.
 	mountPoints []string
-	// isRecheck hashes files even if their metadata is unchanged.
-	isRecheck bool
+	// targets holds the paths to examine. The root, whose path is empty, is never an entry.
+	targets map[string]Scope
 
 	snapshot   *statcache.Snapshot
 	hasRecords bool
@@ -79,49 +111,46 @@ type scanner struct {
 	reportedDirectories map[string]bool
 }
 
-// ScanTree submits all differences.
-func ScanTree(ctx context.Context, job Job) error {
-	s, err := newScanner(job)
-	if err != nil {
-		return err
-	}
-	defer s.snapshot.Close()
-	if err := s.runPass(ctx, s.examineRecords); err != nil {
-		return err
-	}
-	return s.runPass(ctx, func(ctx context.Context) error { return s.walkDirectory(ctx, "") })
-}
+// WholeTree is the targets of a full scan. It must not be modified.
+var WholeTree = map[string]Scope{"": ScopeSubtree}
 
-// RecheckPaths hashes the files at distinct paths again, whatever their metadata, and submits the
-// differences.
-func RecheckPaths(ctx context.Context, job Job, paths []string) error {
-	s, err := newScanner(job)
-	if err != nil {
-		return err
-	}
+// ScanPaths submits the differences at targets, and those of their directories, which may have
+// become or ceased to be empty.
+func ScanPaths(ctx context.Context, job Job, targets map[string]Scope) error {
+	s := &scanner{Job: job, targets: maps.Clone(targets), reportedDirectories: map[string]bool{}, snapshot: job.Cache.OpenSnapshot()}
 	defer s.snapshot.Close()
-	s.isRecheck = true
-	examiner := examiner{scanner: s}
-	defer examiner.closeDirectory()
-	for _, path := range paths {
-		record, err := s.Cache.GetRecord(path)
-		if err != nil {
-			return err
-		}
-		if err := examiner.examinePath(ctx, path, record); err != nil {
-			return err
-		}
-	}
-	return examiner.flushResults(ctx)
-}
-
-func newScanner(job Job) (*scanner, error) {
-	s := &scanner{Job: job, reportedDirectories: map[string]bool{}, snapshot: job.Cache.OpenSnapshot()}
 	if err := s.checkMounts(); err != nil {
-		s.snapshot.Close()
-		return nil, err
+		return err
 	}
-	return s, nil
+	for path := range targets {
+		directory, _ := dataset.SplitPath(path)
+		s.targets[directory] |= 0
+	}
+	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(s.targets)), s.isBeneathTarget)
+	if err := s.runPass(ctx, func(ctx context.Context) error { return s.examineRecords(ctx, paths) }); err != nil {
+		return err
+	}
+	return s.runPass(ctx, func(ctx context.Context) error {
+		for _, path := range paths {
+			if s.targets[path]&ScopeSubtree == 0 || s.Filter.IsSubtreeExcluded(path) {
+				continue
+			}
+			if err := s.runTask(func() error { return s.walkDirectory(ctx, path) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// isBeneathTarget reports whether the subtree of another target covers path.
+func (s *scanner) isBeneathTarget(path string) bool {
+	for path != "" {
+		if path, _ = dataset.SplitPath(path); s.targets[path]&ScopeSubtree != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // runPass calls produce, and waits for it and for the workers that it starts.
@@ -140,45 +169,66 @@ func (s *scanner) runTask(task func() error) error {
 	return task()
 }
 
-// examineRecords is the first pass.
-func (s *scanner) examineRecords(ctx context.Context) error {
-	chunk := make([]statcache.PathRecord, 0, chunkPathCount)
-	for record, err := range s.snapshot.ListRecords() {
-		if err != nil {
-			return err
+// knownPath is a path with its record, which is nil if it has none.
+type knownPath struct {
+	path   string
+	record *statcache.Record
+}
+
+// examineRecords is the first pass. It covers paths themselves, and the records in their subtrees.
+func (s *scanner) examineRecords(ctx context.Context, paths []string) error {
+	var chunk []knownPath
+	addPath := func(path string, record *statcache.Record) error {
+		if chunk = append(chunk, knownPath{path, record}); len(chunk) < chunkPathCount {
+			return nil
 		}
-		if chunk = append(chunk, record); len(chunk) == chunkPathCount {
-			fullChunk := chunk
-			chunk = make([]statcache.PathRecord, 0, chunkPathCount)
-			s.workers.Go(func() error { return s.examineKnownPaths(ctx, fullChunk) })
-			if err := ctx.Err(); err != nil {
+		fullChunk := chunk
+		chunk = make([]knownPath, 0, chunkPathCount)
+		s.workers.Go(func() error { return s.examineChunk(ctx, fullChunk) })
+		return ctx.Err()
+	}
+	for _, path := range paths {
+		if path != "" {
+			record, err := s.Cache.GetRecord(path)
+			if err == nil {
+				err = addPath(path, record)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if s.targets[path]&ScopeSubtree == 0 {
+			continue
+		}
+		for cached, err := range s.snapshot.ListRecords(dataset.JoinPath(path, "")) {
+			if err != nil {
+				return err
+			}
+			if err := addPath(cached.Path, &cached.Record); err != nil {
 				return err
 			}
 		}
 	}
-	return s.examineKnownPaths(ctx, chunk)
+	return s.examineChunk(ctx, chunk)
 }
 
-func (s *scanner) examineKnownPaths(ctx context.Context, records []statcache.PathRecord) error {
+func (s *scanner) examineChunk(ctx context.Context, chunk []knownPath) error {
+	waitForTokens(ctx, s.FileLimiter, len(chunk))
 	examiner := examiner{scanner: s}
 	defer examiner.closeDirectory()
-	for i := range records {
-		if err := examiner.examinePath(ctx, records[i].Path, &records[i].Record); err != nil {
+	for _, known := range chunk {
+		if err := examiner.examinePath(ctx, known.path, known.record); err != nil {
 			return err
 		}
 	}
 	return examiner.flushResults(ctx)
 }
 
-func (s *scanner) examineNewPaths(ctx context.Context, paths []string) error {
-	examiner := examiner{scanner: s}
-	defer examiner.closeDirectory()
-	for _, path := range paths {
-		if err := examiner.examinePath(ctx, path, nil); err != nil {
-			return err
-		}
+// waitForTokens returns early when ctx ends.
+func waitForTokens(ctx context.Context, limiter *rate.Limiter, tokenCount int) {
+	for ; limiter != nil && tokenCount > 0; tokenCount -= limiter.Burst() {
+		_ = limiter.WaitN(ctx, min(tokenCount, limiter.Burst()))
 	}
-	return examiner.flushResults(ctx)
 }
 
 // walkDirectory is the second pass.
@@ -195,8 +245,12 @@ func (s *scanner) walkDirectory(ctx context.Context, path string) error {
 		if err != nil {
 			return err
 		}
+		if s.Watcher != nil {
+			s.Watcher.AddDirectory(directory, path)
+		}
 		var pending []dataset.Entry
 		readErr = directory.ListEntries(func(entries []dataset.Entry) bool {
+			waitForTokens(ctx, s.FileLimiter, 1+len(entries)/namesPerToken)
 			isEmpty = isEmpty && !s.hasIndexedEntry(path, entries)
 			if pending = append(pending, entries...); len(pending) >= maxSortedEntryCount {
 				pending, err = nil, s.distributeEntries(ctx, path, pending)
@@ -215,7 +269,7 @@ func (s *scanner) walkDirectory(ctx context.Context, path string) error {
 		return errcode.New(errcode.Other, "list the published directory: %w", readErr)
 	case readErr != nil && !dataset.IsAbsent(readErr):
 		s.reportDirectory(path, wrapReadError("list directory", readErr))
-	case readErr == nil && isEmpty && path != "":
+	case readErr == nil && isEmpty && s.isBeneathTarget(path):
 		return s.examineUnknownPaths(ctx, []string{path})
 	}
 	return nil
@@ -267,7 +321,11 @@ func (s *scanner) examineUnknownPaths(ctx context.Context, paths []string) error
 		}
 	}
 	for chunk := range slices.Chunk(paths, chunkPathCount) {
-		if err := s.runTask(func() error { return s.examineNewPaths(ctx, chunk) }); err != nil {
+		newPaths := make([]knownPath, len(chunk))
+		for i, path := range chunk {
+			newPaths[i].path = path
+		}
+		if err := s.runTask(func() error { return s.examineChunk(ctx, newPaths) }); err != nil {
 			return err
 		}
 	}

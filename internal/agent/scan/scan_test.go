@@ -65,7 +65,8 @@ func describeEntry(entryType pb.EntryType, mode uint32, hash content.Hash) strin
 	return fmt.Sprintf("%s %o %x", entryType, mode, hash[:4])
 }
 
-func (f *fixture) runScan(job Job) error {
+// runScan scans the subtrees at paths, or everything if there are none.
+func (f *fixture) runScan(job Job, paths ...string) error {
 	root, err := dataset.OpenRoot([]string{"/"}, f.root)
 	require.NoError(f.t, err)
 	defer root.Close()
@@ -88,7 +89,14 @@ func (f *fixture) runScan(job Job) error {
 		}
 		return f.cache.ApplyChanges(changes, nil)
 	}
-	return ScanTree(context.Background(), job)
+	if len(paths) == 0 {
+		return ScanPaths(context.Background(), job, WholeTree)
+	}
+	targets := map[string]Scope{}
+	for _, path := range paths {
+		targets[path] = ScopeSubtree
+	}
+	return ScanPaths(context.Background(), job, targets)
 }
 
 // listExpectedEntries is the reference implementation of a scan.
@@ -113,6 +121,14 @@ func (f *fixture) listExpectedEntries() map[string]string {
 	return expected
 }
 
+// findFirstAbsent returns the path for which creating path would cause a notification.
+func (f *fixture) findFirstAbsent(path string) string {
+	if _, err := os.Lstat(f.getPath(filepath.Dir(path))); err != nil {
+		return f.findFirstAbsent(filepath.Dir(path))
+	}
+	return path
+}
+
 func TestScanEqualsReferenceAfterRandomChanges(t *testing.T) {
 	database, collectionID := openDatabase(t), uint64(0)
 	// "a.b" sorts between "a" and "a/b".
@@ -121,10 +137,14 @@ func TestScanEqualsReferenceAfterRandomChanges(t *testing.T) {
 		collectionID++
 		f := &fixture{t: r, root: t.TempDir(), cache: database.GetCollection(collectionID), index: map[string]string{}}
 		require.NoError(r, os.WriteFile(f.getPath("permanent"), nil, 0o644))
+		require.NoError(r, f.runScan(Job{}))
 		for range 2 {
+			changedPaths := []string{"permanent"}
 			for range rapid.IntRange(0, 12).Draw(r, "operationCount") {
 				// An operation that does not fit the current tree fails without effect.
-				path := f.getPath(paths.Draw(r, "path"))
+				relativePath, newPath := paths.Draw(r, "path"), paths.Draw(r, "newPath")
+				changedPaths = append(changedPaths, f.findFirstAbsent(relativePath), f.findFirstAbsent(newPath))
+				path := f.getPath(relativePath)
 				_ = os.MkdirAll(filepath.Dir(path), 0o755)
 				switch rapid.IntRange(0, 6).Draw(r, "operation") {
 				case 0, 1:
@@ -139,14 +159,17 @@ func TestScanEqualsReferenceAfterRandomChanges(t *testing.T) {
 				case 4:
 					_ = os.Symlink(f.getPath("permanent"), path)
 				case 5:
-					_ = os.Rename(path, f.getPath(paths.Draw(r, "newPath")))
+					_ = os.Rename(path, f.getPath(newPath))
 				case 6:
 					if info, err := os.Stat(filepath.Dir(path)); err == nil && info.IsDir() {
 						_ = os.RemoveAll(path)
 					}
 				}
 			}
-			require.NoError(r, f.runScan(Job{}))
+			if rapid.Bool().Draw(r, "scansEverything") {
+				changedPaths = nil
+			}
+			require.NoError(r, f.runScan(Job{}, changedPaths...))
 			require.Equal(r, f.listExpectedEntries(), f.index)
 			require.Empty(r, f.failures)
 		}

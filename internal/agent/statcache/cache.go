@@ -197,6 +197,9 @@ func (d *Database) Release() { d.users.Done() }
 
 // StartFlush begins writing recent changes to disk, and returns a channel that is closed on success.
 func (d *Database) StartFlush() <-chan struct{} {
+	if d.GetFailure() != nil {
+		return nil
+	}
 	flushed, err := d.db.AsyncFlush()
 	_ = d.recordError(err)
 	return flushed
@@ -226,11 +229,9 @@ func (d *Database) recordError(err error) error {
 
 func (d *Database) close() {
 	d.users.Wait()
-	if d.GetFailure() == nil {
-		select {
-		case <-d.StartFlush():
-		case <-d.failed:
-		}
+	select {
+	case <-d.StartFlush():
+	case <-d.failed:
 	}
 	_ = d.recordError(errors.Join(d.db.Close(), d.lock.Close()))
 	if d.GetFailure() != nil {

@@ -136,7 +136,7 @@ func (c Collection) RemoveMountPoint(path string) error {
 
 // ListMountPoints returns the remembered mount points in byte order.
 func (c Collection) ListMountPoints() ([]string, error) {
-	iterator, err := c.newIterator(c.database.db, keyMountPoint)
+	iterator, err := c.newIterator(c.database.db, keyMountPoint, "")
 	if err != nil {
 		return nil, err
 	}
@@ -156,8 +156,8 @@ func (c Collection) getPageKey(path string, id content.PageID) []byte {
 	return binary.BigEndian.AppendUint64(append(c.getKey(keyPage, path), 0, id.Tier), id.Index)
 }
 
-func (c Collection) newIterator(reader pebble.Reader, kind byte) (*pebble.Iterator, error) {
-	prefix := c.getKey(kind, "")
+func (c Collection) newIterator(reader pebble.Reader, kind byte, pathPrefix string) (*pebble.Iterator, error) {
+	prefix := c.getKey(kind, pathPrefix)
 	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: kv.GetPrefixEnd(prefix)})
 	return iterator, c.database.recordError(err)
 }

@@ -26,10 +26,11 @@ func (c Collection) OpenSnapshot() *Snapshot {
 // Close releases the snapshot.
 func (s *Snapshot) Close() { _ = s.snapshot.Close() }
 
-// ListRecords iterates over the records in byte order of path. An error ends the sequence.
-func (s *Snapshot) ListRecords() iter.Seq2[PathRecord, error] {
+// ListRecords iterates over the records whose paths start with prefix, in byte order. An error ends
+// the sequence.
+func (s *Snapshot) ListRecords(prefix string) iter.Seq2[PathRecord, error] {
 	return func(yield func(PathRecord, error) bool) {
-		iterator, err := s.collection.newIterator(s.snapshot, keyRecord)
+		iterator, err := s.collection.newIterator(s.snapshot, keyRecord, prefix)
 		if err != nil {
 			yield(PathRecord{}, err)
 			return
@@ -55,7 +56,7 @@ func (s *Snapshot) ListRecords() iter.Seq2[PathRecord, error] {
 
 // RemoveKnownPaths removes from sortedPaths, in place, those that have a record.
 func (s *Snapshot) RemoveKnownPaths(sortedPaths []string) ([]string, error) {
-	iterator, err := s.collection.newIterator(s.snapshot, keyRecord)
+	iterator, err := s.collection.newIterator(s.snapshot, keyRecord, "")
 	if err != nil {
 		return nil, err
 	}
