@@ -16,16 +16,6 @@ import (
 // MaxDeletionBatchSize bounds a listing and a confirmation of deletions, to about 160 KiB.
 const MaxDeletionBatchSize = 4096
 
-// saveStripe removes the fragment hashes from stripe and stores it.
-func (t *transaction) saveStripe(stripe *pb.Stripe) error {
-	for _, group := range stripe.Groups {
-		for _, fragment := range group.Fragments {
-			fragment.Hash = nil
-		}
-	}
-	return t.setMessage(encodeKey(prefixStripe, stripe.Id), stripe)
-}
-
 // retireGroup returns the pledge of the fragments of group and adds them to the retired groups of
 // stripe. It writes nothing: the caller passes the new retired groups to queueDeletions.
 func (t *transaction) retireGroup(stripe *pb.Stripe, groupIndex uint32, group *pb.Group, fragmentBytes uint64) {

@@ -7,7 +7,7 @@ import "encoding/binary"
 const (
 	prefixHeader        = 'h' // → DurabilityHeader
 	prefixSite          = 's' // SITE → StorageSite
-	prefixStripe        = 'm' // STRIPE → Stripe without fragment hashes
+	prefixStripe        = 'm' // STRIPE → StoredStripe
 	prefixHashes        = 'f' // STRIPE → the fragment hashes, which no repair changes
 	prefixItems         = 'i' // STRIPE → output of EncodeItems
 	prefixCopy          = 'c' // version → DurableCopy without the fields of the key

@@ -3,7 +3,6 @@ package durability
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -44,61 +43,6 @@ func LoadSiteTable(reader kv.Reader) (*SiteTable, error) {
 		}
 	}
 	return placement.NewTable(sites), nil
-}
-
-// GetStripe returns a reservation or a manifest, or nil if there is none with stripeID.
-func GetStripe(reader kv.Reader, stripeID uint64) (*pb.Stripe, error) {
-	stripe, err := GetStripeWithoutHashes(reader, stripeID)
-	if stripe == nil {
-		return nil, err
-	}
-	if found, err := LoadHashes(reader, stripe, stripe.Groups...); !found {
-		return nil, err
-	}
-	return stripe, nil
-}
-
-// LoadHashes sets the fragment hashes of groups, which are elements of stripe.Groups. It reports
-// false if the stripe has been deleted since it was read.
-func LoadHashes(reader kv.Reader, stripe *pb.Stripe, groups ...*pb.Group) (bool, error) {
-	if stripe.State == pb.StripeState_STRIPE_STATE_RESERVED {
-		return true, nil
-	}
-	hashes, found, err := reader.Get(encodeKey(prefixHashes, stripe.Id))
-	if !found {
-		return false, err
-	}
-	for _, group := range groups {
-		offset := slices.Index(stripe.Groups, group) * len(group.Fragments) * hashSize
-		for _, fragment := range group.Fragments {
-			fragment.Hash, offset = hashes[offset:offset+hashSize:offset+hashSize], offset+hashSize
-		}
-	}
-	return true, nil
-}
-
-// GetStripeWithoutHashes is GetStripe for callers that need only the placement.
-func GetStripeWithoutHashes(reader kv.Reader, stripeID uint64) (*pb.Stripe, error) {
-	stripe := &pb.Stripe{}
-	if found, err := kv.GetMessage(reader, encodeKey(prefixStripe, stripeID), stripe); !found {
-		return nil, err
-	}
-	return stripe, nil
-}
-
-// ScanStripes calls visit for each stripe with an ID above startAfter, in order.
-func ScanStripes(reader kv.Reader, startAfter uint64, visit func(*pb.Stripe) error) error {
-	lower := append(encodeKey(prefixStripe, startAfter), 0)
-	return kv.ScanRange(reader, lower, []byte{prefixStripe + 1}, func(key, value []byte) error {
-		stripe := &pb.Stripe{}
-		if err := proto.Unmarshal(value, stripe); err != nil {
-			return fmt.Errorf("decode stripe %d: %w", decodeNumber(key, 0), err)
-		}
-		if found, err := LoadHashes(reader, stripe, stripe.Groups...); !found {
-			return err
-		}
-		return visit(stripe)
-	})
 }
 
 // GetCopy returns the durable copy of a file version, or nil if there is none.

@@ -680,6 +680,61 @@ func (x *StorageSite) GetReleasingBytes() uint64 {
 	return 0
 }
 
+// StoredStripe is a Stripe whose groups have no fragments, with their disks in one array, which
+// decodes with one allocation.
+type StoredStripe struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stripe *Stripe                `protobuf:"bytes,1,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	// By group and then by fragment.
+	DiskIds       []uint64 `protobuf:"fixed64,2,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredStripe) Reset() {
+	*x = StoredStripe{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredStripe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredStripe) ProtoMessage() {}
+
+func (x *StoredStripe) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredStripe.ProtoReflect.Descriptor instead.
+func (*StoredStripe) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StoredStripe) GetStripe() *Stripe {
+	if x != nil {
+		return x.Stripe
+	}
+	return nil
+}
+
+func (x *StoredStripe) GetDiskIds() []uint64 {
+	if x != nil {
+		return x.DiskIds
+	}
+	return nil
+}
+
 type ProtectSession struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PublisherId uint64                 `protobuf:"varint,1,opt,name=publisher_id,json=publisherId,proto3" json:"publisher_id,omitempty"`
@@ -693,7 +748,7 @@ type ProtectSession struct {
 
 func (x *ProtectSession) Reset() {
 	*x = ProtectSession{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +760,7 @@ func (x *ProtectSession) String() string {
 func (*ProtectSession) ProtoMessage() {}
 
 func (x *ProtectSession) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +773,7 @@ func (x *ProtectSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProtectSession.ProtoReflect.Descriptor instead.
 func (*ProtectSession) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProtectSession) GetPublisherId() uint64 {
@@ -762,7 +817,7 @@ type SyncSitesCommand struct {
 
 func (x *SyncSitesCommand) Reset() {
 	*x = SyncSitesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +829,7 @@ func (x *SyncSitesCommand) String() string {
 func (*SyncSitesCommand) ProtoMessage() {}
 
 func (x *SyncSitesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +842,7 @@ func (x *SyncSitesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncSitesCommand.ProtoReflect.Descriptor instead.
 func (*SyncSitesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SyncSitesCommand) GetDirectoryVersion() uint64 {
@@ -823,7 +878,7 @@ type UpdateStoreCommand struct {
 
 func (x *UpdateStoreCommand) Reset() {
 	*x = UpdateStoreCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +890,7 @@ func (x *UpdateStoreCommand) String() string {
 func (*UpdateStoreCommand) ProtoMessage() {}
 
 func (x *UpdateStoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +903,7 @@ func (x *UpdateStoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateStoreCommand.ProtoReflect.Descriptor instead.
 func (*UpdateStoreCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UpdateStoreCommand) GetSite() string {
@@ -876,7 +931,7 @@ type ConfirmDeletionsCommand struct {
 
 func (x *ConfirmDeletionsCommand) Reset() {
 	*x = ConfirmDeletionsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +943,7 @@ func (x *ConfirmDeletionsCommand) String() string {
 func (*ConfirmDeletionsCommand) ProtoMessage() {}
 
 func (x *ConfirmDeletionsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +956,7 @@ func (x *ConfirmDeletionsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDeletionsCommand.ProtoReflect.Descriptor instead.
 func (*ConfirmDeletionsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ConfirmDeletionsCommand) GetSite() string {
@@ -937,7 +992,7 @@ type ReserveStripesCommand struct {
 
 func (x *ReserveStripesCommand) Reset() {
 	*x = ReserveStripesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1004,7 @@ func (x *ReserveStripesCommand) String() string {
 func (*ReserveStripesCommand) ProtoMessage() {}
 
 func (x *ReserveStripesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1017,7 @@ func (x *ReserveStripesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveStripesCommand.ProtoReflect.Descriptor instead.
 func (*ReserveStripesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReserveStripesCommand) GetRequestId() []byte {
@@ -998,7 +1053,7 @@ type ReassignGroupsCommand struct {
 
 func (x *ReassignGroupsCommand) Reset() {
 	*x = ReassignGroupsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1065,7 @@ func (x *ReassignGroupsCommand) String() string {
 func (*ReassignGroupsCommand) ProtoMessage() {}
 
 func (x *ReassignGroupsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1078,7 @@ func (x *ReassignGroupsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassignGroupsCommand.ProtoReflect.Descriptor instead.
 func (*ReassignGroupsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReassignGroupsCommand) GetRequestId() []byte {
@@ -1062,7 +1117,7 @@ type CommitStripeCommand struct {
 
 func (x *CommitStripeCommand) Reset() {
 	*x = CommitStripeCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1129,7 @@ func (x *CommitStripeCommand) String() string {
 func (*CommitStripeCommand) ProtoMessage() {}
 
 func (x *CommitStripeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1142,7 @@ func (x *CommitStripeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitStripeCommand.ProtoReflect.Descriptor instead.
 func (*CommitStripeCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitStripeCommand) GetStripeId() uint64 {
@@ -1134,7 +1189,7 @@ type AbortStripeCommand struct {
 
 func (x *AbortStripeCommand) Reset() {
 	*x = AbortStripeCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1201,7 @@ func (x *AbortStripeCommand) String() string {
 func (*AbortStripeCommand) ProtoMessage() {}
 
 func (x *AbortStripeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1214,7 @@ func (x *AbortStripeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortStripeCommand.ProtoReflect.Descriptor instead.
 func (*AbortStripeCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AbortStripeCommand) GetStripeId() uint64 {
@@ -1177,7 +1232,7 @@ type RenewSessionCommand struct {
 
 func (x *RenewSessionCommand) Reset() {
 	*x = RenewSessionCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1244,7 @@ func (x *RenewSessionCommand) String() string {
 func (*RenewSessionCommand) ProtoMessage() {}
 
 func (x *RenewSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1257,7 @@ func (x *RenewSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessionCommand.ProtoReflect.Descriptor instead.
 func (*RenewSessionCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{14}
 }
 
 type EndSessionCommand struct {
@@ -1215,7 +1270,7 @@ type EndSessionCommand struct {
 
 func (x *EndSessionCommand) Reset() {
 	*x = EndSessionCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1282,7 @@ func (x *EndSessionCommand) String() string {
 func (*EndSessionCommand) ProtoMessage() {}
 
 func (x *EndSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1295,7 @@ func (x *EndSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionCommand.ProtoReflect.Descriptor instead.
 func (*EndSessionCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EndSessionCommand) GetExpiredRenewalIndex() uint64 {
@@ -1262,7 +1317,7 @@ type RepairProposal struct {
 
 func (x *RepairProposal) Reset() {
 	*x = RepairProposal{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1329,7 @@ func (x *RepairProposal) String() string {
 func (*RepairProposal) ProtoMessage() {}
 
 func (x *RepairProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1342,7 @@ func (x *RepairProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairProposal.ProtoReflect.Descriptor instead.
 func (*RepairProposal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RepairProposal) GetStripeId() uint64 {
@@ -1314,7 +1369,7 @@ type ReserveRepairsCommand struct {
 
 func (x *ReserveRepairsCommand) Reset() {
 	*x = ReserveRepairsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1381,7 @@ func (x *ReserveRepairsCommand) String() string {
 func (*ReserveRepairsCommand) ProtoMessage() {}
 
 func (x *ReserveRepairsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1394,7 @@ func (x *ReserveRepairsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRepairsCommand.ProtoReflect.Descriptor instead.
 func (*ReserveRepairsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReserveRepairsCommand) GetProposals() []*RepairProposal {
@@ -1363,7 +1418,7 @@ type RepairResult struct {
 
 func (x *RepairResult) Reset() {
 	*x = RepairResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1430,7 @@ func (x *RepairResult) String() string {
 func (*RepairResult) ProtoMessage() {}
 
 func (x *RepairResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1443,7 @@ func (x *RepairResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairResult.ProtoReflect.Descriptor instead.
 func (*RepairResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RepairResult) GetStripeId() uint64 {
@@ -1429,7 +1484,7 @@ type FinishRepairsCommand struct {
 
 func (x *FinishRepairsCommand) Reset() {
 	*x = FinishRepairsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1496,7 @@ func (x *FinishRepairsCommand) String() string {
 func (*FinishRepairsCommand) ProtoMessage() {}
 
 func (x *FinishRepairsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1509,7 @@ func (x *FinishRepairsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRepairsCommand.ProtoReflect.Descriptor instead.
 func (*FinishRepairsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FinishRepairsCommand) GetOutcomes() []*RepairResult {
@@ -1475,7 +1530,7 @@ type ReportDamageCommand struct {
 
 func (x *ReportDamageCommand) Reset() {
 	*x = ReportDamageCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1542,7 @@ func (x *ReportDamageCommand) String() string {
 func (*ReportDamageCommand) ProtoMessage() {}
 
 func (x *ReportDamageCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1555,7 @@ func (x *ReportDamageCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageCommand.ProtoReflect.Descriptor instead.
 func (*ReportDamageCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReportDamageCommand) GetSite() string {
@@ -1535,7 +1590,7 @@ type ChangeDiskCommand struct {
 
 func (x *ChangeDiskCommand) Reset() {
 	*x = ChangeDiskCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1602,7 @@ func (x *ChangeDiskCommand) String() string {
 func (*ChangeDiskCommand) ProtoMessage() {}
 
 func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1615,7 @@ func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDiskCommand.ProtoReflect.Descriptor instead.
 func (*ChangeDiskCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChangeDiskCommand) GetSite() string {
@@ -1596,7 +1651,7 @@ type UpdateCopiesCommand struct {
 
 func (x *UpdateCopiesCommand) Reset() {
 	*x = UpdateCopiesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1663,7 @@ func (x *UpdateCopiesCommand) String() string {
 func (*UpdateCopiesCommand) ProtoMessage() {}
 
 func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1676,7 @@ func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopiesCommand.ProtoReflect.Descriptor instead.
 func (*UpdateCopiesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateCopiesCommand) GetAction() CopyAction {
@@ -1675,7 +1730,7 @@ type DurabilityCommand struct {
 
 func (x *DurabilityCommand) Reset() {
 	*x = DurabilityCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1742,7 @@ func (x *DurabilityCommand) String() string {
 func (*DurabilityCommand) ProtoMessage() {}
 
 func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1755,7 @@ func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityCommand.ProtoReflect.Descriptor instead.
 func (*DurabilityCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DurabilityCommand) GetFormatVersion() uint32 {
@@ -1963,7 +2018,7 @@ type DurabilityResult struct {
 
 func (x *DurabilityResult) Reset() {
 	*x = DurabilityResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2030,7 @@ func (x *DurabilityResult) String() string {
 func (*DurabilityResult) ProtoMessage() {}
 
 func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2043,7 @@ func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityResult.ProtoReflect.Descriptor instead.
 func (*DurabilityResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{23}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DurabilityResult) GetStripes() []*Stripe {
@@ -2090,7 +2145,10 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x17repair_bytes_per_second\x18\t \x01(\x04R\x14repairBytesPerSecond\x12*\n" +
 	"\x11repair_send_bytes\x18\n" +
 	" \x01(\x04R\x0frepairSendBytes\x12'\n" +
-	"\x0freleasing_bytes\x18\v \x01(\x04R\x0ereleasingBytes\"\xb4\x01\n" +
+	"\x0freleasing_bytes\x18\v \x01(\x04R\x0ereleasingBytes\"V\n" +
+	"\fStoredStripe\x12+\n" +
+	"\x06stripe\x18\x01 \x01(\v2\x13.fedstore.v1.StripeR\x06stripe\x12\x19\n" +
+	"\bdisk_ids\x18\x02 \x03(\x06R\adiskIds\"\xb4\x01\n" +
 	"\x0eProtectSession\x12!\n" +
 	"\fpublisher_id\x18\x01 \x01(\x04R\vpublisherId\x12#\n" +
 	"\rrenewal_index\x18\x02 \x01(\x04R\frenewalIndex\x12&\n" +
@@ -2214,7 +2272,7 @@ func file_fedstore_v1_durability_state_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(DiskAction)(0),                 // 0: fedstore.v1.DiskAction
 	(CopyAction)(0),                 // 1: fedstore.v1.CopyAction
@@ -2223,76 +2281,78 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*StorageStore)(nil),            // 4: fedstore.v1.StorageStore
 	(*RepairLoad)(nil),              // 5: fedstore.v1.RepairLoad
 	(*StorageSite)(nil),             // 6: fedstore.v1.StorageSite
-	(*ProtectSession)(nil),          // 7: fedstore.v1.ProtectSession
-	(*SyncSitesCommand)(nil),        // 8: fedstore.v1.SyncSitesCommand
-	(*UpdateStoreCommand)(nil),      // 9: fedstore.v1.UpdateStoreCommand
-	(*ConfirmDeletionsCommand)(nil), // 10: fedstore.v1.ConfirmDeletionsCommand
-	(*ReserveStripesCommand)(nil),   // 11: fedstore.v1.ReserveStripesCommand
-	(*ReassignGroupsCommand)(nil),   // 12: fedstore.v1.ReassignGroupsCommand
-	(*CommitStripeCommand)(nil),     // 13: fedstore.v1.CommitStripeCommand
-	(*AbortStripeCommand)(nil),      // 14: fedstore.v1.AbortStripeCommand
-	(*RenewSessionCommand)(nil),     // 15: fedstore.v1.RenewSessionCommand
-	(*EndSessionCommand)(nil),       // 16: fedstore.v1.EndSessionCommand
-	(*RepairProposal)(nil),          // 17: fedstore.v1.RepairProposal
-	(*ReserveRepairsCommand)(nil),   // 18: fedstore.v1.ReserveRepairsCommand
-	(*RepairResult)(nil),            // 19: fedstore.v1.RepairResult
-	(*FinishRepairsCommand)(nil),    // 20: fedstore.v1.FinishRepairsCommand
-	(*ReportDamageCommand)(nil),     // 21: fedstore.v1.ReportDamageCommand
-	(*ChangeDiskCommand)(nil),       // 22: fedstore.v1.ChangeDiskCommand
-	(*UpdateCopiesCommand)(nil),     // 23: fedstore.v1.UpdateCopiesCommand
-	(*DurabilityCommand)(nil),       // 24: fedstore.v1.DurabilityCommand
-	(*DurabilityResult)(nil),        // 25: fedstore.v1.DurabilityResult
-	nil,                             // 26: fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	(*MetadataRestore)(nil),         // 27: fedstore.v1.MetadataRestore
-	(SiteState)(0),                  // 28: fedstore.v1.SiteState
-	(*FragmentDeletion)(nil),        // 29: fedstore.v1.FragmentDeletion
+	(*StoredStripe)(nil),            // 7: fedstore.v1.StoredStripe
+	(*ProtectSession)(nil),          // 8: fedstore.v1.ProtectSession
+	(*SyncSitesCommand)(nil),        // 9: fedstore.v1.SyncSitesCommand
+	(*UpdateStoreCommand)(nil),      // 10: fedstore.v1.UpdateStoreCommand
+	(*ConfirmDeletionsCommand)(nil), // 11: fedstore.v1.ConfirmDeletionsCommand
+	(*ReserveStripesCommand)(nil),   // 12: fedstore.v1.ReserveStripesCommand
+	(*ReassignGroupsCommand)(nil),   // 13: fedstore.v1.ReassignGroupsCommand
+	(*CommitStripeCommand)(nil),     // 14: fedstore.v1.CommitStripeCommand
+	(*AbortStripeCommand)(nil),      // 15: fedstore.v1.AbortStripeCommand
+	(*RenewSessionCommand)(nil),     // 16: fedstore.v1.RenewSessionCommand
+	(*EndSessionCommand)(nil),       // 17: fedstore.v1.EndSessionCommand
+	(*RepairProposal)(nil),          // 18: fedstore.v1.RepairProposal
+	(*ReserveRepairsCommand)(nil),   // 19: fedstore.v1.ReserveRepairsCommand
+	(*RepairResult)(nil),            // 20: fedstore.v1.RepairResult
+	(*FinishRepairsCommand)(nil),    // 21: fedstore.v1.FinishRepairsCommand
+	(*ReportDamageCommand)(nil),     // 22: fedstore.v1.ReportDamageCommand
+	(*ChangeDiskCommand)(nil),       // 23: fedstore.v1.ChangeDiskCommand
+	(*UpdateCopiesCommand)(nil),     // 24: fedstore.v1.UpdateCopiesCommand
+	(*DurabilityCommand)(nil),       // 25: fedstore.v1.DurabilityCommand
+	(*DurabilityResult)(nil),        // 26: fedstore.v1.DurabilityResult
+	nil,                             // 27: fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	(*MetadataRestore)(nil),         // 28: fedstore.v1.MetadataRestore
+	(SiteState)(0),                  // 29: fedstore.v1.SiteState
 	(*Stripe)(nil),                  // 30: fedstore.v1.Stripe
-	(*GroupPlacement)(nil),          // 31: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),    // 32: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),            // 33: fedstore.v1.DamagedGroup
-	(*FileVersion)(nil),             // 34: fedstore.v1.FileVersion
+	(*FragmentDeletion)(nil),        // 31: fedstore.v1.FragmentDeletion
+	(*GroupPlacement)(nil),          // 32: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),    // 33: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),            // 34: fedstore.v1.DamagedGroup
+	(*FileVersion)(nil),             // 35: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
-	27, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
+	28, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
 	3,  // 1: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
 	5,  // 2: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
 	5,  // 3: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	28, // 4: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	29, // 4: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
 	4,  // 5: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
-	6,  // 6: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
-	4,  // 7: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	29, // 8: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	30, // 9: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
-	31, // 10: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	32, // 11: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	31, // 12: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
-	17, // 13: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
-	19, // 14: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	33, // 15: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	0,  // 16: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	1,  // 17: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	34, // 18: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	8,  // 19: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	9,  // 20: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	10, // 21: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	11, // 22: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	12, // 23: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	13, // 24: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	14, // 25: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	15, // 26: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	16, // 27: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	18, // 28: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	20, // 29: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	21, // 30: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	22, // 31: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	23, // 32: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	30, // 33: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	26, // 34: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	30, // 6: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
+	6,  // 7: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
+	4,  // 8: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
+	31, // 9: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	30, // 10: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	32, // 11: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	33, // 12: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	32, // 13: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	18, // 14: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
+	20, // 15: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
+	34, // 16: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	0,  // 17: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	1,  // 18: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	35, // 19: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	9,  // 20: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	10, // 21: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	11, // 22: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	12, // 23: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	13, // 24: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	14, // 25: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	15, // 26: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	16, // 27: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	17, // 28: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	19, // 29: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	21, // 30: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	22, // 31: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	23, // 32: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	24, // 33: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	30, // 34: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	27, // 35: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -2305,7 +2365,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_durability_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_repair_proto_init()
-	file_fedstore_v1_durability_state_proto_msgTypes[22].OneofWrappers = []any{
+	file_fedstore_v1_durability_state_proto_msgTypes[23].OneofWrappers = []any{
 		(*DurabilityCommand_SyncSites)(nil),
 		(*DurabilityCommand_UpdateStore)(nil),
 		(*DurabilityCommand_ConfirmDeletions)(nil),
@@ -2327,7 +2387,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_state_proto_rawDesc), len(file_fedstore_v1_durability_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
