@@ -12,7 +12,7 @@ dist: ## Build static release archives, with checksums, in dist/
 	rm -rf dist
 	set -e; for platform in $(PLATFORMS); do \
 		name=fedstore-$(VERSION)-$$platform; \
-		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -ldflags=-s -o dist/$$name/ ./cmd/fedstore; \
+		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -ldflags="-s -X github.com/fedstore/fedstore/internal/version.release=$(VERSION)" -o dist/$$name/ ./cmd/fedstore; \
 		cp -R LICENSE README.md docs deploy dist/$$name/; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \

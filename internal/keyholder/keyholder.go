@@ -27,6 +27,10 @@ func New(rt *node.Runtime) (node.Service, error) {
 		return nil, err
 	}
 	pb.RegisterKeyHolderServer(rt.Server, &service{shares: shares, catalog: pb.NewCatalogClient(rt.Core)})
+	rt.AddCollector(func(_ context.Context, samples node.Samples) error {
+		samples.AddFlag("key_share_held", "1 if the gateway has a share of the current key epoch.", shares.getShare(shares.current.Load().GetEpoch()) != nil)
+		return nil
+	})
 	holder := &participant{site: rt.Principal.Site, shares: shares, keys: pb.NewKeysClient(rt.Core), logger: rt.Logger}
 	return func(ctx context.Context) error {
 		states := make(chan *pb.KeyState, 1)

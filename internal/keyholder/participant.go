@@ -52,7 +52,7 @@ func (p *participant) reconcileState(ctx context.Context, state *pb.KeyState) er
 	if p.session != nil && p.session.epoch != attempt.GetEpoch() {
 		p.session = nil
 	}
-	if err := p.shares.retainShares(current.GetEpoch(), attempt.GetEpoch()); err != nil {
+	if err := p.shares.retainShares(state); err != nil {
 		return err
 	}
 	command := p.chooseCommand(state)
@@ -69,6 +69,9 @@ func (p *participant) reconcileState(ctx context.Context, state *pb.KeyState) er
 }
 
 func (p *participant) chooseCommand(state *pb.KeyState) *pb.KeyCommand {
+	if lost := p.shares.findLostEpoch(state); lost != nil {
+		return &pb.KeyCommand{Epoch: lost.GetEpoch(), Step: &pb.KeyCommand_Adopt{Adopt: lost}}
+	}
 	current, attempt := state.GetCurrent(), state.GetAttempt()
 	var currentShare *pb.StoredKeyShare
 	if held := p.shares.getShare(current.GetEpoch()); held != nil {

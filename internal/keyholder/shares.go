@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/statedir"
@@ -85,25 +86,47 @@ func (s *shareStore) getNewestEpoch() (epoch uint64) {
 	return epoch
 }
 
+// addShare succeeds only once the share is on two disks, since the site then confirms it.
 func (s *shareStore) addShare(stored *pb.StoredKeyShare) error {
 	share, err := threshold.ParseShare(stored)
 	if err != nil {
 		return err
 	}
-	return s.writeShares(append(slices.Clone(*s.held.Load()), &heldShare{stored, share}))
+	return s.writeShares(append(slices.Clone(*s.held.Load()), &heldShare{stored, share}), s.state.WriteMirrored)
 }
 
-// retainShares erases the share of every epoch but those in epochs.
-func (s *shareStore) retainShares(epochs ...uint64) error {
-	held := *s.held.Load()
-	retained := slices.DeleteFunc(slices.Clone(held), func(held *heldShare) bool { return !slices.Contains(epochs, held.getEpoch()) })
-	if len(retained) == len(held) {
+// retainShares erases the shares that state makes obsolete, and records the activation of the
+// current one.
+func (s *shareStore) retainShares(state *pb.KeyState) error {
+	current, previous := state.GetCurrent(), *s.held.Load()
+	var retained []*heldShare
+	for _, held := range previous {
+		switch epoch := held.getEpoch(); {
+		case epoch == current.GetEpoch() && held.stored.GetEpoch().GetActivatedNs() != current.GetActivatedNs():
+			activated := proto.CloneOf(held.stored)
+			activated.Epoch.ActivatedNs = current.GetActivatedNs()
+			retained = append(retained, &heldShare{activated, held.share})
+		case epoch == current.GetEpoch(), epoch == state.GetAttempt().GetEpoch(), keyepoch.IsAdoptable(state, epoch):
+			retained = append(retained, held)
+		}
+	}
+	if slices.Equal(retained, previous) {
 		return nil
 	}
-	return s.writeShares(retained)
+	return s.writeShares(retained, s.state.Write)
 }
 
-func (s *shareStore) writeShares(held []*heldShare) error {
+// findLostEpoch returns an epoch whose activation the site has seen and a restore has lost, or nil.
+func (s *shareStore) findLostEpoch(state *pb.KeyState) *pb.KeyEpoch {
+	for _, held := range *s.held.Load() {
+		if epoch := held.stored.GetEpoch(); epoch.GetActivatedNs() != 0 && keyepoch.IsAdoptable(state, epoch.GetEpoch()) {
+			return epoch
+		}
+	}
+	return nil
+}
+
+func (s *shareStore) writeShares(held []*heldShare, write func(name string, data []byte) error) error {
 	file := &pb.StoredKeyShares{FormatVersion: sharesFormatVersion}
 	for _, share := range held {
 		file.Shares = append(file.Shares, share.stored)
@@ -112,7 +135,7 @@ func (s *shareStore) writeShares(held []*heldShare) error {
 	if err != nil {
 		return err
 	}
-	if err := s.state.Write(sharesFileName, data); err != nil {
+	if err := write(sharesFileName, data); err != nil {
 		return fmt.Errorf("write key shares: %w", err)
 	}
 	s.held.Store(&held)

@@ -67,7 +67,7 @@ func (s *simulation) drawFault(meanInterval int) bool {
 func (s *simulation) getState() *pb.KeyState { return s.history[len(s.history)-1] }
 
 func (s *simulation) applyCommand(command *pb.KeyCommand) error {
-	if _, err := keyepoch.Apply(s.tx, kv.LogEntry{Index: uint64(len(s.history))}, command); err != nil {
+	if _, err := keyepoch.Apply(s.tx, kv.LogEntry{Index: uint64(len(s.history)), TimeNanos: int64(len(s.history))}, command); err != nil {
 		require.Equal(s, errcode.Conflict, errcode.Get(err), "%v", err)
 		return err
 	}
@@ -164,13 +164,7 @@ func TestKeySurvivesInterruptedAttempts(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			s := &simulation{T: t, random: rand.New(rand.NewPCG(seed, 0)), tx: kv.NewMemory(), history: []*pb.KeyState{{}}, secret: threshold.Secret{1}}
-			var sites []*pb.Site
-			for i := range siteCount {
-				sites = append(sites, &pb.Site{Name: fmt.Sprint("site", i)})
-				s.participants = append(s.participants, s.startParticipant(sites[i].GetName(), statedir.New(t.TempDir())))
-			}
-			s.builder = membershiptest.NewBuilder(t, s.tx)
-			s.builder.CreateFederation(1, sites...)
+			sites := s.createFederation(siteCount)
 
 			var epoch, activationCount uint64
 			runCheckedStep := func() {
@@ -194,6 +188,58 @@ func TestKeySurvivesInterruptedAttempts(t *testing.T) {
 			require.Greater(t, s.getState().GetLastEpoch(), activationCount+2, "abandoned attempts")
 		})
 	}
+}
+
+// A backup names an epoch whose shares have since been erased. Some holders have not yet seen the
+// activation of the epoch that replaced it.
+func TestKeySurvivesRestoreOfOlderState(t *testing.T) {
+	for seed := range uint64(4) {
+		s := &simulation{T: t, random: rand.New(rand.NewPCG(seed, 0)), tx: kv.NewMemory(), history: []*pb.KeyState{{}}, secret: threshold.Secret{1}}
+		s.createFederation(6)
+		runUntil := func(isReached func() bool) {
+			for step := 0; !isReached(); step++ {
+				require.Less(t, step, 20_000)
+				s.runStep()
+			}
+		}
+		runUntil(s.isSettled)
+		s.checkCapsule(s.checkShares())
+		backup, backupEpoch := s.tx.Clone(), s.getState().GetCurrent().GetEpoch()
+
+		s.toggleLost("site5")
+		runUntil(func() bool { return s.getState().GetCurrent().GetEpoch() > backupEpoch })
+		lostEpoch := s.getState().GetCurrent().GetEpoch()
+		for _, holder := range s.participants[:1+seed] {
+			require.NoError(t, holder.reconcileState(t.Context(), s.getState()))
+			require.Nil(t, holder.shares.getShare(backupEpoch))
+		}
+
+		*s.tx = *backup
+		require.NoError(t, keyepoch.PrepareRestore(s.tx, kv.LogEntry{Index: 1 << 47}))
+		restored, err := keyepoch.GetState(s.tx)
+		require.NoError(t, err)
+		s.history = append(s.history, restored)
+		for i, holder := range slices.Backward(s.participants) {
+			s.participants[i] = s.startParticipant(holder.site, holder.shares.state)
+			require.NoError(t, s.participants[i].reconcileState(t.Context(), s.getState()))
+		}
+		require.Equal(t, lostEpoch, s.getState().GetCurrent().GetEpoch())
+		s.checkCapsule(s.checkShares())
+
+		runUntil(s.isSettled)
+		require.Len(t, s.getState().GetCurrent().GetHolders(), 6)
+		s.checkCapsule(s.checkShares())
+	}
+}
+
+func (s *simulation) createFederation(siteCount int) (sites []*pb.Site) {
+	for i := range siteCount {
+		sites = append(sites, &pb.Site{Name: fmt.Sprint("site", i)})
+		s.participants = append(s.participants, s.startParticipant(sites[i].GetName(), statedir.New(s.TempDir())))
+	}
+	s.builder = membershiptest.NewBuilder(s.T, s.tx)
+	s.builder.CreateFederation(1, sites...)
+	return sites
 }
 
 // isSettled reports whether the holders are the eligible sites, and nobody has any other share.

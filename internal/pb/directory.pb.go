@@ -247,8 +247,10 @@ type Directory struct {
 	PeakSiteCount uint32 `protobuf:"varint,7,opt,name=peak_site_count,json=peakSiteCount,proto3" json:"peak_site_count,omitempty"`
 	// How long a released durable copy stays recoverable. Always positive.
 	RetentionPeriodNs int64 `protobuf:"varint,8,opt,name=retention_period_ns,json=retentionPeriodNs,proto3" json:"retention_period_ns,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The highest site ID that may have been given out.
+	LastSiteId    uint32 `protobuf:"varint,9,opt,name=last_site_id,json=lastSiteId,proto3" json:"last_site_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -333,6 +335,13 @@ func (x *Directory) GetPeakSiteCount() uint32 {
 func (x *Directory) GetRetentionPeriodNs() int64 {
 	if x != nil {
 		return x.RetentionPeriodNs
+	}
+	return 0
+}
+
+func (x *Directory) GetLastSiteId() uint32 {
+	if x != nil {
+		return x.LastSiteId
 	}
 	return 0
 }
@@ -507,7 +516,7 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\raway_start_ns\x18\v \x01(\x03R\vawayStartNs\x12\x1e\n" +
 	"\vaway_end_ns\x18\f \x01(\x03R\tawayEndNs\x12\x18\n" +
 	"\aleaving\x18\r \x01(\bR\aleaving\x12\x18\n" +
-	"\aretired\x18\x0e \x01(\bR\aretired\"\xc4\x02\n" +
+	"\aretired\x18\x0e \x01(\bR\aretired\"\xe6\x02\n" +
 	"\tDirectory\x12#\n" +
 	"\rfederation_id\x18\x01 \x01(\tR\ffederationId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -516,7 +525,9 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x06voters\x18\x05 \x03(\tR\x06voters\x123\n" +
 	"\x16repair_grace_period_ns\x18\x06 \x01(\x03R\x13repairGracePeriodNs\x12&\n" +
 	"\x0fpeak_site_count\x18\a \x01(\rR\rpeakSiteCount\x12.\n" +
-	"\x13retention_period_ns\x18\b \x01(\x03R\x11retentionPeriodNs\"}\n" +
+	"\x13retention_period_ns\x18\b \x01(\x03R\x11retentionPeriodNs\x12 \n" +
+	"\flast_site_id\x18\t \x01(\rR\n" +
+	"lastSiteId\"}\n" +
 	"\x04User\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bdisabled\x18\x02 \x01(\bR\bdisabled\x12\x18\n" +

@@ -452,7 +452,10 @@ type KeyState struct {
 	Current *KeyEpoch   `protobuf:"bytes,2,opt,name=current,proto3" json:"current,omitempty"`
 	Attempt *KeyAttempt `protobuf:"bytes,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Epoch of the last attempt that was opened.
-	LastEpoch     uint64 `protobuf:"varint,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	LastEpoch uint64 `protobuf:"varint,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	// Set by a restore from a backup, above every epoch of the lost history. An epoch between the
+	// current one and this may have been activated in that history.
+	RestoredEpoch uint64 `protobuf:"varint,5,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +514,13 @@ func (x *KeyState) GetAttempt() *KeyAttempt {
 func (x *KeyState) GetLastEpoch() uint64 {
 	if x != nil {
 		return x.LastEpoch
+	}
+	return 0
+}
+
+func (x *KeyState) GetRestoredEpoch() uint64 {
+	if x != nil {
+		return x.RestoredEpoch
 	}
 	return 0
 }
@@ -628,6 +638,7 @@ type KeyCommand struct {
 	//	*KeyCommand_Confirm
 	//	*KeyCommand_Abandon
 	//	*KeyCommand_ReportMissingShare
+	//	*KeyCommand_Adopt
 	Step          isKeyCommand_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -747,6 +758,15 @@ func (x *KeyCommand) GetReportMissingShare() *Empty {
 	return nil
 }
 
+func (x *KeyCommand) GetAdopt() *KeyEpoch {
+	if x != nil {
+		if x, ok := x.Step.(*KeyCommand_Adopt); ok {
+			return x.Adopt
+		}
+	}
+	return nil
+}
+
 type isKeyCommand_Step interface {
 	isKeyCommand_Step()
 }
@@ -779,6 +799,11 @@ type KeyCommand_ReportMissingShare struct {
 	ReportMissingShare *Empty `protobuf:"bytes,9,opt,name=report_missing_share,json=reportMissingShare,proto3,oneof"`
 }
 
+type KeyCommand_Adopt struct {
+	// A holder has seen this epoch activated in a history that a restore has lost.
+	Adopt *KeyEpoch `protobuf:"bytes,10,opt,name=adopt,proto3,oneof"`
+}
+
 func (*KeyCommand_Open) isKeyCommand_Step() {}
 
 func (*KeyCommand_Join) isKeyCommand_Step() {}
@@ -793,12 +818,15 @@ func (*KeyCommand_Abandon) isKeyCommand_Step() {}
 
 func (*KeyCommand_ReportMissingShare) isKeyCommand_Step() {}
 
+func (*KeyCommand_Adopt) isKeyCommand_Step() {}
+
 // StoredKeyShare is one site's secret share of one epoch.
 type StoredKeyShare struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         *KeyEpoch              `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	ShareIndex    uint32                 `protobuf:"varint,2,opt,name=share_index,json=shareIndex,proto3" json:"share_index,omitempty"`
-	Scalar        []byte                 `protobuf:"bytes,3,opt,name=scalar,proto3" json:"scalar,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// activated_ns is set once the holder has seen the activation.
+	Epoch         *KeyEpoch `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ShareIndex    uint32    `protobuf:"varint,2,opt,name=share_index,json=shareIndex,proto3" json:"share_index,omitempty"`
+	Scalar        []byte    `protobuf:"bytes,3,opt,name=scalar,proto3" json:"scalar,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1231,20 +1259,21 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\x05phase\x18\x02 \x01(\x0e2\x15.fedstore.v1.KeyPhaseR\x05phase\x12?\n" +
 	"\fparticipants\x18\x03 \x03(\v2\x1b.fedstore.v1.KeyParticipantR\fparticipants\x12\x1c\n" +
 	"\tthreshold\x18\x04 \x01(\rR\tthreshold\x12 \n" +
-	"\vcommitments\x18\x05 \x03(\fR\vcommitments\"\xa7\x01\n" +
+	"\vcommitments\x18\x05 \x03(\fR\vcommitments\"\xce\x01\n" +
 	"\bKeyState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\acurrent\x18\x02 \x01(\v2\x15.fedstore.v1.KeyEpochR\acurrent\x121\n" +
 	"\aattempt\x18\x03 \x01(\v2\x17.fedstore.v1.KeyAttemptR\aattempt\x12\x1d\n" +
 	"\n" +
-	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\"K\n" +
+	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x12%\n" +
+	"\x0erestored_epoch\x18\x05 \x01(\x04R\rrestoredEpoch\"K\n" +
 	"\aKeyJoin\x12\x1f\n" +
 	"\vsession_key\x18\x01 \x01(\fR\n" +
 	"sessionKey\x12\x1f\n" +
 	"\vshare_epoch\x18\x02 \x01(\x04R\n" +
 	"shareEpoch\"3\n" +
 	"\x0fKeyConfirmation\x12 \n" +
-	"\vcommitments\x18\x01 \x03(\fR\vcommitments\"\xb3\x03\n" +
+	"\vcommitments\x18\x01 \x03(\fR\vcommitments\"\xe2\x03\n" +
 	"\n" +
 	"KeyCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -1255,7 +1284,9 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\x04deal\x18\x06 \x01(\v2\x1a.fedstore.v1.KeyDealBundleH\x00R\x04deal\x128\n" +
 	"\aconfirm\x18\a \x01(\v2\x1c.fedstore.v1.KeyConfirmationH\x00R\aconfirm\x12.\n" +
 	"\aabandon\x18\b \x01(\v2\x12.fedstore.v1.EmptyH\x00R\aabandon\x12F\n" +
-	"\x14report_missing_share\x18\t \x01(\v2\x12.fedstore.v1.EmptyH\x00R\x12reportMissingShareB\x06\n" +
+	"\x14report_missing_share\x18\t \x01(\v2\x12.fedstore.v1.EmptyH\x00R\x12reportMissingShare\x12-\n" +
+	"\x05adopt\x18\n" +
+	" \x01(\v2\x15.fedstore.v1.KeyEpochH\x00R\x05adoptB\x06\n" +
 	"\x04step\"v\n" +
 	"\x0eStoredKeyShare\x12+\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x15.fedstore.v1.KeyEpochR\x05epoch\x12\x1f\n" +
@@ -1348,25 +1379,26 @@ var file_fedstore_v1_keys_proto_depIdxs = []int32{
 	8,  // 10: fedstore.v1.KeyCommand.confirm:type_name -> fedstore.v1.KeyConfirmation
 	16, // 11: fedstore.v1.KeyCommand.abandon:type_name -> fedstore.v1.Empty
 	16, // 12: fedstore.v1.KeyCommand.report_missing_share:type_name -> fedstore.v1.Empty
-	2,  // 13: fedstore.v1.StoredKeyShare.epoch:type_name -> fedstore.v1.KeyEpoch
-	10, // 14: fedstore.v1.StoredKeyShares.shares:type_name -> fedstore.v1.StoredKeyShare
-	12, // 15: fedstore.v1.PartialsRequest.files:type_name -> fedstore.v1.FileCapsuleRequest
-	17, // 16: fedstore.v1.PartialResult.failure:type_name -> fedstore.v1.Failure
-	14, // 17: fedstore.v1.PartialsResponse.results:type_name -> fedstore.v1.PartialResult
-	2,  // 18: fedstore.v1.PartialsResponse.newer_epoch:type_name -> fedstore.v1.KeyEpoch
-	16, // 19: fedstore.v1.Keys.GetKeyEpoch:input_type -> fedstore.v1.Empty
-	16, // 20: fedstore.v1.Keys.WatchKeyState:input_type -> fedstore.v1.Empty
-	9,  // 21: fedstore.v1.Keys.SubmitKeyCommand:input_type -> fedstore.v1.KeyCommand
-	13, // 22: fedstore.v1.KeyHolder.GetPartials:input_type -> fedstore.v1.PartialsRequest
-	2,  // 23: fedstore.v1.Keys.GetKeyEpoch:output_type -> fedstore.v1.KeyEpoch
-	6,  // 24: fedstore.v1.Keys.WatchKeyState:output_type -> fedstore.v1.KeyState
-	16, // 25: fedstore.v1.Keys.SubmitKeyCommand:output_type -> fedstore.v1.Empty
-	15, // 26: fedstore.v1.KeyHolder.GetPartials:output_type -> fedstore.v1.PartialsResponse
-	23, // [23:27] is the sub-list for method output_type
-	19, // [19:23] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	2,  // 13: fedstore.v1.KeyCommand.adopt:type_name -> fedstore.v1.KeyEpoch
+	2,  // 14: fedstore.v1.StoredKeyShare.epoch:type_name -> fedstore.v1.KeyEpoch
+	10, // 15: fedstore.v1.StoredKeyShares.shares:type_name -> fedstore.v1.StoredKeyShare
+	12, // 16: fedstore.v1.PartialsRequest.files:type_name -> fedstore.v1.FileCapsuleRequest
+	17, // 17: fedstore.v1.PartialResult.failure:type_name -> fedstore.v1.Failure
+	14, // 18: fedstore.v1.PartialsResponse.results:type_name -> fedstore.v1.PartialResult
+	2,  // 19: fedstore.v1.PartialsResponse.newer_epoch:type_name -> fedstore.v1.KeyEpoch
+	16, // 20: fedstore.v1.Keys.GetKeyEpoch:input_type -> fedstore.v1.Empty
+	16, // 21: fedstore.v1.Keys.WatchKeyState:input_type -> fedstore.v1.Empty
+	9,  // 22: fedstore.v1.Keys.SubmitKeyCommand:input_type -> fedstore.v1.KeyCommand
+	13, // 23: fedstore.v1.KeyHolder.GetPartials:input_type -> fedstore.v1.PartialsRequest
+	2,  // 24: fedstore.v1.Keys.GetKeyEpoch:output_type -> fedstore.v1.KeyEpoch
+	6,  // 25: fedstore.v1.Keys.WatchKeyState:output_type -> fedstore.v1.KeyState
+	16, // 26: fedstore.v1.Keys.SubmitKeyCommand:output_type -> fedstore.v1.Empty
+	15, // 27: fedstore.v1.KeyHolder.GetPartials:output_type -> fedstore.v1.PartialsResponse
+	24, // [24:28] is the sub-list for method output_type
+	20, // [20:24] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_keys_proto_init() }
@@ -1383,6 +1415,7 @@ func file_fedstore_v1_keys_proto_init() {
 		(*KeyCommand_Confirm)(nil),
 		(*KeyCommand_Abandon)(nil),
 		(*KeyCommand_ReportMissingShare)(nil),
+		(*KeyCommand_Adopt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

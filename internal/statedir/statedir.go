@@ -35,6 +35,7 @@ const (
 
 var (
 	checksumTable   = crc32.MakeTable(crc32.Castagnoli)
+	errNoSpare      = errors.New("no spare directory is usable")
 	errNewerVersion = errors.New("written by a newer version of fedstore")
 )
 
@@ -97,11 +98,16 @@ func (s *Store) Read(name string) ([]byte, error) {
 
 // Write replaces name in every working directory and syncs it. It fails only if no directory
 // works; Repair reports how many do.
-func (s *Store) Write(name string, data []byte) error { return s.replace(name, record{data: data}) }
+func (s *Store) Write(name string, data []byte) error { return s.replace(name, record{data: data}, 1) }
+
+// WriteMirrored is Write, but also fails if the store has several directories and only one works.
+func (s *Store) WriteMirrored(name string, data []byte) error {
+	return s.replace(name, record{data: data}, min(2, len(s.directories)))
+}
 
 // Remove erases the content of name. The directories record the removal, so that the file does not
 // reappear with a disk that was absent.
-func (s *Store) Remove(name string) error { return s.replace(name, record{removed: true}) }
+func (s *Store) Remove(name string) error { return s.replace(name, record{removed: true}, 1) }
 
 // Repair copies every file to the directories that lack its newest generation. It returns the
 // least number of copies that any file then has, and the errors of the directories that fail.
@@ -134,7 +140,7 @@ func (s *Store) Repair() (copyCount int, _ error) {
 	return copyCount, failure
 }
 
-func (s *Store) replace(name string, next record) error {
+func (s *Store) replace(name string, next record, minCopyCount int) error {
 	if err := validateName(name); err != nil {
 		return err
 	}
@@ -146,8 +152,8 @@ func (s *Store) replace(name string, next record) error {
 	}
 	// The clock orders two writes that reached disjoint sets of directories.
 	next.generation = max(newest.generation+1, uint64(time.Now().UnixNano()))
-	if copyCount, err := s.distribute(name, next, generations); copyCount == 0 {
-		return fmt.Errorf("write state file %q: %w", name, err)
+	if copyCount, err := s.distribute(name, next, generations); copyCount < minCopyCount {
+		return fmt.Errorf("state file %q was written to %d disks, expected at least %d: %w", name, copyCount, minCopyCount, cmp.Or(err, errNoSpare))
 	}
 	return nil
 }

@@ -79,6 +79,7 @@ func TestStaleDiskIsRecognized(t *testing.T) {
 	for i, content := range []string{"second", "third"} {
 		attach := detachDisk(t, directories[i])
 		require.NoError(t, store.Write("key", []byte(content)))
+		require.ErrorContains(t, store.WriteMirrored("other", nil), "written to 1 disks")
 		copyCount, err := store.Repair()
 		require.Error(t, err, "an absent mount is not recreated")
 		require.Equal(t, 1, copyCount)

@@ -7,9 +7,12 @@ import (
 	"runtime/debug"
 )
 
+// release is set by `make dist`.
+var release string
+
 // Build is what the Go toolchain recorded in the binary.
 type Build struct {
-	// Version is the module's tag or pseudo-version, or "(devel)".
+	// Version is the release, the module's tag or pseudo-version, or "(devel)".
 	Version string `json:"version"`
 	// Commit is empty for a build outside a git checkout.
 	Commit    string `json:"commit"`
@@ -21,7 +24,7 @@ type Build struct {
 func GetBuild() Build {
 	build := Build{Version: "(devel)", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 	if info, found := debug.ReadBuildInfo(); found {
-		build.Version = cmp.Or(info.Main.Version, build.Version)
+		build.Version = cmp.Or(release, info.Main.Version, build.Version)
 		for _, setting := range info.Settings {
 			if setting.Key == "vcs.revision" {
 				build.Commit = setting.Value

@@ -43,6 +43,8 @@ func applyStep(state *pb.KeyState, directory *pb.Directory, nowNanos int64, comm
 		return errcode.New(errcode.Invalid, "key command for epoch %d has no step", epoch)
 	case *pb.KeyCommand_Open:
 		return openAttempt(state, epoch)
+	case *pb.KeyCommand_Adopt:
+		return adoptEpoch(state, site, command.GetAdopt())
 	case *pb.KeyCommand_ReportMissingShare:
 		holder := GetHolder(state.GetCurrent(), site)
 		if holder == nil || epoch != state.GetCurrent().GetEpoch() {

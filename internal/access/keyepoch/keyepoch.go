@@ -40,5 +40,5 @@ func setState(tx kv.Writer, state *pb.KeyState) error {
 	if err := kv.SetMessage(tx, currentKey, state.GetCurrent()); err != nil {
 		return err
 	}
-	return kv.SetMessage(tx, progressKey, &pb.KeyState{Version: state.GetVersion(), Attempt: state.GetAttempt(), LastEpoch: state.GetLastEpoch()})
+	return kv.SetMessage(tx, progressKey, &pb.KeyState{Version: state.GetVersion(), Attempt: state.GetAttempt(), LastEpoch: state.GetLastEpoch(), RestoredEpoch: state.GetRestoredEpoch()})
 }

@@ -20,10 +20,11 @@ const (
 	toleratedLossCount = 2
 )
 
-// GetEligibleSites returns the names of the sites that should hold a share: all that are not lost.
+// GetEligibleSites returns the names of the sites that should hold a share: all that are neither
+// lost nor leaving. A leaving site keeps serving its share until an epoch without it is activated.
 func GetEligibleSites(directory *pb.Directory) (sites []string) {
 	for _, site := range directory.GetSites() {
-		if site.GetState() != pb.SiteState_SITE_STATE_LOST {
+		if site.GetState() != pb.SiteState_SITE_STATE_LOST && !site.GetLeaving() {
 			sites = append(sites, site.GetName())
 		}
 	}

@@ -84,8 +84,9 @@ func ValidateSiteSettings(site *pb.Site) error {
 
 // addSite appends the fields of candidate that ValidateSite checks.
 func (t *transaction) addSite(candidate *pb.Site) {
+	t.directory.LastSiteId = max(t.directory.LastSiteId, uint32(len(t.directory.Sites))) + 1
 	t.directory.Sites = append(t.directory.Sites, &pb.Site{
-		Name: candidate.Name, Id: uint32(len(t.directory.Sites) + 1), CaCertificate: candidate.CaCertificate,
+		Name: candidate.Name, Id: t.directory.LastSiteId, CaCertificate: candidate.CaCertificate,
 		CoreAddress: candidate.CoreAddress, GatewayAddresses: candidate.GatewayAddresses,
 		Regions: candidate.Regions, PledgeBytes: candidate.PledgeBytes, StateSinceNs: t.entry.TimeNanos,
 	})

@@ -275,6 +275,36 @@ func TestLossAndReturn(t *testing.T) {
 	require.Equal(t, lost, m.getSite("site03").State)
 }
 
+func TestRestoreReusesNoIdentifier(t *testing.T) {
+	m, key := newMachine(t, 9), identity.NewKey()
+	m.AddUser("site01", "alice")
+	require.Equal(t, errcode.OK, m.inviteSite("site01", "invited", key))
+	require.Equal(t, errcode.OK, m.setState("site09", unreachable))
+	require.Equal(t, errcode.OK, m.declareLost("site01", "site09"))
+	backup := m.state.Clone()
+
+	var lastPublisherID uint64
+	for _, index := range []uint64{1000, 1 << 47, 1<<47 + 1<<30} { // The first is the lost history.
+		if *m.state, m.entry.Index = *backup.Clone(), index; index > 1000 {
+			require.NoError(t, membership.PrepareRestore(m.state, m.entry, "site09"))
+			require.Equal(t, index, m.getDirectory().Version)
+			require.Equal(t, up, m.getSite("site09").State)
+			require.Contains(t, m.getDirectory().Voters, "site09")
+			require.Len(t, m.getDirectory().Voters, 7)
+			require.Equal(t, errcode.Denied, m.joinSite(&pb.Site{Name: "invited"}, key))
+			token, err := membership.GetUserToken(m.state, "site01", "alice")
+			require.NoError(t, err)
+			require.Nil(t, token)
+		}
+		m.AddSite(&pb.Site{Name: "new"}, "site01", "site02", "site03")
+		publisher := m.AddPublisher("site01", "lab", "alice")
+		require.Greater(t, publisher.Id, lastPublisherID)
+		require.Greater(t, m.getSite("new").Id, uint32(9))
+		require.Equal(t, index > 1000, m.getSite("new").Id > 10)
+		lastPublisherID = publisher.Id
+	}
+}
+
 func TestDirectoryInvariants(t *testing.T) {
 	initial := newMachine(t, 4)
 	keys := []ed25519.PrivateKey{identity.NewKey(), identity.NewKey()}

@@ -69,10 +69,10 @@ func getLeaveObstacle(status *pb.FederationStatus, site *pb.SiteStatus) (obstacl
 		return obstacle{fmt.Sprintf("%s holds %s of fragments", site.Name, humanize.IBytes(site.UsedBytes)), site.UsedBytes}, nil
 	case slices.Contains(status.Voters, site.Name):
 		return obstacle{description: site.Name + " is handing over its vote"}, nil
+	case slices.Contains(status.KeyHolders, site.Name):
+		return obstacle{description: fmt.Sprintf("%s is handing over its key share, which needs all other holders, and at least %d of them", site.Name, status.KeyThreshold+2)}, nil
 	case site.State != pb.SiteState_SITE_STATE_LOST:
 		return obstacle{description: site.Name + " is " + membership.FormatState(site.State)}, nil
-	case slices.Contains(status.KeyHolders, site.Name):
-		return obstacle{description: site.Name + " is handing over its key share"}, nil
 	default:
 		return obstacle{}, nil
 	}

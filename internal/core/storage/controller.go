@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/access/membership"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/durability"
@@ -131,11 +132,15 @@ func (c *controller) removeEmptyDisks(ctx context.Context, state snapshot) error
 	return nil
 }
 
-// completeLeaves retires each draining site that holds no fragment and no vote. The table shows it
-// as draining, so no later entry places a group there. Its retirement starts the key's resharing.
+// completeLeaves retires each draining site that holds no fragment, vote or key share. The table
+// shows it as draining, so no later entry places a group there.
 func (c *controller) completeLeaves(ctx context.Context, table *durability.SiteTable) error {
+	epoch, err := keyepoch.GetCurrent(c.replica.GetReader(consensus.AccessGroup))
+	if err != nil {
+		return err
+	}
 	for _, site := range table.Sites {
-		if site.State != pb.SiteState_SITE_STATE_DRAINING || site.UsedBytes > 0 ||
+		if site.State != pb.SiteState_SITE_STATE_DRAINING || site.UsedBytes > 0 || keyepoch.GetHolder(epoch, site.Name) != nil ||
 			slices.ContainsFunc(c.getGroupStatuses(), func(group consensus.GroupStatus) bool {
 				return group.IsChanging || slices.Contains(group.Voters, site.Name)
 			}) {
