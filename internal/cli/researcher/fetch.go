@@ -12,6 +12,7 @@ import (
 
 func addSourceFlags(subcommand *cobra.Command, source *client.Source, at *timeFlag) {
 	subcommand.Flags().StringVar((*string)(source), "source", string(client.SourceAuto), "auto, origin or durable")
+	cobra.CheckErr(subcommand.RegisterFlagCompletionFunc("source", cobra.FixedCompletions([]string{"auto", "origin", "durable"}, cobra.ShellCompDirectiveNoFileComp)))
 	subcommand.Flags().Var(at, "at", "read the versions that were protected at this time")
 }
 

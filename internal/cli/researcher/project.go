@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/cli/command"
@@ -80,6 +82,10 @@ func readOperands(arguments []string, listPath string) ([]string, error) {
 		list, err = io.ReadAll(os.Stdin)
 	default:
 		list, err = os.ReadFile(listPath)
+	}
+	if err == nil {
+		// Windows programs start a text file with a byte order mark. Without one, paths stay raw bytes.
+		list, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), list)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("--files-from: %w", err)

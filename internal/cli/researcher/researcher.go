@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -42,7 +43,7 @@ type action func(ctx context.Context, user *client.Client, arguments []string) e
 // newCommand returns a command that runs body with the profile's client.
 func (c commands) newCommand(usage, summary string, checkArguments cobra.PositionalArgs, body action) *cobra.Command {
 	return &cobra.Command{
-		Use: usage, Short: summary, Args: checkArguments,
+		Use: usage, Short: summary, Args: checkArguments, ValidArgsFunction: c.completeArgument,
 		RunE: func(subcommand *cobra.Command, arguments []string) error {
 			user, err := client.Open(c.ProfileDirectory, client.Options{Timeout: c.Timeout, ConfirmRefusals: true})
 			if err != nil {
@@ -69,12 +70,12 @@ func (c commands) newTargetCommand(
 		})
 }
 
-// timeFlag is a flag value that holds a date or a time.
+// timeFlag is a flag value that holds an ISO 8601 date or time, local unless it has an offset.
 type timeFlag time.Time
 
 func (t *timeFlag) Set(text string) error {
-	for _, layout := range []string{time.RFC3339Nano, "2006-01-02T15:04:05", time.DateTime, time.DateOnly} {
-		if parsed, err := time.ParseInLocation(layout, text, time.Local); err == nil {
+	for _, layout := range []string{time.RFC3339Nano, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
+		if parsed, err := time.ParseInLocation(layout, strings.Replace(strings.TrimSpace(text), " ", "T", 1), time.Local); err == nil {
 			*t = timeFlag(parsed)
 			return nil
 		}
