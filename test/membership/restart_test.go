@@ -60,7 +60,7 @@ func TestSiteRestartsFromOldAndEmptyMetadataDisks(t *testing.T) {
 	restartAfter(func(disk sim.Disk) { require.NoError(t, federation.WipeDisk("site01", disk.ID)) })
 }
 
-// Each disk that holds the site's keys is lost in turn, the last while the site is down.
+// Every disk that first held the site's keys is lost, so the site restarts from a rebuilt copy.
 func TestKeysAreMirroredAgain(t *testing.T) {
 	t.Parallel()
 	federation := simtest.Start(t, sim.NewTopology(5))
@@ -74,13 +74,14 @@ func TestKeysAreMirroredAgain(t *testing.T) {
 			})
 		}
 	}
-	for _, disk := range metadataDisks {
-		require.NoError(t, federation.WipeDisk("site01", disk.ID))
-		waitForKeys(disk)
-	}
+	waitForKeys(fragmentDisks[0])
+	require.NoError(t, federation.WipeDisk("site01", metadataDisks[0].ID))
+	waitForKeys(metadataDisks[0])
 	require.NoError(t, federation.KillTarget(t.Context(), "site01"))
+	require.NoError(t, federation.WipeDisk("site01", metadataDisks[1].ID))
 	require.NoError(t, federation.WipeDisk("site01", fragmentDisks[0].ID))
 	require.NoError(t, federation.StartTarget(t.Context(), "site01"))
+	waitForKeys(metadataDisks[1])
 	waitForKeys(fragmentDisks[1])
 	require.NoDirExists(t, filepath.Join(fragmentDisks[0].Path, "gateway"), "an unlabelled disk gets no keys")
 	requireSiteWorks(t, federation, files)
