@@ -89,6 +89,7 @@ type SharingCommand struct {
 	//	*SharingCommand_FreezeProject
 	//	*SharingCommand_TransferName
 	//	*SharingCommand_AbandonStages
+	//	*SharingCommand_ApproveTransfer
 	Command       isSharingCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -251,6 +252,15 @@ func (x *SharingCommand) GetAbandonStages() *AbandonedStages {
 	return nil
 }
 
+func (x *SharingCommand) GetApproveTransfer() *TransferApproval {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_ApproveTransfer); ok {
+			return x.ApproveTransfer
+		}
+	}
+	return nil
+}
+
 type isSharingCommand_Command interface {
 	isSharingCommand_Command()
 }
@@ -301,6 +311,11 @@ type SharingCommand_AbandonStages struct {
 	AbandonStages *AbandonedStages `protobuf:"bytes,14,opt,name=abandon_stages,json=abandonStages,proto3,oneof"`
 }
 
+type SharingCommand_ApproveTransfer struct {
+	// user is the approving administrator.
+	ApproveTransfer *TransferApproval `protobuf:"bytes,15,opt,name=approve_transfer,json=approveTransfer,proto3,oneof"`
+}
+
 func (*SharingCommand_RegisterCollection) isSharingCommand_Command() {}
 
 func (*SharingCommand_UnpublishCollection) isSharingCommand_Command() {}
@@ -323,16 +338,20 @@ func (*SharingCommand_TransferName) isSharingCommand_Command() {}
 
 func (*SharingCommand_AbandonStages) isSharingCommand_Command() {}
 
+func (*SharingCommand_ApproveTransfer) isSharingCommand_Command() {}
+
 // SharingResult is the result of a SharingCommand. project omits its grants.
 type SharingResult struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection *Collection            `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	Project    *Project               `protobuf:"bytes,2,opt,name=project,proto3" json:"project,omitempty"`
 	// The collection is new or was unpublished, so its index is empty.
-	Created       bool   `protobuf:"varint,3,opt,name=created,proto3" json:"created,omitempty"`
-	FileCount     uint64 `protobuf:"varint,4,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Created   bool   `protobuf:"varint,3,opt,name=created,proto3" json:"created,omitempty"`
+	FileCount uint64 `protobuf:"varint,4,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	// Approvals of further sites that a transfer needs before it takes effect.
+	MissingApprovalCount uint32 `protobuf:"varint,5,opt,name=missing_approval_count,json=missingApprovalCount,proto3" json:"missing_approval_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SharingResult) Reset() {
@@ -393,6 +412,75 @@ func (x *SharingResult) GetFileCount() uint64 {
 	return 0
 }
 
+func (x *SharingResult) GetMissingApprovalCount() uint32 {
+	if x != nil {
+		return x.MissingApprovalCount
+	}
+	return 0
+}
+
+// TransferApproval is one site's consent to give a name whose owner is absent to new_owner.
+type TransferApproval struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Site     string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	NewOwner string                 `protobuf:"bytes,2,opt,name=new_owner,json=newOwner,proto3" json:"new_owner,omitempty"`
+	// Set when it is stored.
+	TimeNs        int64 `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferApproval) Reset() {
+	*x = TransferApproval{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferApproval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferApproval) ProtoMessage() {}
+
+func (x *TransferApproval) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferApproval.ProtoReflect.Descriptor instead.
+func (*TransferApproval) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TransferApproval) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *TransferApproval) GetNewOwner() string {
+	if x != nil {
+		return x.NewOwner
+	}
+	return ""
+}
+
+func (x *TransferApproval) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
 type CollectionOptions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AgentSite     string                 `protobuf:"bytes,1,opt,name=agent_site,json=agentSite,proto3" json:"agent_site,omitempty"`
@@ -406,7 +494,7 @@ type CollectionOptions struct {
 
 func (x *CollectionOptions) Reset() {
 	*x = CollectionOptions{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[2]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +506,7 @@ func (x *CollectionOptions) String() string {
 func (*CollectionOptions) ProtoMessage() {}
 
 func (x *CollectionOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[2]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +519,7 @@ func (x *CollectionOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionOptions.ProtoReflect.Descriptor instead.
 func (*CollectionOptions) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CollectionOptions) GetAgentSite() string {
@@ -479,7 +567,7 @@ type ProjectPath struct {
 
 func (x *ProjectPath) Reset() {
 	*x = ProjectPath{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[3]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +579,7 @@ func (x *ProjectPath) String() string {
 func (*ProjectPath) ProtoMessage() {}
 
 func (x *ProjectPath) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[3]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +592,7 @@ func (x *ProjectPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectPath.ProtoReflect.Descriptor instead.
 func (*ProjectPath) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProjectPath) GetCollection() string {
@@ -538,7 +626,7 @@ type ProjectStage struct {
 
 func (x *ProjectStage) Reset() {
 	*x = ProjectStage{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[4]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +638,7 @@ func (x *ProjectStage) String() string {
 func (*ProjectStage) ProtoMessage() {}
 
 func (x *ProjectStage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[4]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +651,7 @@ func (x *ProjectStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectStage.ProtoReflect.Descriptor instead.
 func (*ProjectStage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProjectStage) GetId() uint64 {
@@ -619,7 +707,7 @@ type AbandonedStages struct {
 
 func (x *AbandonedStages) Reset() {
 	*x = AbandonedStages{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[5]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +719,7 @@ func (x *AbandonedStages) String() string {
 func (*AbandonedStages) ProtoMessage() {}
 
 func (x *AbandonedStages) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[5]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +732,7 @@ func (x *AbandonedStages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonedStages.ProtoReflect.Descriptor instead.
 func (*AbandonedStages) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AbandonedStages) GetProjectId() uint64 {
@@ -670,7 +758,7 @@ type ProjectRemoval struct {
 
 func (x *ProjectRemoval) Reset() {
 	*x = ProjectRemoval{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +770,7 @@ func (x *ProjectRemoval) String() string {
 func (*ProjectRemoval) ProtoMessage() {}
 
 func (x *ProjectRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +783,7 @@ func (x *ProjectRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectRemoval.ProtoReflect.Descriptor instead.
 func (*ProjectRemoval) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProjectRemoval) GetPaths() []*ProjectPath {
@@ -716,7 +804,7 @@ type ProjectItemChange struct {
 
 func (x *ProjectItemChange) Reset() {
 	*x = ProjectItemChange{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +816,7 @@ func (x *ProjectItemChange) String() string {
 func (*ProjectItemChange) ProtoMessage() {}
 
 func (x *ProjectItemChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +829,7 @@ func (x *ProjectItemChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectItemChange.ProtoReflect.Descriptor instead.
 func (*ProjectItemChange) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProjectItemChange) GetStageId() uint64 {
@@ -781,7 +869,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +881,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +894,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Collection) GetId() uint64 {
@@ -905,7 +993,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1005,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1018,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Grant) GetUser() string {
@@ -977,7 +1065,7 @@ type Project struct {
 
 func (x *Project) Reset() {
 	*x = Project{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1077,7 @@ func (x *Project) String() string {
 func (*Project) ProtoMessage() {}
 
 func (x *Project) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1090,7 @@ func (x *Project) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Project.ProtoReflect.Descriptor instead.
 func (*Project) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Project) GetId() uint64 {
@@ -1085,7 +1173,7 @@ type ProjectItemChange_Removal struct {
 
 func (x *ProjectItemChange_Removal) Reset() {
 	*x = ProjectItemChange_Removal{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1185,7 @@ func (x *ProjectItemChange_Removal) String() string {
 func (*ProjectItemChange_Removal) ProtoMessage() {}
 
 func (x *ProjectItemChange_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1198,7 @@ func (x *ProjectItemChange_Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectItemChange_Removal.ProtoReflect.Descriptor instead.
 func (*ProjectItemChange_Removal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{7, 0}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *ProjectItemChange_Removal) GetCollectionId() uint64 {
@@ -1131,7 +1219,7 @@ var File_fedstore_v1_sharing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\x81\x06\n" +
+	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xcd\x06\n" +
 	"\x0eSharingCommand\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1147,8 +1235,9 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\rexpire_grants\x18\v \x01(\v2\x12.fedstore.v1.EmptyH\x00R\fexpireGrants\x12;\n" +
 	"\x0efreeze_project\x18\f \x01(\v2\x12.fedstore.v1.EmptyH\x00R\rfreezeProject\x12%\n" +
 	"\rtransfer_name\x18\r \x01(\tH\x00R\ftransferName\x12E\n" +
-	"\x0eabandon_stages\x18\x0e \x01(\v2\x1c.fedstore.v1.AbandonedStagesH\x00R\rabandonStagesB\t\n" +
-	"\acommand\"\xb1\x01\n" +
+	"\x0eabandon_stages\x18\x0e \x01(\v2\x1c.fedstore.v1.AbandonedStagesH\x00R\rabandonStages\x12J\n" +
+	"\x10approve_transfer\x18\x0f \x01(\v2\x1d.fedstore.v1.TransferApprovalH\x00R\x0fapproveTransferB\t\n" +
+	"\acommand\"\xe7\x01\n" +
 	"\rSharingResult\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.fedstore.v1.CollectionR\n" +
@@ -1156,7 +1245,12 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\aproject\x18\x02 \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x12\x18\n" +
 	"\acreated\x18\x03 \x01(\bR\acreated\x12\x1d\n" +
 	"\n" +
-	"file_count\x18\x04 \x01(\x04R\tfileCount\"\x99\x01\n" +
+	"file_count\x18\x04 \x01(\x04R\tfileCount\x124\n" +
+	"\x16missing_approval_count\x18\x05 \x01(\rR\x14missingApprovalCount\"\\\n" +
+	"\x10TransferApproval\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
+	"\tnew_owner\x18\x02 \x01(\tR\bnewOwner\x12\x17\n" +
+	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\"\x99\x01\n" +
 	"\x11CollectionOptions\x12\x1d\n" +
 	"\n" +
 	"agent_site\x18\x01 \x01(\tR\tagentSite\x12\x1d\n" +
@@ -1241,47 +1335,49 @@ func file_fedstore_v1_sharing_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_sharing_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_sharing_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fedstore_v1_sharing_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fedstore_v1_sharing_proto_goTypes = []any{
 	(GrantRole)(0),                    // 0: fedstore.v1.GrantRole
 	(*SharingCommand)(nil),            // 1: fedstore.v1.SharingCommand
 	(*SharingResult)(nil),             // 2: fedstore.v1.SharingResult
-	(*CollectionOptions)(nil),         // 3: fedstore.v1.CollectionOptions
-	(*ProjectPath)(nil),               // 4: fedstore.v1.ProjectPath
-	(*ProjectStage)(nil),              // 5: fedstore.v1.ProjectStage
-	(*AbandonedStages)(nil),           // 6: fedstore.v1.AbandonedStages
-	(*ProjectRemoval)(nil),            // 7: fedstore.v1.ProjectRemoval
-	(*ProjectItemChange)(nil),         // 8: fedstore.v1.ProjectItemChange
-	(*Collection)(nil),                // 9: fedstore.v1.Collection
-	(*Grant)(nil),                     // 10: fedstore.v1.Grant
-	(*Project)(nil),                   // 11: fedstore.v1.Project
-	(*ProjectItemChange_Removal)(nil), // 12: fedstore.v1.ProjectItemChange.Removal
-	(*Empty)(nil),                     // 13: fedstore.v1.Empty
-	(*Position)(nil),                  // 14: fedstore.v1.Position
+	(*TransferApproval)(nil),          // 3: fedstore.v1.TransferApproval
+	(*CollectionOptions)(nil),         // 4: fedstore.v1.CollectionOptions
+	(*ProjectPath)(nil),               // 5: fedstore.v1.ProjectPath
+	(*ProjectStage)(nil),              // 6: fedstore.v1.ProjectStage
+	(*AbandonedStages)(nil),           // 7: fedstore.v1.AbandonedStages
+	(*ProjectRemoval)(nil),            // 8: fedstore.v1.ProjectRemoval
+	(*ProjectItemChange)(nil),         // 9: fedstore.v1.ProjectItemChange
+	(*Collection)(nil),                // 10: fedstore.v1.Collection
+	(*Grant)(nil),                     // 11: fedstore.v1.Grant
+	(*Project)(nil),                   // 12: fedstore.v1.Project
+	(*ProjectItemChange_Removal)(nil), // 13: fedstore.v1.ProjectItemChange.Removal
+	(*Empty)(nil),                     // 14: fedstore.v1.Empty
+	(*Position)(nil),                  // 15: fedstore.v1.Position
 }
 var file_fedstore_v1_sharing_proto_depIdxs = []int32{
-	3,  // 0: fedstore.v1.SharingCommand.register_collection:type_name -> fedstore.v1.CollectionOptions
-	13, // 1: fedstore.v1.SharingCommand.unpublish_collection:type_name -> fedstore.v1.Empty
-	13, // 2: fedstore.v1.SharingCommand.create_project:type_name -> fedstore.v1.Empty
-	5,  // 3: fedstore.v1.SharingCommand.publish_stage:type_name -> fedstore.v1.ProjectStage
-	7,  // 4: fedstore.v1.SharingCommand.remove_items:type_name -> fedstore.v1.ProjectRemoval
-	10, // 5: fedstore.v1.SharingCommand.add_grant:type_name -> fedstore.v1.Grant
-	13, // 6: fedstore.v1.SharingCommand.expire_grants:type_name -> fedstore.v1.Empty
-	13, // 7: fedstore.v1.SharingCommand.freeze_project:type_name -> fedstore.v1.Empty
-	6,  // 8: fedstore.v1.SharingCommand.abandon_stages:type_name -> fedstore.v1.AbandonedStages
-	9,  // 9: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
-	11, // 10: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
-	14, // 11: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
-	4,  // 12: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
-	12, // 13: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
-	0,  // 14: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
-	10, // 15: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
-	14, // 16: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 0: fedstore.v1.SharingCommand.register_collection:type_name -> fedstore.v1.CollectionOptions
+	14, // 1: fedstore.v1.SharingCommand.unpublish_collection:type_name -> fedstore.v1.Empty
+	14, // 2: fedstore.v1.SharingCommand.create_project:type_name -> fedstore.v1.Empty
+	6,  // 3: fedstore.v1.SharingCommand.publish_stage:type_name -> fedstore.v1.ProjectStage
+	8,  // 4: fedstore.v1.SharingCommand.remove_items:type_name -> fedstore.v1.ProjectRemoval
+	11, // 5: fedstore.v1.SharingCommand.add_grant:type_name -> fedstore.v1.Grant
+	14, // 6: fedstore.v1.SharingCommand.expire_grants:type_name -> fedstore.v1.Empty
+	14, // 7: fedstore.v1.SharingCommand.freeze_project:type_name -> fedstore.v1.Empty
+	7,  // 8: fedstore.v1.SharingCommand.abandon_stages:type_name -> fedstore.v1.AbandonedStages
+	3,  // 9: fedstore.v1.SharingCommand.approve_transfer:type_name -> fedstore.v1.TransferApproval
+	10, // 10: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
+	12, // 11: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
+	15, // 12: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
+	5,  // 13: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
+	13, // 14: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	0,  // 15: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
+	11, // 16: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
+	15, // 17: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_sharing_proto_init() }
@@ -1302,6 +1398,7 @@ func file_fedstore_v1_sharing_proto_init() {
 		(*SharingCommand_FreezeProject)(nil),
 		(*SharingCommand_TransferName)(nil),
 		(*SharingCommand_AbandonStages)(nil),
+		(*SharingCommand_ApproveTransfer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1309,7 +1406,7 @@ func file_fedstore_v1_sharing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_sharing_proto_rawDesc), len(file_fedstore_v1_sharing_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -159,6 +159,13 @@ func TestExpiryDisablingAndTransferEndAccess(t *testing.T) {
 	}
 	s.RunAsUser(t, other, "revoke", "study", sim.GetUser(reader))
 	s.requireExit(3, reader, "cat", "study:data/kept.csv")
+
+	// Two of six sites transfer what an absent owner left.
+	s.RunAsAdmin(t, other, "user", "disable", "researcher")
+	s.RequireExit(t, 3, s.GetAdminProfile(other), "transfer", "data", sim.GetUser(reader))
+	s.requireExit(3, reader, "cat", "data:kept.csv")
+	s.RunAsAdmin(t, owner, "transfer", "data", sim.GetUser(reader))
+	s.requireContent("kept", reader, "data:kept.csv")
 }
 
 func TestAuditSurvivesRestartAndNamesUnreachableSites(t *testing.T) {

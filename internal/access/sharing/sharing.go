@@ -32,6 +32,7 @@ const (
 	tableItemChange = 'l' // project ID, version -> ProjectItemChange
 	tableName       = 'n' // name -> ID
 	tableProject    = 'p' // project ID -> Project, without grants
+	tableApproval   = 't' // collection or project ID, site -> TransferApproval
 	tableUser       = 'u' // user, 0x00, name -> empty
 	tableAbandoned  = 'x' // project ID, stage ID -> empty
 )
@@ -77,6 +78,9 @@ func (m *mutation) applyCommand() (*pb.SharingResult, error) {
 	}
 	if err := names.ValidateName(m.command.GetName()); err != nil {
 		return nil, err
+	}
+	if approval := m.command.GetApproveTransfer(); approval != nil {
+		return m.approveTransfer(approval)
 	}
 	if err := RequireEnabledUser(m.tx, m.command.User); err != nil {
 		return nil, err
@@ -131,35 +135,4 @@ func newNameInUseError(name string) error {
 func (m *mutation) appendHistory(id uint64, record *pb.AuditRecord) error {
 	record.TimeNs, record.User = m.entry.TimeNanos, m.command.User
 	return kv.SetMessage(m.tx, append(makeKey(tableHistory, id, m.entry.Index), record.TargetUser...), record)
-}
-
-func (m *mutation) transferName(newOwner string) (*pb.SharingResult, error) {
-	access, err := GetAccess(m.tx, m.command.User, m.command.Name)
-	if err != nil {
-		return nil, err
-	}
-	if err := access.RequireRole(RoleOwner); err != nil {
-		return nil, err
-	}
-	if err := RequireEnabledUser(m.tx, newOwner); err != nil {
-		return nil, err
-	}
-	if project := access.Project; project != nil {
-		if err := m.deleteGrant(project, newOwner); err != nil {
-			return nil, err
-		}
-	}
-	if err := m.tx.Delete(makeUserKey(access.User, m.command.Name)); err != nil {
-		return nil, err
-	}
-	if err := m.tx.Set(makeUserKey(newOwner, m.command.Name), nil); err != nil {
-		return nil, err
-	}
-	record := &pb.AuditRecord{Action: "transfer", TargetUser: newOwner}
-	if access.Project == nil {
-		access.Collection.Owner = newOwner
-		return m.saveCollection(access.Collection, record)
-	}
-	access.Project.Owner = newOwner
-	return m.saveRevocation(access.Project, record)
 }

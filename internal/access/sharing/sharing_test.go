@@ -27,7 +27,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, state: kv.NewMemory(), entry: kv.LogEntry{Index: 1000, TimeNanos: 1000}}
 	f.members = membershiptest.NewBuilder(t, f.state)
-	f.members.CreateFederation(2, &pb.Site{Name: "site01", Regions: []string{"valley", "north"}})
+	f.members.CreateFederation(2, &pb.Site{Name: "site01", Regions: []string{"valley", "north"}}, &pb.Site{Name: "site02"})
 	for _, name := range []string{"owner", "manager", "reader", "outsider"} {
 		f.members.AddUser("site01", name)
 		f.members.AddPublisher("site01", name+"-agent", name)
@@ -262,4 +262,22 @@ func TestRestoreRevokesEveryGrant(t *testing.T) {
 	require.Equal(t, []RevokedGrant{{"study", manager, "manager"}, {"study", reader, "reader"}}, revoked)
 	require.Equal(t, []Role{RoleOwner, RoleNone, RoleNone}, []Role{f.getRole(owner), f.getRole(manager), f.getRole(reader)})
 	f.requireCode(errcode.Conflict, owner, "study", delayed)
+}
+
+func TestAdministratorsTransferOnlyWhatAnAbsentOwnerLeft(t *testing.T) {
+	f := newFixture(t)
+	approve := func(expected errcode.Code, site, newOwner string) uint32 {
+		approval := &pb.SharingCommand_ApproveTransfer{ApproveTransfer: &pb.TransferApproval{Site: site, NewOwner: newOwner}}
+		return f.requireCode(expected, "admin@"+site, "study", &pb.SharingCommand{Command: approval}).GetMissingApprovalCount()
+	}
+	approve(errcode.Denied, "site01", reader)
+	f.members.DisableUser("site01", "owner")
+	require.EqualValues(t, 1, approve(errcode.OK, "site01", reader))
+	require.EqualValues(t, 1, approve(errcode.OK, "site01", reader))
+	require.EqualValues(t, 1, approve(errcode.OK, "site02", outsider))
+	f.entry.TimeNanos += int64(approvalLifetime)
+	require.EqualValues(t, 1, approve(errcode.OK, "site02", reader))
+	require.Equal(t, RoleReader, f.getRole(reader))
+	require.Zero(t, approve(errcode.OK, "site01", reader))
+	require.Equal(t, []Role{RoleNone, RoleOwner}, []Role{f.getRole(owner), f.getRole(reader)})
 }

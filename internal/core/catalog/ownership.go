@@ -1,0 +1,78 @@
+package catalog
+
+import (
+	"context"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/names"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+// changeName proposes command for the caller, who must have one of roles.
+func (s *server) changeName(ctx context.Context, message *pb.ChangeNameRequest, command *pb.SharingCommand, roles ...identity.Role) (*pb.SharingResult, *pb.Position, error) {
+	r, err := s.beginDirectRequest(ctx, roles...)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := names.ValidateName(message.Name); err != nil {
+		return nil, nil, err
+	}
+	command.Name = message.Name
+	if command.User, err = r.getCallerUser(ctx); err != nil {
+		return nil, nil, err
+	}
+	return s.proposeSharing(ctx, message, command)
+}
+
+func (s *server) TransferName(ctx context.Context, message *pb.ChangeNameRequest) (*pb.ChangeNameResponse, error) {
+	if err := validateAddress(message.NewOwner); err != nil {
+		return nil, err
+	}
+	if administrator, err := transport.RequirePeer(ctx, identity.RoleAdmin); err == nil {
+		return s.approveTransfer(ctx, administrator, message)
+	}
+	command := &pb.SharingCommand{Command: &pb.SharingCommand_TransferName{TransferName: message.NewOwner}}
+	_, position, err := s.changeName(ctx, message, command, identity.RoleUser)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ChangeNameResponse{Positions: []*pb.Position{position}}, nil
+}
+
+// approveTransfer fails with errcode.Denied until enough sites have approved.
+func (s *server) approveTransfer(ctx context.Context, administrator identity.Principal, message *pb.ChangeNameRequest) (*pb.ChangeNameResponse, error) {
+	if err := names.ValidateName(message.Name); err != nil {
+		return nil, err
+	}
+	approval := &pb.SharingCommand_ApproveTransfer{ApproveTransfer: &pb.TransferApproval{Site: administrator.Site, NewOwner: message.NewOwner}}
+	result, position, err := s.proposeSharing(ctx, message, &pb.SharingCommand{User: administrator.GetAddress(), Name: message.Name, Command: approval})
+	if err != nil {
+		return nil, err
+	}
+	if result.MissingApprovalCount > 0 {
+		return nil, errcode.New(errcode.Denied, "the approval of site %s is recorded; %q is transferred to %s when the administrators of %d more sites run the same command",
+			administrator.Site, message.Name, message.NewOwner, result.MissingApprovalCount)
+	}
+	return &pb.ChangeNameResponse{Positions: []*pb.Position{position}}, nil
+}
+
+func (s *server) UnpublishCollection(ctx context.Context, message *pb.ChangeNameRequest) (*pb.ChangeNameResponse, error) {
+	command := &pb.SharingCommand{Command: &pb.SharingCommand_UnpublishCollection{UnpublishCollection: &pb.Empty{}}}
+	result, position, err := s.changeName(ctx, message, command, readerRoles...)
+	if err != nil {
+		return nil, err
+	}
+	// Readers already ignore the entries of an unpublished collection; this frees their space.
+	if err := s.clearCollection(ctx, result.Collection); err != nil {
+		return nil, err
+	}
+	return &pb.ChangeNameResponse{Positions: []*pb.Position{position}}, nil
+}
+
+// clearCollection deletes the entries of the collection's earlier incarnations.
+func (s *server) clearCollection(ctx context.Context, collection *pb.Collection) error {
+	target := &pb.IndexIncarnation{CollectionId: collection.Id, Incarnation: collection.Incarnation}
+	return s.proposeIndex(ctx, collection.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_ClearCollection{ClearCollection: target}})
+}
