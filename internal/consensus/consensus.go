@@ -56,6 +56,8 @@ type Config struct {
 	SiteID uint32
 	// Directories has one directory per metadata disk. Each holds a full copy, in "raft".
 	Directories []string
+	// SpareDirectories are on the site's other disks. One holds a copy while a metadata disk is out.
+	SpareDirectories []string
 	// Machines is indexed by GroupID.
 	Machines []kv.ApplyFunc
 	// Dialer may be nil if the directory never lists another site.
@@ -82,14 +84,19 @@ func openStore(config *Config) (*storage.Store, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
 	config.SnapshotBytesPerSecond = cmp.Or(config.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
-	return storage.Open(storage.Options{
-		FS: vfs.Default, Directories: config.Directories, SiteID: config.SiteID, CacheBytes: config.CacheBytes, Logger: config.Logger,
-	})
+	return storage.Open(config.getStoreOptions())
 }
 
-// Bootstrap creates a federation in empty directories, with config.Site as the only voter of every
-// group and accessCommands applied to the access group. No node may be running on them.
-func Bootstrap(config Config, accessCommands [][]byte) (err error) {
+func (c *Config) getStoreOptions() storage.Options {
+	return storage.Options{
+		FS: vfs.Default, Directories: c.Directories, SpareDirectories: c.SpareDirectories,
+		SiteID: c.SiteID, CacheBytes: c.CacheBytes, Logger: cmp.Or(c.Logger, slog.Default()),
+	}
+}
+
+// createStore fills empty directories, one group at a time, with a history whose only voter is this
+// site. The Raft ID is saved last, so that Open recognizes an interrupted run.
+func createStore(config Config, createGroup func(store *storage.Store, group GroupID, raftID uint64) error) (err error) {
 	store, err := openStore(&config)
 	if err != nil {
 		return err
@@ -98,28 +105,36 @@ func Bootstrap(config Config, accessCommands [][]byte) (err error) {
 	if stored, err := store.LoadGroup(AccessGroup); err != nil {
 		return err
 	} else if store.RaftID != 0 || stored.Applied != nil {
-		return errcode.New(errcode.Conflict, "the directories %q already hold metadata", config.Directories)
+		return errcode.New(errcode.Conflict, "the directories %q already hold metadata; 'fedstore core reset' moves it aside", config.Directories)
 	}
-	raftID, now := store.DrawRaftID(), time.Now().UnixNano()
-	for group, machine := range config.Machines {
-		state := protocol.MakeInitialState(raftID, now)
-		err := store.UpdateState(GroupID(group), func(spaces protocol.Spaces) (*pb.RaftAppliedState, error) {
-			for i := 0; GroupID(group) == AccessGroup && i < len(accessCommands); i++ {
+	raftID, groupCount := store.DrawRaftID(), GroupID(len(config.Machines))
+	for group := range groupCount {
+		if err := createGroup(store, group, raftID); err != nil {
+			return err
+		}
+	}
+	for group := range groupCount {
+		if err := store.FlushState(group); err != nil {
+			return err
+		}
+	}
+	return store.SaveRaftID(raftID)
+}
+
+// Bootstrap creates a federation in empty directories, with config.Site as the only voter of every
+// group and accessCommands applied to the access group. No node may be running on them.
+func Bootstrap(config Config, accessCommands [][]byte) error {
+	now := time.Now().UnixNano()
+	return createStore(config, func(store *storage.Store, group GroupID, raftID uint64) error {
+		return store.UpdateState(group, func(spaces protocol.Spaces) (*pb.RaftAppliedState, error) {
+			state := protocol.MakeInitialState(raftID, now)
+			for i := 0; group == AccessGroup && i < len(accessCommands); i++ {
 				state.Index++
-				if _, err := machine(spaces.Machine, kv.LogEntry{Index: state.GetIndex(), TimeNanos: now, Command: accessCommands[i]}); err != nil {
+				if _, err := config.Machines[group](spaces.Machine, kv.LogEntry{Index: state.GetIndex(), TimeNanos: now, Command: accessCommands[i]}); err != nil {
 					return nil, fmt.Errorf("apply initial command %d: %w", i, err)
 				}
 			}
 			return state, nil
 		})
-		if err != nil {
-			return err
-		}
-	}
-	for group := range config.Machines {
-		if err := store.FlushState(GroupID(group)); err != nil {
-			return err
-		}
-	}
-	return store.SaveRaftID(raftID)
+	})
 }

@@ -85,11 +85,15 @@ func (n *Node) loadReplica() (err error) {
 		if err != nil {
 			return err
 		}
-		if options.IsNew && stored.Applied != nil {
-			return errcode.New(errcode.Invalid, "the directories %q hold an interrupted `fedstore init`; empty them and run it again", n.config.Directories)
+		if n.store.RaftID == 0 && stored.Applied != nil {
+			return errcode.New(errcode.Invalid, "the directories %q hold an interrupted 'init' or 'core restore'; run 'fedstore core reset' and repeat it", n.config.Directories)
 		}
 		options.Groups = append(options.Groups, stored)
 		n.groups = append(n.groups, newGroupState(n, id, stored.Applied))
+	}
+	if n.store.Mirror.IsStale() {
+		n.config.Logger.Warn("the metadata is older than the site's other disks record; rejoining as a learner under a new Raft ID")
+		options.IsNew = true
 	}
 	if options.IsNew {
 		if err := n.store.SaveRaftID(n.store.DrawRaftID()); err != nil {
@@ -149,6 +153,15 @@ func (n *Node) Close() error {
 	n.storeMutex.Lock()
 	defer n.storeMutex.Unlock()
 	return n.store.Close()
+}
+
+func (n *Node) isStopped() bool {
+	select {
+	case <-n.stopped:
+		return true
+	default:
+		return false
+	}
 }
 
 // submitEvent queues event for the loop.
@@ -270,13 +283,13 @@ func (n *Node) checkMirror(ctx context.Context) error {
 	ticker := time.NewTicker(mirrorCheckInterval)
 	defer ticker.Stop()
 	for {
+		if err := n.store.Mirror.Check(); err != nil {
+			return err
+		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			if err := n.store.Mirror.Check(); err != nil {
-				return err
-			}
 		}
 	}
 }

@@ -78,24 +78,27 @@ func (n *Node) sendState(ctx context.Context, stream pb.Raft_SendSnapshotClient,
 		return err
 	}
 	defer view.Close()
-	header.FormatVersion, header.State = storage.FormatVersion, view.State
-	if err := stream.Send(&pb.RaftSnapshotChunk{Header: header}); err != nil {
-		return err
-	}
-	err = view.ScanChunks(func(chunk []byte) error {
-		frame := protocol.Compress(nil, chunk)
+	return streamView(view, header, func(chunk *pb.RaftSnapshotChunk) error {
 		// The access group is small, and a new replica needs it first.
-		for remaining := len(frame); remaining > 0 && header.GetGroup() != AccessGroup; remaining -= snapshotBurstBytes {
+		for remaining := len(chunk.GetPairs()); remaining > 0 && header.GetGroup() != AccessGroup; remaining -= snapshotBurstBytes {
 			if err := n.snapshotLimiter.WaitN(ctx, min(remaining, snapshotBurstBytes)); err != nil {
 				return err
 			}
 		}
-		return stream.Send(&pb.RaftSnapshotChunk{Pairs: frame})
+		return stream.Send(chunk)
 	})
-	if err != nil {
+}
+
+// streamView calls send with header, which it completes, then the pairs of view, then the end.
+func streamView(view *storage.View, header *pb.RaftSnapshotHeader, send func(*pb.RaftSnapshotChunk) error) error {
+	header.FormatVersion, header.State = storage.FormatVersion, view.State
+	if err := send(&pb.RaftSnapshotChunk{Header: header}); err != nil {
 		return err
 	}
-	return stream.Send(&pb.RaftSnapshotChunk{IsLast: true})
+	if err := view.ScanChunks(func(pairs []byte) error { return send(&pb.RaftSnapshotChunk{Pairs: protocol.Compress(nil, pairs)}) }); err != nil {
+		return err
+	}
+	return send(&pb.RaftSnapshotChunk{IsLast: true})
 }
 
 // SendSnapshot receives a snapshot and offers it to the replica.
@@ -123,13 +126,17 @@ func (s server) SendSnapshot(stream pb.Raft_SendSnapshotServer) error {
 	defer g.isReceiving.Store(false)
 	n.storeMutex.RLock()
 	defer n.storeMutex.RUnlock()
-	select {
-	case <-n.stopped:
+	if n.isStopped() {
 		return errStopped
-	default:
 	}
 	snapshot := n.store.BeginSnapshot(g.id, header.GetState())
-	if err := n.receiveState(stream, snapshot); err != nil {
+	err = receiveState(snapshot, func() (*pb.RaftSnapshotChunk, error) {
+		if n.isStopped() {
+			return nil, errStopped
+		}
+		return stream.Recv()
+	})
+	if err != nil {
 		snapshot.Discard()
 		return err
 	}
@@ -164,10 +171,11 @@ func (n *Node) validateSnapshotHeader(siteID uint32, header *pb.RaftSnapshotHead
 	return nil
 }
 
-func (n *Node) receiveState(stream pb.Raft_SendSnapshotServer, snapshot *storage.IncomingSnapshot) error {
+// receiveState reads the chunks after the header.
+func receiveState(snapshot *storage.IncomingSnapshot, receive func() (*pb.RaftSnapshotChunk, error)) error {
 	var pairs []byte
 	for {
-		chunk, err := stream.Recv()
+		chunk, err := receive()
 		if errors.Is(err, io.EOF) {
 			return errcode.New(errcode.Invalid, "the snapshot ended before its last chunk")
 		} else if err != nil {
@@ -181,11 +189,6 @@ func (n *Node) receiveState(stream pb.Raft_SendSnapshotServer, snapshot *storage
 		}
 		if err := snapshot.AddChunk(pairs); err != nil {
 			return err
-		}
-		select {
-		case <-n.stopped:
-			return errStopped
-		default:
 		}
 	}
 }

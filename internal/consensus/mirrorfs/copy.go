@@ -58,15 +58,13 @@ func (f *FS) removeOthers(directory string, names []string) error {
 	return err
 }
 
-// copyAtOpen makes target equal to source; after a crash they differ in what was not synced. The
+// copyAtOpen makes target, of the same generation, equal to source; after a crash they differ in what was not synced. The
 // copy is staged, so that target stays usable if source fails meanwhile.
-func (f *FS) copyAtOpen(source, target string, isSameGeneration bool) error {
+func (f *FS) copyAtOpen(source, target string) error {
 	staging := f.base.PathJoin(target, stagingName)
 	err := f.base.RemoveAll(staging)
-	if err == nil && isSameGeneration {
+	if err == nil {
 		err = f.linkTables(target, staging)
-	} else if err == nil {
-		err = f.clearRoot(target)
 	}
 	if err == nil {
 		err = f.copyTree(source, staging, copyEverything)

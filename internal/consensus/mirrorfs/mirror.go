@@ -3,7 +3,7 @@
 // A write, sync or rename returns once every member has done it. A member that fails while another
 // succeeds is dropped, and the change is recorded on the remaining members before the operation
 // returns, so the directory with the newest label always has everything that was synced. Check
-// adds a dropped member again, with a full copy, while the file system is in use.
+// replaces a dropped member, on its own disk or a spare, while the file system is in use.
 package mirrorfs
 
 import (
@@ -22,15 +22,13 @@ import (
 )
 
 const (
-	labelName          = "MIRROR"
-	temporaryLabelName = "MIRROR.new"
-	stagingName        = "MIRROR.staging"
-	lockName           = "MIRROR.lock"
-	formatVersion      = 1
+	labelName     = "MIRROR"
+	stagingName   = "MIRROR.staging"
+	witnessName   = "MIRROR.witness"
+	lockName      = "MIRROR.lock"
+	formatVersion = 1
 	// stampInterval is the age from which a copy of one member is recognized as stale.
 	stampInterval = 30 * time.Second
-	// rebuildInterval separates attempts to rebuild a member, which may be a failing disk.
-	rebuildInterval = 5 * time.Second
 )
 
 // label marks a complete member.
@@ -50,22 +48,30 @@ type member struct {
 
 // FS implements vfs.FS. Names are relative to the members' roots.
 type FS struct {
-	base   vfs.FS
-	roots  []string
-	logger *slog.Logger
+	base          vfs.FS
+	roots, spares []string
+	isSpareUsable func(string) bool
+	isStale       bool
+	logger        *slog.Logger
 	// members is never empty and is replaced on a change. Reads use the first.
 	members atomic.Pointer[[]*member]
 	// changeMutex is held for reading by operations that change files, and for writing to add a member.
 	changeMutex sync.RWMutex
 	// labelMutex guards label and changes of members.
-	labelMutex  sync.Mutex
-	label       label
-	lastRebuild time.Time // used only by Check
+	labelMutex sync.Mutex
+	label      label
+
+	// Only Check uses these.
+	failedAt            map[string]time.Time // of the last failed rebuild, by root
+	degradedAt          time.Time            // since when members are missing
+	witnessedGeneration int64
 }
 
-func (f *FS) readLabel(root string) (label, error) {
+func (f *FS) readLabel(root string) (label, error) { return f.readLabelFile(root, labelName) }
+
+func (f *FS) readLabelFile(root, name string) (label, error) {
 	var result label
-	file, err := f.base.Open(f.base.PathJoin(root, labelName))
+	file, err := f.base.Open(f.base.PathJoin(root, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return label{}, err
 	} else if err == nil {
@@ -77,12 +83,14 @@ func (f *FS) readLabel(root string) (label, error) {
 	return result, nil
 }
 
-func (f *FS) writeLabel(root string) error {
-	content, err := json.Marshal(f.label)
+func (f *FS) writeLabel(root string) error { return f.writeLabelFile(root, labelName, f.label) }
+
+func (f *FS) writeLabelFile(root, name string, value label) error {
+	content, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	temporaryPath := f.base.PathJoin(root, temporaryLabelName)
+	temporaryPath := f.base.PathJoin(root, name+".new")
 	file, err := f.base.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -91,7 +99,7 @@ func (f *FS) writeLabel(root string) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return errors.Join(f.base.Rename(temporaryPath, f.base.PathJoin(root, labelName)), f.syncDirectory(root))
+	return errors.Join(f.base.Rename(temporaryPath, f.base.PathJoin(root, name)), f.syncDirectory(root))
 }
 
 // setMembers labels members with a new generation and installs those that took the label. It
@@ -157,29 +165,6 @@ func (f *FS) CheckMembers() error {
 		}
 	}
 	return nil
-}
-
-// Check calls CheckMembers and rebuilds missing members. Calls must not overlap.
-func (f *FS) Check() error {
-	if err := f.CheckMembers(); err != nil {
-		return err
-	}
-	for _, root := range f.roots {
-		isMember := slices.ContainsFunc(f.getMembers(), func(m *member) bool { return m.root == root })
-		if isMember || time.Since(f.lastRebuild) < rebuildInterval {
-			continue
-		}
-		if _, err := f.base.Stat(f.base.PathDir(root)); err != nil {
-			continue
-		}
-		if err := f.rebuildMember(root); err != nil {
-			f.lastRebuild = time.Now()
-			f.logger.Warn("a metadata disk could not be rebuilt", "directory", root, "error", err)
-		} else {
-			f.logger.Info("rebuilt the metadata mirror", "directory", root)
-		}
-	}
-	return f.renewStamp(stampInterval)
 }
 
 func (f *FS) checkMember(m *member) error {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -17,8 +18,12 @@ func makeRoots(t *testing.T) []string {
 	return []string{filepath.Join(t.TempDir(), "raft"), filepath.Join(t.TempDir(), "raft")}
 }
 
-func openMirror(t *testing.T, roots []string) *mirrorfs.FS {
-	mirror, err := mirrorfs.Open(vfs.Default, roots, slog.New(slog.DiscardHandler))
+func makeOptions(roots, spares []string) mirrorfs.Options {
+	return mirrorfs.Options{Base: vfs.Default, Roots: roots, Spares: spares, IsSpareUsable: func(string) bool { return true }, Logger: slog.New(slog.DiscardHandler)}
+}
+
+func openMirror(t *testing.T, roots []string, spares ...string) *mirrorfs.FS {
+	mirror, err := mirrorfs.Open(makeOptions(roots, spares))
 	require.NoError(t, err)
 	return mirror
 }
@@ -86,6 +91,42 @@ func TestRestoredCopyOfOneDiskIsRecognizedAsStale(t *testing.T) {
 	requireCopies(t, roots, "1.log", "old new")
 }
 
+func TestSpareStandsInUntilTheDiskReturns(t *testing.T) {
+	t.Parallel()
+	roots, spares := makeRoots(t), makeRoots(t)
+	mirror := openMirror(t, roots, spares...)
+	log := writeFile(t, mirror, "1.log", "before")
+	require.NoError(t, os.RemoveAll(filepath.Dir(roots[0])))
+	require.Eventually(t, func() bool { return mirror.Check() == nil && mirror.GetMemberCount() == 2 }, time.Minute, 100*time.Millisecond)
+	appendContent(t, log, " on the spare")
+	require.NoError(t, mirror.Close())
+
+	require.NoError(t, os.RemoveAll(roots[1]))
+	require.NoError(t, os.Mkdir(filepath.Dir(roots[0]), 0o700))
+	mirror = openMirror(t, roots, spares...)
+	require.False(t, mirror.IsStale())
+	require.NoError(t, mirror.Check())
+	require.Equal(t, 2, mirror.GetMemberCount())
+	requireCopies(t, roots, "1.log", "before on the spare")
+	require.NoFileExists(t, filepath.Join(spares[0], "1.log"))
+	require.NoError(t, mirror.Close())
+}
+
+func TestSparesRevealADroppedMemberThatReturnsAlone(t *testing.T) {
+	roots, spares := makeRoots(t), makeRoots(t)
+	mirror := openMirror(t, roots, spares...)
+	disk := filepath.Dir(roots[0])
+	require.NoError(t, os.Rename(disk, disk+".unplugged"))
+	require.NoError(t, mirror.Check())
+	require.NoError(t, mirror.Close())
+
+	require.NoError(t, os.Rename(disk+".unplugged", disk))
+	require.NoError(t, os.RemoveAll(roots[1]))
+	mirror = openMirror(t, roots, spares...)
+	require.True(t, mirror.IsStale())
+	require.NoError(t, mirror.Close())
+}
+
 func TestErrorOnEveryDiskDropsNone(t *testing.T) {
 	mirror := openMirror(t, makeRoots(t))
 	_, err := mirror.Open("absent")
@@ -110,7 +151,7 @@ func TestUnreadableOrNewerLabelIsRefused(t *testing.T) {
 		roots := makeRoots(t)
 		require.NoError(t, os.Mkdir(roots[1], 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(roots[1], "MIRROR"), []byte(content), 0o600))
-		_, err := mirrorfs.Open(vfs.Default, roots, slog.New(slog.DiscardHandler))
+		_, err := mirrorfs.Open(makeOptions(roots, nil))
 		require.ErrorContains(t, err, expected)
 	}
 }

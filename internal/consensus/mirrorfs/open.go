@@ -19,13 +19,28 @@ type candidate struct {
 	label label
 }
 
-// Open makes every usable root a copy of the one with the newest label. A root is usable if its
-// parent directory exists. If none has a label, the file system starts empty.
-func Open(base vfs.FS, roots []string, logger *slog.Logger) (*FS, error) {
-	f := &FS{base: base, roots: roots, logger: logger}
+// Options describes the directories of a mirror, one per disk.
+type Options struct {
+	Base vfs.FS
+	// Roots are the regular members. One is usable if its parent directory exists.
+	Roots []string
+	// Spares stand in for unusable roots, and record every change of members.
+	Spares []string
+	// IsSpareUsable reports whether the disk of a spare is mounted.
+	IsSpareUsable func(spare string) bool
+	Logger        *slog.Logger
+}
+
+// Open starts from the directory with the newest label, together with those that were members with
+// it; Check adds the others. If none has a label, the file system starts empty.
+func Open(options Options) (*FS, error) {
+	f := &FS{base: options.Base, roots: options.Roots, spares: options.Spares, isSpareUsable: options.IsSpareUsable, logger: options.Logger}
+	f.label.Stamp = f.readWitnesses()
+	witnessedGeneration := f.label.Stamp
 	candidates, err := f.lockCandidates()
 	for remaining := candidates; err == nil; remaining = remaining[1:] {
 		if err = f.adoptSource(remaining[0], remaining[1:]); err == nil {
+			f.isStale = remaining[0].label.Stamp != 0 && remaining[0].label.Generation < witnessedGeneration
 			return f, nil
 		}
 		// A stale mirror is still a better start than none: the restart rule covers old disks.
@@ -43,9 +58,9 @@ func Open(base vfs.FS, roots []string, logger *slog.Logger) (*FS, error) {
 // lockCandidates returns the usable roots, the newest first. They are locked also after an error.
 func (f *FS) lockCandidates() (candidates []candidate, err error) {
 	var failures error
-	for _, root := range f.roots {
+	for _, root := range slices.Concat(f.roots, slices.DeleteFunc(slices.Clone(f.spares), f.lacksLabel)) {
 		m, err := f.lockMember(root)
-		if errors.Is(err, errLocked) {
+		if errors.Is(err, ErrLocked) {
 			return candidates, err
 		} else if err != nil {
 			f.logger.Warn("a metadata disk is unusable", "directory", root, "error", err)
@@ -78,7 +93,11 @@ func (f *FS) adoptSource(source candidate, targets []candidate) error {
 	}
 	members := []*member{source.member}
 	for _, target := range targets {
-		err := f.copyAtOpen(source.root, target.root, target.label.Generation == source.label.Generation)
+		if target.label.Generation != source.label.Generation {
+			defer target.lock.Close()
+			continue
+		}
+		err := f.copyAtOpen(source.root, target.root)
 		if errors.Is(err, errSource) {
 			return err
 		} else if err != nil {
@@ -90,8 +109,10 @@ func (f *FS) adoptSource(source candidate, targets []candidate) error {
 	return f.setMembers(members)
 }
 
+// ErrLocked reports that the mirror is already open.
+var ErrLocked = errors.New("another core is using it")
+
 var (
-	errLocked          = errors.New("another core is using it")
 	errSource          = errors.New("read the source of the mirror")
 	errUnreadableLabel = errors.New("unreadable label")
 )
@@ -105,7 +126,7 @@ func (f *FS) lockMember(root string) (*member, error) {
 	}
 	lock, err := f.base.Lock(f.base.PathJoin(root, lockName))
 	if _, isPathError := errors.AsType[*fs.PathError](err); err != nil && !isPathError {
-		return nil, fmt.Errorf("lock %q: %w: %w", root, errLocked, err)
+		return nil, fmt.Errorf("lock %q: %w: %w", root, ErrLocked, err)
 	}
 	return &member{root: root, lock: &onceCloser{closer: lock}}, err
 }

@@ -66,7 +66,7 @@ func (r *Replica) getIdleTickCount() uint64 {
 	}
 	for _, g := range r.groups {
 		isOwnVoter := isVoter(g.getVoterSet(), r.options.RaftID)
-		if isOwnVoter && (g.leaderID == raft.None || g.election.silentTicks+heartbeatTicks >= leaderTimeoutTicks) {
+		if len(g.proposals.unappended) > 0 || isOwnVoter && (g.leaderID == raft.None || g.election.silentTicks+heartbeatTicks >= leaderTimeoutTicks) {
 			return 0
 		}
 		if isOwnVoter || g.recovery.isActive || len(g.proposals.pending) > 0 || g.reads.isAwaited() || g.reads.confirmedAt == 0 {

@@ -21,6 +21,8 @@ const (
 	maxRetransmitBackoff = 4
 	// leaderlessTimeoutTicks is how long a proposal waits for a group to have a leader.
 	leaderlessTimeoutTicks = 120
+	// minIndexAppendBytes is the size from which index commands do not wait for an earlier append.
+	minIndexAppendBytes = 64 << 10
 	// maxSmallResultBytes is the largest result that may travel on the control lane.
 	maxSmallResultBytes = 4 << 10
 )
@@ -46,7 +48,10 @@ type proposals struct {
 	stalledTicks         int
 	backoffCount         int
 	// unappended holds the commands that this replica, as leader, has yet to append.
-	unappended []*raftpb.Entry
+	unappended      []*raftpb.Entry
+	unappendedBytes int
+	// appendTick is the tick count at the last append.
+	appendTick uint64
 }
 
 type pendingProposal struct {
@@ -113,6 +118,7 @@ func (g *group) retransmitProposals() {
 
 func (g *group) tickProposals() {
 	state := &g.proposals
+	g.isDirty = g.isDirty || len(state.unappended) > 0
 	if g.leaderID == raft.None {
 		expiredCount := 0
 		for i, proposal := range state.pending {
@@ -172,15 +178,24 @@ func (g *group) receiveCommand(command *pb.RaftCommand) {
 		panic(err) // the message has no field that can be invalid
 	}
 	g.proposals.unappended, g.isDirty = append(g.proposals.unappended, &raftpb.Entry{Data: data}), true
+	g.proposals.unappendedBytes += len(data)
 }
 
-// appendCommands appends the queued commands as one batch. They wait during a leader transfer.
+// appendCommands appends the queued commands as one batch. They wait during a leader transfer. A
+// few index commands also wait, for at most a tick, until the previous append commits: every append
+// costs each voter a wake-up, an fsync and an acknowledgement.
 func (g *group) appendCommands() {
-	entries := g.proposals.unappended
-	if len(entries) == 0 || g.isLeader() && g.raft.BasicStatus().LeadTransferee != raft.None {
+	state := &g.proposals
+	if len(state.unappended) == 0 {
 		return
 	}
-	g.proposals.unappended = nil
+	status := g.raft.BasicStatus()
+	isBatching := GetLane(g.id) == IndexLane && status.GetCommit() < g.log.lastIndex && state.appendTick == g.replica.tickCount && state.unappendedBytes < minIndexAppendBytes
+	if g.isLeader() && (isBatching || status.LeadTransferee != raft.None) {
+		return
+	}
+	entries := state.unappended
+	state.unappended, state.unappendedBytes, state.appendTick = nil, 0, g.replica.tickCount
 	g.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.replica.options.RaftID, Entries: entries})
 }
 

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,6 +24,7 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/statedir"
 )
 
 // FormatVersion is the version of the keys, values and snapshots of this package.
@@ -34,6 +36,7 @@ const MaxGroupCount = 1<<16 - 1
 const (
 	// subdirectory is the store's part of each metadata directory.
 	subdirectory      = "raft"
+	logDirectory      = "log"
 	incomingDirectory = "incoming"
 	logMemtableBytes  = 8 << 20
 )
@@ -65,11 +68,11 @@ func makePrefix(group uint32, kind byte) []byte { return []byte{byte(group >> 8)
 // Options configures a Store.
 type Options struct {
 	// FS is vfs.Default outside tests.
-	FS          vfs.FS
-	Directories []string
-	SiteID      uint32
-	CacheBytes  int64
-	Logger      *slog.Logger
+	FS                            vfs.FS
+	Directories, SpareDirectories []string
+	SiteID                        uint32
+	CacheBytes                    int64
+	Logger                        *slog.Logger
 }
 
 // Store is safe for concurrent use, except that the writes to one group's state, and those to the
@@ -87,19 +90,50 @@ type Store struct {
 	incomingCount atomic.Uint64
 }
 
+func addSubdirectory(directories []string) (roots []string) {
+	for _, directory := range directories {
+		roots = append(roots, filepath.Join(directory, subdirectory))
+	}
+	return roots
+}
+
+func openMirror(options Options) (*mirrorfs.FS, error) {
+	return mirrorfs.Open(mirrorfs.Options{
+		Base: options.FS, Roots: addSubdirectory(options.Directories), Spares: addSubdirectory(options.SpareDirectories), Logger: options.Logger,
+		IsSpareUsable: func(spare string) bool { return statedir.IsUsableSpare(filepath.Dir(spare)) },
+	})
+}
+
+// MoveAside renames the store's directories by adding suffix, and returns the new names of those
+// that held a copy. It fails if the store is open.
+func MoveAside(options Options, suffix string) (moved []string, err error) {
+	// A store that cannot be opened for any other reason is to be moved all the more.
+	if mirror, err := openMirror(options); errors.Is(err, mirrorfs.ErrLocked) {
+		return nil, err
+	} else if err == nil {
+		_ = mirror.Close()
+	}
+	for _, root := range addSubdirectory(slices.Concat(options.Directories, options.SpareDirectories)) {
+		if _, statErr := options.FS.Stat(filepath.Join(root, logDirectory)); statErr != nil {
+			err = errors.Join(err, options.FS.RemoveAll(root))
+		} else if renameErr := options.FS.Rename(root, root+suffix); renameErr != nil {
+			err = errors.Join(err, renameErr)
+		} else {
+			moved = append(moved, root+suffix)
+		}
+	}
+	return moved, err
+}
+
 // Open opens the store, or creates it if the directories hold none.
 func Open(options Options) (*Store, error) {
-	roots := make([]string, len(options.Directories))
-	for i, directory := range options.Directories {
-		roots[i] = filepath.Join(directory, subdirectory)
-	}
-	mirror, err := mirrorfs.Open(options.FS, roots, options.Logger)
+	mirror, err := openMirror(options)
 	if err != nil {
 		return nil, err
 	}
 	s := &Store{Mirror: mirror, options: options}
 	if err := s.openDatabases(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open the metadata in %q: %w", roots, err), s.Close())
+		return nil, errors.Join(fmt.Errorf("open the metadata in %q: %w", options.Directories, err), s.Close())
 	}
 	return s, nil
 }
@@ -109,7 +143,7 @@ func (s *Store) openDatabases() (err error) {
 	defer cache.Unref()
 	logOptions := s.makeDatabaseOptions(cache, logMemtableBytes, 1)
 	logOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	if s.log, err = pebble.Open("log", logOptions); err != nil {
+	if s.log, err = pebble.Open(logDirectory, logOptions); err != nil {
 		return err
 	}
 	if err := s.loadIdentity(); err != nil {

@@ -131,6 +131,7 @@ func TestDiskFailureAtAnyOperationLosesNothing(t *testing.T) {
 		require.NoError(t, err, "operation %d", failingOperation)
 		requireEntries(t, restarted, 16)
 		require.Equal(t, []string{"a=value of a"}, readPairs(t, restarted.GetReader(2), nil, nil))
+		require.NoError(t, restarted.Mirror.Check())
 		require.Equal(t, 2, restarted.Mirror.GetMemberCount())
 		require.NoError(t, restarted.Close())
 	}

@@ -1,0 +1,105 @@
+package consensus
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
+	"github.com/fedstore/fedstore/internal/consensus/storage"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/kv"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// BackUp calls send with a snapshot of each group, in order. It opens them all first, in that order,
+// so that the shards hold whatever the access group refers to and this node has applied.
+func (n *Node) BackUp(send func(*pb.RaftSnapshotChunk) error) error {
+	n.storeMutex.RLock()
+	defer n.storeMutex.RUnlock()
+	var views []*storage.View
+	for _, g := range n.groups {
+		if n.isStopped() {
+			return errStopped
+		}
+		view, err := n.store.OpenView(g.id)
+		if err != nil {
+			return err
+		}
+		defer view.Close()
+		if views = append(views, view); view.State == nil {
+			return errcode.New(errcode.Unavailable, "site %q has not received metadata group %d yet", n.config.Site, g.id)
+		}
+	}
+	for group, view := range views {
+		if err := streamView(view, &pb.RaftSnapshotHeader{Group: GroupID(group)}, send); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// HashState returns the SHA-256 of the whole local state of group, and its index. Replicas at the
+// same index must have the same digest.
+func (n *Node) HashState(ctx context.Context, group GroupID) (digest []byte, index uint64, err error) {
+	n.storeMutex.RLock()
+	defer n.storeMutex.RUnlock()
+	if n.isStopped() {
+		return nil, 0, errStopped
+	}
+	view, err := n.store.OpenView(group)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer view.Close()
+	hash := sha256.New()
+	err = view.ScanChunks(func(pairs []byte) error {
+		hash.Write(pairs)
+		return ctx.Err()
+	})
+	return hash.Sum(nil), view.State.GetIndex(), err
+}
+
+// RestoreFunc adapts the state of group, backed up at backupIndex, to the history that starts with entry.
+type RestoreFunc func(group GroupID, tx kv.Writer, entry kv.LogEntry, backupIndex uint64) error
+
+// Restore fills empty directories from the chunks of BackUp, and starts a new history with this site
+// as its only voter. Its indexes lie above those of every earlier history. Replicas of other
+// histories ignore it until they are reset; empty ones join it.
+func Restore(config Config, receive func() (*pb.RaftSnapshotChunk, error), adapt RestoreFunc) error {
+	now := time.Now()
+	return createStore(config, func(store *storage.Store, group GroupID, raftID uint64) error {
+		first, err := receive()
+		if err != nil {
+			return err
+		}
+		header := first.GetHeader()
+		if header.GetFormatVersion() != storage.FormatVersion || header.GetGroup() != group || header.GetState() == nil {
+			return errcode.New(errcode.Invalid, "the backup has group %d in format %d, expected group %d in format %d",
+				header.GetGroup(), header.GetFormatVersion(), group, storage.FormatVersion)
+		}
+		snapshot := store.BeginSnapshot(group, protocol.MakeRestoredState(header.GetState(), raftID, now))
+		defer snapshot.Discard()
+		if err := receiveState(snapshot, receive); err != nil {
+			return fmt.Errorf("read group %d: %w", group, err)
+		}
+		if err := snapshot.Install(); err != nil {
+			return err
+		}
+		return store.UpdateState(group, func(spaces protocol.Spaces) (*pb.RaftAppliedState, error) {
+			entry := kv.LogEntry{Index: snapshot.State.GetIndex(), TimeNanos: snapshot.State.GetTimeNs()}
+			// A remembered result could claim a change that adapt has undone.
+			if err := spaces.Requests.DeleteRange(nil, nil); err != nil {
+				return nil, err
+			}
+			return snapshot.State, adapt(group, spaces.Machine, entry, header.GetState().GetIndex())
+		})
+	})
+}
+
+// Reset moves the replica in config's directories aside, and returns where its copies now are. The
+// core must be stopped. It then starts empty.
+func Reset(config Config) ([]string, error) {
+	return storage.MoveAside(config.getStoreOptions(), time.Now().UTC().Format(".reset-20060102T150405.000Z"))
+}

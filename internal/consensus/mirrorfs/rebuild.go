@@ -1,0 +1,135 @@
+package mirrorfs
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	// rebuildRetryInterval separates attempts to rebuild on a disk that failed the last one.
+	rebuildRetryInterval = 30 * time.Second
+	// spareDelay is how long a root may be unusable before a spare stands in.
+	spareDelay = 4 * time.Second
+)
+
+// IsStale reports whether a spare knew of a later set of members than Open found. The files may
+// then lack writes that were synced.
+func (f *FS) IsStale() bool { return f.isStale }
+
+// GetTargetCount returns the number of members that Check aims for.
+func (f *FS) GetTargetCount() int { return max(len(f.roots), min(len(f.roots)+len(f.spares), 2)) }
+
+func (f *FS) lacksLabel(root string) bool {
+	_, err := f.base.Stat(f.base.PathJoin(root, labelName))
+	return err != nil
+}
+
+func (f *FS) isMember(root string) bool {
+	return slices.ContainsFunc(f.getMembers(), func(m *member) bool { return m.root == root })
+}
+
+// Check calls CheckMembers, rebuilds what is missing and records changes on the spares. Calls must
+// not overlap.
+func (f *FS) Check() error {
+	if err := f.CheckMembers(); err != nil {
+		return err
+	}
+	for _, root := range f.roots {
+		if _, err := f.base.Stat(f.base.PathDir(root)); !f.isMember(root) && err == nil {
+			f.tryRebuild(root)
+		}
+	}
+	if f.GetMemberCount() >= f.GetTargetCount() {
+		f.degradedAt = time.Time{}
+	} else if f.degradedAt.IsZero() {
+		f.degradedAt = time.Now()
+	}
+	for _, spare := range f.spares {
+		if f.GetMemberCount() < f.GetTargetCount() && time.Since(f.degradedAt) >= spareDelay && !f.isMember(spare) && f.createSpare(spare) == nil {
+			f.tryRebuild(spare)
+		}
+	}
+	if err := errors.Join(f.retireSpare(), f.renewStamp(stampInterval)); err != nil {
+		return err
+	}
+	f.writeWitnesses()
+	return nil
+}
+
+func (f *FS) tryRebuild(root string) {
+	if time.Since(f.failedAt[root]) < rebuildRetryInterval {
+		return
+	}
+	err := f.rebuildMember(root)
+	if err == nil {
+		f.logger.Info("rebuilt the metadata mirror", "directory", root)
+		return
+	}
+	f.logger.Warn("the metadata mirror could not be rebuilt", "directory", root, "error", err)
+	if f.failedAt == nil {
+		f.failedAt = map[string]time.Time{}
+	}
+	f.failedAt[root] = time.Now()
+	_ = f.clearRoot(root) // returns the space of a partial copy, if the disk allows
+}
+
+func (f *FS) createSpare(spare string) error {
+	if !f.isSpareUsable(spare) {
+		return errors.New("the disk is not mounted")
+	}
+	parent := f.base.PathDir(spare)
+	return errors.Join(f.base.MkdirAll(spare, 0o700), f.syncDirectory(parent), f.syncDirectory(f.base.PathDir(parent)))
+}
+
+// retireSpare removes a spare from the mirror once a root has taken its place again.
+func (f *FS) retireSpare() error {
+	if f.GetMemberCount() <= f.GetTargetCount() {
+		return nil
+	}
+	f.changeMutex.Lock()
+	defer f.changeMutex.Unlock()
+	f.labelMutex.Lock()
+	defer f.labelMutex.Unlock()
+	members := f.getMembers()
+	i := slices.IndexFunc(members, func(m *member) bool { return slices.Contains(f.spares, m.root) })
+	if i < 0 || len(members) <= f.GetTargetCount() {
+		return nil
+	}
+	if err := f.setMembers(slices.Delete(slices.Clone(members), i, i+1)); err != nil {
+		return err
+	}
+	return members[i].lock.Close()
+}
+
+// readWitnesses returns the latest generation that a spare has recorded.
+func (f *FS) readWitnesses() (generation int64) {
+	for _, spare := range f.spares {
+		witness, _ := f.readLabelFile(spare, witnessName) // a spare may be absent or new
+		generation = max(generation, witness.Generation)
+	}
+	return generation
+}
+
+// writeWitnesses records the generation on every usable spare, and empties those that are not members.
+func (f *FS) writeWitnesses() {
+	f.labelMutex.Lock()
+	current := f.label
+	f.labelMutex.Unlock()
+	if current.Generation == f.witnessedGeneration {
+		return
+	}
+	for _, spare := range f.spares {
+		err := f.createSpare(spare)
+		if err == nil && !f.isMember(spare) && !f.lacksLabel(spare) {
+			err = f.clearRoot(spare)
+		}
+		if err == nil {
+			err = f.writeLabelFile(spare, witnessName, current)
+		}
+		if err != nil {
+			f.logger.Debug("a spare disk did not record the mirror", "directory", spare, "error", err)
+		}
+	}
+	f.witnessedGeneration = current.Generation
+}
