@@ -5,6 +5,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/cli/operator"
+	"github.com/fedstore/fedstore/internal/cli/recovery"
 	"github.com/fedstore/fedstore/internal/cli/researcher"
 	"github.com/fedstore/fedstore/internal/cli/setup"
 	"github.com/fedstore/fedstore/internal/cli/simulator"
@@ -14,6 +15,7 @@ import (
 var commandSets = []func(*cobra.Command, *command.Environment){
 	researcher.AddCommands,
 	operator.AddCommands,
+	recovery.AddCommands,
 	setup.AddCommands,
 	simulator.AddCommands,
 }

@@ -19,6 +19,8 @@ type GroupStatus struct {
 	Leader string
 	// Voters has the incoming voters during a change. Learners then includes the outgoing ones.
 	Voters, Learners []string
+	// IsVoting states that this node, under its current Raft ID, is a voter, and that IsChanging is false.
+	IsVoting bool
 	// IsChanging states that a change of voters is in progress, which needs both majorities.
 	IsChanging bool
 	// IsRecovering states that this node has restarted and may not vote yet.
@@ -101,6 +103,7 @@ func (n *Node) GetStatus(group GroupID) GroupStatus {
 		IsChanging: len(membership.GetVoterSet().GetOutgoingVoters()) > 0, IsRecovering: status.IsRecovering,
 		Term: status.Term, CommitIndex: max(status.CommitIndex, appliedIndex), AppliedIndex: appliedIndex,
 	}
+	result.IsVoting = !result.IsChanging && slices.Contains(membership.GetVoterSet().GetVoters(), n.store.RaftID)
 	if status.LeaderID != 0 {
 		result.Leader = n.getSiteName(protocol.GetSiteID(status.LeaderID))
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/access"
 	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/core/administration"
 	"github.com/fedstore/fedstore/internal/core/catalog"
 	"github.com/fedstore/fedstore/internal/core/federation"
 	"github.com/fedstore/fedstore/internal/core/keyservice"
@@ -42,14 +43,14 @@ func New(runtime *node.Runtime) (node.Service, error) {
 		return nil, err
 	}
 	config := NewReplicaConfig(site, runtime.Trust.GetDirectory().GetIndexShardCount(), runtime.Config.StateDirectories, runtime.Logger)
-	config.Dialer = runtime.Dialer
+	config.Dialer, config.SpareDirectories = runtime.Dialer, runtime.Config.SpareDirectories
 	replica, err := consensus.Open(config)
 	if err != nil {
 		return nil, err
 	}
 	replica.Register(runtime.Server)
 	services := []node.Service{replica.Run}
-	for _, newService := range []func(*node.Runtime, *consensus.Node) (node.Service, error){federation.New, catalog.New, storage.New, keyservice.New} {
+	for _, newService := range []func(*node.Runtime, *consensus.Node) (node.Service, error){federation.New, catalog.New, storage.New, keyservice.New, administration.New} {
 		service, err := newService(runtime, replica)
 		if err != nil {
 			return nil, errors.Join(err, replica.Close())

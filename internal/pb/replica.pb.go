@@ -33,7 +33,9 @@ type ReplicaGroupStatus struct {
 	// The core has restarted and may not vote yet.
 	IsRecovering bool `protobuf:"varint,8,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// SHA-256 of the state at applied_index, if requested.
-	Digest        []byte `protobuf:"bytes,9,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,9,opt,name=digest,proto3" json:"digest,omitempty"`
+	// This core, under its current Raft ID, is a voter and no change of voters is in progress.
+	IsVoting      bool `protobuf:"varint,10,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +131,13 @@ func (x *ReplicaGroupStatus) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *ReplicaGroupStatus) GetIsVoting() bool {
+	if x != nil {
+		return x.IsVoting
+	}
+	return false
 }
 
 type ReplicaStatus struct {
@@ -354,7 +363,7 @@ var File_fedstore_v1_replica_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/replica.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\"\x96\x02\n" +
+	"\x19fedstore/v1/replica.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\"\xb3\x02\n" +
 	"\x12ReplicaGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
@@ -364,7 +373,9 @@ const file_fedstore_v1_replica_proto_rawDesc = "" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fstaleness_ns\x18\a \x01(\x03R\vstalenessNs\x12#\n" +
 	"\ris_recovering\x18\b \x01(\bR\fisRecovering\x12\x16\n" +
-	"\x06digest\x18\t \x01(\fR\x06digest\"k\n" +
+	"\x06digest\x18\t \x01(\fR\x06digest\x12\x1b\n" +
+	"\tis_voting\x18\n" +
+	" \x01(\bR\bisVoting\"k\n" +
 	"\rReplicaStatus\x127\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1f.fedstore.v1.ReplicaGroupStatusR\x06groups\x12!\n" +
 	"\fmirror_count\x18\x02 \x01(\rR\vmirrorCount\"?\n" +

@@ -165,7 +165,6 @@ func (j *Job) forEachFile(visit func(owner, path string) error) error {
 	return nil
 }
 
-
 func (j *Job) saveData(ctx context.Context) error {
 	for i, site := range j.survivors {
 		if err := j.runAsAdmin(ctx, site, &struct{}{}, "site", "set", site, "--repair-mbit", fmt.Sprint(j.RepairMbit)); err != nil {
