@@ -21,7 +21,7 @@ const rescanSampleCount = 10_000
 // Case is one measurement on a prepared Load. The case failover needs a simulation.
 type Case struct {
 	Name string
-	// Duration is that of the cases load, failover and each half of peak.
+	// Duration is that of the cases load, failover and each half of peak, and of the probes after a rescan.
 	Duration time.Duration
 	// LargeFileCount is the size of the rescan or of the project.
 	LargeFileCount int
@@ -123,6 +123,8 @@ func (l *Load) rescanFiles(ctx context.Context, c Case, result *Result) error {
 	start := time.Now()
 	err = large.publishAllFiles(ctx)
 	elapsed := time.Since(start).Seconds()
+	// A replica behind a thin link is still catching up.
+	sleepUntilDone(ctx, c.Duration)
 	result.AddResult(stopProbes())
 	if err != nil {
 		return err

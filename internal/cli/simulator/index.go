@@ -29,8 +29,9 @@ stay in the federation, so use one that exists for testing.
 Cases:
   load       the open-loop load alone, for --duration
   failover   the same, while the site with the most leaders is destroyed (needs --dir)
-  rescan     one publisher sends --large-file-count files under the load; times how soon other
-             changes, grants and revocations are visible at each site, and with --dir a restart
+  rescan     one publisher sends --large-file-count files under the load; until --duration after
+             that, times how soon other changes, grants and revocations are visible at each site;
+             with --dir, also measures disk use and a restart
   project    builds, grants, lists and revokes a project of --large-file-count files under the load
   reconnect  all agents reconnect at once under the load
   peak       closed loops of lookups and then of batches, each for --duration`
