@@ -28,15 +28,15 @@ type record struct {
 	key atomic.Pointer[pack.Key]
 }
 
-// segment is one requested range of a stripe: the ciphertext of a block.
+// segment is one requested range of a stripe: the ciphertext of a block, a capsule, or both.
+// Capsules are read before it is known whether the pack seed is refused, which saves two round trips
+// if it is.
 type segment struct {
 	*record
 	blockIndex uint64
+	// hasCapsule is set if the range starts with the record's capsule.
+	hasCapsule, hasBlock bool
 }
-
-// hasCapsule reports whether the range starts with the record's capsule. The first block is always
-// read with it, which saves a round trip if the pack seed is refused.
-func (s segment) hasCapsule() bool { return s.blockIndex == s.extent.GetFirstBlock() }
 
 // stripeTask restores the records of one stripe.
 type stripeTask struct {
@@ -73,6 +73,10 @@ func (j *job) readStripes() {
 func compareRecords(a, b *record) int { return cmp.Compare(a.extent.GetOffset(), b.extent.GetOffset()) }
 
 func (r *record) getEndBlock() uint64 { return r.extent.GetFirstBlock() + r.extent.GetBlockCount() }
+
+func (r *record) getCapsuleRange() stripereader.Range {
+	return stripereader.Range{Offset: r.extent.GetOffset(), Size: pack.CapsuleSize}
+}
 
 func (r *record) isIncomplete() bool {
 	_, blockCount := r.file.findMissingRun(r.extent.GetFirstBlock(), r.getEndBlock())
@@ -115,16 +119,20 @@ func (t *stripeTask) restore() error {
 	slices.SortFunc(t.records, compareRecords)
 	var segments []segment
 	var ranges []stripereader.Range
+	hasSeed := t.seeds.get(t.stripeID) != nil
 	for _, next := range t.records {
 		for nextBlock := next.extent.GetFirstBlock(); next.file.canUse(&next.file.durableErr); {
 			firstBlock, blockCount := next.file.findMissingRun(nextBlock, next.getEndBlock())
 			if blockCount == 0 {
 				break
 			}
+			if nextBlock == next.extent.GetFirstBlock() && firstBlock > nextBlock && !hasSeed {
+				segments, ranges = append(segments, segment{record: next, hasCapsule: true}), append(ranges, next.getCapsuleRange())
+			}
 			for nextBlock = firstBlock; nextBlock < firstBlock+blockCount; nextBlock++ {
-				current := segment{record: next, blockIndex: nextBlock}
+				current := segment{record: next, blockIndex: nextBlock, hasCapsule: nextBlock == next.extent.GetFirstBlock(), hasBlock: true}
 				offset, size := pack.GetSegmentRange(next.file.entry.GetFile().GetSize(), next.extent, nextBlock)
-				if current.hasCapsule() {
+				if current.hasCapsule {
 					offset, size = offset-pack.CapsuleSize, size+pack.CapsuleSize
 				}
 				segments, ranges = append(segments, current), append(ranges, stripereader.Range{Offset: offset, Size: size})
@@ -164,7 +172,7 @@ func (t *stripeTask) decryptBatch(batch *stripereader.Batch, segments []segment)
 	for _, rangeIndex := range batch.Indexes {
 		current := segments[rangeIndex]
 		f, version := current.file, current.file.entry.GetFile()
-		if t.ctx.Err() != nil || !f.canUse(&f.durableErr) {
+		if !current.hasBlock || t.ctx.Err() != nil || !f.canUse(&f.durableErr) {
 			continue
 		}
 		if current.record != cipherRecord {
@@ -178,7 +186,7 @@ func (t *stripeTask) decryptBatch(batch *stripereader.Batch, segments []segment)
 			cipherRecord = current.record
 		}
 		ciphertext := batch.GetData(rangeIndex)
-		if current.hasCapsule() {
+		if current.hasCapsule {
 			ciphertext = ciphertext[pack.CapsuleSize:]
 		}
 		frame, err := cipher.OpenFrame(buffer[:0], ciphertext, current.blockIndex)

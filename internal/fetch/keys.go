@@ -87,7 +87,7 @@ func (t *stripeTask) unwrapKeys(batch *stripereader.Batch, segments []segment) e
 		if current.record == previous || current.key.Load() != nil || !current.file.canUse(&current.file.durableErr) {
 			continue
 		}
-		if previous = current.record; current.hasCapsule() {
+		if previous = current.record; current.hasCapsule {
 			inBatch = append(inBatch, rangeIndex)
 		} else {
 			elsewhere = append(elsewhere, current.record)
@@ -112,7 +112,7 @@ func (t *stripeTask) readCapsules(records []*record) {
 	slices.SortFunc(records, compareRecords)
 	ranges := make([]stripereader.Range, len(records))
 	for i, next := range records {
-		ranges[i] = stripereader.Range{Offset: next.extent.GetOffset(), Size: pack.CapsuleSize}
+		ranges[i] = next.getCapsuleRange()
 	}
 	request := t.newRequest(ranges, func(batch *stripereader.Batch) error {
 		damaged, err := t.unwrapCapsules(batch, batch.Indexes, func(rangeIndex int) *record { return records[rangeIndex] })

@@ -10,7 +10,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/bench/dataset"
 	"github.com/fedstore/fedstore/internal/bench/indexload"
@@ -34,12 +37,16 @@ type Job struct {
 	// Seed selects the disks that are wiped.
 	Seed uint64
 	// Load, if set, runs during the whole job.
-	Load *indexload.Load
+	Load    *indexload.Load
+	Failure Failure
 	// ReportPhase and ReportEvent are called as the job proceeds.
 	ReportPhase func(Phase)
 	ReportEvent func(string)
 
-	result Result
+	origin, collaborator string
+	// secondLostSite is empty until a site besides the origin has been chosen.
+	secondLostSite string
+	result         Result
 }
 
 // Run executes the job on the running federation, of which it destroys two sites.
@@ -64,8 +71,8 @@ func (j *Job) runPhases(ctx context.Context) (Result, error) {
 		return Result{}, errcode.New(errcode.Invalid, "the main job needs %d sites; the topology has %d", minSiteCount, len(topology.Sites))
 	}
 	collaboratorIndex := len(topology.Sites) - 1
-	origin, collaborator := topology.Sites[0].Name, topology.Sites[collaboratorIndex].Name
-	owner := j.Federation.GetUserProfile(origin)
+	j.origin, j.collaborator = topology.Sites[0].Name, topology.Sites[collaboratorIndex].Name
+	owner := j.Federation.GetUserProfile(j.origin)
 
 	var published, protected struct {
 		FileCount   uint64 `json:"file_count"`
@@ -76,25 +83,29 @@ func (j *Job) runPhases(ctx context.Context) (Result, error) {
 	if err := j.runPhase(ctx, "publish", owner, &published, []string{"publish", j.DataDirectory, "--name", collectionName}); err != nil {
 		return j.result, err
 	}
+	j.result.FileCount, j.result.TotalBytes = published.FileCount, published.TotalBytes
 	if err := j.runPhase(ctx, "grant", owner, &struct{}{},
 		[]string{"project", "create", projectName},
 		[]string{"project", "add", projectName, collectionName + ":"},
-		[]string{"grant", projectName, sim.GetUser(collaborator)}); err != nil {
+		[]string{"grant", projectName, sim.GetUser(j.collaborator)}); err != nil {
 		return j.result, err
 	}
 	if err := j.runPhase(ctx, "protect", owner, &protected, []string{"protect", collectionName + ":"}); err != nil {
 		return j.result, err
 	}
-	if err := j.fetchAndCompare(ctx, "fetch", collaborator, "origin"); err != nil {
+	fetchSource := "origin"
+	if j.Failure.Role == "origin" {
+		fetchSource = "auto"
+	}
+	if err := j.fetchAndCompare(ctx, "fetch", fetchSource); err != nil {
 		return j.result, err
 	}
-	if err := j.destroySitesAndDisks(ctx, origin, collaborator); err != nil {
+	if err := j.destroySitesAndDisks(ctx); err != nil {
 		return j.result, err
 	}
-	if err := j.fetchAndCompare(ctx, "restore", collaborator, "auto"); err != nil {
+	if err := j.fetchAndCompare(ctx, "restore", "auto"); err != nil {
 		return j.result, err
 	}
-	j.result.FileCount, j.result.TotalBytes = published.FileCount, published.TotalBytes
 	j.result.StripeCount, j.result.StoredBytes = protected.StripeCount, protected.StoredBytes
 	j.result.summarize(topology.GetBytesPerSecond(0), topology.GetBytesPerSecond(collaboratorIndex))
 	return j.result, nil
@@ -107,6 +118,12 @@ func (j *Job) runPhase(ctx context.Context, name, profile string, output any, co
 		return err
 	}
 	phase := Phase{Name: name, CPUSecondsByRole: map[string]float64{}}
+	failureCtx, endFailure := context.WithCancel(ctx)
+	defer endFailure()
+	var failure errgroup.Group
+	if name == j.Failure.Phase {
+		failure.Go(func() error { return j.injectFailure(failureCtx, before) })
+	}
 	start := time.Now()
 	for _, arguments := range commands {
 		result, err := j.Federation.RunCommand(ctx, profile, append(arguments, "--json")...)
@@ -119,6 +136,10 @@ func (j *Job) runPhase(ctx context.Context, name, profile string, output any, co
 		phase.CPUSecondsByRole["client"] += result.CPUTime.Seconds()
 	}
 	phase.Seconds = time.Since(start).Seconds()
+	endFailure()
+	if err := failure.Wait(); err != nil {
+		return err
+	}
 	after, err := j.Federation.GetStatus()
 	if err != nil {
 		return err
@@ -129,10 +150,10 @@ func (j *Job) runPhase(ctx context.Context, name, profile string, output any, co
 	return nil
 }
 
-func (j *Job) fetchAndCompare(ctx context.Context, phaseName, site, source string) error {
+func (j *Job) fetchAndCompare(ctx context.Context, phaseName, source string) error {
 	output := filepath.Join(j.OutputDirectory, phaseName)
 	arguments := []string{"fetch", projectName + ":", output, "--source", source}
-	if err := j.runPhase(ctx, phaseName, j.Federation.GetUserProfile(site), &struct{}{}, arguments); err != nil {
+	if err := j.runPhase(ctx, phaseName, j.Federation.GetUserProfile(j.collaborator), &struct{}{}, arguments); err != nil {
 		return err
 	}
 	if err := dataset.CompareTrees(j.DataDirectory, filepath.Join(output, collectionName)); err != nil {
@@ -145,20 +166,20 @@ func (j *Job) fetchAndCompare(ctx context.Context, phaseName, site, source strin
 	return os.RemoveAll(output)
 }
 
-// destroySitesAndDisks destroys the origin and the other voter that leads the most groups, and
-// wipes one fragment disk at every other site.
-func (j *Job) destroySitesAndDisks(ctx context.Context, origin, collaborator string) error {
-	health, err := j.Federation.GetHealth(ctx, collaborator)
-	if err != nil {
-		return err
+// destroySitesAndDisks destroys the origin and a second site, and wipes one fragment disk at every
+// other site. The second is the one that j.Failure takes, or else the voter that leads the most groups.
+func (j *Job) destroySitesAndDisks(ctx context.Context) (err error) {
+	if j.secondLostSite == "" && j.Failure.Phase != "restore" {
+		if j.secondLostSite, err = j.getLeadingVoter(ctx); err != nil {
+			return err
+		}
 	}
-	voters := slices.DeleteFunc(health.Voters, func(site string) bool { return site == origin || site == collaborator })
-	if len(voters) == 0 {
-		return fmt.Errorf("no site besides %s and %s is a voter", origin, collaborator)
+	lostSites := []string{j.origin}
+	if j.secondLostSite != "" {
+		lostSites = append(lostSites, j.secondLostSite)
 	}
-	voter := slices.MaxFunc(voters, func(a, b string) int { return health.Leaders[a] - health.Leaders[b] })
 	if j.Load != nil {
-		j.Load.ExcludeSites(origin, voter)
+		j.Load.ExcludeSites(lostSites...)
 	}
 	status, err := j.Federation.GetStatus()
 	if err != nil {
@@ -166,7 +187,7 @@ func (j *Job) destroySitesAndDisks(ctx context.Context, origin, collaborator str
 	}
 	random := rand.New(rand.NewPCG(j.Seed, 1))
 	for _, site := range status.Sites {
-		if site.Name == origin || site.Name == voter {
+		if slices.Contains(lostSites, site.Name) {
 			err = j.Federation.DestroyTarget(ctx, site.Name)
 		} else {
 			disks := slices.DeleteFunc(site.Disks, func(disk sim.Disk) bool { return disk.Holds != sim.HoldsFragments })
@@ -176,6 +197,6 @@ func (j *Job) destroySitesAndDisks(ctx context.Context, origin, collaborator str
 			return err
 		}
 	}
-	j.ReportEvent(fmt.Sprintf("destroyed %s (the origin) and %s (a voter), and wiped a disk at every other site", origin, voter))
+	j.ReportEvent(fmt.Sprintf("destroyed the origin %s, and wiped a disk at every other site", strings.Join(lostSites, " and ")))
 	return nil
 }

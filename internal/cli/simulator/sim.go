@@ -36,7 +36,7 @@ func AddCommands(root *cobra.Command, environment *command.Environment) {
 		}))
 	addFaultCommands(command.GetGroup(group, "fault", "Inject or end a fault"))
 	root.AddCommand(newDemoCommand(environment))
-	command.GetGroup(root, "bench", "Run a benchmark on a simulated federation").AddCommand(newTurnaroundCommand(environment), newIndexCommand(environment), newRepairCommand(environment))
+	command.GetGroup(root, "bench", "Run a benchmark on a simulated federation").AddCommand(newTurnaroundCommand(environment), newContentionCommand(environment), newLatencyCommand(environment), newIndexCommand(environment), newRepairCommand(environment))
 }
 
 // newSimCommand returns a command that runs on the federation that --dir names.

@@ -30,12 +30,19 @@ type mainJobOptions struct {
 	topologyPath   string
 	keep           bool
 	withLoad       bool
+	failureName    string
+	failSilently   bool
 }
 
 func newMainJobCommand(options *mainJobOptions, name, summary string) *cobra.Command {
 	subcommand := &cobra.Command{
 		Use: name, Short: summary, Args: cobra.NoArgs,
-		RunE: func(subcommand *cobra.Command, _ []string) error { return options.runMainJob(subcommand.Context()) },
+		RunE: func(subcommand *cobra.Command, _ []string) error {
+			ctx := subcommand.Context()
+			return withFederation(ctx, options.environment, options.topologyPath, options.keep, func(federation *sim.Federation, topology sim.Topology, workDirectory string) error {
+				return options.runMainJob(ctx, federation, topology, workDirectory)
+			})
+		},
 	}
 	subcommand.Flags().StringVar(&options.dataDirectory, "data", "", "use this directory, which is only read, as the dataset")
 	subcommand.Flags().BoolVar(&options.keep, "keep", false, "leave the federation running and keep its files")
@@ -57,6 +64,8 @@ func newTurnaroundCommand(environment *command.Environment) *cobra.Command {
 	flags.Uint64Var(&options.seed, "seed", 0, "seed of the dataset and of the wiped disks (default: random)")
 	flags.StringVar(&options.topologyPath, "topology", "", "topology file (default: 14 sites)")
 	flags.BoolVar(&options.withLoad, "load", false, "run 20,000 lookups/s and 5 s bursts of 5,000 changes/s meanwhile")
+	flags.StringVar(&options.failureName, "fail", "", "kill a site in mid-transfer, as `PHASE:ROLE`: protect:holder, protect:leader, fetch:leader, fetch:origin, restore:holder or restore:leader")
+	flags.BoolVar(&options.failSilently, "fail-silently", false, "suspend that site instead, so that its connections stay open")
 	return subcommand
 }
 
@@ -84,11 +93,13 @@ func (o *mainJobOptions) prepareDataset(ctx context.Context, workDirectory strin
 	return path, dataset.Generate(ctx, path, shape, o.seed)
 }
 
-func (o *mainJobOptions) runMainJob(ctx context.Context) (err error) {
-	if o.seed == 0 {
-		o.seed = uint64(rand.Uint32())
-	}
-	topology, err := sim.LoadTopology(o.topologyPath)
+// withFederation calls run with a federation that has not been started and a directory for other
+// files. Unless keep is set, it removes both afterwards.
+func withFederation(
+	ctx context.Context, environment *command.Environment, topologyPath string, keep bool,
+	run func(federation *sim.Federation, topology sim.Topology, workDirectory string) error,
+) (err error) {
+	topology, err := sim.LoadTopology(topologyPath)
 	if err != nil {
 		return err
 	}
@@ -100,10 +111,10 @@ func (o *mainJobOptions) runMainJob(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	federation.Attached = !o.keep
+	federation.Attached = !keep
 	defer func() {
-		if o.keep {
-			o.environment.PrintMessage("kept %s; stop it with 'fedstore sim down --dir %s'", workDirectory, federation.Directory)
+		if keep {
+			environment.PrintMessage("kept %s; stop it with 'fedstore sim down --dir %s'", workDirectory, federation.Directory)
 			return
 		}
 		if stopErr := federation.Stop(context.WithoutCancel(ctx)); errcode.Get(stopErr) != errcode.NotFound {
@@ -111,7 +122,18 @@ func (o *mainJobOptions) runMainJob(ctx context.Context) (err error) {
 		}
 		err = errors.Join(err, os.RemoveAll(workDirectory))
 	}()
+	return run(federation, topology, workDirectory)
+}
 
+func (o *mainJobOptions) runMainJob(ctx context.Context, federation *sim.Federation, topology sim.Topology, workDirectory string) error {
+	if o.seed == 0 {
+		o.seed = uint64(rand.Uint32())
+	}
+	failure, err := turnaround.ParseFailure(o.failureName)
+	if err != nil {
+		return err
+	}
+	failure.Silent = o.failSilently
 	dataDirectory, err := o.prepareDataset(ctx, workDirectory)
 	if err != nil {
 		return err
@@ -122,7 +144,7 @@ func (o *mainJobOptions) runMainJob(ctx context.Context) (err error) {
 	}
 	o.environment.PrintMessage("started %d sites in %.1f s", len(topology.Sites), time.Since(start).Seconds())
 	job := turnaround.Job{
-		Federation: federation, DataDirectory: dataDirectory, OutputDirectory: filepath.Join(workDirectory, "output"), Seed: o.seed,
+		Federation: federation, DataDirectory: dataDirectory, OutputDirectory: filepath.Join(workDirectory, "output"), Seed: o.seed, Failure: failure,
 		ReportEvent: func(event string) { o.environment.PrintMessage("%s", event) },
 		ReportPhase: func(phase turnaround.Phase) {
 			if !o.environment.JSON {
