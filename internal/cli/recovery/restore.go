@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fedstore/fedstore/internal/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/access/membership"
 	"github.com/fedstore/fedstore/internal/access/sharing"
 	"github.com/fedstore/fedstore/internal/cli/command"
@@ -43,7 +45,7 @@ type stoppedCore struct {
 func newOfflineCommand(subcommand *cobra.Command, body func(context.Context, stoppedCore, []string) error) *cobra.Command {
 	path := subcommand.Flags().String("config", "", "configuration file of the site's core, which must be stopped")
 	subcommand.RunE = func(subcommand *cobra.Command, arguments []string) error {
-		configuration, err := loadConfiguration("--config", *path, identity.RoleCore)
+		configuration, err := loadCoreConfiguration(*path)
 		if err != nil {
 			return err
 		}
@@ -60,13 +62,13 @@ func newOfflineCommand(subcommand *cobra.Command, body func(context.Context, sto
 	return subcommand
 }
 
-func loadConfiguration(flag, path string, role identity.Role) (*config.Node, error) {
+func loadCoreConfiguration(path string) (*config.Node, error) {
 	if path == "" {
-		return nil, errcode.New(errcode.Invalid, "%s is required: the configuration file of this site's %s", flag, role)
+		return nil, errcode.New(errcode.Invalid, "--config is required: the configuration file of this site's core")
 	}
 	configuration, err := config.LoadNode(path)
-	if err == nil && configuration.Role != role {
-		err = errcode.New(errcode.Invalid, "%s %q configures a %s, expected a %s", flag, path, configuration.Role, role)
+	if err == nil && configuration.Role != identity.RoleCore {
+		err = errcode.New(errcode.Invalid, "--config %q configures a %s, expected a core", path, configuration.Role)
 	}
 	return configuration, err
 }
@@ -165,7 +167,7 @@ func (r *restoration) adaptGroup(group consensus.GroupID, tx kv.Writer, entry kv
 		}
 		revoked, err := sharing.PrepareRestore(tx, entry)
 		r.RevokedGrants = append([]sharing.RevokedGrant{}, revoked...)
-		return err
+		return errors.Join(err, membership.PrepareRestore(tx, entry, r.site), keyepoch.PrepareRestore(tx, entry))
 	case consensus.DurabilityGroup:
 		return durability.PrepareRestore(tx, entry, backupIndex, r.directory.GetRetentionPeriodNs())
 	default:
@@ -176,7 +178,7 @@ func (r *restoration) adaptGroup(group consensus.GroupID, tx kv.Writer, entry kv
 func (r *restoration) formatText() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "restored the metadata of %s; start this core, then run 'fedstore core reset' at every other site\n", r.BackupTime.Format(time.RFC3339))
-	text.WriteString("later changes are lost: repeat any 'user disable', 'project remove' and 'transfer' before granting again\n")
+	text.WriteString("later changes are lost, among them new sites and users; repeat any 'user disable', 'project remove' and 'transfer' before granting again\n")
 	fmt.Fprintf(&text, "revoked grants: %d", len(r.RevokedGrants))
 	for _, grant := range r.RevokedGrants {
 		text.WriteString("\n  " + command.EscapeText(fmt.Sprintf("%s %s (%s)", grant.Project, grant.User, grant.Role)))

@@ -94,3 +94,24 @@ func TestFiveSurvivorsOfSevenRestartTogether(t *testing.T) {
 	w.RunUntil("a commit", 3*time.Second, proposeCommand(w, 7, 0))
 	w.Finish()
 }
+
+// Site 1 has an entry of its own that was never committed, and acknowledged the one that replaced
+// it. Back on the old disk, it must not take the leader's commit index to cover the wrong entry.
+func TestRestoredFollowerDoesNotCommitAReplacedEntry(t *testing.T) {
+	t.Parallel()
+	w := simulation.NewWorld(t, makeOptions(5, 1, 2*time.Millisecond))
+	w.IsolateSites(1)
+	proposeCommand(w, 1, 0)
+	w.RunFor(20 * time.Millisecond)
+	w.BackUpDisk(1)
+	w.CrashSite(1)
+	w.RunUntil("a commit", 5*time.Second, proposeCommand(w, 2, 0))
+	w.EndFaults()
+	w.RunFor(time.Second)
+
+	w.RestoreDisk(1)
+	w.Filter = func(_ uint32, send protocol.Send) bool { return send.SiteID != 1 || send.Lane == protocol.ControlLane }
+	w.StartSite(1)
+	w.RunFor(2 * time.Second)
+	w.Finish()
+}

@@ -1,0 +1,77 @@
+package recovery
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+func encodeBackup(t testing.TB) []byte {
+	var content bytes.Buffer
+	chunks := []*pb.RaftSnapshotChunk{{Pairs: []byte("pairs")}, {IsLast: true}}
+	require.NoError(t, writeBackup(&content, &pb.BackupHeader{Site: "north"}, func() (chunk *pb.RaftSnapshotChunk, err error) {
+		if len(chunks) == 0 {
+			return nil, io.EOF
+		}
+		chunk, chunks = chunks[0], chunks[1:]
+		return chunk, nil
+	}))
+	return content.Bytes()
+}
+
+func openContent(t testing.TB, content []byte) (*backupReader, error) {
+	path := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, file.Close()) })
+	return openBackup(file)
+}
+
+func addChecksum(content []byte) []byte {
+	checksum := sha256.Sum256(content)
+	return slices.Concat(content, checksum[:])
+}
+
+func TestBackupRoundTripsAndRejectsAnyDamage(t *testing.T) {
+	content := encodeBackup(t)
+	reader, err := openContent(t, content)
+	require.NoError(t, err)
+	require.Equal(t, "north", reader.header.GetSite())
+	chunk, err := reader.readChunk()
+	require.NoError(t, err)
+	require.Equal(t, "pairs", string(chunk.GetPairs()))
+
+	for i := range content {
+		flipped := bytes.Clone(content)
+		flipped[i] ^= 1
+		for _, damaged := range [][]byte{flipped, content[:i]} {
+			_, err := openContent(t, damaged)
+			require.Contains(t, []errcode.Code{errcode.Invalid, errcode.Corrupt}, errcode.Get(err), "byte %d", i)
+		}
+	}
+	_, err = openContent(t, addChecksum([]byte(backupMagic+"\x02\x08\x02")))
+	require.ErrorContains(t, err, "backup format 2")
+}
+
+func FuzzOpenBackup(f *testing.F) {
+	content := encodeBackup(f)
+	f.Add(content[len(backupMagic) : len(content)-sha256.Size])
+	f.Add([]byte("\xff\xff\xff\xff\x7f"))
+	f.Fuzz(func(t *testing.T, messages []byte) {
+		reader, err := openContent(t, addChecksum(append([]byte(backupMagic), messages...)))
+		for err == nil {
+			_, err = reader.readChunk()
+		}
+		require.Equal(t, errcode.Invalid, errcode.Get(err))
+	})
+}
