@@ -22,7 +22,7 @@ func NewSyncSitesCommand(directory *pb.Directory) *pb.DurabilityCommand {
 	for _, site := range directory.Sites {
 		command.Sites = append(command.Sites, &pb.StorageSite{
 			Id: site.Id, Name: site.Name, Regions: site.Regions, PledgeBytes: site.PledgeBytes, State: site.State,
-			StateSinceNs: site.StateSinceNs, RepairBytesPerSecond: site.RepairBytesPerSecond,
+			StateSinceNs: site.StateSinceNs, RepairBytesPerSecond: site.RepairBytesPerSecond, LinkBytesPerSecond: site.LinkBytesPerSecond,
 		})
 	}
 	return &pb.DurabilityCommand{Command: &pb.DurabilityCommand_SyncSites{SyncSites: command}}
@@ -49,7 +49,7 @@ func (t *transaction) syncSites(command *pb.SyncSitesCommand) error {
 			t.header.SiteIds = append(t.header.SiteIds, site.Id)
 		}
 		site.Regions, site.PledgeBytes, site.State = update.Regions, update.PledgeBytes, update.State
-		site.StateSinceNs, site.RepairBytesPerSecond = update.StateSinceNs, update.RepairBytesPerSecond
+		site.StateSinceNs, site.RepairBytesPerSecond, site.LinkBytesPerSecond = update.StateSinceNs, update.RepairBytesPerSecond, update.LinkBytesPerSecond
 		t.changedSites[site.Name] = true
 	}
 	return nil

@@ -99,9 +99,11 @@ type Site struct {
 	Leaving bool `protobuf:"varint,13,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The site was declared lost, or has left. Unlike a site whose grace period passed, it stays
 	// LOST when its core comes back, until its administrator resumes it.
-	Retired       bool `protobuf:"varint,14,opt,name=retired,proto3" json:"retired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Retired bool `protobuf:"varint,14,opt,name=retired,proto3" json:"retired,omitempty"`
+	// Declared rate of the site's link in each direction; 0 is unknown.
+	LinkBytesPerSecond uint64 `protobuf:"varint,15,opt,name=link_bytes_per_second,json=linkBytesPerSecond,proto3" json:"link_bytes_per_second,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Site) Reset() {
@@ -230,6 +232,13 @@ func (x *Site) GetRetired() bool {
 		return x.Retired
 	}
 	return false
+}
+
+func (x *Site) GetLinkBytesPerSecond() uint64 {
+	if x != nil {
+		return x.LinkBytesPerSecond
+	}
+	return 0
 }
 
 // Directory lists the sites. Every node and profile caches it and authenticates peers against it.
@@ -500,7 +509,7 @@ var File_fedstore_v1_directory_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\"\xe1\x03\n" +
+	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\"\x94\x04\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12%\n" +
@@ -516,7 +525,8 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\raway_start_ns\x18\v \x01(\x03R\vawayStartNs\x12\x1e\n" +
 	"\vaway_end_ns\x18\f \x01(\x03R\tawayEndNs\x12\x18\n" +
 	"\aleaving\x18\r \x01(\bR\aleaving\x12\x18\n" +
-	"\aretired\x18\x0e \x01(\bR\aretired\"\xe6\x02\n" +
+	"\aretired\x18\x0e \x01(\bR\aretired\x121\n" +
+	"\x15link_bytes_per_second\x18\x0f \x01(\x04R\x12linkBytesPerSecond\"\xe6\x02\n" +
 	"\tDirectory\x12#\n" +
 	"\rfederation_id\x18\x01 \x01(\tR\ffederationId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +

@@ -1204,6 +1204,7 @@ type SiteStatus struct {
 	DiskCount            uint32 `protobuf:"varint,6,opt,name=disk_count,json=diskCount,proto3" json:"disk_count,omitempty"`
 	FailedDiskCount      uint32 `protobuf:"varint,7,opt,name=failed_disk_count,json=failedDiskCount,proto3" json:"failed_disk_count,omitempty"`
 	RepairBytesPerSecond uint64 `protobuf:"varint,8,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3" json:"repair_bytes_per_second,omitempty"`
+	LinkBytesPerSecond   uint64 `protobuf:"varint,9,opt,name=link_bytes_per_second,json=linkBytesPerSecond,proto3" json:"link_bytes_per_second,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1290,6 +1291,13 @@ func (x *SiteStatus) GetFailedDiskCount() uint32 {
 func (x *SiteStatus) GetRepairBytesPerSecond() uint64 {
 	if x != nil {
 		return x.RepairBytesPerSecond
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetLinkBytesPerSecond() uint64 {
+	if x != nil {
+		return x.LinkBytesPerSecond
 	}
 	return 0
 }
@@ -1605,7 +1613,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x04 \x01(\x04R\n" +
 	"unreadable\x12\x1b\n" +
-	"\tby_margin\x18\x05 \x03(\x04R\bbyMargin\"\xae\x02\n" +
+	"\tby_margin\x18\x05 \x03(\x04R\bbyMargin\"\xe1\x02\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
@@ -1617,7 +1625,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
 	"disk_count\x18\x06 \x01(\rR\tdiskCount\x12*\n" +
 	"\x11failed_disk_count\x18\a \x01(\rR\x0ffailedDiskCount\x125\n" +
-	"\x17repair_bytes_per_second\x18\b \x01(\x04R\x14repairBytesPerSecond\"\x88\x04\n" +
+	"\x17repair_bytes_per_second\x18\b \x01(\x04R\x14repairBytesPerSecond\x121\n" +
+	"\x15link_bytes_per_second\x18\t \x01(\x04R\x12linkBytesPerSecond\"\x88\x04\n" +
 	"\x10FederationStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x123\n" +

@@ -568,9 +568,10 @@ type StorageSite struct {
 	// Bytes that pending copies and regenerations are to send over its link.
 	RepairSendBytes uint64 `protobuf:"varint,10,opt,name=repair_send_bytes,json=repairSendBytes,proto3" json:"repair_send_bytes,omitempty"`
 	// The part of used_bytes that pending repairs will free.
-	ReleasingBytes uint64 `protobuf:"varint,11,opt,name=releasing_bytes,json=releasingBytes,proto3" json:"releasing_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ReleasingBytes     uint64 `protobuf:"varint,11,opt,name=releasing_bytes,json=releasingBytes,proto3" json:"releasing_bytes,omitempty"`
+	LinkBytesPerSecond uint64 `protobuf:"varint,12,opt,name=link_bytes_per_second,json=linkBytesPerSecond,proto3" json:"link_bytes_per_second,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StorageSite) Reset() {
@@ -676,6 +677,13 @@ func (x *StorageSite) GetRepairSendBytes() uint64 {
 func (x *StorageSite) GetReleasingBytes() uint64 {
 	if x != nil {
 		return x.ReleasingBytes
+	}
+	return 0
+}
+
+func (x *StorageSite) GetLinkBytesPerSecond() uint64 {
+	if x != nil {
+		return x.LinkBytesPerSecond
 	}
 	return 0
 }
@@ -2131,7 +2139,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"RepairLoad\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
 	"groupCount\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xa0\x03\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xd3\x03\n" +
 	"\vStorageSite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2145,7 +2153,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x17repair_bytes_per_second\x18\t \x01(\x04R\x14repairBytesPerSecond\x12*\n" +
 	"\x11repair_send_bytes\x18\n" +
 	" \x01(\x04R\x0frepairSendBytes\x12'\n" +
-	"\x0freleasing_bytes\x18\v \x01(\x04R\x0ereleasingBytes\"V\n" +
+	"\x0freleasing_bytes\x18\v \x01(\x04R\x0ereleasingBytes\x121\n" +
+	"\x15link_bytes_per_second\x18\f \x01(\x04R\x12linkBytesPerSecond\"V\n" +
 	"\fStoredStripe\x12+\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x13.fedstore.v1.StripeR\x06stripe\x12\x19\n" +
 	"\bdisk_ids\x18\x02 \x03(\x06R\adiskIds\"\xb4\x01\n" +

@@ -987,6 +987,7 @@ type UpdateSiteRequest struct {
 	RepairBytesPerSecond *uint64                `protobuf:"varint,3,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3,oneof" json:"repair_bytes_per_second,omitempty"`
 	CoreAddress          *string                `protobuf:"bytes,4,opt,name=core_address,json=coreAddress,proto3,oneof" json:"core_address,omitempty"`
 	GatewayAddresses     []string               `protobuf:"bytes,5,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
+	LinkBytesPerSecond   *uint64                `protobuf:"varint,6,opt,name=link_bytes_per_second,json=linkBytesPerSecond,proto3,oneof" json:"link_bytes_per_second,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1054,6 +1055,13 @@ func (x *UpdateSiteRequest) GetGatewayAddresses() []string {
 		return x.GatewayAddresses
 	}
 	return nil
+}
+
+func (x *UpdateSiteRequest) GetLinkBytesPerSecond() uint64 {
+	if x != nil && x.LinkBytesPerSecond != nil {
+		return *x.LinkBytesPerSecond
+	}
+	return 0
 }
 
 // BookAbsenceRequest replaces the site's announced absence.
@@ -1539,16 +1547,18 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"admissions\x18\x01 \x03(\v2\x1a.fedstore.v1.SiteAdmissionR\n" +
 	"admissions\"!\n" +
 	"\vSiteRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"\x9e\x02\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"\xf0\x02\n" +
 	"\x11UpdateSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12&\n" +
 	"\fpledge_bytes\x18\x02 \x01(\x04H\x00R\vpledgeBytes\x88\x01\x01\x12:\n" +
 	"\x17repair_bytes_per_second\x18\x03 \x01(\x04H\x01R\x14repairBytesPerSecond\x88\x01\x01\x12&\n" +
 	"\fcore_address\x18\x04 \x01(\tH\x02R\vcoreAddress\x88\x01\x01\x12+\n" +
-	"\x11gateway_addresses\x18\x05 \x03(\tR\x10gatewayAddressesB\x0f\n" +
+	"\x11gateway_addresses\x18\x05 \x03(\tR\x10gatewayAddresses\x126\n" +
+	"\x15link_bytes_per_second\x18\x06 \x01(\x04H\x03R\x12linkBytesPerSecond\x88\x01\x01B\x0f\n" +
 	"\r_pledge_bytesB\x1a\n" +
 	"\x18_repair_bytes_per_secondB\x0f\n" +
-	"\r_core_address\"d\n" +
+	"\r_core_addressB\x18\n" +
+	"\x16_link_bytes_per_second\"d\n" +
 	"\x12BookAbsenceRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x19\n" +
 	"\bstart_ns\x18\x02 \x01(\x03R\astartNs\x12\x1f\n" +

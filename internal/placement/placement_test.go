@@ -76,6 +76,45 @@ func TestOwnerAndAvoidedSitesAreLastResorts(t *testing.T) {
 	require.ElementsMatch(t, []string{"site01", "site02", "site03", "site05"}, listSiteNames(planStripe(t, planner)))
 }
 
+func TestLargeStripesAvoidSlowLinks(t *testing.T) {
+	newPlanner := func(slowSiteCount int) *Planner {
+		planner := newTestPlanner(14, 10)
+		for i, site := range planner.Table.Sites {
+			if site.LinkBytesPerSecond = 125e6; i >= 14-slowSiteCount {
+				site.LinkBytesPerSecond /= 20
+			}
+		}
+		return planner
+	}
+	countSlowGroups := func(planner *Planner, stripe *pb.Stripe) (count int) {
+		for _, site := range listSiteNames(stripe) {
+			if planner.Table.GetSite(site).LinkBytesPerSecond < 125e6 {
+				count++
+			}
+		}
+		return count
+	}
+	for _, test := range []struct{ slowSiteCount, groupCount, slowGroupCount int }{{3, 10, 0}, {4, 9, 0}, {5, 8, 0}, {6, 10, 3}} {
+		planner := newPlanner(test.slowSiteCount)
+		stripe := planStripe(t, planner)
+		require.Len(t, stripe.Groups, test.groupCount, "%+v", test)
+		require.Equal(t, test.slowGroupCount, countSlowGroups(planner, stripe), "%+v", test)
+	}
+
+	planner, small := newPlanner(3), &pb.Stripe{Region: "valley", PayloadSize: 1 << 20}
+	planStripe(t, planner)
+	require.NoError(t, planner.PlanStripe(small))
+	require.Equal(t, 3, countSlowGroups(planner, small))
+
+	// The slow sites' pledges are used all the same.
+	for _, site := range planner.Table.Sites {
+		site.PledgeBytes = 4 << 30
+	}
+	for planner.PlanStripe(&pb.Stripe{Region: "valley", PayloadSize: 64 << 20}) == nil {
+	}
+	require.Greater(t, planner.Table.GetSite("site14").UsedBytes, uint64(4<<30)*6/10)
+}
+
 func TestGroupsFollowPledgesEvenly(t *testing.T) {
 	planner := newTestPlanner(14, 10)
 	planner.Table.GetSite("site14").PledgeBytes /= 2

@@ -10,9 +10,17 @@ import (
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
-// spareSiteCount is the number of eligible sites that a stripe leaves unused where it can, so that
-// it can be repaired after a double loss.
-const spareSiteCount = 2
+const (
+	// spareSiteCount is the number of eligible sites that a stripe leaves unused where it can, so
+	// that it can be repaired after a double loss.
+	spareSiteCount = 2
+	// minFastGroupCount bounds what speed may cost in storage: 6+2 takes 7% more than 8+2.
+	minFastGroupCount = 8
+	// negligibleDelaySeconds lets small stripes use slow links.
+	negligibleDelaySeconds = 0.02
+	// maxUseDeficit is how far below the mean the used fraction of a slow site's pledge may fall.
+	maxUseDeficit = 0.2
+)
 
 // Planner proposes placements. Its choices depend only on its fields.
 type Planner struct {
@@ -30,12 +38,14 @@ type candidate struct {
 	store *pb.StorageStore
 	// penalty is 0 for a partner, and higher for the sites of last resort.
 	penalty int
+	// delaySeconds is how much longer than the rest of the stripe its group would take to arrive.
+	delaySeconds float64
 	// score orders candidates of equal penalty, lowest first.
 	score float64
 }
 
 func compareCandidates(a, b candidate) int {
-	return cmp.Or(cmp.Compare(a.penalty, b.penalty), cmp.Compare(a.score, b.score))
+	return cmp.Or(cmp.Compare(a.penalty, b.penalty), cmp.Compare(a.delaySeconds, b.delaySeconds), cmp.Compare(a.score, b.score))
 }
 
 // PlanStripe sets the layout and the groups of stripe, whose regions and payload size are given,
@@ -94,14 +104,19 @@ func compareLayouts(a, b layoutChoice) int {
 }
 
 // selectWidestLayout returns the widest layout with dataFragmentCount that leaves spare sites and
-// uses partners only, else the narrowest one if that fits, else a choice with no layout.
+// uses partners only, else the narrowest one if that fits, else a choice with no layout. It gives up
+// groups, down to minFastGroupCount, if that keeps the stripe off slow links.
 func (p *Planner) selectWidestLayout(stripe *pb.Stripe, dataFragmentCount int) (layoutChoice, error) {
 	// A group leaves a spare disk for local repair, unless the store has only two.
 	requiredDiskCount := dataFragmentCount + 2
 	if dataFragmentCount == 1 {
 		requiredDiskCount = 2
 	}
+	var widest layoutChoice
 	for groupCount := maxGroupCount; groupCount >= minGroupCount; groupCount-- {
+		if widest.layout != nil && groupCount < minFastGroupCount {
+			break
+		}
 		layout := &pb.Layout{DataGroupCount: uint32(groupCount - ParityGroupCount), DataFragmentCount: uint32(dataFragmentCount)}
 		fragmentBytes, err := GetFragmentBytes(&pb.Stripe{Layout: layout, PayloadSize: stripe.PayloadSize})
 		if err != nil {
@@ -115,13 +130,41 @@ func (p *Planner) selectWidestLayout(stripe *pb.Stripe, dataFragmentCount int) (
 				}
 			}
 		}
+		p.estimateDelays(candidates, fragmentBytes*uint64(dataFragmentCount), groupCount)
 		slices.SortFunc(candidates, compareCandidates)
 		hasSpares := len(candidates) >= groupCount+spareSiteCount && candidates[groupCount-1].penalty == 0
 		if hasSpares || groupCount == minGroupCount && len(candidates) >= groupCount {
-			return layoutChoice{layout: layout, fragmentBytes: fragmentBytes, candidates: candidates[:groupCount]}, nil
+			choice := layoutChoice{layout: layout, fragmentBytes: fragmentBytes, candidates: candidates[:groupCount]}
+			if candidates[groupCount-1].delaySeconds == 0 {
+				return choice, nil
+			}
+			if widest.layout == nil {
+				widest = choice
+			}
 		}
 	}
-	return layoutChoice{}, nil
+	return widest, nil
+}
+
+// estimateDelays sets delaySeconds of the candidates whose declared link would still be receiving
+// sentBytes when the owner has sent all groupCount groups. A site that is far emptier than the rest
+// is exempt, so that its pledge is not left unused.
+func (p *Planner) estimateDelays(candidates []candidate, sentBytes uint64, groupCount int) {
+	ownerRate, meanUse := p.Table.GetSite(p.OwnerSite).GetLinkBytesPerSecond(), 0.0
+	isOwnerRateKnown := ownerRate > 0
+	for _, candidate := range candidates {
+		if meanUse += candidate.score / float64(len(candidates)); !isOwnerRateKnown {
+			ownerRate = max(ownerRate, candidate.site.LinkBytesPerSecond)
+		}
+	}
+	for i, candidate := range candidates {
+		if rate := candidate.site.LinkBytesPerSecond; rate > 0 && candidate.score > meanUse-maxUseDeficit {
+			delay := float64(sentBytes)/float64(rate) - float64(sentBytes)*float64(groupCount)/float64(ownerRate)
+			if delay > negligibleDelaySeconds {
+				candidates[i].delaySeconds = delay
+			}
+		}
+	}
 }
 
 // newCandidate reports false if site cannot take groupBytes of stripe.

@@ -6,15 +6,12 @@ import (
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
-// ListReplacements returns the legal new placements of one group of stripe, one per site and least
-// full first. It omits sites of last resort, such as the present one, unless there is no other. It
+// ListReplacements returns the legal new placements of one group of stripe, one per site, fastest
+// and least full first. It omits sites of last resort, such as the present one, unless there is no other. It
 // does not charge the table.
 func (p *Planner) ListReplacements(stripe *pb.Stripe, groupIndex int, fragmentBytes uint64) []*pb.Group {
-	type replacement struct {
-		candidate
-		diskIDs []uint64
-	}
-	var replacements []replacement
+	var replacements []candidate
+	diskIDsBySite := map[*pb.StorageSite][]uint64{}
 	placements := listPlacements(stripe, p.Table)
 	fragmentCount := int(stripe.Layout.DataFragmentCount) + 1
 	for _, site := range p.Table.Sites {
@@ -29,13 +26,14 @@ func (p *Planner) ListReplacements(stripe *pb.Stripe, groupIndex int, fragmentBy
 		if site.Name == stripe.Groups[groupIndex].Site {
 			target.penalty++
 		}
-		replacements = append(replacements, replacement{target, diskIDs})
+		replacements, diskIDsBySite[site] = append(replacements, target), diskIDs
 	}
-	slices.SortFunc(replacements, func(a, b replacement) int { return compareCandidates(a.candidate, b.candidate) })
+	p.estimateDelays(replacements, fragmentBytes*uint64(fragmentCount-1), len(stripe.Groups))
+	slices.SortFunc(replacements, compareCandidates)
 	var groups []*pb.Group
 	for _, replacement := range replacements {
 		if replacement.penalty == replacements[0].penalty {
-			groups = append(groups, newGroup(replacement.candidate, replacement.diskIDs))
+			groups = append(groups, newGroup(replacement, diskIDsBySite[replacement.site]))
 		}
 	}
 	return groups

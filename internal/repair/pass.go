@@ -254,10 +254,10 @@ func getReceiveLoad(site *pb.StorageSite, store *pb.StorageStore) float64 {
 		pendingBytes += store.RemoteRepairs.GetBytes()
 	}
 	groupCount := float64(store.RemoteRepairs.GetGroupCount())
-	byteLoad := float64(pendingBytes) / (float64(GetBudget(site.RepairBytesPerSecond)) * targetWindow.Seconds())
+	byteLoad := float64(pendingBytes) / (float64(GetBudget(site)) * targetWindow.Seconds())
 	return max(min(byteLoad, groupCount/minWindowGroupCount), groupCount/maxWindowGroupCount)
 }
 
 func canSend(site *pb.StorageSite) bool {
-	return float64(site.RepairSendBytes) < float64(GetBudget(site.RepairBytesPerSecond))*sourceWindow.Seconds()
+	return float64(site.RepairSendBytes) < float64(GetBudget(site))*sourceWindow.Seconds()
 }

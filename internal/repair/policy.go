@@ -14,15 +14,22 @@ import (
 )
 
 const (
-	// DefaultBytesPerSecond is the budget of a site that has set none: 250 Mbit/s each way.
+	// DefaultBytesPerSecond is 250 Mbit/s each way.
 	DefaultBytesPerSecond = 250e6 / 8
 	// maxUrgentDelay is the longest that a stripe with no margin waits for an unreachable site.
 	maxUrgentDelay = 15 * time.Minute
 )
 
-// GetBudget returns a site's repair budget in bytes per second, given its setting.
-func GetBudget(configuredBytesPerSecond uint64) uint64 {
-	return cmp.Or(configuredBytesPerSecond, DefaultBytesPerSecond)
+// SiteRates is a *pb.Site or a *pb.StorageSite.
+type SiteRates interface {
+	GetRepairBytesPerSecond() uint64
+	GetLinkBytesPerSecond() uint64
+}
+
+// GetBudget returns the repair budget of site in bytes per second: its setting, else a quarter of
+// its declared link, else the default.
+func GetBudget(site SiteRates) uint64 {
+	return cmp.Or(site.GetRepairBytesPerSecond(), site.GetLinkBytesPerSecond()/4, DefaultBytesPerSecond)
 }
 
 // need is what a group requires.

@@ -56,6 +56,9 @@ func (f *Federation) prepareSite(current *state, site string) ([]string, error) 
 	flags := append(current.getProxyFlags(site), "--config-dir", f.getPath("sites", site, "config"),
 		"--host", current.getHost(site), "--pledge", topology.getPledge(), "--allow-shared-device",
 		"--metrics-address", net.JoinHostPort(current.getHost(site), coreMetricsPort))
+	if !current.Topology.HideLinkRates {
+		flags = append(flags, "--link-mbit", fmt.Sprint(float64(current.Topology.GetBytesPerSecond(current.Topology.findSite(site)))*8/1e6))
+	}
 	for _, region := range topology.getRegions() {
 		flags = append(flags, "--region", region)
 	}
@@ -99,6 +102,9 @@ func (f *Federation) initializeSite(ctx context.Context, current *state, site st
 	}
 	if period := current.Topology.RepairGracePeriod; period != "" {
 		flags = append(flags, "--repair-grace-period", period)
+	}
+	if period := current.Topology.RetentionPeriod; period != "" {
+		flags = append(flags, "--retention-period", period)
 	}
 	if _, err := f.RunCommand(ctx, f.GetAdminProfile(site), append([]string{"init", "--site", site}, flags...)...); err != nil {
 		return err

@@ -28,11 +28,14 @@ const (
 // Topology is the content of a topology file. Unset values have defaults.
 type Topology struct {
 	// RoundTripMS applies to every pair; unset, round trips range from 10 to 60 ms.
-	RoundTripMS       *float64       `toml:"round_trip_ms"`
-	LinkMbit          *float64       `toml:"link_mbit"`
-	RepairGracePeriod string         `toml:"repair_grace_period"`
-	Sites             []SiteTopology `toml:"site"`
-	Links             []LinkTopology `toml:"link"`
+	RoundTripMS       *float64 `toml:"round_trip_ms"`
+	LinkMbit          *float64 `toml:"link_mbit"`
+	RepairGracePeriod string   `toml:"repair_grace_period"`
+	RetentionPeriod   string   `toml:"retention_period"`
+	// HideLinkRates sets up the sites without --link-mbit, so that writers must discover slow links.
+	HideLinkRates bool           `toml:"hide_link_rates"`
+	Sites         []SiteTopology `toml:"site"`
+	Links         []LinkTopology `toml:"link"`
 }
 
 // SiteTopology describes one site.

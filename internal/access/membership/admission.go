@@ -88,7 +88,7 @@ func (t *transaction) addSite(candidate *pb.Site) {
 	t.directory.Sites = append(t.directory.Sites, &pb.Site{
 		Name: candidate.Name, Id: t.directory.LastSiteId, CaCertificate: candidate.CaCertificate,
 		CoreAddress: candidate.CoreAddress, GatewayAddresses: candidate.GatewayAddresses,
-		Regions: candidate.Regions, PledgeBytes: candidate.PledgeBytes, StateSinceNs: t.entry.TimeNanos,
+		Regions: candidate.Regions, PledgeBytes: candidate.PledgeBytes, LinkBytesPerSecond: candidate.LinkBytesPerSecond, StateSinceNs: t.entry.TimeNanos,
 	})
 	if len(t.directory.Voters) < MaxVoterCount {
 		t.directory.Voters = append(t.directory.Voters, candidate.Name)

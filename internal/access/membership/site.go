@@ -85,6 +85,9 @@ func (t *transaction) updateSite(request *pb.UpdateSiteRequest) (*pb.Directory, 
 	if request.PledgeBytes != nil {
 		site.PledgeBytes = *request.PledgeBytes
 	}
+	if request.LinkBytesPerSecond != nil {
+		site.LinkBytesPerSecond = *request.LinkBytesPerSecond
+	}
 	if request.RepairBytesPerSecond != nil {
 		site.RepairBytesPerSecond = *request.RepairBytesPerSecond
 	}

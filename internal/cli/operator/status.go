@@ -35,6 +35,7 @@ type siteJSON struct {
 	DiskCount       uint32   `json:"disk_count"`
 	FailedDiskCount uint32   `json:"failed_disk_count"`
 	RepairMbit      float64  `json:"repair_mbit"`
+	LinkMbit        float64  `json:"link_mbit"`
 }
 
 type repairJSON struct {
@@ -76,7 +77,7 @@ func toSiteJSON(site *pb.SiteStatus) siteJSON {
 	return siteJSON{
 		Name: site.Name, State: membership.FormatState(site.State), Regions: site.Regions, PledgedBytes: site.PledgedBytes,
 		UsedBytes: site.UsedBytes, DiskCount: site.DiskCount, FailedDiskCount: site.FailedDiskCount,
-		RepairMbit: float64(site.RepairBytesPerSecond) * 8 / 1e6,
+		RepairMbit: float64(site.RepairBytesPerSecond) * 8 / 1e6, LinkMbit: float64(site.LinkBytesPerSecond) * 8 / 1e6,
 	}
 }
 

@@ -34,6 +34,7 @@ type siteFlags struct {
 	basePort                      uint16
 	metricsAddress                string
 	regions, metadataDisks, disks []string
+	linkRate                      linkRateFlag
 	pledge                        command.ByteSize
 	allowSharedDevice             bool
 }
@@ -51,6 +52,7 @@ func (f *siteFlags) register(subcommand *cobra.Command) {
 	flags.StringArrayVar(&f.metadataDisks, "metadata-disk", nil, "directory for metadata and keys; give two, on separate devices")
 	flags.StringArrayVar(&f.disks, "disk", nil, "directory for fragments, one for each device (repeatable)")
 	flags.BoolVar(&f.allowSharedDevice, "allow-shared-device", false, "for trials: create missing disk directories and accept several on one device")
+	flags.Var(&f.linkRate, "link-mbit", linkRateUsage)
 	markRequired(subcommand, "config-dir", "host", "region", "pledge", "metadata-disk", "disk")
 }
 
@@ -100,7 +102,7 @@ func (f *siteFlags) planInstallation(environment *command.Environment, siteName 
 	plan.store.Disks = f.disks
 	plan.site = &pb.Site{
 		Name: siteName, CoreAddress: plan.core.AdvertiseAddress, GatewayAddresses: []string{plan.gateway.AdvertiseAddress},
-		Regions: f.regions, PledgeBytes: uint64(f.pledge),
+		Regions: f.regions, PledgeBytes: uint64(f.pledge), LinkBytesPerSecond: uint64(f.linkRate),
 	}
 	if err := membership.ValidateSiteSettings(plan.site); err != nil {
 		return nil, err

@@ -75,14 +75,18 @@ func newSiteSetCommand(environment *command.Environment) *cobra.Command {
 		subcommand     *cobra.Command
 		pledge         command.ByteSize
 		repairMegabits uint64
+		linkRate       linkRateFlag
 		coreAddress    string
 		request        pb.UpdateSiteRequest
 	)
-	subcommand = newSiteCommand(environment, "set SITE", "Change your site's pledge, repair budget or addresses",
+	subcommand = newSiteCommand(environment, "set SITE", "Change your site's pledge, link rate, repair budget or addresses",
 		func(ctx context.Context, core pb.MembershipClient, site string) (*pb.Directory, error) {
 			request.Site = site
 			if subcommand.Flags().Changed("pledge") {
 				request.PledgeBytes = proto.Uint64(uint64(pledge))
+			}
+			if subcommand.Flags().Changed("link-mbit") {
+				request.LinkBytesPerSecond = proto.Uint64(uint64(linkRate))
 			}
 			if subcommand.Flags().Changed("repair-mbit") {
 				if repairMegabits < 1 || repairMegabits > maxRepairMegabits {
@@ -97,10 +101,11 @@ func newSiteSetCommand(environment *command.Environment) *cobra.Command {
 		})
 	flags := subcommand.Flags()
 	flags.Var(&pledge, "pledge", "capacity for other sites' fragments; lowering it moves fragments and never drops them")
-	flags.Uint64Var(&repairMegabits, "repair-mbit", 0, "budget of repair traffic on the site's link, in Mbit/s each way")
+	flags.Var(&linkRate, "link-mbit", linkRateUsage)
+	flags.Uint64Var(&repairMegabits, "repair-mbit", 0, "budget of repair traffic on the site's link, in Mbit/s each way (default: a quarter of --link-mbit, else 250)")
 	flags.StringVar(&coreAddress, "core-address", "", "HOST:PORT at which other sites reach the core")
 	flags.StringSliceVar(&request.GatewayAddresses, "gateway-address", nil, "HOST:PORT of a gateway; replaces the list, whose first entry holds the key share (repeatable)")
-	subcommand.MarkFlagsOneRequired("pledge", "repair-mbit", "core-address", "gateway-address")
+	subcommand.MarkFlagsOneRequired("pledge", "link-mbit", "repair-mbit", "core-address", "gateway-address")
 	return subcommand
 }
 

@@ -20,6 +20,7 @@ const (
 	readinessPollInterval = 50 * time.Millisecond
 	// peerSilenceTimeout makes a silent site count as lost before the directory says so.
 	peerSilenceTimeout = 5 * time.Second
+	minMirrorCount     = 2
 )
 
 // waitUntilReady polls check until it succeeds, and returns its last error after readinessTimeout.
@@ -61,14 +62,17 @@ func (s *service) checkLossTolerance() error {
 	if err != nil {
 		return err
 	}
-	var onlineSites []string
+	var onlineSites, mirroredSites []string
 	peers := s.replica.GetPeers()
 	for _, site := range directory.Sites {
 		if placement.IsOnline(site.State) && (site.Name == s.site || time.Since(peers[site.Name].LastHeard) < peerSilenceTimeout) {
 			onlineSites = append(onlineSites, site.Name)
+			if site.Name == s.site && s.replica.GetMirrorCount() >= minMirrorCount || peers[site.Name].MirrorCount >= minMirrorCount {
+				mirroredSites = append(mirroredSites, site.Name)
+			}
 		}
 	}
-	return checkQuorums(onlineSites, s.getGroupStatuses(), epoch)
+	return checkQuorums(onlineSites, mirroredSites, s.getGroupStatuses(), epoch)
 }
 
 func (s *service) getGroupStatuses() []consensus.GroupStatus {
@@ -79,20 +83,21 @@ func (s *service) getGroupStatuses() []consensus.GroupStatus {
 	return statuses
 }
 
-// checkQuorums requires that onlineSites, less any two, hold a majority of every group and the key threshold.
-func checkQuorums(onlineSites []string, groups []consensus.GroupStatus, epoch *pb.KeyEpoch) error {
-	selectOnline := func(sites []string) []string {
-		return slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return !slices.Contains(onlineSites, site) })
+// checkQuorums requires that, less any two sites, mirroredSites hold a majority of every group and
+// onlineSites the key threshold.
+func checkQuorums(onlineSites, mirroredSites []string, groups []consensus.GroupStatus, epoch *pb.KeyEpoch) error {
+	intersect := func(sites, others []string) []string {
+		return slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return !slices.Contains(others, site) })
 	}
 	for groupID, group := range groups {
 		requiredCount := len(group.Voters)/2 + 1 + placement.ParityGroupCount
-		if online := selectOnline(group.Voters); len(online) < requiredCount {
-			return errcode.New(errcode.Unavailable, "the metadata would not survive two more site losses: group %d needs %d of its %d voters online, and has %d: %q",
+		if online := intersect(group.Voters, mirroredSites); len(online) < requiredCount {
+			return errcode.New(errcode.Unavailable, "the metadata would not survive two more site losses: group %d needs %d of its %d voters online with their metadata on two disks, and has %d: %q",
 				groupID, requiredCount, len(group.Voters), len(online), online)
 		}
 	}
 	requiredCount := int(epoch.Threshold) + placement.ParityGroupCount
-	if online := selectOnline(getHolderSites(epoch)); len(online) < requiredCount {
+	if online := intersect(getHolderSites(epoch), onlineSites); len(online) < requiredCount {
 		return errcode.New(errcode.Unavailable, "the federation key would not survive two more site losses: it needs %d of its %d holders online, and has %d: %q",
 			requiredCount, len(epoch.Holders), len(online), online)
 	}

@@ -227,7 +227,7 @@ func (s *service) AcquireBandwidth(ctx context.Context, request *pb.AcquireBandw
 	if byteCount := max(request.SendBytes, request.ReceiveBytes); byteCount > maxGrantBytes {
 		return nil, errcode.New(errcode.Invalid, "the request is for %d bytes; the maximum is %d", byteCount, maxGrantBytes)
 	}
-	budget, now := repair.GetBudget(s.trust.GetSite(caller.Site).GetRepairBytesPerSecond()), time.Now()
+	budget, now := repair.GetBudget(s.trust.GetSite(caller.Site)), time.Now()
 	delay := max(
 		s.budgets.reserveBytes(linkDirection{site: caller.Site, isSending: true}, request.SendBytes, budget, now),
 		s.budgets.reserveBytes(linkDirection{site: caller.Site}, request.ReceiveBytes, budget, now),

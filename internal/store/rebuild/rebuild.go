@@ -133,7 +133,7 @@ func (t *transfer) waitToReceive(ctx context.Context, byteCount int) error {
 
 // watchSite returns a context that ends when site is known to be down, or clock has been idle too long.
 func (f *Fetcher) watchSite(ctx context.Context, site string, clock *watchdog.Clock) (context.Context, context.CancelFunc) {
-	budget := repair.GetBudget(f.trust.GetSite(site).GetRepairBytesPerSecond())
+	budget := repair.GetBudget(f.trust.GetSite(site))
 	ctx, stopClock := clock.Watch(ctx, baseSilenceTimeout+time.Duration(maxQueuedBytes/budget)*time.Second)
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
