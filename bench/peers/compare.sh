@@ -1,0 +1,217 @@
+#!/bin/bash
+# Compares fedstore with restic, rclone, tar and MinIO on fresh random data, and checks every byte.
+#
+#   bench/peers/compare.sh shaped|unshaped
+#
+# shaped:   wall time. The peers' traffic goes through the simulator's own links.
+# unshaped: CPU time of clients plus servers, without proxies.
+#
+# Needs jq, socat, restic, rclone, minio and python3, and bin/fedstore from `make build`.
+# The environment sets FEDSTORE, TMPDIR, LARGE_MIB (default 1024), SMALL_COUNT (default 50000) and
+# RCLONE_TRANSFERS. Write times end with a sync of the file system, so use one that is otherwise idle.
+set -euo pipefail
+
+mode=${1:-}
+[[ $mode == shaped || $mode == unshaped ]] || { echo "usage: $0 shaped|unshaped" >&2; exit 2; }
+fedstore=$(realpath "${FEDSTORE:-bin/fedstore}")
+for program in jq socat restic rclone minio python3; do
+	command -v $program >/dev/null || { echo "$0: $program is not installed" >&2; exit 2; }
+done
+work=$(mktemp -d)
+cd "$work"
+server_pids=() forwarder_pids=()
+stop_processes() { if (($#)); then kill "$@" 2>/dev/null || true; wait "$@" 2>/dev/null || true; fi; }
+clean_up() {
+	stop_processes "${server_pids[@]}" "${forwarder_pids[@]}"
+	"$fedstore" sim down --dir sim >/dev/null 2>&1 || true
+	rm -rf "$work"
+}
+trap clean_up EXIT
+
+readonly origin=site01 collaborator=site14 proxy_port=7390 stream_count=8
+export RESTIC_PASSWORD=benchmark RESTIC_CACHE_DIR=$work/cache RCLONE_CONFIG=/dev/null RCLONE_LOG_LEVEL=ERROR
+
+# The shapes are those of `fedstore bench turnaround`.
+python3 - "${LARGE_MIB:-1024}" "${SMALL_COUNT:-50000}" <<'PYTHON'
+import math, os, random, sys
+def write_file(path, size):
+    os.makedirs(os.path.dirname(path), exist_ok=True)
+    with open(path, "wb") as file:
+        file.write(os.urandom(size))
+for index in range(16):
+    write_file(f"data/large/volume{index:03}.dat", (int(sys.argv[1]) << 20) // 16)
+for index in range(int(sys.argv[2])):
+    write_file(f"data/small/run{index // 100:05}/sample{index:07}.dat", int(random.lognormvariate(math.log(8192), 1)))
+PYTHON
+if [[ $mode == unshaped ]]; then printf 'link_mbit = 0\nround_trip_ms = 0\n'; fi >topology.toml
+"$fedstore" sim up --dir sim --topology topology.toml --publish-root data >/dev/null
+"$fedstore" sim status --dir sim --json >status.json
+get_host() { jq -r --arg site "$1" '.sites[] | select(.name == $site) | .host' status.json; }
+run_as() { "$fedstore" --profile "sim/profiles/$1-user" "${@:2}"; }
+get_size() { find "$@" -type f -printf '%s\n' | awk '{ sum += $1 } END { printf "%.0f\n", sum }'; }
+
+# get_cpu_seconds sums the CPU time of the processes in measured_pids and of their ended children.
+get_cpu_seconds() {
+	for pid in "${measured_pids[@]}"; do cat "/proc/$pid/stat"; done |
+		awk -v hertz="$(getconf CLK_TCK)" '{ sum += $14 + $15 + $16 + $17 } END { print sum / hertz }'
+}
+
+# measure PEER OPERATION COMMAND... prints one row. After a read it compares output with the source.
+measure() {
+	local peer=$1 operation=$2 cpu_before times stored=- TIMEFORMAT='%R %U %S'
+	sync -f .
+	cpu_before=$(get_cpu_seconds)
+	times=$({ time "${@:3}" >command.log 2>&1; } 2>&1) || { cat command.log >&2; exit 1; }
+	awk -v before="$cpu_before" -v after="$(get_cpu_seconds)" -v row="$shape $operation $peer $times" 'BEGIN {
+		split(row, field); printf "%-6s %-6s %-18s %7.2f s %7.2f CPU-s", field[1], field[2], field[3], field[4], field[5] + field[6] + after - before }'
+	if [[ $operation == write ]]; then
+		stored=$(awk -v stored="$(get_size "${stored_directories[@]}")" -v before="$stored_before" -v size="$(get_size "data/$shape")" 'BEGIN { printf "%.2fx", (stored - before) / size }')
+	else
+		diff -r "data/$shape" "output/$shape" >&2
+		# Deleting it now would slow the next peer: ext4 avoids recently deleted inodes.
+		find output -type f -size +1M -delete
+		mv output "$(mktemp -u checked.XXXXXX)"
+	fi
+	printf ' %7s\n' "$stored"
+}
+
+wait_for_port() {
+	for _ in {1..300}; do
+		if (: <"/dev/tcp/$1/$2") 2>/dev/null; then return; fi
+		sleep 0.1
+	done
+	echo "$0: nothing listens on $1:$2" >&2
+	exit 1
+}
+
+# start_server SITE PORT COMMAND... starts a peer's server.
+start_server() {
+	"${@:3}" >"server-$2.log" 2>&1 &
+	server_pids+=($!)
+	measured_pids=("${server_pids[@]}")
+	wait_for_port "$(get_host "$1")" "$2"
+}
+
+stop_servers() {
+	stop_processes "${server_pids[@]}" "${forwarder_pids[@]}"
+	server_pids=() forwarder_pids=()
+	rm -rf stored cache
+}
+
+# connect_sites CLIENT_SITE SERVER_SITE PORT sets address, at which the client reaches the server.
+connect_sites() {
+	address=$(get_host "$2"):$3
+	[[ $mode == shaped ]] || return 0
+	local host
+	host=$(get_host "$1")
+	socat -b 262144 "TCP-LISTEN:$3,bind=$host,fork,reuseaddr,nodelay,backlog=1024" "PROXY:$host:$address,proxyport=$proxy_port,nodelay" 2>/dev/null &
+	forwarder_pids+=($!)
+	address=$host:$3
+	wait_for_port "$host" "$3"
+}
+
+write_fedstore() { run_as $origin publish "data/$shape" --name "$shape" && run_as $origin protect "$shape:" && sync -f .; }
+
+measure_fedstore() {
+	mapfile -t measured_pids < <(jq '.sites[].processes[].pid' status.json)
+	mapfile -t stored_directories < <(jq -r '.sites[].disks[] | select(.holds == "fragments") | .path' status.json)
+	stored_before=$(get_size "${stored_directories[@]}")
+	measure fedstore write write_fedstore
+	run_as $origin project create "$shape-study" >/dev/null
+	run_as $origin project add "$shape-study" "$shape:" >/dev/null
+	run_as $origin grant "$shape-study" "researcher@$collaborator" >/dev/null
+	measure fedstore-origin read run_as $collaborator fetch "$shape-study:" output --source origin
+	measure fedstore-fragments read run_as $collaborator fetch "$shape-study:" output --source durable
+}
+
+# wait_for_all waits for each process ID, and fails if one failed.
+wait_for_all() { for pid; do wait "$pid" || return; done; }
+
+write_restic() {
+	local pids=()
+	for repository in "${repositories[@]}"; do
+		(cd data && restic -r "$repository" -o rest.connections=16 backup --no-scan --compression off --read-concurrency 8 "$shape") &
+		pids+=($!)
+	done
+	wait_for_all "${pids[@]}" && sync -f .
+}
+
+# measure_restic SITE... writes one encrypted copy to each site at once.
+measure_restic() {
+	local port=8100
+	repositories=() stored_directories=(stored) stored_before=0
+	for site; do
+		port=$((port + 1))
+		mkdir -p "stored/$site"
+		start_server "$site" $port rclone serve restic "stored/$site" --addr "$(get_host "$site"):$port"
+		connect_sites $origin "$site" $port
+		repositories+=("rest:http://$address/")
+		restic -r "${repositories[-1]}" init >/dev/null
+	done
+	measure "restic-x$#" write write_restic
+	connect_sites $collaborator "$site" $port
+	measure restic read restic -r "rest:http://$address/" -o rest.connections=16 restore latest --no-lock --target output
+	stop_servers
+}
+
+measure_rclone() {
+	start_server $origin 8200 rclone serve webdav "data/$shape" --addr "$(get_host $origin):8200" --read-only
+	connect_sites $collaborator $origin 8200
+	measure rclone read rclone copy :webdav: "output/$shape" --webdav-url "http://$address" --webdav-pacer-min-sleep 0 \
+		--transfers "${RCLONE_TRANSFERS:-512}" --checkers 64 --inplace --no-check-dest --multi-thread-streams 0
+	stop_servers
+}
+
+read_tar() {
+	local pids=()
+	mkdir output
+	for address in "${addresses[@]}"; do
+		tar -x -b 512 -B -C output <"/dev/tcp/${address/://}" &
+		pids+=($!)
+	done
+	wait_for_all "${pids[@]}"
+}
+
+# measure_tar divides the files among parallel streams beforehand. Nothing is encrypted or verified.
+measure_tar() {
+	(cd data && find "$shape" -type f | sort) >list
+	split -n l/$stream_count -d -a 1 list list.
+	addresses=()
+	for ((index = 0; index < stream_count; index++)); do
+		start_server $origin $((8300 + index)) socat "TCP-LISTEN:$((8300 + index)),bind=$(get_host $origin),fork,reuseaddr" \
+			"EXEC:tar -c -b 512 -C data -T $work/list.$index,nofork"
+		connect_sites $collaborator $origin $((8300 + index))
+		addresses+=("$address")
+	done
+	sleep 1 # The streams that the port checks started have to end first.
+	measure tar read read_tar
+	stop_servers
+}
+
+copy_s3() { rclone copy "$@" --transfers 32 --checkers 32 --no-check-dest --s3-chunk-size 16M --s3-no-head --s3-no-check-bucket --use-server-modtime; }
+write_minio() { copy_s3 "data/$shape" :s3:bucket && sync -f .; }
+
+# measure_minio uses one process with Reed-Solomon 8+2 over ten directories.
+measure_minio() {
+	address=$(get_host site02):8400 stored_directories=(stored) stored_before=0
+	export MINIO_ROOT_USER=benchmark MINIO_ROOT_PASSWORD=benchmark MINIO_STORAGE_CLASS_STANDARD=EC:2 MINIO_BROWSER=off MINIO_UPDATE=off MINIO_CI_CD=on
+	export RCLONE_S3_PROVIDER=Minio RCLONE_S3_ENDPOINT=http://$address RCLONE_S3_ACCESS_KEY_ID=benchmark RCLONE_S3_SECRET_ACCESS_KEY=benchmark
+	start_server site02 8400 minio server --quiet --certs-dir "$work/certs" --address "$address" "$work/stored/disk{1...10}"
+	rclone mkdir :s3:bucket
+	measure minio write write_minio
+	measure minio read copy_s3 :s3:bucket "output/$shape" --fast-list --inplace
+	stop_servers
+}
+
+for shape in large small; do
+	echo "$shape: $(find "data/$shape" -type f | wc -l) files, $(get_size "data/$shape") bytes"
+	measure_fedstore
+	if [[ $mode == shaped ]]; then
+		measure_restic site02 site03 site04
+		measure_rclone
+		measure_tar
+	else
+		measure_restic site02
+		measure_minio
+	fi
+done
