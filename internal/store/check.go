@@ -45,10 +45,11 @@ func (r *checkResult) addProblem(counter *uint64, stripeID uint64, format string
 	}
 }
 
-func (r *checkResult) addChecked(fragmentCount int) {
+// addCount increases counter, which is a field of r.counts.
+func (r *checkResult) addCount(counter *uint64, fragmentCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.counts.CheckedCount += uint64(fragmentCount)
+	*counter += uint64(fragmentCount)
 }
 
 func (r *checkResult) takeReport() *pb.CheckStoreProgress {
@@ -92,7 +93,7 @@ func (s *server) checkDisks(ctx context.Context, result *checkResult) (err error
 			if entry.hasUnreferencedFiles() || entry.location == nil || errors.Join(s.verifyGroup(ctx, *entry.location)...) != nil {
 				return s.checkSuspectStripe(ctx, entry, result)
 			}
-			result.addChecked(len(entry.location.group.GetFragments()))
+			result.addCount(&result.counts.CheckedCount, len(entry.location.group.GetFragments()))
 			return nil
 		})
 	}
@@ -122,7 +123,7 @@ func (s *server) checkSuspectStripe(ctx context.Context, entry *inventoryEntry, 
 		if ctx.Err() != nil || isResourceError(failure) {
 			return cmp.Or(context.Cause(ctx), failure)
 		}
-		if result.addChecked(1); failure != nil {
+		if result.addCount(&result.counts.CheckedCount, 1); failure != nil {
 			result.addProblem(counter, entry.stripeID, "fragment %d on disk %d: %v", fragmentIndex, location.group.GetFragments()[fragmentIndex].GetDiskId(), failure)
 		}
 	}
@@ -147,7 +148,11 @@ func (s *server) checkFileNames(entry *inventoryEntry, view *stripeView, result 
 		if err == nil && header.StripeID == entry.stripeID && !slices.Contains(groupIndexes, header.GroupIndex) {
 			groupIndexes = append(groupIndexes, header.GroupIndex)
 		}
-		if !errors.Is(err, fs.ErrNotExist) && !view.isReferenced(diskID) {
+		switch {
+		case errors.Is(err, fs.ErrNotExist) || view.isReferenced(diskID):
+		case view.isPreserved(header):
+			result.addCount(&result.counts.PreservedCount, 1)
+		default:
 			result.addProblem(&result.counts.OrphanCount, entry.stripeID, "%q is neither reserved nor referenced", path)
 		}
 	}

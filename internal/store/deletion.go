@@ -90,6 +90,7 @@ func (s *server) deleteFragments(ctx context.Context, disks map[uint64]*disk, de
 	if err != nil {
 		return nil, err
 	}
+	view.isQueued = true
 	for _, deletion := range deletions {
 		if target := disks[deletion.GetDiskId()]; target == nil {
 			continue

@@ -47,7 +47,10 @@ func newGroupWriter(ctx context.Context, disks *diskSet, view *stripeView, locat
 		})
 	}
 	// Every removal is durable before another position of the stripe is written.
-	err := removeDeadFilesDurably(disks, view)
+	err := refusePreservedGroup(disks, view, location.groupIndex)
+	if err == nil {
+		err = removeDeadFilesDurably(disks, view)
+	}
 	if err == nil {
 		err = runConcurrently(writer.fragments, func(fragment *fragmentWriter) error { return writer.resolveExistingFile(ctx, fragment, view) })
 	}
@@ -64,6 +67,20 @@ func newGroupWriter(ctx context.Context, disks *diskSet, view *stripeView, locat
 		return nil, err
 	}
 	return writer, nil
+}
+
+// refusePreservedGroup returns Conflict if the store must keep fragments of another group than groupIndex.
+func refusePreservedGroup(disks *diskSet, view *stripeView, groupIndex int) error {
+	if len(view.restores) == 0 {
+		return nil
+	}
+	for _, source := range disks.listWritable() {
+		header, err := readHeaderPrefix(disks.files, source.getFragmentPath(view.stripeID))
+		if err == nil && header.GroupIndex != groupIndex && view.isPreserved(header) {
+			return errcode.New(errcode.Conflict, "disk %q keeps group %d of stripe %d from before a restore of the metadata", source.path, header.GroupIndex, view.stripeID)
+		}
+	}
+	return nil
 }
 
 // removeDeadFilesDurably applies removeDeadFiles to every working disk.

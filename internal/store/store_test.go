@@ -307,6 +307,26 @@ func TestDeletionRemovesOnlyDeadGenerations(t *testing.T) {
 	f.requireReadable(current, replacedStream)
 }
 
+func TestOrphansFromBeforeARestoreAreKept(t *testing.T) {
+	f := newFixture(t)
+	lost, _ := f.reserveAndUpload(1000)
+	f.core.Update(func(state *storetest.State) {
+		state.LogIndex++
+		state.Restores = []*pb.MetadataRestore{{LogIndex: state.LogIndex}}
+	})
+	orphan, _ := f.reserveAndUpload(1000)
+	live, _ := f.reserveAndUpload(1000)
+	f.core.Update(func(state *storetest.State) {
+		delete(state.Stripes, lost.Id)
+		delete(state.Stripes, orphan.Id)
+	})
+	for stripe, expectedCount := range map[*pb.Stripe]int{lost: 4, orphan: 0, live: 4} {
+		f.waitUntil(func(*storetest.State) bool { return f.server.locks.getHolder(stripe.Id) == nil })
+		require.NoError(t, f.server.correctStripe(t.Context(), stripe.Id, correctAll))
+		require.Len(t, f.listFragments(stripe), expectedCount)
+	}
+}
+
 func TestDiskConfiguration(t *testing.T) {
 	root := t.TempDir()
 	getPath := func(name string) string { return filepath.Join(root, name) }

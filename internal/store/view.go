@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/durability"
 	"github.com/fedstore/fedstore/internal/erasure"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
@@ -26,6 +27,9 @@ type stripeView struct {
 	// current is the store's reserved or committed group, and pending the target of a repair. Either
 	// may be nil, and they have the same group index.
 	current, pending *pb.GroupPlacement
+	restores         []*pb.MetadataRestore
+	// isQueued is set by a caller that has the stripe from the core's list of deletions.
+	isQueued bool
 }
 
 func isStoreOf(principal identity.Principal, group *pb.Group) bool {
@@ -59,7 +63,7 @@ func (s *server) getView(ctx context.Context, stripeID, minLogIndex uint64) (*st
 		return nil, err
 	}
 	s.raiseMinLogIndex(response.GetLogIndex())
-	view := &stripeView{stripeID: stripeID, logIndex: response.GetLogIndex(), stripe: response.GetStripe(), writer: response.GetWriter()}
+	view := &stripeView{stripeID: stripeID, logIndex: response.GetLogIndex(), stripe: response.GetStripe(), writer: response.GetWriter(), restores: response.GetRestores()}
 	var groupIndexes []uint32
 	for groupIndex, group := range view.stripe.GetGroups() {
 		if isStoreOf(s.principal, group) {
@@ -91,6 +95,16 @@ func hasDisk(group *pb.Group, diskID uint64) bool {
 
 func (v *stripeView) isReferenced(diskID uint64) bool {
 	return hasDisk(v.current.GetGroup(), diskID) || hasDisk(v.pending.GetGroup(), diskID)
+}
+
+// isPreserved reports whether an unreferenced file stays, because log entries that a restore of the
+// metadata lost may have referenced it. header is nil if it is unreadable.
+func (v *stripeView) isPreserved(header *erasure.Header) bool {
+	var generation uint64
+	if header != nil {
+		generation = header.Generation
+	}
+	return durability.IsPreserved(v.restores, generation, v.isQueued)
 }
 
 // getLocation returns v.current or v.pending as a location, with the manifest's hashes if it has any.
@@ -137,7 +151,7 @@ func removeDeadFiles(disks *diskSet, view *stripeView, diskID uint64, target *di
 			return false, errcode.New(errcode.Unavailable, "identify %q: %w", path, err)
 		case err == nil && header.Generation > view.logIndex:
 			return false, newFutureGenerationError(path, header, view)
-		default:
+		case !view.isPreserved(header):
 			deadPaths = append(deadPaths, path)
 		}
 	}

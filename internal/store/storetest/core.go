@@ -41,6 +41,7 @@ type State struct {
 	Stripes   map[uint64]*pb.Stripe
 	Items     map[uint64][]*pb.PackItem
 	Writer    *pb.Subject
+	Restores  []*pb.MetadataRestore
 	// StaleGroupIndexes is the answer to the next commit.
 	StaleGroupIndexes                                []uint32
 	ReassignmentCount, AbortCount, EndedSessionCount int
@@ -248,7 +249,7 @@ func (c *Core) EndSession(context.Context, *pb.SessionRequest) (*pb.Position, er
 // GetStripe implements pb.DurabilityServer.
 func (c *Core) GetStripe(ctx context.Context, request *pb.GetStripeRequest) (*pb.GetStripeResponse, error) {
 	return handle(ctx, c, func(state *State, _ *pb.Subject) (*pb.GetStripeResponse, error) {
-		return &pb.GetStripeResponse{Stripe: state.Stripes[request.GetStripeId()], LogIndex: state.LogIndex, Writer: state.Writer}, nil
+		return &pb.GetStripeResponse{Stripe: state.Stripes[request.GetStripeId()], LogIndex: state.LogIndex, Writer: state.Writer, Restores: state.Restores}, nil
 	})
 }
 
