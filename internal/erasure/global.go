@@ -2,7 +2,6 @@ package erasure
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
@@ -56,25 +55,6 @@ func (g Geometry) ReconstructData(slices [][]byte) error {
 		required[groupIndex] = true
 	}
 	return g.ReconstructSome(slices, required)
-}
-
-// AddDecodingTerm adds to sum the term that slice, from group sourceIndex, contributes when group
-// decodedIndex is decoded from the k groups in sourceIndexes. Starting from zeros, the terms of all k
-// sources, in any order, give the decoded slice.
-func (g Geometry) AddDecodingTerm(sum, slice []byte, sourceIndex, decodedIndex uint32, sourceIndexes []uint32) error {
-	groupCount := uint32(g.GetGroupCount())
-	isSource, outputs, inputs := make([]bool, groupCount), make([][]byte, groupCount), make([][]byte, groupCount)
-	if len(sourceIndexes) != g.dataGroupCount || max(slices.Max(sourceIndexes), sourceIndex, decodedIndex) >= groupCount {
-		return errcode.New(errcode.Invalid, "groups %v cannot decode group %d of %d", sourceIndexes, decodedIndex, groupCount)
-	}
-	for _, groupIndex := range sourceIndexes {
-		isSource[groupIndex] = true
-	}
-	outputs[decodedIndex], inputs[sourceIndex] = sum, slice
-	if err := g.getGlobalCoder().(reedsolomon.Extensions).DecodeIdx(outputs, isSource, inputs); err != nil {
-		return errcode.New(errcode.Invalid, "add the term of group %d when groups %v decode group %d: %w", sourceIndex, sourceIndexes, decodedIndex, err)
-	}
-	return nil
 }
 
 // ReconstructSome is Reconstruct for the groups that are set in required, which has k+2 elements.

@@ -34,10 +34,8 @@ type ReadGroupRequest struct {
 	// Set by a store instead of name and file: at this durability log index, it is the target of a
 	// pending group of the stripe.
 	RepairLogIndex uint64 `protobuf:"varint,6,opt,name=repair_log_index,json=repairLogIndex,proto3" json:"repair_log_index,omitempty"`
-	// Only with repair_log_index and one range.
-	DecodeChain   *DecodeChain `protobuf:"bytes,7,opt,name=decode_chain,json=decodeChain,proto3" json:"decode_chain,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadGroupRequest) Reset() {
@@ -112,68 +110,6 @@ func (x *ReadGroupRequest) GetRepairLogIndex() uint64 {
 	return 0
 }
 
-func (x *ReadGroupRequest) GetDecodeChain() *DecodeChain {
-	if x != nil {
-		return x.DecodeChain
-	}
-	return nil
-}
-
-// DecodeChain asks for a partial decoding instead of the group's own bytes: the store reads the
-// partial result of the group before its own, and adds its own term.
-type DecodeChain struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The k groups from which decoded_group_index is decoded, in the order in which bytes flow.
-	SourceGroupIndexes []uint32 `protobuf:"varint,1,rep,packed,name=source_group_indexes,json=sourceGroupIndexes,proto3" json:"source_group_indexes,omitempty"`
-	DecodedGroupIndex  uint32   `protobuf:"varint,2,opt,name=decoded_group_index,json=decodedGroupIndex,proto3" json:"decoded_group_index,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
-}
-
-func (x *DecodeChain) Reset() {
-	*x = DecodeChain{}
-	mi := &file_fedstore_v1_store_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DecodeChain) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DecodeChain) ProtoMessage() {}
-
-func (x *DecodeChain) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_store_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DecodeChain.ProtoReflect.Descriptor instead.
-func (*DecodeChain) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_store_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *DecodeChain) GetSourceGroupIndexes() []uint32 {
-	if x != nil {
-		return x.SourceGroupIndexes
-	}
-	return nil
-}
-
-func (x *DecodeChain) GetDecodedGroupIndex() uint32 {
-	if x != nil {
-		return x.DecodedGroupIndex
-	}
-	return 0
-}
-
 // UploadStatus is the response of GET /v1/uploads/{stripe}, which only the uploader may call.
 type UploadStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -186,7 +122,7 @@ type UploadStatus struct {
 
 func (x *UploadStatus) Reset() {
 	*x = UploadStatus{}
-	mi := &file_fedstore_v1_store_proto_msgTypes[2]
+	mi := &file_fedstore_v1_store_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +134,7 @@ func (x *UploadStatus) String() string {
 func (*UploadStatus) ProtoMessage() {}
 
 func (x *UploadStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_store_proto_msgTypes[2]
+	mi := &file_fedstore_v1_store_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +147,7 @@ func (x *UploadStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadStatus.ProtoReflect.Descriptor instead.
 func (*UploadStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_store_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_store_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *UploadStatus) GetGeneration() uint64 {
@@ -232,7 +168,7 @@ var File_fedstore_v1_store_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/store.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xa9\x02\n" +
+	"\x17fedstore/v1/store.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xec\x01\n" +
 	"\x10ReadGroupRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +
@@ -240,11 +176,7 @@ const file_fedstore_v1_store_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\v2\x16.fedstore.v1.ByteRangeR\x06ranges\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12,\n" +
 	"\x04file\x18\x05 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12(\n" +
-	"\x10repair_log_index\x18\x06 \x01(\x04R\x0erepairLogIndex\x12;\n" +
-	"\fdecode_chain\x18\a \x01(\v2\x18.fedstore.v1.DecodeChainR\vdecodeChain\"o\n" +
-	"\vDecodeChain\x120\n" +
-	"\x14source_group_indexes\x18\x01 \x03(\rR\x12sourceGroupIndexes\x12.\n" +
-	"\x13decoded_group_index\x18\x02 \x01(\rR\x11decodedGroupIndex\"S\n" +
+	"\x10repair_log_index\x18\x06 \x01(\x04R\x0erepairLogIndex\"S\n" +
 	"\fUploadStatus\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -263,23 +195,21 @@ func file_fedstore_v1_store_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_store_proto_rawDescData
 }
 
-var file_fedstore_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_fedstore_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_fedstore_v1_store_proto_goTypes = []any{
 	(*ReadGroupRequest)(nil), // 0: fedstore.v1.ReadGroupRequest
-	(*DecodeChain)(nil),      // 1: fedstore.v1.DecodeChain
-	(*UploadStatus)(nil),     // 2: fedstore.v1.UploadStatus
-	(*ByteRange)(nil),        // 3: fedstore.v1.ByteRange
-	(*FileVersion)(nil),      // 4: fedstore.v1.FileVersion
+	(*UploadStatus)(nil),     // 1: fedstore.v1.UploadStatus
+	(*ByteRange)(nil),        // 2: fedstore.v1.ByteRange
+	(*FileVersion)(nil),      // 3: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_store_proto_depIdxs = []int32{
-	3, // 0: fedstore.v1.ReadGroupRequest.ranges:type_name -> fedstore.v1.ByteRange
-	4, // 1: fedstore.v1.ReadGroupRequest.file:type_name -> fedstore.v1.FileVersion
-	1, // 2: fedstore.v1.ReadGroupRequest.decode_chain:type_name -> fedstore.v1.DecodeChain
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: fedstore.v1.ReadGroupRequest.ranges:type_name -> fedstore.v1.ByteRange
+	3, // 1: fedstore.v1.ReadGroupRequest.file:type_name -> fedstore.v1.FileVersion
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_store_proto_init() }
@@ -294,7 +224,7 @@ func file_fedstore_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_store_proto_rawDesc), len(file_fedstore_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,11 +11,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fedstore/fedstore/internal/bufferpool"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/placement"
 	"github.com/fedstore/fedstore/internal/repair/bandwidth"
 	"github.com/fedstore/fedstore/internal/storeclient"
 	"github.com/fedstore/fedstore/internal/transport"
@@ -59,9 +57,6 @@ func (s *server) handleRead(writer http.ResponseWriter, httpRequest *http.Reques
 	if err != nil {
 		return err
 	}
-	if peer.Role == identity.RoleStore && request.GetDecodeChain() != nil {
-		return s.sendPartialDecoding(ctx, writer, stripe, location, request)
-	}
 	var pacer *bandwidth.Pacer
 	if peer.Role == identity.RoleStore {
 		pacer = bandwidth.NewPacer(s.limiter.WaitToSend, totalSize)
@@ -70,34 +65,13 @@ func (s *server) handleRead(writer http.ResponseWriter, httpRequest *http.Reques
 	return s.sendRanges(ctx, writer, location, request.GetRanges(), pacer)
 }
 
-// sendPartialDecoding serves one link of a decode chain.
-func (s *server) sendPartialDecoding(ctx context.Context, writer http.ResponseWriter, stripe *pb.Stripe, location groupLocation, request *pb.ReadGroupRequest) error {
-	readOwnRange := func(output io.Writer) error { return s.sendRanges(ctx, output, location, request.GetRanges(), nil) }
-	sum, err := s.fetcher.DecodePartially(ctx, stripe, request, readOwnRange)
-	if err != nil {
-		return err
-	}
-	defer bufferpool.Put(sum)
-	if err := s.limiter.WaitToSend(ctx, len(sum)); err != nil {
-		return err
-	}
-	writer.Header().Set("Content-Length", strconv.Itoa(len(sum)))
-	_, err = writer.Write(sum)
-	return err
-}
-
-// authorizeRepairRead returns the manifest if peer is the target of one of its pending groups, or
-// the next link of the decode chain of one.
-func (s *server) authorizeRepairRead(ctx context.Context, peer identity.Principal, request *pb.ReadGroupRequest) (*pb.Stripe, error) {
-	stripeID, logIndex := request.GetStripeId(), request.GetRepairLogIndex()
+// authorizeRepairRead returns the manifest if peer is the target of one of its pending groups.
+func (s *server) authorizeRepairRead(ctx context.Context, peer identity.Principal, stripeID, logIndex uint64) (*pb.Stripe, error) {
 	view, err := s.getView(ctx, stripeID, logIndex)
 	if err != nil {
 		return nil, err
 	}
-	chain := request.GetDecodeChain()
-	isLink := chain != nil && placement.GetPendingGroup(view.stripe, chain.GetDecodedGroupIndex()) != nil &&
-		slices.ContainsFunc(view.stripe.GetGroups(), func(group *pb.Group) bool { return isStoreOf(peer, group) })
-	if !isLink && !slices.ContainsFunc(view.stripe.GetPendingGroups(), func(pending *pb.GroupPlacement) bool { return isStoreOf(peer, pending.GetGroup()) }) {
+	if !slices.ContainsFunc(view.stripe.GetPendingGroups(), func(pending *pb.GroupPlacement) bool { return isStoreOf(peer, pending.GetGroup()) }) {
 		return nil, errcode.New(errcode.Denied, "store %s is not repairing stripe %d", peer.GetAddress(), stripeID)
 	}
 	return view.stripe, nil
@@ -106,7 +80,7 @@ func (s *server) authorizeRepairRead(ctx context.Context, peer identity.Principa
 // authorizeRead returns the manifest if a core confirms, linearizably, that peer may read a file in it.
 func (s *server) authorizeRead(ctx context.Context, peer identity.Principal, request *pb.ReadGroupRequest) (*pb.Stripe, error) {
 	if peer.Role == identity.RoleStore {
-		return s.authorizeRepairRead(ctx, peer, request)
+		return s.authorizeRepairRead(ctx, peer, request.GetStripeId(), request.GetRepairLogIndex())
 	}
 	if request.GetFile() == nil {
 		return nil, errcode.New(errcode.Invalid, "read of stripe %d names no file", request.GetStripeId())

@@ -168,39 +168,27 @@ func (t *transfer) newShortageError() error {
 }
 
 // readSlice sets c.slices[groupIndex] if it succeeds.
-func (t *transfer) readSlice(ctx context.Context, c *chunk, groupIndex int) (err error) {
-	c.slices[groupIndex], err = t.readChunk(ctx, c, uint32(groupIndex), nil)
-	return err
-}
-
-func (t *transfer) readChunk(ctx context.Context, c *chunk, groupIndex uint32, chain *pb.DecodeChain) ([]byte, error) {
+func (t *transfer) readSlice(ctx context.Context, c *chunk, groupIndex int) error {
 	if err := t.waitToReceive(ctx, c.size); err != nil {
-		return nil, err
+		return err
 	}
-	buffer, err := t.readRange(ctx, t.Stripe, &pb.ReadGroupRequest{
-		StripeId: t.Stripe.GetId(), GroupIndex: groupIndex, RepairLogIndex: t.Pending.GetLogIndex(),
-		Ranges: []*pb.ByteRange{{Offset: c.offset, Length: uint64(c.size)}}, DecodeChain: chain,
+	group := t.Stripe.GetGroups()[groupIndex]
+	ctx, stop := t.watchSite(ctx, group.GetSite(), &watchdog.Clock{})
+	defer stop()
+	response, err := storeclient.ReadGroup(ctx, t.dialer, group, &pb.ReadGroupRequest{
+		StripeId: t.Stripe.GetId(), GroupIndex: uint32(groupIndex), RepairLogIndex: t.Pending.GetLogIndex(),
+		Ranges: []*pb.ByteRange{{Offset: c.offset, Length: uint64(c.size)}},
 	})
 	if err != nil {
 		t.prepaidBytes.Add(int64(c.size))
-	}
-	return buffer, err
-}
-
-// readRange returns the one range of request in a pooled buffer. The caller has acquired the budget.
-func (f *Fetcher) readRange(ctx context.Context, stripe *pb.Stripe, request *pb.ReadGroupRequest) ([]byte, error) {
-	group := stripe.GetGroups()[request.GetGroupIndex()]
-	ctx, stop := f.watchSite(ctx, group.GetSite(), &watchdog.Clock{})
-	defer stop()
-	response, err := storeclient.ReadGroup(ctx, f.dialer, group, request)
-	if err != nil {
-		return nil, err
+		return err
 	}
 	defer response.Close()
-	buffer := bufferpool.Get(int(request.GetRanges()[0].GetLength()))
+	buffer := bufferpool.Get(c.size)
 	if _, err := io.ReadFull(response, buffer); err != nil {
 		bufferpool.Put(buffer)
-		return nil, err
+		return err
 	}
-	return buffer, nil
+	c.slices[groupIndex] = buffer
+	return nil
 }

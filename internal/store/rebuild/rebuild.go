@@ -103,9 +103,6 @@ func (f *Fetcher) FetchGroup(ctx context.Context, request Request) (waitForSuppl
 	case pb.RepairMethod_REPAIR_METHOD_COPY:
 		preferredError = t.fetchChunks(ctx, 1, t.copyChunk)
 	}
-	if t.writeError == nil && t.nextRow < t.geometry.GetRowCount() && request.Supplied == nil {
-		preferredError = errors.Join(preferredError, t.fetchChunks(ctx, 1, t.decodeChunkInChain))
-	}
 	if err = t.writeError; err == nil && t.nextRow < t.geometry.GetRowCount() {
 		if err = t.fetchChunks(ctx, t.geometry.GetDataGroupCount(), t.decodeChunk); err != nil {
 			err = errors.Join(err, preferredError)
