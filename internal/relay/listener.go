@@ -141,20 +141,5 @@ func (l *listener) waitForClient(ctx context.Context, gateway transport.Target) 
 		}
 	}
 	_ = connection.SetReadDeadline(time.Time{})
-	return &prefixedConnection{Conn: connection, prefix: first}, nil
-}
-
-// prefixedConnection returns prefix before the bytes of Conn.
-type prefixedConnection struct {
-	net.Conn
-	prefix []byte
-}
-
-func (c *prefixedConnection) Read(p []byte) (int, error) {
-	if len(c.prefix) == 0 {
-		return c.Conn.Read(p)
-	}
-	n := copy(p, c.prefix)
-	c.prefix = c.prefix[n:]
-	return n, nil
+	return transport.NewPrefixedConnection(connection, first), nil
 }

@@ -41,6 +41,9 @@ const (
 	rpcIdleTimeout = 10 * time.Minute
 )
 
+// emptySettingsFrame is an HTTP/2 SETTINGS frame that keeps the defaults.
+var emptySettingsFrame = []byte{0, 0, 0, 4, 0, 0, 0, 0, 0}
+
 var errDialerClosed = errcode.New(errcode.Unavailable, "the dialer is closed")
 
 // Dialer opens and pools the outbound connections of one principal. It is safe for concurrent use.
@@ -106,7 +109,9 @@ func (d *Dialer) GetConnection(target Target, lane string) (*grpc.ClientConn, er
 			if err != nil {
 				return nil, err
 			}
-			return secure, nil
+			// gRPC would wait a round trip for the server's SETTINGS before its first call. HTTP/2
+			// does not require that, and the real frame then applies as an update.
+			return NewPrefixedConnection(secure, emptySettingsFrame), nil
 		}),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), // dial has already set up TLS.
 		grpc.WithStaticStreamWindowSize(streamWindowSize),

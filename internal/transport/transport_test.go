@@ -83,7 +83,7 @@ func readResponse(ctx context.Context, dialer *transport.Dialer, target transpor
 	return io.ReadAll(response)
 }
 
-func newClient(t *testing.T, dialer *transport.Dialer, target transport.Target) pb.MembershipClient {
+func newClient(t testing.TB, dialer *transport.Dialer, target transport.Target) pb.MembershipClient {
 	connection, err := dialer.GetConnection(target, "")
 	require.NoError(t, err)
 	return pb.NewMembershipClient(connection)
