@@ -83,22 +83,23 @@ func SignIn(ctx context.Context, siteFile *Token, key ed25519.PrivateKey, proxy 
 	return credentials, response.Directory, err
 }
 
-// EnrollAgent generates a key and has it certified as agent, whose owner is the user of dialer.
-func EnrollAgent(ctx context.Context, dialer *transport.Dialer, trust *identity.Trust, agent identity.Principal) (*identity.Credentials, *pb.Directory, error) {
+// EnrollNode generates a key and has it certified as node. dialer acts for the user who will own
+// an agent, or for the administrator of the site of a store or gateway.
+func EnrollNode(ctx context.Context, dialer *transport.Dialer, trust *identity.Trust, node identity.Principal) (*identity.Credentials, *pb.EnrollmentResponse, error) {
 	key := identity.NewKey()
 	publicKey := key.Public().(ed25519.PublicKey)
-	request := &pb.EnrollAgentRequest{
-		Name: agent.Name, PublicKey: publicKey,
-		KeySignature: ed25519.Sign(key, identity.EncodeKeyProof(trust.GetDirectory().FederationId, agent, publicKey)),
+	request := &pb.EnrollNodeRequest{
+		Role: string(node.Role), Name: node.Name, PublicKey: publicKey,
+		KeySignature: ed25519.Sign(key, identity.EncodeKeyProof(trust.GetDirectory().FederationId, node, publicKey)),
 	}
-	response, err := callGateway(ctx, dialer, trust.GetSite(agent.Site), func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
-		return client.EnrollAgent(ctx, request)
+	response, err := callGateway(ctx, dialer, trust.GetSite(node.Site), func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+		return client.EnrollNode(ctx, request)
 	})
 	if err != nil {
 		return nil, nil, err
 	}
 	credentials, err := identity.NewCredentials(key, response.Certificate)
-	return credentials, response.Directory, err
+	return credentials, response, err
 }
 
 // RenewCertificate replaces the certificate of credentials, even an expired one, and saves it in

@@ -1,5 +1,6 @@
 // Package enrollment is the client side of obtaining an identity: tokens, joining as a site,
-// enrolling as a user or agent, and renewing a certificate. No private key leaves the machine.
+// enrolling as a user or agent, and renewing a certificate. A principal's key is generated on its own
+// machine and never leaves it.
 package enrollment
 
 import (

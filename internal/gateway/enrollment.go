@@ -42,27 +42,41 @@ func (e *enrollment) EnrollUser(ctx context.Context, request *pb.EnrollUserReque
 	return e.issueCertificate(user, redemption.PublicKey)
 }
 
-func (e *enrollment) EnrollAgent(ctx context.Context, request *pb.EnrollAgentRequest) (*pb.EnrollmentResponse, error) {
-	owner, err := transport.RequirePeer(ctx, identity.RoleUser)
+// enrollingRoles maps the role of a new node to the role that may enrol it.
+var enrollingRoles = map[identity.Role]identity.Role{
+	identity.RoleAgent: identity.RoleUser, identity.RoleStore: identity.RoleAdmin, identity.RoleGateway: identity.RoleAdmin,
+}
+
+func (e *enrollment) EnrollNode(ctx context.Context, request *pb.EnrollNodeRequest) (*pb.EnrollmentResponse, error) {
+	enrolled := identity.Principal{Site: e.runtime.Principal.Site, Role: identity.Role(request.Role), Name: request.Name}
+	if enrollingRoles[enrolled.Role] == "" {
+		return nil, errcode.New(errcode.Invalid, "role %.80q is not agent, store or gateway", request.Role)
+	}
+	caller, err := transport.RequirePeer(ctx, enrollingRoles[enrolled.Role])
 	if err != nil {
 		return nil, err
 	}
-	agent := identity.Principal{Site: e.runtime.Principal.Site, Role: identity.RoleAgent, Name: request.Name}
-	if owner.Site != agent.Site {
-		return nil, errcode.New(errcode.Denied, "%s cannot enrol an agent at site %s", owner, agent.Site)
+	if caller.Site != enrolled.Site {
+		return nil, errcode.New(errcode.Denied, "%s cannot enrol a node at site %s", caller, enrolled.Site)
 	}
-	if err := identity.ValidateName("agent", agent.Name); err != nil {
+	if err := identity.ValidateName(request.Role, enrolled.Name); err != nil {
 		return nil, err
 	}
-	if err := e.verifyKeyProof(agent, request.PublicKey, request.KeySignature); err != nil {
+	if err := e.verifyKeyProof(enrolled, request.PublicKey, request.KeySignature); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
-	defer cancel()
-	if _, err := e.core.RegisterPublisher(ctx, &pb.RegisterPublisherRequest{Name: agent.Name, OwnerName: owner.Name}); err != nil {
-		return nil, err
+	if enrolled.Role == identity.RoleAgent {
+		ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+		defer cancel()
+		if _, err := e.core.RegisterPublisher(ctx, &pb.RegisterPublisherRequest{Name: enrolled.Name, OwnerName: caller.Name}); err != nil {
+			return nil, err
+		}
 	}
-	return e.issueCertificate(agent, request.PublicKey)
+	response, err := e.issueCertificate(enrolled, request.PublicKey)
+	if err == nil && enrolled.Role == identity.RoleGateway {
+		response.AuthoritySeed = e.authority.GetSeed()
+	}
+	return response, err
 }
 
 // RenewCertificate accepts an expired certificate, so that a machine that was off for months needs

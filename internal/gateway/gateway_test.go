@@ -43,20 +43,27 @@ func TestEnrollmentRequiresKeyPossessionAndOwnSite(t *testing.T) {
 	signature := ed25519.Sign(key, identity.EncodeKeyProof(federation.Trust.GetDirectory().FederationId, agent, publicKey))
 
 	alice := newClient(t, federation, target, federation.NewCredentials(identity.Principal{Site: "site01", Role: identity.RoleUser, Name: "alice"}))
-	for _, request := range []*pb.EnrollAgentRequest{
+	for _, request := range []*pb.EnrollNodeRequest{
 		{Name: "lab", PublicKey: otherKey, KeySignature: signature},
 		{Name: "other", PublicKey: publicKey, KeySignature: signature},
 		{Name: "lab"},
 	} {
-		_, err := alice.EnrollAgent(t.Context(), request)
+		request.Role = "agent"
+		_, err := alice.EnrollNode(t.Context(), request)
 		require.ErrorContains(t, err, "does not prove possession")
 	}
 	_, err := alice.EnrollUser(t.Context(), &pb.EnrollUserRequest{Redemption: &pb.RedeemTokenRequest{Name: "lab", PublicKey: publicKey}, KeySignature: signature})
 	require.ErrorContains(t, err, "does not prove possession")
 
+	for role, expected := range map[string]errcode.Code{"store": errcode.Denied, "gateway": errcode.Denied, "core": errcode.Invalid, "admin": errcode.Invalid} {
+		_, err := alice.EnrollNode(t.Context(), &pb.EnrollNodeRequest{Role: role, Name: "lab"})
+		require.Equal(t, expected, errcode.Get(err), role)
+		require.Contains(t, err.Error(), "role")
+	}
+
 	remote := newClient(t, federation, target, federation.NewCredentials(identity.Principal{Site: "site02", Role: identity.RoleUser, Name: "alice"}))
-	_, err = remote.EnrollAgent(t.Context(), &pb.EnrollAgentRequest{Name: "lab", PublicKey: publicKey, KeySignature: signature})
-	require.ErrorContains(t, err, "cannot enrol an agent at site site01")
+	_, err = remote.EnrollNode(t.Context(), &pb.EnrollNodeRequest{Role: "agent", Name: "lab", PublicKey: publicKey, KeySignature: signature})
+	require.ErrorContains(t, err, "cannot enrol a node at site site01")
 }
 
 func TestRenewal(t *testing.T) {

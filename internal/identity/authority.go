@@ -55,8 +55,7 @@ func NewAuthority(site string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the authority certificate of site %q: %w", site, err)
 	}
-	certificate, err := ParseAuthorityCertificate(site, encoded)
-	return &Authority{site: site, key: key, certificate: certificate}, err
+	return ParseAuthority(site, key.Seed(), encoded)
 }
 
 // LoadAuthority reads the authority of site that Save wrote.
@@ -65,9 +64,23 @@ func LoadAuthority(state *statedir.Store, site string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := ParseAuthorityCertificate(site, encoded)
-	return &Authority{site: site, key: key, certificate: certificate}, err
+	return ParseAuthority(site, key.Seed(), encoded)
 }
+
+// ParseAuthority joins the result of GetSeed with the authority's DER certificate.
+func ParseAuthority(site string, seed, encoded []byte) (*Authority, error) {
+	certificate, err := ParseAuthorityCertificate(site, encoded)
+	if err != nil {
+		return nil, err
+	}
+	if len(seed) != ed25519.SeedSize || !ed25519.NewKeyFromSeed(seed).Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
+		return nil, fmt.Errorf("the key does not match the authority certificate of site %q", site)
+	}
+	return &Authority{site: site, key: ed25519.NewKeyFromSeed(seed), certificate: certificate}, nil
+}
+
+// GetSeed returns the authority's secret, for another gateway of its site.
+func (a *Authority) GetSeed() []byte { return a.key.Seed() }
 
 // Save writes the authority, with its private key, to state.
 func (a *Authority) Save(state *statedir.Store) error {

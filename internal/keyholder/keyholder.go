@@ -37,15 +37,23 @@ func New(rt *node.Runtime) (node.Service, error) {
 		go watchKeyState(ctx, rt, states)
 		var state *pb.KeyState
 		var retry <-chan time.Time
+		directoryChanged, wasFirst := rt.Trust.GetChangeSignal(), true
 		for {
 			select {
 			case <-ctx.Done():
 				return nil
 			case state = <-states:
+			case <-directoryChanged: // This gateway may have become the first.
+				directoryChanged = rt.Trust.GetChangeSignal()
 			case <-retry:
 			}
 			retry = nil
-			if !isFirstGateway(rt) {
+			if isFirst := isFirstGateway(rt); isFirst != wasFirst {
+				wasFirst = isFirst
+				rt.Logger.Warn("only the site's first gateway takes part in key sharing", "is_first", isFirst, "advertise_address", rt.Config.AdvertiseAddress,
+					"gateway_addresses", rt.Trust.GetSite(rt.Principal.Site).GetGatewayAddresses())
+			}
+			if state == nil || !wasFirst {
 				continue
 			}
 			// After a conflict, the state that caused it is on its way.
@@ -60,12 +68,8 @@ func New(rt *node.Runtime) (node.Service, error) {
 // isFirstGateway reports whether this gateway is the one that readers ask. A site's other gateways
 // hold no share.
 func isFirstGateway(rt *node.Runtime) bool {
-	for _, site := range rt.Trust.GetDirectory().GetSites() {
-		if addresses := site.GetGatewayAddresses(); site.GetName() == rt.Principal.Site && len(addresses) > 1 {
-			return addresses[0] == rt.Config.AdvertiseAddress
-		}
-	}
-	return true
+	addresses := rt.Trust.GetSite(rt.Principal.Site).GetGatewayAddresses()
+	return len(addresses) == 0 || addresses[0] == rt.Config.AdvertiseAddress
 }
 
 // watchKeyState keeps the newest state in states, which has capacity 1, until ctx ends.

@@ -139,30 +139,32 @@ func (x *EnrollUserRequest) GetKeySignature() []byte {
 	return nil
 }
 
-type EnrollAgentRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	PublicKey []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+type EnrollNodeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "agent", "store" or "gateway".
+	Role      string `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
+	Name      string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// Of identity.EncodeKeyProof, by the key to certify.
 	KeySignature  []byte `protobuf:"bytes,3,opt,name=key_signature,json=keySignature,proto3" json:"key_signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *EnrollAgentRequest) Reset() {
-	*x = EnrollAgentRequest{}
+func (x *EnrollNodeRequest) Reset() {
+	*x = EnrollNodeRequest{}
 	mi := &file_fedstore_v1_enrollment_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *EnrollAgentRequest) String() string {
+func (x *EnrollNodeRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*EnrollAgentRequest) ProtoMessage() {}
+func (*EnrollNodeRequest) ProtoMessage() {}
 
-func (x *EnrollAgentRequest) ProtoReflect() protoreflect.Message {
+func (x *EnrollNodeRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_fedstore_v1_enrollment_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -174,26 +176,33 @@ func (x *EnrollAgentRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use EnrollAgentRequest.ProtoReflect.Descriptor instead.
-func (*EnrollAgentRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use EnrollNodeRequest.ProtoReflect.Descriptor instead.
+func (*EnrollNodeRequest) Descriptor() ([]byte, []int) {
 	return file_fedstore_v1_enrollment_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *EnrollAgentRequest) GetName() string {
+func (x *EnrollNodeRequest) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *EnrollNodeRequest) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *EnrollAgentRequest) GetPublicKey() []byte {
+func (x *EnrollNodeRequest) GetPublicKey() []byte {
 	if x != nil {
 		return x.PublicKey
 	}
 	return nil
 }
 
-func (x *EnrollAgentRequest) GetKeySignature() []byte {
+func (x *EnrollNodeRequest) GetKeySignature() []byte {
 	if x != nil {
 		return x.KeySignature
 	}
@@ -203,8 +212,10 @@ func (x *EnrollAgentRequest) GetKeySignature() []byte {
 type EnrollmentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// DER encoding.
-	Certificate   []byte     `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Directory     *Directory `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	Certificate []byte     `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Directory   *Directory `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	// For a gateway, the seed of the key of the site's authority.
+	AuthoritySeed []byte `protobuf:"bytes,3,opt,name=authority_seed,json=authoritySeed,proto3" json:"authority_seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +260,13 @@ func (x *EnrollmentResponse) GetCertificate() []byte {
 func (x *EnrollmentResponse) GetDirectory() *Directory {
 	if x != nil {
 		return x.Directory
+	}
+	return nil
+}
+
+func (x *EnrollmentResponse) GetAuthoritySeed() []byte {
+	if x != nil {
+		return x.AuthoritySeed
 	}
 	return nil
 }
@@ -454,15 +472,17 @@ const file_fedstore_v1_enrollment_proto_rawDesc = "" +
 	"\n" +
 	"redemption\x18\x01 \x01(\v2\x1f.fedstore.v1.RedeemTokenRequestR\n" +
 	"redemption\x12#\n" +
-	"\rkey_signature\x18\x02 \x01(\fR\fkeySignature\"l\n" +
-	"\x12EnrollAgentRequest\x12\x12\n" +
+	"\rkey_signature\x18\x02 \x01(\fR\fkeySignature\"\x7f\n" +
+	"\x11EnrollNodeRequest\x12\x12\n" +
+	"\x04role\x18\x04 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12#\n" +
-	"\rkey_signature\x18\x03 \x01(\fR\fkeySignature\"l\n" +
+	"\rkey_signature\x18\x03 \x01(\fR\fkeySignature\"\x93\x01\n" +
 	"\x12EnrollmentResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x124\n" +
-	"\tdirectory\x18\x02 \x01(\v2\x16.fedstore.v1.DirectoryR\tdirectory\"S\n" +
+	"\tdirectory\x18\x02 \x01(\v2\x16.fedstore.v1.DirectoryR\tdirectory\x12%\n" +
+	"\x0eauthority_seed\x18\x03 \x01(\fR\rauthoritySeed\"S\n" +
 	"\rSignInRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12#\n" +
@@ -475,13 +495,14 @@ const file_fedstore_v1_enrollment_proto_rawDesc = "" +
 	"\n" +
 	"enrollment\x18\x02 \x01(\v2\x1f.fedstore.v1.EnrollmentResponseH\x00R\n" +
 	"enrollmentB\x06\n" +
-	"\x04step2\xba\x02\n" +
+	"\x04step2\xb8\x02\n" +
 	"\n" +
 	"Enrollment\x12M\n" +
 	"\n" +
 	"EnrollUser\x12\x1e.fedstore.v1.EnrollUserRequest\x1a\x1f.fedstore.v1.EnrollmentResponse\x12C\n" +
-	"\x06SignIn\x12\x1a.fedstore.v1.SignInRequest\x1a\x1b.fedstore.v1.SignInProgress0\x01\x12O\n" +
-	"\vEnrollAgent\x12\x1f.fedstore.v1.EnrollAgentRequest\x1a\x1f.fedstore.v1.EnrollmentResponse\x12G\n" +
+	"\x06SignIn\x12\x1a.fedstore.v1.SignInRequest\x1a\x1b.fedstore.v1.SignInProgress0\x01\x12M\n" +
+	"\n" +
+	"EnrollNode\x12\x1e.fedstore.v1.EnrollNodeRequest\x1a\x1f.fedstore.v1.EnrollmentResponse\x12G\n" +
 	"\x10RenewCertificate\x12\x12.fedstore.v1.Empty\x1a\x1f.fedstore.v1.EnrollmentResponseB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
 
 var (
@@ -500,7 +521,7 @@ var file_fedstore_v1_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 7
 var file_fedstore_v1_enrollment_proto_goTypes = []any{
 	(*EnrollmentToken)(nil),    // 0: fedstore.v1.EnrollmentToken
 	(*EnrollUserRequest)(nil),  // 1: fedstore.v1.EnrollUserRequest
-	(*EnrollAgentRequest)(nil), // 2: fedstore.v1.EnrollAgentRequest
+	(*EnrollNodeRequest)(nil),  // 2: fedstore.v1.EnrollNodeRequest
 	(*EnrollmentResponse)(nil), // 3: fedstore.v1.EnrollmentResponse
 	(*SignInRequest)(nil),      // 4: fedstore.v1.SignInRequest
 	(*SignInPrompt)(nil),       // 5: fedstore.v1.SignInPrompt
@@ -517,11 +538,11 @@ var file_fedstore_v1_enrollment_proto_depIdxs = []int32{
 	3, // 4: fedstore.v1.SignInProgress.enrollment:type_name -> fedstore.v1.EnrollmentResponse
 	1, // 5: fedstore.v1.Enrollment.EnrollUser:input_type -> fedstore.v1.EnrollUserRequest
 	4, // 6: fedstore.v1.Enrollment.SignIn:input_type -> fedstore.v1.SignInRequest
-	2, // 7: fedstore.v1.Enrollment.EnrollAgent:input_type -> fedstore.v1.EnrollAgentRequest
+	2, // 7: fedstore.v1.Enrollment.EnrollNode:input_type -> fedstore.v1.EnrollNodeRequest
 	9, // 8: fedstore.v1.Enrollment.RenewCertificate:input_type -> fedstore.v1.Empty
 	3, // 9: fedstore.v1.Enrollment.EnrollUser:output_type -> fedstore.v1.EnrollmentResponse
 	6, // 10: fedstore.v1.Enrollment.SignIn:output_type -> fedstore.v1.SignInProgress
-	3, // 11: fedstore.v1.Enrollment.EnrollAgent:output_type -> fedstore.v1.EnrollmentResponse
+	3, // 11: fedstore.v1.Enrollment.EnrollNode:output_type -> fedstore.v1.EnrollmentResponse
 	3, // 12: fedstore.v1.Enrollment.RenewCertificate:output_type -> fedstore.v1.EnrollmentResponse
 	9, // [9:13] is the sub-list for method output_type
 	5, // [5:9] is the sub-list for method input_type

@@ -21,7 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Enrollment_EnrollUser_FullMethodName       = "/fedstore.v1.Enrollment/EnrollUser"
 	Enrollment_SignIn_FullMethodName           = "/fedstore.v1.Enrollment/SignIn"
-	Enrollment_EnrollAgent_FullMethodName      = "/fedstore.v1.Enrollment/EnrollAgent"
+	Enrollment_EnrollNode_FullMethodName       = "/fedstore.v1.Enrollment/EnrollNode"
 	Enrollment_RenewCertificate_FullMethodName = "/fedstore.v1.Enrollment/RenewCertificate"
 )
 
@@ -36,8 +36,8 @@ type EnrollmentClient interface {
 	// Public: SignIn runs the device flow at the site's OpenID Connect provider. It sends a prompt,
 	// and the certificate once the user has authenticated.
 	SignIn(ctx context.Context, in *SignInRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SignInProgress], error)
-	// For the user who will own the agent.
-	EnrollAgent(ctx context.Context, in *EnrollAgentRequest, opts ...grpc.CallOption) (*EnrollmentResponse, error)
+	// For the user who will own an agent, or for the site's administrator.
+	EnrollNode(ctx context.Context, in *EnrollNodeRequest, opts ...grpc.CallOption) (*EnrollmentResponse, error)
 	// RenewCertificate certifies the caller's key again. Its certificate may have expired.
 	RenewCertificate(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*EnrollmentResponse, error)
 }
@@ -79,10 +79,10 @@ func (c *enrollmentClient) SignIn(ctx context.Context, in *SignInRequest, opts .
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Enrollment_SignInClient = grpc.ServerStreamingClient[SignInProgress]
 
-func (c *enrollmentClient) EnrollAgent(ctx context.Context, in *EnrollAgentRequest, opts ...grpc.CallOption) (*EnrollmentResponse, error) {
+func (c *enrollmentClient) EnrollNode(ctx context.Context, in *EnrollNodeRequest, opts ...grpc.CallOption) (*EnrollmentResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(EnrollmentResponse)
-	err := c.cc.Invoke(ctx, Enrollment_EnrollAgent_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Enrollment_EnrollNode_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -110,8 +110,8 @@ type EnrollmentServer interface {
 	// Public: SignIn runs the device flow at the site's OpenID Connect provider. It sends a prompt,
 	// and the certificate once the user has authenticated.
 	SignIn(*SignInRequest, grpc.ServerStreamingServer[SignInProgress]) error
-	// For the user who will own the agent.
-	EnrollAgent(context.Context, *EnrollAgentRequest) (*EnrollmentResponse, error)
+	// For the user who will own an agent, or for the site's administrator.
+	EnrollNode(context.Context, *EnrollNodeRequest) (*EnrollmentResponse, error)
 	// RenewCertificate certifies the caller's key again. Its certificate may have expired.
 	RenewCertificate(context.Context, *Empty) (*EnrollmentResponse, error)
 	mustEmbedUnimplementedEnrollmentServer()
@@ -130,8 +130,8 @@ func (UnimplementedEnrollmentServer) EnrollUser(context.Context, *EnrollUserRequ
 func (UnimplementedEnrollmentServer) SignIn(*SignInRequest, grpc.ServerStreamingServer[SignInProgress]) error {
 	return status.Error(codes.Unimplemented, "method SignIn not implemented")
 }
-func (UnimplementedEnrollmentServer) EnrollAgent(context.Context, *EnrollAgentRequest) (*EnrollmentResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method EnrollAgent not implemented")
+func (UnimplementedEnrollmentServer) EnrollNode(context.Context, *EnrollNodeRequest) (*EnrollmentResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method EnrollNode not implemented")
 }
 func (UnimplementedEnrollmentServer) RenewCertificate(context.Context, *Empty) (*EnrollmentResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RenewCertificate not implemented")
@@ -186,20 +186,20 @@ func _Enrollment_SignIn_Handler(srv interface{}, stream grpc.ServerStream) error
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Enrollment_SignInServer = grpc.ServerStreamingServer[SignInProgress]
 
-func _Enrollment_EnrollAgent_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(EnrollAgentRequest)
+func _Enrollment_EnrollNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EnrollNodeRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(EnrollmentServer).EnrollAgent(ctx, in)
+		return srv.(EnrollmentServer).EnrollNode(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Enrollment_EnrollAgent_FullMethodName,
+		FullMethod: Enrollment_EnrollNode_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(EnrollmentServer).EnrollAgent(ctx, req.(*EnrollAgentRequest))
+		return srv.(EnrollmentServer).EnrollNode(ctx, req.(*EnrollNodeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -234,8 +234,8 @@ var Enrollment_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Enrollment_EnrollUser_Handler,
 		},
 		{
-			MethodName: "EnrollAgent",
-			Handler:    _Enrollment_EnrollAgent_Handler,
+			MethodName: "EnrollNode",
+			Handler:    _Enrollment_EnrollNode_Handler,
 		},
 		{
 			MethodName: "RenewCertificate",

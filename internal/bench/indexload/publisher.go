@@ -64,7 +64,7 @@ func (p *syntheticPublisher) getFile(fileIndex int, version uint32) *pb.FileVers
 func (p *syntheticPublisher) enroll(ctx context.Context) (err error) {
 	user := p.owner.profile
 	principal := identity.Principal{Site: user.Principal.Site, Role: identity.RoleAgent, Name: p.name}
-	if p.credentials, _, err = enrollment.EnrollAgent(ctx, user.Dialer, user.Trust, principal); err != nil {
+	if p.credentials, _, err = enrollment.EnrollNode(ctx, user.Dialer, user.Trust, principal); err != nil {
 		return fmt.Errorf("enrol agent %s: %w", p.name, err)
 	}
 	service, err := p.connect(ctx)

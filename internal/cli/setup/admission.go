@@ -144,7 +144,7 @@ func joinFederation(ctx context.Context, plan *installation, token *enrollment.T
 		return nil, err
 	}
 	// A refused request leaves the disks unlabelled, so that they can join under another name.
-	if err := plan.labelDisks(); err != nil {
+	if err := labelDisks(plan.store); err != nil {
 		return nil, err
 	}
 	if err := plan.saveAuthority(authority); err != nil { // Now also on a labelled disk.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"strings"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/profile"
-	"github.com/fedstore/fedstore/internal/statedir"
 )
 
 func newAgentEnrollCommand(environment *command.Environment) *cobra.Command {
@@ -36,11 +34,11 @@ func newAgentEnrollCommand(environment *command.Environment) *cobra.Command {
 			if err := prepareAgent(configPath, agent); err != nil {
 				return err
 			}
-			credentials, directory, err := enrollment.EnrollAgent(ctx, user.Dialer, user.Trust, agent.GetPrincipal())
+			credentials, response, err := enrollment.EnrollNode(ctx, user.Dialer, user.Trust, agent.GetPrincipal())
 			if err != nil {
 				return err
 			}
-			if err := installNode(configPath, agent, credentials, directory); err != nil {
+			if err := installNode(configPath, agent, credentials, response.Directory); err != nil {
 				return err
 			}
 			if err := selectAgent(user, agent.Name); err != nil {
@@ -90,18 +88,11 @@ func prepareAgent(configPath string, agent *config.Node) error {
 			return err
 		}
 	}
-	if err := requireNewConfig(configPath, agent); err != nil {
+	if err := requireUnclaimedFiles(configPath, agent); err != nil {
 		return err
 	}
 	for _, directory := range agent.StateDirectories {
-		existing, err := identity.LoadCredentials(statedir.New(directory))
-		if err == nil && existing.GetPrincipal() != agent.GetPrincipal() {
-			return errcode.New(errcode.Conflict, "--state-dir %q belongs to %s; choose another directory", directory, existing.GetPrincipal())
-		}
-		if errors.Is(err, fs.ErrNotExist) {
-			err = os.MkdirAll(directory, 0o700)
-		}
-		if err != nil {
+		if err := os.MkdirAll(directory, 0o700); err != nil {
 			return errcode.New(errcode.Invalid, "--state-dir: %w", err)
 		}
 	}

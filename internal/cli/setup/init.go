@@ -85,7 +85,7 @@ func createFederation(plan *installation, founding *pb.Directory) error {
 	if err != nil {
 		return err
 	}
-	if err := plan.labelDisks(); err != nil {
+	if err := labelDisks(plan.store); err != nil {
 		return err
 	}
 	if err := plan.saveAuthority(authority); err != nil {

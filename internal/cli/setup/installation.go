@@ -21,6 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/profile"
+	"github.com/fedstore/fedstore/internal/statedir"
 	"github.com/fedstore/fedstore/internal/store"
 )
 
@@ -41,19 +42,26 @@ type siteFlags struct {
 
 func (f *siteFlags) register(subcommand *cobra.Command) {
 	f.proxy.register(subcommand)
+	f.registerMachineFlags(subcommand)
 	flags := subcommand.Flags()
 	flags.StringVar(&f.configDirectory, "config-dir", "", "directory that receives core.toml, gateway.toml and store.toml")
-	flags.StringVar(&f.host, "host", "", "host name or IP address at which other sites reach this one")
-	flags.StringVar(&f.listenHost, "listen-host", "", "address to listen on, such as 0.0.0.0 (default: --host)")
 	flags.Uint16Var(&f.basePort, "base-port", defaultBasePort, "port of the core; the gateway and the store use the next two")
 	flags.StringVar(&f.metricsAddress, "metrics-address", "", "HOST:PORT of the core's unauthenticated metrics server; the gateway and the store use the next two ports")
 	flags.StringSliceVar(&f.regions, "region", nil, "legal region of the site; the first is the default (repeatable)")
 	flags.Var(&f.pledge, "pledge", "capacity for other sites' fragments, such as 300TB")
+	flags.Var(&f.linkRate, "link-mbit", linkRateUsage)
+	markRequired(subcommand, "config-dir", "region", "pledge", "disk")
+}
+
+// registerMachineFlags adds the flags that describe this machine's address and disks.
+func (f *siteFlags) registerMachineFlags(subcommand *cobra.Command) {
+	flags := subcommand.Flags()
+	flags.StringVar(&f.host, "host", "", "host name or IP address at which other sites reach this one")
+	flags.StringVar(&f.listenHost, "listen-host", "", "address to listen on, such as 0.0.0.0 (default: --host)")
 	flags.StringArrayVar(&f.metadataDisks, "metadata-disk", nil, "directory for metadata and keys; give two, on separate devices")
 	flags.StringArrayVar(&f.disks, "disk", nil, "directory for fragments, one for each device (repeatable)")
 	flags.BoolVar(&f.allowSharedDevice, "allow-shared-device", false, "for trials: create missing disk directories and accept several on one device")
-	flags.Var(&f.linkRate, "link-mbit", linkRateUsage)
-	markRequired(subcommand, "config-dir", "host", "region", "pledge", "metadata-disk", "disk")
+	markRequired(subcommand, "host", "metadata-disk")
 }
 
 // installation is the validated layout of a new site on this machine.
@@ -78,22 +86,11 @@ func (f *siteFlags) planInstallation(environment *command.Environment, siteName 
 	if _, err := f.proxy.parse(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(makeAbsolute(f.metadataDisks), makeAbsolute(f.disks)); err != nil {
-		return nil, err
-	}
-	if len(f.metadataDisks) < 2 && !f.allowSharedDevice {
-		return nil, errcode.New(errcode.Invalid, "give --metadata-disk twice, so that the site's keys and metadata survive the loss of a disk")
-	}
-	for _, disk := range f.disks {
-		if slices.Contains(f.metadataDisks, disk) {
-			return nil, errcode.New(errcode.Invalid, "%q is both --disk and --metadata-disk; use two directories", disk)
-		}
-	}
 	if f.basePort == 0 || f.basePort > 65533 {
 		return nil, errcode.New(errcode.Invalid, "--base-port is %d, expected 1 to 65533", f.basePort)
 	}
-	if config.ValidateAddress(net.JoinHostPort(f.host, "1")) != nil {
-		return nil, errcode.New(errcode.Invalid, "--host %q must be a host name or IP address, without a port, that other sites can connect to", f.host)
+	if err := f.validateMachine(); err != nil {
+		return nil, err
 	}
 	plan := &installation{
 		flags: f, profileDirectory: environment.ProfileDirectory,
@@ -116,6 +113,25 @@ func (f *siteFlags) planInstallation(environment *command.Environment, siteName 
 		}
 	}
 	return plan, errors.Join(f.prepareDisks("--metadata-disk", f.metadataDisks), f.prepareDisks("--disk", f.disks))
+}
+
+// validateMachine checks the flags of registerMachineFlags, and makes their paths absolute.
+func (f *siteFlags) validateMachine() error {
+	if err := errors.Join(makeAbsolute(f.metadataDisks), makeAbsolute(f.disks)); err != nil {
+		return err
+	}
+	if len(f.metadataDisks) < 2 && !f.allowSharedDevice {
+		return errcode.New(errcode.Invalid, "give --metadata-disk twice, so that the site's keys and metadata survive the loss of a disk")
+	}
+	for _, disk := range f.disks {
+		if slices.Contains(f.metadataDisks, disk) {
+			return errcode.New(errcode.Invalid, "%q is both --disk and --metadata-disk; use two directories", disk)
+		}
+	}
+	if config.ValidateAddress(net.JoinHostPort(f.host, "1")) != nil {
+		return errcode.New(errcode.Invalid, "--host %q must be a host name or IP address, without a port, that other sites can connect to", f.host)
+	}
+	return nil
 }
 
 func (f *siteFlags) planNode(site string, role identity.Role, portOffset int) *config.Node {
@@ -159,6 +175,17 @@ func requireNewConfig(path string, node *config.Node) error {
 		return nil
 	}
 	return errcode.New(errcode.Conflict, "%q already exists; remove it or choose another location", path)
+}
+
+// requireUnclaimedFiles checks that neither the configuration nor the state of another node would
+// be replaced.
+func requireUnclaimedFiles(configPath string, node *config.Node) error {
+	for _, directory := range slices.Concat(node.StateDirectories, node.SpareDirectories) {
+		if existing, err := identity.LoadCredentials(statedir.New(directory)); err == nil && existing.GetPrincipal() != node.GetPrincipal() {
+			return errcode.New(errcode.Conflict, "%q belongs to %s; choose another directory", directory, existing.GetPrincipal())
+		}
+	}
+	return requireNewConfig(configPath, node)
 }
 
 // prepareDisks requires existing directories, since a missing one may be an absent mount.
@@ -218,11 +245,11 @@ func (i *installation) eraseState() (err error) {
 	return err
 }
 
-func (i *installation) labelDisks() error {
+func labelDisks(node *config.Node) error {
 	var group errgroup.Group
-	for _, disk := range i.store.Disks {
+	for _, disk := range node.Disks {
 		group.Go(func() error {
-			_, err := store.LabelDisk(disk, i.site.Name)
+			_, err := store.LabelDisk(disk, node.Site)
 			return err
 		})
 	}

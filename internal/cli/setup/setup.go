@@ -30,7 +30,7 @@ func AddCommands(root *cobra.Command, environment *command.Environment) {
 	root.AddCommand(newInitCommand(environment), newLoginCommand(environment), newServeCommand(environment), newVersionCommand(environment))
 	command.GetGroup(root, "site", "Admit and manage sites").AddCommand(
 		newInviteCommand(environment), newJoinCommand(environment), newRequestsCommand(environment), newApproveCommand(environment),
-		newSiteSetCommand(environment), newAwayCommand(environment), newResumeCommand(environment), newDeclareLostCommand(environment), newCreateAdminCommand(environment), newExportCommand(environment))
+		newSiteSetCommand(environment), newAwayCommand(environment), newResumeCommand(environment), newDeclareLostCommand(environment), newCreateAdminCommand(environment), newExportCommand(environment), newAddNodeCommand(environment))
 	command.GetGroup(root, "user", "Manage the users of your site").AddCommand(
 		newUserAddCommand(environment), newUserListCommand(environment), newUserDisableCommand(environment), newUserEnableCommand(environment))
 	command.GetGroup(root, "agent", "Set up the agents that publish your files").AddCommand(

@@ -1,0 +1,103 @@
+package setup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/config"
+	"github.com/fedstore/fedstore/internal/enrollment"
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/profile"
+)
+
+func newAddNodeCommand(environment *command.Environment) *cobra.Command {
+	var flags siteFlags
+	var name, configPath string
+	subcommand := &cobra.Command{
+		Use:       "add-node store|gateway",
+		Short:     "Set up a further store or gateway of your site on this machine",
+		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		ValidArgs: []string{"store", "gateway"},
+		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, arguments []string) error {
+			flags.proxy = proxyFlags{url: admin.Proxy, noProxy: admin.NoProxy}
+			node, err := flags.planFurtherNode(configPath, identity.Principal{Site: admin.Principal.Site, Role: identity.Role(arguments[0]), Name: name})
+			if err != nil {
+				return err
+			}
+			if err := addNode(ctx, admin, configPath, node); err != nil {
+				return err
+			}
+			return environment.PrintResult(map[string]string{"name": name, "address": node.AdvertiseAddress, "config_file": configPath},
+				fmt.Sprintf("Added %s. Start it:\n  fedstore serve %s --config %s", node.GetPrincipal(), node.Role, command.EscapeText(configPath)))
+		}),
+	}
+	flags.registerMachineFlags(subcommand)
+	subcommand.Flags().StringVar(&name, "name", "", "name of the node, unique at your site")
+	subcommand.Flags().StringVar(&configPath, "config", "", "configuration file to write")
+	subcommand.Flags().Uint16Var(&flags.basePort, "port", 0, "port of the node")
+	subcommand.Flags().StringVar(&flags.metricsAddress, "metrics-address", "", "HOST:PORT of the node's unauthenticated metrics server")
+	markRequired(subcommand, "name", "config", "port")
+	return subcommand
+}
+
+func (f *siteFlags) planFurtherNode(configPath string, principal identity.Principal) (*config.Node, error) {
+	if err := errors.Join(identity.ValidateName(string(principal.Role), principal.Name), f.validateMachine()); err != nil {
+		return nil, err
+	}
+	if principal.Name == string(principal.Role) {
+		return nil, errcode.New(errcode.Invalid, "--name %q is that of the site's first %s", principal.Name, principal.Role)
+	}
+	node := f.planNode(principal.Site, principal.Role, 0)
+	node.Name, node.Disks = principal.Name, f.disks
+	// The disks may also hold the state of the site's first node of this role.
+	for _, directories := range [][]string{node.StateDirectories, node.SpareDirectories} {
+		for i := range directories {
+			directories[i] += "-" + node.Name
+		}
+	}
+	if err := node.Validate(configPath); err != nil {
+		return nil, err
+	}
+	if err := requireUnclaimedFiles(configPath, node); err != nil {
+		return nil, err
+	}
+	return node, errors.Join(f.prepareDisks("--metadata-disk", f.metadataDisks), f.prepareDisks("--disk", f.disks))
+}
+
+// addNode installs node. A store registers itself when it starts; a gateway is added to the directory.
+func addNode(ctx context.Context, admin *profile.Profile, configPath string, node *config.Node) error {
+	credentials, response, err := enrollment.EnrollNode(ctx, admin.Dialer, admin.Trust, node.GetPrincipal())
+	if err != nil {
+		return err
+	}
+	if node.Role == identity.RoleStore {
+		if err := labelDisks(node); err != nil {
+			return err
+		}
+		return installNode(configPath, node, credentials, response.Directory)
+	}
+	site := membership.FindSite(response.Directory, node.Site)
+	authority, err := identity.ParseAuthority(node.Site, response.AuthoritySeed, site.GetCaCertificate())
+	if err == nil {
+		err = authority.Save(node.OpenState())
+	}
+	if err != nil {
+		return err
+	}
+	directory := response.Directory
+	if !slices.Contains(site.GatewayAddresses, node.AdvertiseAddress) {
+		request := &pb.UpdateSiteRequest{Site: node.Site, GatewayAddresses: append(slices.Clone(site.GatewayAddresses), node.AdvertiseAddress)}
+		if directory, err = pb.NewMembershipClient(admin.Core).UpdateSite(ctx, request); err != nil {
+			return err
+		}
+	}
+	return installNode(configPath, node, credentials, directory)
+}
