@@ -171,6 +171,9 @@ func makeAbsolute(paths []string) (err error) {
 // requireNewConfig accepts a file that an interrupted run has written with the same content.
 func requireNewConfig(path string, node *config.Node) error {
 	existing, err := config.LoadNode(path)
+	if err == nil {
+		existing.Path = node.Path
+	}
 	if errors.Is(err, fs.ErrNotExist) || reflect.DeepEqual(existing, node) {
 		return nil
 	}
