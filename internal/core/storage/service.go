@@ -46,11 +46,7 @@ func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
 	if _, err := durability.GetHeader(replica.GetReader(consensus.DurabilityGroup)); err != nil {
 		return nil, err
 	}
-	s := &service{site: runtime.Principal.Site, replica: replica, logger: runtime.Logger, trust: runtime.Trust}
-	runtime.AddCollector(s.collectMetrics)
-	pb.RegisterDurabilityServer(runtime.Server, s)
-	pb.RegisterRepairServer(runtime.Server, s)
-	pb.RegisterStorageMaintenanceServer(runtime.Server, s)
+	s := registerService(runtime, replica)
 	return func(ctx context.Context) error {
 		var loops sync.WaitGroup
 		loops.Go(func() { (&controller{service: s}).run(ctx) })
@@ -59,6 +55,15 @@ func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
 		loops.Wait()
 		return nil
 	}, nil
+}
+
+func registerService(runtime *node.Runtime, replica *consensus.Node) *service {
+	s := &service{site: runtime.Principal.Site, replica: replica, logger: runtime.Logger, trust: runtime.Trust}
+	runtime.AddCollector(s.collectMetrics)
+	pb.RegisterDurabilityServer(runtime.Server, s)
+	pb.RegisterRepairServer(runtime.Server, s)
+	pb.RegisterStorageMaintenanceServer(runtime.Server, s)
+	return s
 }
 
 // proposeCommand returns the result of command and its log index.
