@@ -9,11 +9,13 @@ import (
 	"github.com/fedstore/fedstore/internal/cli/researcher"
 	"github.com/fedstore/fedstore/internal/cli/setup"
 	"github.com/fedstore/fedstore/internal/cli/simulator"
+	"github.com/fedstore/fedstore/internal/cli/webaccess"
 )
 
 // commandSets add the subcommands.
 var commandSets = []func(*cobra.Command, *command.Environment){
 	researcher.AddCommands,
+	webaccess.AddCommands,
 	operator.AddCommands,
 	recovery.AddCommands,
 	setup.AddCommands,

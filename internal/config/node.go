@@ -65,6 +65,10 @@ type Node struct {
 	MetricsAddress string `toml:"metrics_address,omitempty"`
 	// LogLevel is debug, info (the default), warn or error.
 	LogLevel string `toml:"log_level,omitempty"`
+	// WebCertificateFile and WebKeyFile replace the self-signed certificate with which a gateway serves
+	// S3 and the console.
+	WebCertificateFile string `toml:"web_certificate_file,omitempty"`
+	WebKeyFile         string `toml:"web_key_file,omitempty"`
 	// OIDC lets the users of a gateway's site log in without a token.
 	OIDC *OIDC `toml:"oidc,omitempty"`
 }
@@ -138,6 +142,7 @@ func (n *Node) Validate(path string) error {
 	}
 	_, logLevelError := n.GetLogLevel()
 	isAgent := n.Role == identity.RoleAgent
+	hasWebFiles := n.Role == identity.RoleGateway && n.WebCertificateFile+n.WebKeyFile != ""
 	for _, check := range []struct {
 		key   string
 		value any
@@ -153,6 +158,8 @@ func (n *Node) Validate(path string) error {
 		{"disks", n.Disks, validateIf(n.Role == identity.RoleStore, n.Disks, validateDirectories)},
 		{"publish_roots", n.PublishRoots, validateIf(isAgent, n.PublishRoots, validateDirectories)},
 		{"rescan_interval", n.RescanInterval, validateIf(isAgent, n.RescanInterval, validateInterval)},
+		{"web_certificate_file", n.WebCertificateFile, validateIf(hasWebFiles, n.WebCertificateFile, validateFile)},
+		{"web_key_file", n.WebKeyFile, validateIf(hasWebFiles, n.WebKeyFile, validateFile)},
 		{"metrics_address", n.MetricsAddress, validateIf(n.MetricsAddress != "", n.MetricsAddress, validateListenAddress)},
 		{"log_level", n.LogLevel, logLevelError},
 	} {
@@ -173,6 +180,13 @@ func validateIf[T string | []string](isApplicable bool, value T, validate func(T
 	}
 	if len(value) > 0 {
 		return errors.New("the key does not apply to this role")
+	}
+	return nil
+}
+
+func validateFile(path string) error {
+	if !filepath.IsAbs(path) {
+		return errors.New("expected an absolute path")
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -49,6 +50,12 @@ func New(runtime *node.Runtime) (node.Service, error) {
 		return nil, err
 	}
 	replica.Register(runtime.Server)
+	runtime.ServeReports(func() (staleness time.Duration) {
+		for group := range config.Machines {
+			staleness = max(staleness, replica.GetStaleness(consensus.GroupID(group)))
+		}
+		return staleness
+	})
 	services := []node.Service{replica.Run}
 	for _, newService := range []func(*node.Runtime, *consensus.Node) (node.Service, error){federation.New, catalog.New, storage.New, keyservice.New, administration.New} {
 		service, err := newService(runtime, replica)

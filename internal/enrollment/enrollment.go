@@ -6,6 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/fedstore/fedstore/internal/access/membership"
 	"github.com/fedstore/fedstore/internal/coreclient"
 	"github.com/fedstore/fedstore/internal/errcode"
@@ -42,7 +44,7 @@ func EnrollUser(ctx context.Context, token *Token, key ed25519.PrivateKey, proxy
 		},
 		KeySignature: ed25519.Sign(key, identity.EncodeKeyProof(federationID, user, publicKey)),
 	}
-	response, err := callGateway(ctx, dialer, site, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+	response, err := CallGateway(ctx, dialer, site, pb.NewEnrollmentClient, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
 		return client.EnrollUser(ctx, request)
 	})
 	if err != nil {
@@ -64,7 +66,7 @@ func SignIn(ctx context.Context, siteFile *Token, key ed25519.PrivateKey, proxy 
 	defer cancel()
 	timer := time.AfterFunc(connectTimeout, cancel)
 	defer timer.Stop()
-	response, err := callGateway(ctx, dialer, site, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+	response, err := CallGateway(ctx, dialer, site, pb.NewEnrollmentClient, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
 		stream, err := client.SignIn(ctx, &pb.SignInRequest{PublicKey: publicKey, KeySignature: ed25519.Sign(key, proof)})
 		var progress *pb.SignInProgress
 		for err == nil && progress.GetEnrollment() == nil {
@@ -92,7 +94,7 @@ func EnrollNode(ctx context.Context, dialer *transport.Dialer, trust *identity.T
 		Role: string(node.Role), Name: node.Name, PublicKey: publicKey,
 		KeySignature: ed25519.Sign(key, identity.EncodeKeyProof(trust.GetDirectory().FederationId, node, publicKey)),
 	}
-	response, err := callGateway(ctx, dialer, trust.GetSite(node.Site), func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+	response, err := CallGateway(ctx, dialer, trust.GetSite(node.Site), pb.NewEnrollmentClient, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
 		return client.EnrollNode(ctx, request)
 	})
 	if err != nil {
@@ -114,7 +116,7 @@ func RenewCertificate(ctx context.Context, credentials *identity.Credentials, st
 	} else {
 		dialer := transport.NewDialer(credentials, trust, proxy)
 		defer dialer.Close()
-		response, err := callGateway(ctx, dialer, trust.GetSite(principal.Site), func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+		response, err := CallGateway(ctx, dialer, trust.GetSite(principal.Site), pb.NewEnrollmentClient, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
 			return client.RenewCertificate(ctx, &pb.Empty{})
 		})
 		if err != nil {
@@ -129,8 +131,10 @@ func RenewCertificate(ctx context.Context, credentials *identity.Credentials, st
 	return credentials.Save(state)
 }
 
-// callGateway tries the gateways of site in turn while they are unavailable, until ctx ends.
-func callGateway(ctx context.Context, dialer *transport.Dialer, site *pb.Site, call func(pb.EnrollmentClient) (*pb.EnrollmentResponse, error)) (*pb.EnrollmentResponse, error) {
+// CallGateway tries the gateways of site in turn while they are unavailable, until ctx ends.
+func CallGateway[Client, Response any](
+	ctx context.Context, dialer *transport.Dialer, site *pb.Site, newClient func(grpc.ClientConnInterface) Client, call func(Client) (*Response, error),
+) (*Response, error) {
 	cause := errors.New("no answer")
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		for _, gateway := range transport.GetGatewayTargets(site) {
@@ -138,7 +142,7 @@ func callGateway(ctx context.Context, dialer *transport.Dialer, site *pb.Site, c
 			if err != nil {
 				return nil, err
 			}
-			response, err := call(pb.NewEnrollmentClient(connection))
+			response, err := call(newClient(connection))
 			if err == nil || errcode.Get(err) != errcode.Unavailable && ctx.Err() == nil {
 				return response, errcode.FromRPC(err)
 			}

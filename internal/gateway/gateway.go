@@ -1,5 +1,6 @@
 // Package gateway is a site's entry point. It holds the site's certificate authority and key share,
-// enrols users and agents, renews certificates, and relays connections to agents.
+// enrols users and agents, renews certificates, relays connections to agents, and serves S3 and
+// the console.
 //
 // It certifies only principals of its own site, and only keys whose holders have proved possession.
 package gateway
@@ -7,6 +8,8 @@ package gateway
 import (
 	"context"
 	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/keyholder"
@@ -33,5 +36,18 @@ func New(runtime *node.Runtime) (node.Service, error) {
 		samples.AddGauge("connected_agents", "Agents that the gateway can relay to.", float64(hub.CountConnectedAgents()))
 		return nil
 	})
-	return keyholder.New(runtime)
+	serveWeb, err := newWebService(runtime, authority)
+	if err != nil {
+		return nil, err
+	}
+	holdKeys, err := keyholder.New(runtime)
+	if err != nil {
+		return nil, err
+	}
+	return func(ctx context.Context) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return serveWeb(ctx) })
+		group.Go(func() error { return holdKeys(ctx) })
+		return group.Wait()
+	}, nil
 }

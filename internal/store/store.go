@@ -92,6 +92,7 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 	runtime.Server.HandleBulk("GET /v1/uploads/{stripe}", s.handleUploadStatus)
 	runtime.Server.HandleBulk("POST /v1/read", s.handleRead)
 	pb.RegisterStoreMaintenanceServer(runtime.Server, s)
+	runtime.ServeReports(nil)
 	return s, nil
 }
 

@@ -191,6 +191,7 @@ func (d *Dialer) dial(ctx context.Context, target Target, protocol string) (*sec
 	if d.credentials != nil {
 		config.Certificates = []tls.Certificate{*d.credentials.GetTLSCertificate()}
 	}
+	config.ServerName = nodeServerName
 	if target.Peer.Role == identity.RoleAgent {
 		config.ServerName = target.Peer.Name + agentServerNameSuffix
 	}
@@ -198,7 +199,7 @@ func (d *Dialer) dial(ctx context.Context, target Target, protocol string) (*sec
 	secure := tls.Client(socket, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
-		if config.ServerName != "" && strings.HasSuffix(err.Error(), "tls: unrecognized name") {
+		if config.ServerName != nodeServerName && strings.HasSuffix(err.Error(), "tls: unrecognized name") {
 			err = errors.New("the agent is not connected to its gateway")
 		}
 		return nil, errcode.New(errcode.Unavailable, "connect to %s: %w", target, err)

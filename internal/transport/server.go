@@ -56,6 +56,7 @@ type Server struct {
 	publicMethods map[string]bool
 	relay         Relay
 	observer      Observer
+	web           *Web
 }
 
 // NewServer returns a server that presents credentials and verifies callers against trust. It
@@ -109,6 +110,16 @@ func (s *Server) SetPublic(fullMethodNames ...string) {
 
 // SetRelay makes the server a gateway to the agents of its site.
 func (s *Server) SetRelay(relay Relay) { s.relay = relay }
+
+// Web receives the connections of clients that are not part of the federation.
+type Web struct {
+	Config *tls.Config
+	// AddConnection takes ownership of a connection whose handshake is complete.
+	AddConnection func(net.Conn)
+}
+
+// SetWeb makes a server with a relay accept browsers and S3 clients too.
+func (s *Server) SetWeb(web *Web) { s.web = web }
 
 // Observer is told of each finished request. method is a gRPC method or the pattern of a bulk handler.
 type Observer func(method string, code errcode.Code, duration time.Duration)
@@ -188,7 +199,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 // dispatchConnection completes the handshake and passes the connection to the server of its
 // protocol, or forwards it to an agent without answering.
 func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueue, bulkQueue *ConnectionQueue) {
-	recorder := &helloRecorder{Conn: raw, isRecording: s.relay != nil}
+	recorder := &helloRecorder{Conn: raw, isRecording: s.relay != nil, web: s.web}
 	socket := &socket{Conn: recorder, traffic: &s.Traffic}
 	config := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
@@ -208,6 +219,10 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueue,
 	cancel()
 	if recorder.agentName != "" {
 		s.relay.Forward(ctx, recorder.agentName, raw, recorder.recorded)
+		return
+	}
+	if err == nil && recorder.isWeb {
+		s.web.AddConnection(&secureConnection{Conn: secure, socket: socket})
 		return
 	}
 	if err == nil {
@@ -237,6 +252,8 @@ type helloRecorder struct {
 	isRecording bool
 	recorded    []byte // crypto/tls bounds it by the size of one handshake message
 	agentName   string // once set, the handshake is abandoned and its alert is discarded
+	web         *Web
+	isWeb       bool
 }
 
 func (r *helloRecorder) inspectHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -246,6 +263,9 @@ func (r *helloRecorder) inspectHello(hello *tls.ClientHelloInfo) (*tls.Config, e
 		return nil, errors.New("the connection is for an agent")
 	}
 	r.recorded = nil
+	if r.isWeb = r.web != nil && hello.ServerName != nodeServerName; r.isWeb {
+		return r.web.Config, nil
+	}
 	return nil, nil
 }
 

@@ -18,8 +18,12 @@ const (
 	protocolRelay = "fedstore-relay/1"
 )
 
-// agentServerNameSuffix follows an agent's name in the TLS server name that a gateway routes on.
-const agentServerNameSuffix = "-agent.fedstore.invalid"
+// A gateway routes on the TLS server name. Any other than these is from a browser or an S3 client.
+const (
+	nodeServerName = "node.fedstore.invalid"
+	// agentServerNameSuffix follows an agent's name.
+	agentServerNameSuffix = "-agent.fedstore.invalid"
+)
 
 // Target is an address and the principal that must answer there.
 type Target struct {

@@ -1,0 +1,115 @@
+// Package webaccess has the commands that let S3 clients and browsers act as the profile's owner.
+package webaccess
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/pem"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/enrollment"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/profile"
+	"github.com/fedstore/fedstore/internal/statedir"
+)
+
+const defaultCredentialLifetime = 30 * 24 * time.Hour
+
+// AddCommands adds the commands to root.
+func AddCommands(root *cobra.Command, environment *command.Environment) {
+	command.GetGroup(root, "s3", "Read projects and collections with S3 clients").AddCommand(newCredentialsCommand(environment))
+	root.AddCommand(newConsoleCommand(environment))
+}
+
+func newCredentialsCommand(environment *command.Environment) *cobra.Command {
+	subcommand := &cobra.Command{Use: "credentials", Short: "Print the endpoint and new keys for read-only S3 access", Args: cobra.NoArgs}
+	lifetime := subcommand.Flags().Duration("expires", defaultCredentialLifetime, "how long the keys are valid, at most 2160h")
+	subcommand.RunE = func(*cobra.Command, []string) error {
+		credentials, err := callGateway(subcommand.Context(), environment, func(ctx context.Context, gateway pb.WebAccessClient) (*pb.S3Credentials, error) {
+			return gateway.IssueS3Credentials(ctx, &pb.S3CredentialsRequest{LifetimeNs: int64(*lifetime)})
+		})
+		if err != nil {
+			return err
+		}
+		certificatePath, err := saveCertificate(environment, credentials.Endpoint)
+		if err != nil {
+			return err
+		}
+		expiry := formatTime(credentials.ExpiresNs)
+		lines := []string{
+			"# Valid until " + expiry,
+			formatExport("AWS_ENDPOINT_URL", credentials.Endpoint.GetUrl()),
+			formatExport("AWS_ACCESS_KEY_ID", credentials.AccessKeyId),
+			formatExport("AWS_SECRET_ACCESS_KEY", credentials.SecretAccessKey),
+		}
+		if certificatePath != "" {
+			lines = append(lines, formatExport("AWS_CA_BUNDLE", certificatePath))
+		}
+		return environment.PrintResult(map[string]string{
+			"endpoint": credentials.Endpoint.GetUrl(), "access_key_id": credentials.AccessKeyId, "secret_access_key": credentials.SecretAccessKey,
+			"ca_file": certificatePath, "expires": expiry,
+		}, strings.Join(lines, "\n"))
+	}
+	return subcommand
+}
+
+func newConsoleCommand(environment *command.Environment) *cobra.Command {
+	return &cobra.Command{
+		Use: "console", Short: "Print a single-use link that signs a browser in to the web console", Args: cobra.NoArgs,
+		RunE: func(subcommand *cobra.Command, _ []string) error {
+			link, err := callGateway(subcommand.Context(), environment, func(ctx context.Context, gateway pb.WebAccessClient) (*pb.ConsoleLink, error) {
+				return gateway.IssueConsoleLink(ctx, &pb.Empty{})
+			})
+			if err != nil {
+				return err
+			}
+			certificatePath, err := saveCertificate(environment, link.Endpoint)
+			if err != nil {
+				return err
+			}
+			if block, _ := pem.Decode(link.Endpoint.GetCertificatePem()); block != nil && !environment.JSON {
+				environment.PrintMessage("The gateway's certificate is self-signed. Its SHA-256 fingerprint is %x.", sha256.Sum256(block.Bytes))
+			}
+			return environment.PrintResult(map[string]string{"url": link.Url, "ca_file": certificatePath, "expires": formatTime(link.ExpiresNs)}, command.EscapeText(link.Url))
+		},
+	}
+}
+
+func callGateway[Response any](ctx context.Context, environment *command.Environment, call func(context.Context, pb.WebAccessClient) (*Response, error)) (*Response, error) {
+	opened, err := profile.Open(environment.ProfileDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	ctx, cancel := environment.WithTimeout(ctx)
+	defer cancel()
+	return enrollment.CallGateway(ctx, opened.Dialer, opened.Trust.GetSite(opened.Principal.Site), pb.NewWebAccessClient,
+		func(gateway pb.WebAccessClient) (*Response, error) { return call(ctx, gateway) })
+}
+
+// saveCertificate writes the endpoint's self-signed certificate into the profile and returns its path,
+// or "" if it has none. The name depends on the content, because each gateway has its own.
+func saveCertificate(environment *command.Environment, endpoint *pb.WebEndpoint) (string, error) {
+	if len(endpoint.GetCertificatePem()) == 0 {
+		return "", nil
+	}
+	digest := sha256.Sum256(endpoint.CertificatePem)
+	path, err := filepath.Abs(filepath.Join(profile.ResolveDirectory(environment.ProfileDirectory), fmt.Sprintf("gateway-%x.pem", digest[:4])))
+	if err != nil {
+		return "", err
+	}
+	return path, statedir.WriteFile(path, endpoint.CertificatePem)
+}
+
+// formatExport returns a line for a POSIX shell.
+func formatExport(name, value string) string {
+	return "export " + name + "='" + strings.ReplaceAll(command.EscapeText(value), "'", `'\''`) + "'"
+}
+
+func formatTime(unixNanos int64) string { return time.Unix(0, unixNanos).UTC().Format(time.RFC3339) }
