@@ -72,7 +72,8 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority) (node.S
 }
 
 func (a *webAccess) loadCertificate(runtime *node.Runtime) (_ *tls.Config, err error) {
-	config := &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, DynamicRecordSizingDisabled: true}
+	// The port has no ticket keys, so a client that asks for a ticket would fail its handshake.
+	config := &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true}
 	if runtime.Config.WebCertificateFile != "" {
 		config.GetCertificate, err = web.WatchCertificateFiles(runtime.Config.WebCertificateFile, runtime.Config.WebKeyFile)
 		return config, err
