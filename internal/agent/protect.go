@@ -11,6 +11,9 @@ import (
 	"github.com/fedstore/fedstore/internal/protect"
 )
 
+// retentionBatchSize keeps a request with the longest paths near 2 MiB.
+const retentionBatchSize = 512
+
 // protectTarget is the part of a request that lies in one collection.
 type protectTarget struct {
 	collection *pb.Collection
@@ -18,6 +21,8 @@ type protectTarget struct {
 	path []byte
 	// conflict is set if an existing copy lacks the requested region or retention.
 	conflict error
+	// hasShorterRetention is set if an earlier copy is retained for less time than the request asks.
+	hasShorterRetention bool
 }
 
 // Protect implements pb.AgentServer.
@@ -50,6 +55,9 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 			},
 		})
 		if err != nil {
+			return err
+		}
+		if err := a.extendRetention(ctx, request, target, func() { _ = stream.Send(addProtectCounts(&pb.ProtectProgress{}, totals)) }); err != nil {
 			return err
 		}
 		conflict = cmp.Or(conflict, target.conflict)
@@ -107,6 +115,7 @@ func (a *agent) listUnsavedFiles(ctx context.Context, request *pb.ProtectRequest
 			}
 			if entry.GetDurable() {
 				target.conflict = cmp.Or(target.conflict, checkExistingCopy(request, target.collection, entry))
+				target.hasShorterRetention = target.hasShorterRetention || entry.RetainUntilNs < request.RetainUntilNs
 			} else if !yield(entry.GetFile(), err) {
 				return
 			}
@@ -114,13 +123,35 @@ func (a *agent) listUnsavedFiles(ctx context.Context, request *pb.ProtectRequest
 	}
 }
 
+// extendRetention applies the request's retention to the copies in target that were saved earlier.
+func (a *agent) extendRetention(ctx context.Context, request *pb.ProtectRequest, target *protectTarget, reportProgress func()) error {
+	if !target.hasShorterRetention {
+		return nil
+	}
+	batch := &pb.ExtendRetentionRequest{RetainUntilNs: request.RetainUntilNs}
+	sendBatch := func() error {
+		_, err := pb.NewDurabilityClient(a.runtime.Core).ExtendRetention(ctx, batch)
+		batch.Files = nil
+		reportProgress()
+		return err
+	}
+	for entry, err := range a.listEntries(ctx, request.Name, target.path) {
+		if entry.GetDurable() && entry.RetainUntilNs < request.RetainUntilNs {
+			if batch.Files = append(batch.Files, entry.File); len(batch.Files) == retentionBatchSize {
+				err = sendBatch()
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return sendBatch()
+}
+
 // checkExistingCopy returns an error unless the durable copy of entry satisfies request.
 func checkExistingCopy(request *pb.ProtectRequest, collection *pb.Collection, entry *pb.Entry) error {
 	if request.Region != "" && request.Region != entry.Region && request.Region != collection.Region {
 		return errcode.New(errcode.Placement, "%q is already saved in region %q and cannot move to region %q", entry.Path, entry.Region, request.Region)
-	}
-	if request.RetainUntilNs > entry.RetainUntilNs {
-		return errcode.New(errcode.Other, "%q is already saved with a shorter retention, which cannot be extended", entry.Path)
 	}
 	return nil
 }

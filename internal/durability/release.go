@@ -61,7 +61,8 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 			t.result.RetainUntilNs[uint32(i)] = durableCopy.RetainUntilNs
 		case action == pb.CopyAction_COPY_ACTION_RELEASE:
 			err = t.releaseCopy(durableCopy, command.RetentionPeriodNs)
-		case action == pb.CopyAction_COPY_ACTION_RESTORE && isReleased:
+		case action == pb.CopyAction_COPY_ACTION_RESTORE && isReleased, action == pb.CopyAction_COPY_ACTION_RETAIN:
+			durableCopy.RetainUntilNs = max(durableCopy.RetainUntilNs, command.RetainUntilNs)
 			if err = t.cancelRelease(durableCopy); err == nil {
 				err = t.saveCopy(durableCopy)
 			}

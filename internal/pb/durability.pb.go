@@ -823,6 +823,60 @@ func (x *AbortStripeRequest) GetStripeId() uint64 {
 	return 0
 }
 
+// ExtendRetentionRequest never shortens a retention.
+type ExtendRetentionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 2048 saved versions of one collection.
+	Files         []*FileVersion `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	RetainUntilNs int64          `protobuf:"varint,2,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendRetentionRequest) Reset() {
+	*x = ExtendRetentionRequest{}
+	mi := &file_fedstore_v1_durability_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendRetentionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendRetentionRequest) ProtoMessage() {}
+
+func (x *ExtendRetentionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendRetentionRequest.ProtoReflect.Descriptor instead.
+func (*ExtendRetentionRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ExtendRetentionRequest) GetFiles() []*FileVersion {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *ExtendRetentionRequest) GetRetainUntilNs() int64 {
+	if x != nil {
+		return x.RetainUntilNs
+	}
+	return 0
+}
+
 type GetStripeRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StripeId uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
@@ -835,7 +889,7 @@ type GetStripeRequest struct {
 
 func (x *GetStripeRequest) Reset() {
 	*x = GetStripeRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +901,7 @@ func (x *GetStripeRequest) String() string {
 func (*GetStripeRequest) ProtoMessage() {}
 
 func (x *GetStripeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +914,7 @@ func (x *GetStripeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStripeRequest.ProtoReflect.Descriptor instead.
 func (*GetStripeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStripeRequest) GetStripeId() uint64 {
@@ -900,7 +954,7 @@ type GetStripeResponse struct {
 
 func (x *GetStripeResponse) Reset() {
 	*x = GetStripeResponse{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +966,7 @@ func (x *GetStripeResponse) String() string {
 func (*GetStripeResponse) ProtoMessage() {}
 
 func (x *GetStripeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +979,7 @@ func (x *GetStripeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStripeResponse.ProtoReflect.Descriptor instead.
 func (*GetStripeResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetStripeResponse) GetStripe() *Stripe {
@@ -976,7 +1030,7 @@ type MetadataRestore struct {
 
 func (x *MetadataRestore) Reset() {
 	*x = MetadataRestore{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1042,7 @@ func (x *MetadataRestore) String() string {
 func (*MetadataRestore) ProtoMessage() {}
 
 func (x *MetadataRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1055,7 @@ func (x *MetadataRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataRestore.ProtoReflect.Descriptor instead.
 func (*MetadataRestore) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MetadataRestore) GetBackupLogIndex() uint64 {
@@ -1035,7 +1089,7 @@ type ListStripesRequest struct {
 
 func (x *ListStripesRequest) Reset() {
 	*x = ListStripesRequest{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1101,7 @@ func (x *ListStripesRequest) String() string {
 func (*ListStripesRequest) ProtoMessage() {}
 
 func (x *ListStripesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1114,7 @@ func (x *ListStripesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStripesRequest.ProtoReflect.Descriptor instead.
 func (*ListStripesRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListStripesRequest) GetStartAfter() uint64 {
@@ -1079,7 +1133,7 @@ type StripePage struct {
 
 func (x *StripePage) Reset() {
 	*x = StripePage{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1145,7 @@ func (x *StripePage) String() string {
 func (*StripePage) ProtoMessage() {}
 
 func (x *StripePage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1158,7 @@ func (x *StripePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripePage.ProtoReflect.Descriptor instead.
 func (*StripePage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StripePage) GetStripes() []*Stripe {
@@ -1130,7 +1184,7 @@ type StripeCounts struct {
 
 func (x *StripeCounts) Reset() {
 	*x = StripeCounts{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1196,7 @@ func (x *StripeCounts) String() string {
 func (*StripeCounts) ProtoMessage() {}
 
 func (x *StripeCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1209,7 @@ func (x *StripeCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeCounts.ProtoReflect.Descriptor instead.
 func (*StripeCounts) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StripeCounts) GetTotal() uint64 {
@@ -1211,7 +1265,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1277,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1290,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -1326,7 +1380,7 @@ type FederationStatus struct {
 
 func (x *FederationStatus) Reset() {
 	*x = FederationStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1392,7 @@ func (x *FederationStatus) String() string {
 func (*FederationStatus) ProtoMessage() {}
 
 func (x *FederationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1405,7 @@ func (x *FederationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FederationStatus.ProtoReflect.Descriptor instead.
 func (*FederationStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FederationStatus) GetSite() string {
@@ -1447,7 +1501,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1513,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1526,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RepairStatus) GetPendingGroupCount() uint64 {
@@ -1585,7 +1639,10 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x12AbortStripeRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1b\n" +
-	"\tstripe_id\x18\x02 \x01(\x04R\bstripeId\"x\n" +
+	"\tstripe_id\x18\x02 \x01(\x04R\bstripeId\"p\n" +
+	"\x16ExtendRetentionRequest\x12.\n" +
+	"\x05files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12&\n" +
+	"\x0fretain_until_ns\x18\x02 \x01(\x03R\rretainUntilNs\"x\n" +
 	"\x10GetStripeRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\"\n" +
 	"\rmin_log_index\x18\x02 \x01(\x04R\vminLogIndex\x12#\n" +
@@ -1649,7 +1706,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x04R\x0eremainingBytes\x120\n" +
 	"\x14repaired_group_count\x18\x03 \x01(\x04R\x12repairedGroupCount\x12%\n" +
 	"\x0erepaired_bytes\x18\x04 \x01(\x04R\rrepairedBytes\x12(\n" +
-	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond2\x99\a\n" +
+	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond2\xe5\a\n" +
 	"\n" +
 	"Durability\x12P\n" +
 	"\vReportStore\x12\x1f.fedstore.v1.ReportStoreRequest\x1a .fedstore.v1.ReportStoreResponse\x12C\n" +
@@ -1662,6 +1719,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\fRenewSession\x12\x1b.fedstore.v1.SessionRequest\x1a\x12.fedstore.v1.Empty\x12@\n" +
 	"\n" +
 	"EndSession\x12\x1b.fedstore.v1.SessionRequest\x1a\x15.fedstore.v1.Position\x12J\n" +
+	"\x0fExtendRetention\x12#.fedstore.v1.ExtendRetentionRequest\x1a\x12.fedstore.v1.Empty\x12J\n" +
 	"\tGetStripe\x12\x1d.fedstore.v1.GetStripeRequest\x1a\x1e.fedstore.v1.GetStripeResponse\x12I\n" +
 	"\vListStripes\x12\x1f.fedstore.v1.ListStripesRequest\x1a\x17.fedstore.v1.StripePage0\x01\x12H\n" +
 	"\x13GetFederationStatus\x12\x12.fedstore.v1.Empty\x1a\x1d.fedstore.v1.FederationStatusB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
@@ -1678,7 +1736,7 @@ func file_fedstore_v1_durability_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_durability_proto_rawDescData
 }
 
-var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*DiskReport)(nil),             // 0: fedstore.v1.DiskReport
 	(*ReportStoreRequest)(nil),     // 1: fedstore.v1.ReportStoreRequest
@@ -1692,69 +1750,74 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*CommitStripeResponse)(nil),   // 9: fedstore.v1.CommitStripeResponse
 	(*SessionRequest)(nil),         // 10: fedstore.v1.SessionRequest
 	(*AbortStripeRequest)(nil),     // 11: fedstore.v1.AbortStripeRequest
-	(*GetStripeRequest)(nil),       // 12: fedstore.v1.GetStripeRequest
-	(*GetStripeResponse)(nil),      // 13: fedstore.v1.GetStripeResponse
-	(*MetadataRestore)(nil),        // 14: fedstore.v1.MetadataRestore
-	(*ListStripesRequest)(nil),     // 15: fedstore.v1.ListStripesRequest
-	(*StripePage)(nil),             // 16: fedstore.v1.StripePage
-	(*StripeCounts)(nil),           // 17: fedstore.v1.StripeCounts
-	(*SiteStatus)(nil),             // 18: fedstore.v1.SiteStatus
-	(*FederationStatus)(nil),       // 19: fedstore.v1.FederationStatus
-	(*RepairStatus)(nil),           // 20: fedstore.v1.RepairStatus
-	nil,                            // 21: fedstore.v1.FederationStatus.LeadersEntry
-	(*Stripe)(nil),                 // 22: fedstore.v1.Stripe
-	(*PackItem)(nil),               // 23: fedstore.v1.PackItem
-	(*GroupAcknowledgement)(nil),   // 24: fedstore.v1.GroupAcknowledgement
-	(*Subject)(nil),                // 25: fedstore.v1.Subject
-	(SiteState)(0),                 // 26: fedstore.v1.SiteState
-	(*Empty)(nil),                  // 27: fedstore.v1.Empty
-	(*Position)(nil),               // 28: fedstore.v1.Position
+	(*ExtendRetentionRequest)(nil), // 12: fedstore.v1.ExtendRetentionRequest
+	(*GetStripeRequest)(nil),       // 13: fedstore.v1.GetStripeRequest
+	(*GetStripeResponse)(nil),      // 14: fedstore.v1.GetStripeResponse
+	(*MetadataRestore)(nil),        // 15: fedstore.v1.MetadataRestore
+	(*ListStripesRequest)(nil),     // 16: fedstore.v1.ListStripesRequest
+	(*StripePage)(nil),             // 17: fedstore.v1.StripePage
+	(*StripeCounts)(nil),           // 18: fedstore.v1.StripeCounts
+	(*SiteStatus)(nil),             // 19: fedstore.v1.SiteStatus
+	(*FederationStatus)(nil),       // 20: fedstore.v1.FederationStatus
+	(*RepairStatus)(nil),           // 21: fedstore.v1.RepairStatus
+	nil,                            // 22: fedstore.v1.FederationStatus.LeadersEntry
+	(*Stripe)(nil),                 // 23: fedstore.v1.Stripe
+	(*PackItem)(nil),               // 24: fedstore.v1.PackItem
+	(*GroupAcknowledgement)(nil),   // 25: fedstore.v1.GroupAcknowledgement
+	(*FileVersion)(nil),            // 26: fedstore.v1.FileVersion
+	(*Subject)(nil),                // 27: fedstore.v1.Subject
+	(SiteState)(0),                 // 28: fedstore.v1.SiteState
+	(*Empty)(nil),                  // 29: fedstore.v1.Empty
+	(*Position)(nil),               // 30: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
 	3,  // 1: fedstore.v1.FragmentDeletions.deletions:type_name -> fedstore.v1.FragmentDeletion
-	22, // 2: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
-	23, // 3: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
-	24, // 4: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	22, // 5: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
-	23, // 6: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	25, // 7: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
-	14, // 8: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
-	22, // 9: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	26, // 10: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	17, // 11: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	18, // 12: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	21, // 13: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	20, // 14: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	1,  // 15: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	27, // 16: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 17: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 18: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 19: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 20: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 21: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 22: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 23: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 24: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	15, // 25: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	27, // 26: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 27: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 28: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	27, // 29: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 30: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	13, // 31: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 32: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	27, // 33: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	27, // 34: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	28, // 35: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	13, // 36: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	16, // 37: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	19, // 38: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	27, // [27:39] is the sub-list for method output_type
-	15, // [15:27] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	23, // 2: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
+	24, // 3: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
+	25, // 4: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	26, // 5: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
+	23, // 6: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
+	24, // 7: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
+	27, // 8: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
+	15, // 9: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
+	23, // 10: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	28, // 11: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	18, // 12: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	19, // 13: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	22, // 14: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	21, // 15: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	1,  // 16: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	29, // 17: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 18: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 19: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 20: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 21: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 22: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 23: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 24: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 25: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	13, // 26: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	16, // 27: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	29, // 28: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 29: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 30: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	29, // 31: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 32: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	14, // 33: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 34: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	29, // 35: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	29, // 36: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	30, // 37: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	29, // 38: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
+	14, // 39: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	17, // 40: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	20, // 41: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	29, // [29:42] is the sub-list for method output_type
+	16, // [16:29] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }
@@ -1772,7 +1835,7 @@ func file_fedstore_v1_durability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_proto_rawDesc), len(file_fedstore_v1_durability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	Durability_AbortStripe_FullMethodName         = "/fedstore.v1.Durability/AbortStripe"
 	Durability_RenewSession_FullMethodName        = "/fedstore.v1.Durability/RenewSession"
 	Durability_EndSession_FullMethodName          = "/fedstore.v1.Durability/EndSession"
+	Durability_ExtendRetention_FullMethodName     = "/fedstore.v1.Durability/ExtendRetention"
 	Durability_GetStripe_FullMethodName           = "/fedstore.v1.Durability/GetStripe"
 	Durability_ListStripes_FullMethodName         = "/fedstore.v1.Durability/ListStripes"
 	Durability_GetFederationStatus_FullMethodName = "/fedstore.v1.Durability/GetFederationStatus"
@@ -52,6 +53,7 @@ type DurabilityClient interface {
 	RenewSession(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (*Empty, error)
 	// EndSession aborts open reservations and releases stripes that no saved file uses.
 	EndSession(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (*Position, error)
+	ExtendRetention(ctx context.Context, in *ExtendRetentionRequest, opts ...grpc.CallOption) (*Empty, error)
 	GetStripe(ctx context.Context, in *GetStripeRequest, opts ...grpc.CallOption) (*GetStripeResponse, error)
 	// The next two calls are for administrators.
 	ListStripes(ctx context.Context, in *ListStripesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StripePage], error)
@@ -156,6 +158,16 @@ func (c *durabilityClient) EndSession(ctx context.Context, in *SessionRequest, o
 	return out, nil
 }
 
+func (c *durabilityClient) ExtendRetention(ctx context.Context, in *ExtendRetentionRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Durability_ExtendRetention_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *durabilityClient) GetStripe(ctx context.Context, in *GetStripeRequest, opts ...grpc.CallOption) (*GetStripeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetStripeResponse)
@@ -214,6 +226,7 @@ type DurabilityServer interface {
 	RenewSession(context.Context, *SessionRequest) (*Empty, error)
 	// EndSession aborts open reservations and releases stripes that no saved file uses.
 	EndSession(context.Context, *SessionRequest) (*Position, error)
+	ExtendRetention(context.Context, *ExtendRetentionRequest) (*Empty, error)
 	GetStripe(context.Context, *GetStripeRequest) (*GetStripeResponse, error)
 	// The next two calls are for administrators.
 	ListStripes(*ListStripesRequest, grpc.ServerStreamingServer[StripePage]) error
@@ -254,6 +267,9 @@ func (UnimplementedDurabilityServer) RenewSession(context.Context, *SessionReque
 }
 func (UnimplementedDurabilityServer) EndSession(context.Context, *SessionRequest) (*Position, error) {
 	return nil, status.Error(codes.Unimplemented, "method EndSession not implemented")
+}
+func (UnimplementedDurabilityServer) ExtendRetention(context.Context, *ExtendRetentionRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExtendRetention not implemented")
 }
 func (UnimplementedDurabilityServer) GetStripe(context.Context, *GetStripeRequest) (*GetStripeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStripe not implemented")
@@ -447,6 +463,24 @@ func _Durability_EndSession_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Durability_ExtendRetention_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExtendRetentionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DurabilityServer).ExtendRetention(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Durability_ExtendRetention_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DurabilityServer).ExtendRetention(ctx, req.(*ExtendRetentionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Durability_GetStripe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetStripeRequest)
 	if err := dec(in); err != nil {
@@ -536,6 +570,10 @@ var Durability_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "EndSession",
 			Handler:    _Durability_EndSession_Handler,
+		},
+		{
+			MethodName: "ExtendRetention",
+			Handler:    _Durability_ExtendRetention_Handler,
 		},
 		{
 			MethodName: "GetStripe",

@@ -80,6 +80,8 @@ const (
 	CopyAction_COPY_ACTION_RELEASE CopyAction = 1
 	// Deletes a released copy whose time has come.
 	CopyAction_COPY_ACTION_DELETE CopyAction = 2
+	// Extends the retention of a copy, and cancels its release.
+	CopyAction_COPY_ACTION_RETAIN CopyAction = 3
 )
 
 // Enum value maps for CopyAction.
@@ -88,11 +90,13 @@ var (
 		0: "COPY_ACTION_RESTORE",
 		1: "COPY_ACTION_RELEASE",
 		2: "COPY_ACTION_DELETE",
+		3: "COPY_ACTION_RETAIN",
 	}
 	CopyAction_value = map[string]int32{
 		"COPY_ACTION_RESTORE": 0,
 		"COPY_ACTION_RELEASE": 1,
 		"COPY_ACTION_DELETE":  2,
+		"COPY_ACTION_RETAIN":  3,
 	}
 )
 
@@ -1653,6 +1657,7 @@ type UpdateCopiesCommand struct {
 	// Only collection_id, path and hash.
 	Files             []*FileVersion `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
 	RetentionPeriodNs int64          `protobuf:"varint,3,opt,name=retention_period_ns,json=retentionPeriodNs,proto3" json:"retention_period_ns,omitempty"`
+	RetainUntilNs     int64          `protobuf:"varint,4,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1704,6 +1709,13 @@ func (x *UpdateCopiesCommand) GetFiles() []*FileVersion {
 func (x *UpdateCopiesCommand) GetRetentionPeriodNs() int64 {
 	if x != nil {
 		return x.RetentionPeriodNs
+	}
+	return 0
+}
+
+func (x *UpdateCopiesCommand) GetRetainUntilNs() int64 {
+	if x != nil {
+		return x.RetainUntilNs
 	}
 	return 0
 }
@@ -2219,11 +2231,12 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x11ChangeDiskCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12/\n" +
-	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.DiskActionR\x06action\"\xa6\x01\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.DiskActionR\x06action\"\xce\x01\n" +
 	"\x13UpdateCopiesCommand\x12/\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12.\n" +
-	"\x13retention_period_ns\x18\x03 \x01(\x03R\x11retentionPeriodNs\"\x8b\t\n" +
+	"\x13retention_period_ns\x18\x03 \x01(\x03R\x11retentionPeriodNs\x12&\n" +
+	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\"\x8b\t\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2261,12 +2274,13 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"DiskAction\x12\x18\n" +
 	"\x14DISK_ACTION_EVACUATE\x10\x00\x12!\n" +
 	"\x1dDISK_ACTION_CANCEL_EVACUATION\x10\x01\x12\x16\n" +
-	"\x12DISK_ACTION_REMOVE\x10\x02*V\n" +
+	"\x12DISK_ACTION_REMOVE\x10\x02*n\n" +
 	"\n" +
 	"CopyAction\x12\x17\n" +
 	"\x13COPY_ACTION_RESTORE\x10\x00\x12\x17\n" +
 	"\x13COPY_ACTION_RELEASE\x10\x01\x12\x16\n" +
-	"\x12COPY_ACTION_DELETE\x10\x02B*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
+	"\x12COPY_ACTION_DELETE\x10\x02\x12\x16\n" +
+	"\x12COPY_ACTION_RETAIN\x10\x03B*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_durability_state_proto_rawDescOnce sync.Once

@@ -132,7 +132,7 @@ type UpdateCopiesRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	Path       []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	// Not COPY_ACTION_DELETE.
+	// COPY_ACTION_RELEASE or COPY_ACTION_RESTORE.
 	Action        CopyAction `protobuf:"varint,3,opt,name=action,proto3,enum=fedstore.v1.CopyAction" json:"action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -36,8 +36,8 @@ func (s *service) UpdateCopies(request *pb.UpdateCopiesRequest, stream grpc.Serv
 	if err != nil {
 		return err
 	}
-	if request.Action == pb.CopyAction_COPY_ACTION_DELETE {
-		return errcode.New(errcode.Denied, "a copy is deleted only after its retention period")
+	if request.Action != pb.CopyAction_COPY_ACTION_RELEASE && request.Action != pb.CopyAction_COPY_ACTION_RESTORE {
+		return errcode.New(errcode.Invalid, "action is %s; expected a release or its cancellation", request.Action)
 	}
 	if err := cmp.Or(names.ValidateName(request.Collection), names.ValidatePrefix(request.Path)); err != nil {
 		return err
@@ -70,6 +70,26 @@ func (s *service) UpdateCopies(request *pb.UpdateCopiesRequest, stream grpc.Serv
 		return errcode.New(errcode.NotFound, "%q has no durable copy", request.Collection+":"+string(request.Path))
 	}
 	return nil
+}
+
+// ExtendRetention implements pb.DurabilityServer.
+func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetentionRequest) (*pb.Empty, error) {
+	publisher, err := s.requirePublisher(ctx)
+	if err != nil || len(request.Files) == 0 {
+		return &pb.Empty{}, err
+	}
+	collection, err := s.requireCollection(ctx, publisher, request.Files[0].CollectionId)
+	if err != nil {
+		return nil, err
+	}
+	command := &pb.UpdateCopiesCommand{Action: pb.CopyAction_COPY_ACTION_RETAIN, RetainUntilNs: request.RetainUntilNs}
+	for _, file := range request.Files {
+		if file.CollectionId != collection.Id {
+			return nil, errcode.New(errcode.Invalid, "files belong to collections %d and %d; expected one", collection.Id, file.CollectionId)
+		}
+		command.Files = append(command.Files, &pb.FileVersion{CollectionId: collection.Id, Path: file.Path, Hash: file.Hash})
+	}
+	return &pb.Empty{}, s.proposeAndApply(ctx, newUpdateCopiesCommand(command))
 }
 
 // listCopies returns the next batch of the versions within scope that have a durable copy.
