@@ -17,7 +17,7 @@ import (
 
 // ErrResumeMismatch is returned by Commit when a resumed file fails verification. The partial file
 // has been removed, and the File accepts all blocks again.
-var ErrResumeMismatch = errors.New("the partial file of an earlier fetch is damaged")
+var ErrResumeMismatch = errors.New("the partial file does not match the indexed hash")
 
 // File is an entry that is being written. Calls of WriteBlock may be concurrent with each other,
 // but not with other methods.

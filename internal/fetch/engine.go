@@ -94,8 +94,10 @@ type transfer struct {
 	progress watchdog.Clock
 	// abort ends all jobs, because the reader has lost access.
 	abort context.CancelCauseFunc
-	// hasStalled is set once a job has timed out. Later jobs try each source once, so that a long
-	// listing does not multiply the timeout.
+	// hasStalled is set from the timeout of a job until the next block arrives. Meanwhile jobs try
+	// each source once, so that a long listing does not multiply the timeout.
 	hasStalled atomic.Bool
-	seeds      seedCache
+	// abandonedAgents holds each agentID that has caused a timeout and has not answered since.
+	abandonedAgents sync.Map
+	seeds           seedCache
 }

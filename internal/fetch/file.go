@@ -40,6 +40,8 @@ type file struct {
 	originErr, durableErr error
 	sinkErr               error
 	isComplete            bool
+	// hasRestarted is set once a resumed file has failed verification and been started afresh.
+	hasRestarted bool
 	// isUnlisted is set if the entry was absent when the job's listing was refreshed.
 	isUnlisted bool
 }
@@ -182,13 +184,15 @@ func (j *job) deliver(f *file, blockIndex uint64, data []byte, sourceBytes *atom
 	}
 	sourceBytes.Add(uint64(len(data)))
 	j.hasAdvanced.Store(true)
+	j.hasStalled.CompareAndSwap(true, false)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if !f.markReceived(blockIndex) {
 		return
 	}
 	switch err := f.sink.Commit(j.ctx); {
-	case errors.Is(err, destination.ErrResumeMismatch):
+	case errors.Is(err, destination.ErrResumeMismatch) && !f.hasRestarted:
+		f.hasRestarted = true
 		f.clearBlocks()
 	case err != nil:
 		f.sinkErr = err

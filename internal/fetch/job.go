@@ -56,12 +56,15 @@ func (j *job) run(ctx context.Context) {
 			return
 		}
 		cause := watchdog.WaitBeforeRetry(j.ctx, passIndex)
-		if cause == nil && (time.Since(advanceTime) > j.timeout || j.hasStalled.Load() && j.hasTriedAll()) {
+		if cause == nil && (time.Since(advanceTime) > j.timeout || !slices.ContainsFunc(j.files, j.isWorthRetrying)) {
 			cause = errcode.New(errcode.Unavailable, "no progress for %s", j.timeout)
 		}
 		if cause != nil {
 			j.hasStalled.Store(true)
 			for _, f := range j.files {
+				if errcode.Get(f.originErr) == errcode.Unavailable {
+					j.abandonedAgents.Store(f.getAgentID(), true)
+				}
 				j.fail(f, watchdog.AddDetail(cause, f.getError()))
 			}
 			return
@@ -69,9 +72,11 @@ func (j *job) run(ctx context.Context) {
 	}
 }
 
-// hasTriedAll reports whether every source of every file has failed.
-func (j *job) hasTriedAll() bool {
-	return !slices.ContainsFunc(j.files, func(f *file) bool { return f.originErr == nil || f.durableErr == nil })
+// isWorthRetrying reports whether f has a source that is untried, or has not caused a timeout before.
+func (j *job) isWorthRetrying(f *file) bool {
+	_, isAbandoned := j.abandonedAgents.Load(f.getAgentID())
+	return f.originErr == nil || f.durableErr == nil ||
+		!j.hasStalled.Load() && (isRetryable(f.durableErr) || !isAbandoned)
 }
 
 // removeFinishedFiles drops the files that are complete, and fails those that have no source left.

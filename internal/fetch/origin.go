@@ -39,6 +39,10 @@ const (
 
 type agentID struct{ site, name string }
 
+func (f *file) getAgentID() agentID {
+	return agentID{f.collection.GetAgentSite(), f.collection.GetAgentName()}
+}
+
 // agentState is what an Engine knows of one agent.
 type agentState struct {
 	window *flowwindow.Window
@@ -75,8 +79,7 @@ func (j *job) readOrigins(passIndex int) {
 	filesByAgent := map[agentID][]*file{}
 	for _, f := range j.files {
 		if f.canUse(&f.originErr) {
-			id := agentID{f.collection.GetAgentSite(), f.collection.GetAgentName()}
-			filesByAgent[id] = append(filesByAgent[id], f)
+			filesByAgent[f.getAgentID()] = append(filesByAgent[f.getAgentID()], f)
 		}
 	}
 	var running errgroup.Group
@@ -84,7 +87,7 @@ func (j *job) readOrigins(passIndex int) {
 	for id, files := range filesByAgent {
 		agent := j.getAgent(id)
 		recentErr := agent.getRecentError()
-		if recentErr != nil && j.hasStalled.Load() {
+		if _, isAbandoned := j.abandonedAgents.Load(id); isAbandoned && recentErr != nil {
 			recordOriginError(files, recentErr)
 			continue
 		}
@@ -216,6 +219,7 @@ func (j *job) readBatch(ctx context.Context, agent *agentState, batch *originBat
 	}
 	if err == nil {
 		agent.failure.Store(nil)
+		j.abandonedAgents.Delete(batch.files[0].getAgentID())
 	} else if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
