@@ -3,7 +3,7 @@ BUF = go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 VERSION = $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo devel)
 PLATFORMS = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
-.PHONY: build dist test race verify generate
+.PHONY: build skew dist test race verify generate
 
 build: ## Build bin/fedstore
 	CGO_ENABLED=0 go build -o bin/fedstore ./cmd/fedstore
@@ -21,6 +21,10 @@ dist: ## Build static release archives, with checksums, in dist/
 
 test: ## Run all tests, including those on federations of real processes
 	go test -timeout 120m ./...
+
+skew: ## Run the tests on real processes with ten minutes of clock skew between sites
+	test/skew/build.sh bin/fedstore-skew
+	FEDSTORE_TEST_BINARY=$(CURDIR)/bin/fedstore-skew go test -count=1 -timeout 120m ./test/...
 
 race: ## Run the package tests under the race detector
 	go test -race -timeout 60m ./client/... ./internal/...

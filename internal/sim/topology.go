@@ -2,16 +2,14 @@ package sim
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/pelletier/go-toml/v2"
 
+	"github.com/fedstore/fedstore/internal/config"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/sim/wan"
 )
@@ -66,18 +64,8 @@ func NewTopology(siteCount int) Topology {
 func LoadTopology(path string) (Topology, error) {
 	var topology Topology
 	if path != "" {
-		text, err := os.ReadFile(path)
-		if err != nil {
-			return topology, errcode.New(errcode.Invalid, "read topology: %w", err)
-		}
-		decoder := toml.NewDecoder(strings.NewReader(strings.TrimPrefix(string(text), "\ufeff"))).DisallowUnknownFields()
-		if err := decoder.Decode(&topology); err != nil {
-			var position *toml.DecodeError
-			if errors.As(err, &position) {
-				line, _ := position.Position()
-				err = fmt.Errorf("line %d, key %q: %w", line, strings.Join(position.Key(), "."), position)
-			}
-			return topology, errcode.New(errcode.Invalid, "topology %q: %w", path, err)
+		if err := config.ReadFile(path, &topology); err != nil {
+			return topology, err
 		}
 	}
 	if len(topology.Sites) == 0 {

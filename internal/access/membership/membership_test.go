@@ -238,7 +238,7 @@ func TestAbsenceKeepsMargin(t *testing.T) {
 	m := newMachine(t, 8)
 	require.Equal(t, errcode.OK, m.bookAbsence("site02", 0))
 	require.Equal(t, away, m.getSite("site02").State)
-	require.Equal(t, errcode.OK, m.setState("site02", unreachable))
+	require.Equal(t, errcode.Conflict, m.setState("site02", unreachable))
 	require.Equal(t, away, m.getSite("site02").State, "silence is expected during a window")
 	require.Equal(t, errcode.OK, m.setState("site03", unreachable))
 	require.Equal(t, errcode.Conflict, m.bookAbsence("site04", 0))

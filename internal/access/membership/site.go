@@ -214,19 +214,23 @@ func (t *transaction) setSiteState(command *pb.SetSiteStateCommand) (*pb.Directo
 	if site.State != command.ExpectedState || site.StateSinceNs != command.ExpectedSinceNs {
 		return nil, errcode.New(errcode.Conflict, "site %s has been %s since %s", site.Name, FormatState(site.State), formatTime(site.StateSinceNs))
 	}
-	present := GetPresentState(site, t.entry.TimeNanos)
+	state := GetPresentState(site, t.entry.TimeNanos)
 	switch command.State {
 	case pb.SiteState_SITE_STATE_LOST:
 		if site.State != pb.SiteState_SITE_STATE_UNREACHABLE {
 			return nil, errcode.New(errcode.Conflict, "site %s is %s; only an unreachable site can become lost", site.Name, FormatState(site.State))
 		}
-		return t.changeState(site, command.State)
+		state = command.State
 	case pb.SiteState_SITE_STATE_UNREACHABLE:
-		if present != pb.SiteState_SITE_STATE_AWAY {
-			return t.changeState(site, command.State)
+		if state != pb.SiteState_SITE_STATE_AWAY {
+			state = command.State
 		}
 	}
-	return t.changeState(site, present)
+	if state == site.State {
+		// The proposer's clock and the log's disagree about a window.
+		return nil, errcode.New(errcode.Conflict, "site %s is already %s", site.Name, FormatState(state))
+	}
+	return t.changeState(site, state)
 }
 
 func (t *transaction) setVoters(command *pb.SetVotersCommand) (*pb.Directory, error) {

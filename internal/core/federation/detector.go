@@ -33,6 +33,14 @@ type observation struct {
 	// may have been its own fault, and does not count.
 	listeningSince time.Time
 	peers          map[string]consensus.PeerStatus
+	// stateStarts holds when this core first saw each site's current state.
+	stateStarts map[string]stateStart
+}
+
+// stateStart pairs a site's StateSinceNs with a time on this core's monotonic clock.
+type stateStart struct {
+	logNanos  int64
+	localTime time.Time
 }
 
 func (o observation) isHeard(site *pb.Site) bool {
@@ -43,24 +51,31 @@ func (o observation) isSilent(site *pb.Site) bool {
 	return site.Name != o.ownSite && o.now.Sub(o.peers[site.Name].LastHeard) >= unreachableTimeout && o.now.Sub(o.listeningSince) >= unreachableTimeout
 }
 
+// getStateAge does not rely on the log's time alone, which an earlier leader with a fast clock may
+// have moved ahead of this core's clock.
 func (o observation) getStateAge(site *pb.Site) time.Duration {
-	return o.now.Sub(time.Unix(0, site.StateSinceNs))
+	start, found := o.stateStarts[site.Name]
+	if !found || start.logNanos != site.StateSinceNs {
+		start = stateStart{site.StateSinceNs, o.now}
+		o.stateStarts[site.Name] = start
+	}
+	return max(o.now.Sub(start.localTime), o.now.Sub(time.Unix(0, site.StateSinceNs)))
 }
 
 // planState returns the state that site should have.
 func (o observation) planState(site *pb.Site, gracePeriod time.Duration) pb.SiteState {
-	present := membership.GetPresentState(site, o.now.UnixNano())
+	present, age := membership.GetPresentState(site, max(o.now.UnixNano(), site.StateSinceNs)), o.getStateAge(site)
 	switch {
 	case site.State == pb.SiteState_SITE_STATE_LOST:
 		return site.State // Its core asks to return.
 	case present == pb.SiteState_SITE_STATE_AWAY || o.isHeard(site):
 		return present
 	case site.State == pb.SiteState_SITE_STATE_UNREACHABLE:
-		if o.isSilent(site) && o.getStateAge(site) >= gracePeriod {
+		if o.isSilent(site) && age >= gracePeriod {
 			return pb.SiteState_SITE_STATE_LOST
 		}
 		return site.State
-	case site.State == pb.SiteState_SITE_STATE_AWAY, o.isSilent(site) && o.getStateAge(site) >= unreachableTimeout:
+	case site.State == pb.SiteState_SITE_STATE_AWAY, o.isSilent(site) && age >= unreachableTimeout:
 		return pb.SiteState_SITE_STATE_UNREACHABLE
 	default:
 		return site.State
@@ -98,7 +113,7 @@ func (o observation) planVoters(directory *pb.Directory) []string {
 }
 
 func (s *service) runDetector(ctx context.Context) {
-	current := observation{ownSite: s.runtime.Principal.Site}
+	current := observation{ownSite: s.runtime.Principal.Site, stateStarts: make(map[string]stateStart)}
 	for ; ctx.Err() == nil; sleep(ctx, detectorInterval) {
 		isLeading := s.replica.IsLeader(consensus.AccessGroup) && s.replica.GetStaleness(consensus.AccessGroup) < maxObservationGap
 		if !isLeading {
@@ -123,7 +138,7 @@ func (s *service) applyPlan(ctx context.Context, current observation) error {
 		if state := current.planState(site, time.Duration(directory.RepairGracePeriodNs)); state != site.State {
 			changed, err := s.proposeState(ctx, site, state)
 			if err != nil {
-				s.runtime.Logger.Info("site state not changed", "peer", site.Name, "error", err)
+				s.runtime.Logger.Debug("site state not changed", "peer", site.Name, "error", err)
 				continue
 			}
 			directory = changed
