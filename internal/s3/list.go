@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/names"
 	"github.com/fedstore/fedstore/internal/web"
 )
 
@@ -123,7 +124,9 @@ func (c *call) parseListQuery(isVersion2 bool) (listQuery, error) {
 func (c *call) readPage(query listQuery) (page listPage, _ error) {
 	ctx := c.request.Context()
 	directory := client.Target{Name: c.target.Name, Path: query.prefix[:max(strings.LastIndexByte(query.prefix, '/'), 0)]}
-	options := client.ListOptions{Recursive: query.delimiter != "/", StartAfter: max(query.after, getPredecessor(query.prefix)), Linearizable: true}
+	// The index refuses a start that no path could have; an earlier one only repeats filtered entries.
+	start, _, _ := strings.Cut(max(query.after, getPredecessor(query.prefix)), "\x00")
+	options := client.ListOptions{Recursive: query.delimiter != "/", StartAfter: start[:min(len(start), names.MaxPathSize)], Linearizable: true}
 	page.lastItem = query.after
 	for entry, err := range c.user.List(ctx, directory, options) {
 		if err != nil {

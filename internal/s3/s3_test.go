@@ -1,0 +1,94 @@
+package s3
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newPresignedRequest returns a request that is valid for a minute from signingTime.
+func newPresignedRequest(issuer *Issuer, signingTime time.Time) (*http.Request, url.Values) {
+	accessKeyID, secretKey := issuer.IssueKeys("alice", signingTime.Add(time.Hour))
+	request := httptest.NewRequest(http.MethodGet, "https://gateway.example/study/file", nil)
+	query := url.Values{
+		"X-Amz-Algorithm": {signatureAlgorithm}, "X-Amz-Credential": {accessKeyID + signingTime.Format("/20060102/") + "region/s3/aws4_request"},
+		"X-Amz-Date": {signingTime.Format(timestampLayout)}, "X-Amz-Expires": {"60"}, "X-Amz-SignedHeaders": {"host"}, "X-Amz-Signature": {""},
+	}
+	signed, _ := parseSignature(request, query)
+	query.Set("X-Amz-Signature", signed.computeValue(request, query, secretKey))
+	return request, query
+}
+
+func TestSignatureCoversTheRequestAndExpires(t *testing.T) {
+	issuer, now := &Issuer{[]byte("key")}, time.Now().UTC()
+	request, query := newPresignedRequest(issuer, now)
+	_, userName, err := issuer.authenticateRequest(request, query, now)
+	require.NoError(t, err)
+	require.Equal(t, "alice", userName)
+	_, _, err = issuer.authenticateRequest(request, query, now.Add(2*time.Minute))
+	require.ErrorContains(t, err, "has expired")
+
+	otherKeyID, _ := issuer.IssueKeys("bob", now.Add(time.Hour))
+	for _, change := range []func(){
+		func() { request.URL.Path += "2" }, func() { request.Host = "other.example" }, func() { request.Method = http.MethodHead },
+		func() { query.Set("X-Amz-Expires", "61") }, func() { query.Set("prefix", "") }, func() { query.Set("X-Amz-Signature", "") },
+		func() { query.Set("X-Amz-Credential", otherKeyID+now.Format("/20060102/")+"region/s3/aws4_request") },
+	} {
+		request, query = newPresignedRequest(issuer, now)
+		change()
+		_, _, err := issuer.authenticateRequest(request, query, now)
+		require.ErrorContains(t, err, "SignatureDoesNotMatch")
+	}
+}
+
+func FuzzAuthorizationHeader(f *testing.F) {
+	accessKeyID, _ := (&Issuer{}).IssueKeys("alice", time.Now())
+	f.Add(signatureAlgorithm + " Credential=" + accessKeyID + "/20300101/region/s3/aws4_request, SignedHeaders=host, Signature=00")
+	f.Add(signatureAlgorithm + " Credential=FS1/a/b/s3/aws4_request,SignedHeaders=host")
+	f.Fuzz(func(t *testing.T, header string) {
+		request := httptest.NewRequest(http.MethodGet, "/", nil)
+		request.Header.Set("Authorization", header)
+		_, _, err := (&Issuer{[]byte("key")}).authenticateRequest(request, nil, time.Now())
+		require.Error(t, err)
+	})
+}
+
+func TestPinMovesOnlyBetweenDownloads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pins versionPins
+		isReadable := func(hash string) bool {
+			end, isPinned := pins.beginRead("key", hash)
+			if isPinned {
+				end()
+			}
+			return isPinned
+		}
+		endRead, _ := pins.beginRead("key", "old")
+		time.Sleep(2 * pinLifetime)
+		pins.announceVersion("key", "new")
+		endRead()
+		require.False(t, isReadable("new"))
+		pins.announceVersion("key", "new")
+		require.True(t, isReadable("new"))
+		require.False(t, isReadable("newer"))
+		time.Sleep(pinLifetime)
+		require.True(t, isReadable("newer"))
+	})
+}
+
+func TestFullTableKeepsActivePins(t *testing.T) {
+	var pins versionPins
+	pins.beginRead("active", "old")
+	for i := range maxPinCount + 1 {
+		pins.announceVersion(fmt.Sprint(i), "")
+	}
+	require.Less(t, len(pins.pins), maxPinCount)
+	_, isPinned := pins.beginRead("active", "new")
+	require.False(t, isPinned)
+}
