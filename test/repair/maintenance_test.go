@@ -128,11 +128,11 @@ func TestUnprotectDeletesOnlyAfterTheRetentionPeriod(t *testing.T) {
 	waitUntilClean(t, federation)
 	for path, expected := range files {
 		result, err := federation.RunCommand(t.Context(), user, "cat", "data:"+path, "--source", "durable")
-		require.NoError(t, err)
 		if isKept := path >= "file2" && path <= "file6"; isKept {
+			require.NoError(t, err)
 			require.Equal(t, expected, result.Stdout, path)
 		} else {
-			require.NotZero(t, result.ExitCode, path)
+			require.Equal(t, 3, result.ExitCode, "%s: %v", path, err)
 		}
 	}
 	simtest.WaitUntil(t, func() error {

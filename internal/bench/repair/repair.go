@@ -267,8 +267,8 @@ func (j *Job) selectDisks() (map[string]string, error) {
 
 func (j *Job) countLoss(ctx context.Context, wipedDisks map[string]string, result *Result) error {
 	listing, err := j.Federation.RunCommand(ctx, j.Federation.GetAdminProfile(j.survivors[0]), "stripe", "list", "--json")
-	if err != nil || listing.ExitCode != 0 {
-		return fmt.Errorf("stripe list failed with exit code %d: %s: %w", listing.ExitCode, listing.Stderr, err)
+	if err != nil {
+		return err
 	}
 	for decoder := json.NewDecoder(bytes.NewReader(listing.Stdout)); decoder.More(); {
 		var stripe struct {

@@ -31,8 +31,9 @@ type Result struct {
 	Seconds            float64 `json:"seconds"`
 	// BudgetSeconds is RequiredBytes over the sum of the budgets of the sites that can send them.
 	BudgetSeconds float64 `json:"budget_seconds"`
-	// PeakBudgetUse is the highest rate of any link in either direction over 5 s, as a fraction of
-	// its budget.
+	// BudgetUse is the rate of the busiest link in either direction, as a fraction of its budget,
+	// over the whole repair; PeakBudgetUse is the same over the busiest 5 s.
+	BudgetUse     float64           `json:"budget_use"`
 	PeakBudgetUse float64           `json:"peak_budget_use"`
 	PeakLink      string            `json:"peak_link"`
 	LookupsBefore *indexload.Result `json:"lookups_before,omitempty"`
@@ -87,16 +88,16 @@ func (m measurement) getTotals() (crossSiteBytes uint64, seconds float64) {
 	return crossSiteBytes, last.time.Sub(first.time).Seconds()
 }
 
-// getPeak returns the highest rate of a link over peakWindow, and its name.
-func (m measurement) getPeak() (bytesPerSecond float64, link string) {
+// getPeak returns the highest rate of a link over window, and its name.
+func (m measurement) getPeak(window time.Duration) (bytesPerSecond float64, link string) {
 	for i, start := range m.samples {
 		end := start
 		for _, end = range m.samples[i:] {
-			if end.time.Sub(start.time) >= peakWindow {
+			if end.time.Sub(start.time) >= window {
 				break
 			}
 		}
-		seconds := max(end.time.Sub(start.time), peakWindow).Seconds()
+		seconds := max(end.time.Sub(start.time), window).Seconds()
 		for site, traffic := range end.bySite {
 			before := start.bySite[site]
 			for direction, byteCount := range map[string]uint64{"up": traffic.SentBytes - before.SentBytes, "down": traffic.ReceivedBytes - before.ReceivedBytes} {
@@ -119,8 +120,9 @@ func (r *Result) summarize(options Options, survivorCount int, baseline, repair 
 	r.CrossSiteBytes, r.Seconds = repair.getTotals()
 	r.BytesPerLostByte = float64(r.CrossSiteBytes) / float64(max(r.LostBytes, 1))
 	r.BudgetSeconds = float64(r.RequiredBytes) / (budget * float64(senderCount))
-	peak, link := repair.getPeak()
-	r.PeakBudgetUse, r.PeakLink = peak/budget, link
+	mean, _ := repair.getPeak(time.Duration(r.Seconds * float64(time.Second)))
+	peak, link := repair.getPeak(peakWindow)
+	r.BudgetUse, r.PeakBudgetUse, r.PeakLink = mean/budget, peak/budget, link
 	r.LookupsBefore, r.LookupsDuring = baseline.lookups, repair.lookups
 }
 
@@ -129,8 +131,8 @@ func (r Result) String() string {
 	if r.BudgetSeconds > 0 {
 		text += fmt.Sprintf(", %.2f times the %.1f s that the budgets allow", r.Seconds/r.BudgetSeconds, r.BudgetSeconds)
 	}
-	text += fmt.Sprintf("\ncross-site: %s, %.2f per lost byte (idle: %s/s)\nbusiest link: %s at %.0f%% of its budget",
-		humanize.IBytes(r.CrossSiteBytes), r.BytesPerLostByte, humanize.IBytes(uint64(r.IdleBytesPerSecond)), r.PeakLink, 100*r.PeakBudgetUse)
+	text += fmt.Sprintf("\ncross-site: %s, %.2f per lost byte (idle: %s/s)\nbusiest link: %.0f%% of its budget; over 5 s, %.0f%% (%s)",
+		humanize.IBytes(r.CrossSiteBytes), r.BytesPerLostByte, humanize.IBytes(uint64(r.IdleBytesPerSecond)), 100*r.BudgetUse, 100*r.PeakBudgetUse, r.PeakLink)
 	if r.LookupsBefore != nil {
 		text += fmt.Sprintf("\nlookup p99: %.2f ms before, %.2f ms during; errors: %d", r.LookupsBefore.LookupP99MS, r.LookupsDuring.LookupP99MS,
 			r.LookupsBefore.ErrorCount+r.LookupsDuring.ErrorCount)
