@@ -124,9 +124,11 @@ func (c *call) parseListQuery(isVersion2 bool) (listQuery, error) {
 func (c *call) readPage(query listQuery) (page listPage, _ error) {
 	ctx := c.request.Context()
 	directory := client.Target{Name: c.target.Name, Path: query.prefix[:max(strings.LastIndexByte(query.prefix, '/'), 0)]}
-	// The index refuses a start that no path could have; an earlier one only repeats filtered entries.
+	// The index refuses a start that no path could have, and takes a final slash as the end of that
+	// subtree. An earlier start only repeats entries that are filtered below.
 	start, _, _ := strings.Cut(max(query.after, getPredecessor(query.prefix)), "\x00")
-	options := client.ListOptions{Recursive: query.delimiter != "/", StartAfter: start[:min(len(start), names.MaxPathSize)], Linearizable: true}
+	start = strings.TrimRight(start[:min(len(start), names.MaxPathSize)], "/")
+	options := client.ListOptions{Recursive: query.delimiter != "/", StartAfter: start, Linearizable: true}
 	page.lastItem = query.after
 	for entry, err := range c.user.List(ctx, directory, options) {
 		if err != nil {
