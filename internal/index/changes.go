@@ -18,7 +18,7 @@ func beginEpoch(tx kv.Writer, publisherID uint64) ([]byte, error) {
 	if err := kv.SetMessage(tx, key, &state); err != nil {
 		return nil, err
 	}
-	return proto.Marshal(&state)
+	return proto.MarshalOptions{Deterministic: true}.Marshal(&state)
 }
 
 // applyChanges applies the next batch of a publisher and ignores an earlier one. It rejects a later
@@ -43,20 +43,18 @@ func applyChanges(tx kv.Writer, changes *pb.IndexChanges) error {
 		return nil
 	case changes.Sequence > nextSequence:
 		return errcode.New(errcode.Unavailable, "batch has sequence %d, expected %d", changes.Sequence, nextSequence)
+	case changes.Incarnation < state.Incarnations[changes.CollectionId]:
+		return errcode.New(errcode.Conflict, "collection %d was unpublished after batch %d was sent", changes.CollectionId, changes.Sequence)
 	}
 	entryPrefix := makeKey(prefixEntry, changes.CollectionId)
 	// A rejected command must not have written, so the encoding is checked in a pass of its own.
 	if err := scanChanges(changes.PackedChanges, entryPrefix, checkChange); err != nil {
 		return err
 	}
-	incarnation, err := advanceIncarnation(tx, &pb.IndexIncarnation{CollectionId: changes.CollectionId, Incarnation: changes.Incarnation})
-	if err != nil {
+	if err := advanceIncarnation(tx, &state, changes.CollectionId, changes.Incarnation); err != nil {
 		return err
 	}
-	if incarnation != changes.Incarnation {
-		return errcode.New(errcode.Conflict, "collection %d was unpublished after batch %d was sent", changes.CollectionId, changes.Sequence)
-	}
-	err = scanChanges(changes.PackedChanges, entryPrefix, func(key, value []byte) error {
+	err := scanChanges(changes.PackedChanges, entryPrefix, func(key, value []byte) error {
 		if len(value) == 0 {
 			return tx.Delete(key)
 		}
@@ -79,19 +77,30 @@ func checkChange(key, value []byte) error {
 	return nil
 }
 
-// advanceIncarnation deletes a collection's entries if target is later than its stored incarnation,
-// and returns the later of the two. A delayed command therefore never deletes newer entries.
-func advanceIncarnation(tx kv.Writer, target *pb.IndexIncarnation) (uint64, error) {
-	key := makeKey(prefixIncarnation, target.CollectionId)
-	var stored pb.IndexIncarnation
-	if _, err := kv.GetMessage(tx, key, &stored); err != nil || target.Incarnation <= stored.Incarnation {
-		return stored.Incarnation, err
+func clearCollection(tx kv.Writer, target *pb.IndexIncarnation) error {
+	key := makeKey(prefixPublisher, target.PublisherId)
+	var state pb.IndexPublisherState
+	if _, err := kv.GetMessage(tx, key, &state); err != nil {
+		return err
 	}
-	entryPrefix := makeKey(prefixEntry, target.CollectionId)
-	if err := tx.DeleteRange(entryPrefix, kv.GetPrefixEnd(entryPrefix)); err != nil {
-		return 0, err
+	if err := advanceIncarnation(tx, &state, target.CollectionId, target.Incarnation); err != nil {
+		return err
 	}
-	return target.Incarnation, kv.SetMessage(tx, key, target)
+	return kv.SetMessage(tx, key, &state)
+}
+
+// advanceIncarnation deletes a collection's entries and updates state if incarnation is later than
+// the one in state. A delayed command therefore never deletes newer entries.
+func advanceIncarnation(tx kv.Writer, state *pb.IndexPublisherState, collectionID, incarnation uint64) error {
+	if incarnation <= state.Incarnations[collectionID] {
+		return nil
+	}
+	if state.Incarnations == nil {
+		state.Incarnations = map[uint64]uint64{}
+	}
+	state.Incarnations[collectionID] = incarnation
+	entryPrefix := makeKey(prefixEntry, collectionID)
+	return tx.DeleteRange(entryPrefix, kv.GetPrefixEnd(entryPrefix))
 }
 
 // PrepareRestore fences every publisher of a state from a backup, so that each begins a new epoch

@@ -18,11 +18,10 @@ import (
 
 // Key prefixes. Integers are 8 bytes, big-endian.
 const (
-	prefixIncarnation = 'c' // collection ID -> IndexIncarnation
-	prefixEntry       = 'e' // collection ID, path -> packed version
-	prefixItem        = 'i' // project ID, collection ID, path, 0x00, stage ID -> packed version
-	prefixPublisher   = 'p' // publisher ID -> IndexPublisherState
-	prefixPruneMark   = 'q' // project ID, collection ID -> IndexPruneMark
+	prefixEntry     = 'e' // collection ID, path -> packed version
+	prefixItem      = 'i' // project ID, collection ID, path, 0x00, stage ID -> packed version
+	prefixPublisher = 'p' // publisher ID -> IndexPublisherState
+	prefixPruneMark = 'q' // project ID, collection ID -> IndexPruneMark
 )
 
 // keyCapacity fits most keys without reallocation.
@@ -48,8 +47,7 @@ func Apply(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 	case *pb.IndexCommand_ApplyChanges:
 		return nil, applyChanges(tx, variant.ApplyChanges)
 	case *pb.IndexCommand_ClearCollection:
-		_, err := advanceIncarnation(tx, variant.ClearCollection)
-		return nil, err
+		return nil, clearCollection(tx, variant.ClearCollection)
 	case *pb.IndexCommand_StageItems:
 		return stageItems(tx, entry, variant.StageItems)
 	case *pb.IndexCommand_PruneItems:

@@ -161,7 +161,7 @@ func TestDelayedClearKeepsNewerEntries(t *testing.T) {
 	shard := newTestShard(t)
 	require.NoError(t, shard.applyBatch(newBatch(1, 1, newFile("old", "x")), 0))
 	require.NoError(t, shard.applyBatch(newBatch(1, 2, newFile("new", "x")), 1))
-	_, err := shard.applyCommand(&pb.IndexCommand{Command: &pb.IndexCommand_ClearCollection{ClearCollection: &pb.IndexIncarnation{CollectionId: testCollectionID, Incarnation: 1}}})
+	_, err := shard.applyCommand(&pb.IndexCommand{Command: &pb.IndexCommand_ClearCollection{ClearCollection: &pb.IndexIncarnation{PublisherId: testPublisherID, CollectionId: testCollectionID, Incarnation: 1}}})
 	require.NoError(t, err)
 	require.Equal(t, errcode.Conflict, errcode.Get(shard.applyBatch(newBatch(1, 3, newFile("late", "x")), 0)))
 	requireFiles(t, []*pb.FileVersion{newFile("new", "x")}, shard.listEntries())

@@ -159,8 +159,10 @@ type IndexPublisherState struct {
 	Epoch             uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	LastBatchEpoch    uint64                 `protobuf:"varint,2,opt,name=last_batch_epoch,json=lastBatchEpoch,proto3" json:"last_batch_epoch,omitempty"`
 	LastBatchSequence uint64                 `protobuf:"varint,3,opt,name=last_batch_sequence,json=lastBatchSequence,proto3" json:"last_batch_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// By collection ID. They are kept here so that a batch reads one record.
+	Incarnations  map[uint64]uint64 `protobuf:"bytes,4,rep,name=incarnations,proto3" json:"incarnations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexPublisherState) Reset() {
@@ -214,10 +216,18 @@ func (x *IndexPublisherState) GetLastBatchSequence() uint64 {
 	return 0
 }
 
+func (x *IndexPublisherState) GetIncarnations() map[uint64]uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
 type IndexIncarnation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	PublisherId   uint64                 `protobuf:"varint,3,opt,name=publisher_id,json=publisherId,proto3" json:"publisher_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +272,13 @@ func (x *IndexIncarnation) GetCollectionId() uint64 {
 func (x *IndexIncarnation) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *IndexIncarnation) GetPublisherId() uint64 {
+	if x != nil {
+		return x.PublisherId
 	}
 	return 0
 }
@@ -684,7 +701,7 @@ type IndexStageResult_Run struct {
 
 func (x *IndexStageResult_Run) Reset() {
 	*x = IndexStageResult_Run{}
-	mi := &file_fedstore_v1_index_proto_msgTypes[9]
+	mi := &file_fedstore_v1_index_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +713,7 @@ func (x *IndexStageResult_Run) String() string {
 func (*IndexStageResult_Run) ProtoMessage() {}
 
 func (x *IndexStageResult_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_index_proto_msgTypes[9]
+	mi := &file_fedstore_v1_index_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +767,7 @@ type IndexPruning_Item struct {
 
 func (x *IndexPruning_Item) Reset() {
 	*x = IndexPruning_Item{}
-	mi := &file_fedstore_v1_index_proto_msgTypes[10]
+	mi := &file_fedstore_v1_index_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +779,7 @@ func (x *IndexPruning_Item) String() string {
 func (*IndexPruning_Item) ProtoMessage() {}
 
 func (x *IndexPruning_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_index_proto_msgTypes[10]
+	mi := &file_fedstore_v1_index_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,14 +823,19 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"stageItems\x12<\n" +
 	"\vprune_items\x18\x05 \x01(\v2\x19.fedstore.v1.IndexPruningH\x00R\n" +
 	"pruneItemsB\t\n" +
-	"\acommand\"\x85\x01\n" +
+	"\acommand\"\x9e\x02\n" +
 	"\x13IndexPublisherState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
 	"\x10last_batch_epoch\x18\x02 \x01(\x04R\x0elastBatchEpoch\x12.\n" +
-	"\x13last_batch_sequence\x18\x03 \x01(\x04R\x11lastBatchSequence\"Y\n" +
+	"\x13last_batch_sequence\x18\x03 \x01(\x04R\x11lastBatchSequence\x12V\n" +
+	"\fincarnations\x18\x04 \x03(\v22.fedstore.v1.IndexPublisherState.IncarnationsEntryR\fincarnations\x1a?\n" +
+	"\x11IncarnationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"|\n" +
 	"\x10IndexIncarnation\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xd1\x01\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12!\n" +
+	"\fpublisher_id\x18\x03 \x01(\x04R\vpublisherId\"\xd1\x01\n" +
 	"\fIndexChanges\x12!\n" +
 	"\fpublisher_id\x18\x01 \x01(\x04R\vpublisherId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -868,7 +890,7 @@ func file_fedstore_v1_index_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_index_proto_rawDescData
 }
 
-var file_fedstore_v1_index_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fedstore_v1_index_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fedstore_v1_index_proto_goTypes = []any{
 	(*IndexCommand)(nil),         // 0: fedstore.v1.IndexCommand
 	(*IndexPublisherState)(nil),  // 1: fedstore.v1.IndexPublisherState
@@ -879,25 +901,27 @@ var file_fedstore_v1_index_proto_goTypes = []any{
 	(*IndexStageResult)(nil),     // 6: fedstore.v1.IndexStageResult
 	(*IndexPruneMark)(nil),       // 7: fedstore.v1.IndexPruneMark
 	(*IndexPruning)(nil),         // 8: fedstore.v1.IndexPruning
-	(*IndexStageResult_Run)(nil), // 9: fedstore.v1.IndexStageResult.Run
-	(*IndexPruning_Item)(nil),    // 10: fedstore.v1.IndexPruning.Item
-	(*FileVersion)(nil),          // 11: fedstore.v1.FileVersion
+	nil,                          // 9: fedstore.v1.IndexPublisherState.IncarnationsEntry
+	(*IndexStageResult_Run)(nil), // 10: fedstore.v1.IndexStageResult.Run
+	(*IndexPruning_Item)(nil),    // 11: fedstore.v1.IndexPruning.Item
+	(*FileVersion)(nil),          // 12: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_index_proto_depIdxs = []int32{
 	3,  // 0: fedstore.v1.IndexCommand.apply_changes:type_name -> fedstore.v1.IndexChanges
 	2,  // 1: fedstore.v1.IndexCommand.clear_collection:type_name -> fedstore.v1.IndexIncarnation
 	5,  // 2: fedstore.v1.IndexCommand.stage_items:type_name -> fedstore.v1.IndexStage
 	8,  // 3: fedstore.v1.IndexCommand.prune_items:type_name -> fedstore.v1.IndexPruning
-	4,  // 4: fedstore.v1.IndexStage.runs:type_name -> fedstore.v1.IndexRun
-	11, // 5: fedstore.v1.IndexStage.files:type_name -> fedstore.v1.FileVersion
-	9,  // 6: fedstore.v1.IndexStageResult.runs:type_name -> fedstore.v1.IndexStageResult.Run
-	7,  // 7: fedstore.v1.IndexPruning.mark:type_name -> fedstore.v1.IndexPruneMark
-	10, // 8: fedstore.v1.IndexPruning.items:type_name -> fedstore.v1.IndexPruning.Item
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 4: fedstore.v1.IndexPublisherState.incarnations:type_name -> fedstore.v1.IndexPublisherState.IncarnationsEntry
+	4,  // 5: fedstore.v1.IndexStage.runs:type_name -> fedstore.v1.IndexRun
+	12, // 6: fedstore.v1.IndexStage.files:type_name -> fedstore.v1.FileVersion
+	10, // 7: fedstore.v1.IndexStageResult.runs:type_name -> fedstore.v1.IndexStageResult.Run
+	7,  // 8: fedstore.v1.IndexPruning.mark:type_name -> fedstore.v1.IndexPruneMark
+	11, // 9: fedstore.v1.IndexPruning.items:type_name -> fedstore.v1.IndexPruning.Item
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_index_proto_init() }
@@ -919,7 +943,7 @@ func file_fedstore_v1_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_index_proto_rawDesc), len(file_fedstore_v1_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

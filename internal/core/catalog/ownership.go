@@ -73,6 +73,6 @@ func (s *server) UnpublishCollection(ctx context.Context, message *pb.ChangeName
 
 // clearCollection deletes the entries of the collection's earlier incarnations.
 func (s *server) clearCollection(ctx context.Context, collection *pb.Collection) error {
-	target := &pb.IndexIncarnation{CollectionId: collection.Id, Incarnation: collection.Incarnation}
+	target := &pb.IndexIncarnation{PublisherId: collection.PublisherId, CollectionId: collection.Id, Incarnation: collection.Incarnation}
 	return s.proposeIndex(ctx, collection.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_ClearCollection{ClearCollection: target}})
 }
