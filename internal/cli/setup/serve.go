@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/gateway"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/node"
+	"github.com/fedstore/fedstore/internal/parallelism"
 	"github.com/fedstore/fedstore/internal/store"
 )
 
@@ -53,6 +54,9 @@ func newServeCommand(environment *command.Environment) *cobra.Command {
 				return fmt.Errorf("%s: %w", configPath, err)
 			}
 			defer runtime.Close()
+			if role == identity.RoleCore {
+				go parallelism.Adapt(subcommand.Context())
+			}
 			return runtime.Serve(subcommand.Context(), constructors[role])
 		},
 	}

@@ -19,14 +19,14 @@ const (
 var (
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {
 		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20),
-			zstd.WithEncoderConcurrency(min(runtime.GOMAXPROCS(0), 4)))
+			zstd.WithEncoderConcurrency(min(runtime.NumCPU(), 4)))
 		if err != nil {
 			panic(err) // the options are constant
 		}
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
-		decoder, err := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxFrameContentSize), zstd.WithDecoderConcurrency(min(runtime.GOMAXPROCS(0), 8)))
+		decoder, err := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxFrameContentSize), zstd.WithDecoderConcurrency(min(runtime.NumCPU(), 8)))
 		if err != nil {
 			panic(err) // the options are constant
 		}

@@ -1,0 +1,75 @@
+// Package parallelism keeps GOMAXPROCS near what a process uses. While a processor is idle, the Go
+// scheduler wakes a thread for every goroutine that becomes runnable. In a process that handles many
+// small messages on a large machine, those wake-ups cost more than the messages do.
+package parallelism
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime"
+	"time"
+)
+
+const (
+	sampleInterval = 100 * time.Millisecond
+	// minProcessorCount keeps one long computation from delaying everything else.
+	minProcessorCount = 2
+	// Above raiseUtilization of the current processors their number grows by raiseFactor at once, so a
+	// burst has 32 processors after two samples.
+	raiseUtilization = 0.6
+	raiseFactor      = 4
+	// After each lowerSampleCount samples the number falls to what the busiest of them would have
+	// used at targetUtilization.
+	lowerSampleCount  = 20
+	targetUtilization = 0.4
+)
+
+// controller is the decision, without clock or runtime.
+type controller struct {
+	processorCount, maxProcessorCount int
+	// peakUsage is the greatest of the last sampleCount samples.
+	peakUsage   float64
+	sampleCount int
+}
+
+// addSample takes the CPUs used since the last sample and returns the new number of processors.
+func (c *controller) addSample(usage float64) int {
+	c.peakUsage, c.sampleCount = max(c.peakUsage, usage), c.sampleCount+1
+	switch {
+	case usage > raiseUtilization*float64(c.processorCount):
+		c.processorCount = min(c.processorCount*raiseFactor, c.maxProcessorCount)
+	case c.sampleCount == lowerSampleCount:
+		c.processorCount = min(c.processorCount, max(minProcessorCount, int(math.Ceil(c.peakUsage/targetUtilization))))
+	default:
+		return c.processorCount
+	}
+	c.peakUsage, c.sampleCount = 0, 0
+	return c.processorCount
+}
+
+// Adapt sets GOMAXPROCS, up to its initial value, until ctx ends. It returns at once if the
+// environment variable GOMAXPROCS is set, or if the system does not report CPU time.
+func Adapt(ctx context.Context) {
+	lastCPUTime, isKnown := getCPUTime()
+	if !isKnown || os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	defer runtime.SetDefaultGOMAXPROCS()
+	state := controller{processorCount: runtime.GOMAXPROCS(0), maxProcessorCount: runtime.GOMAXPROCS(0)}
+	ticker := time.NewTicker(sampleInterval)
+	defer ticker.Stop()
+	for lastTime := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now, previousCount := time.Now(), state.processorCount
+		cpuTime, _ := getCPUTime()
+		if count := state.addSample((cpuTime - lastCPUTime).Seconds() / max(now.Sub(lastTime), sampleInterval).Seconds()); count != previousCount {
+			runtime.GOMAXPROCS(count)
+		}
+		lastTime, lastCPUTime = now, cpuTime
+	}
+}

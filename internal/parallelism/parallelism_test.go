@@ -1,0 +1,25 @@
+package parallelism
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestProcessorCountRisesAtOnceAndFallsSlowly(t *testing.T) {
+	state := controller{processorCount: 24, maxProcessorCount: 24}
+	addSamples := func(sampleCount int, usage float64) (processorCount int) {
+		for range sampleCount {
+			processorCount = state.addSample(min(usage, float64(state.processorCount)))
+		}
+		return processorCount
+	}
+	require.Equal(t, 24, addSamples(lowerSampleCount-1, 0.1))
+	require.Equal(t, minProcessorCount, addSamples(1, 0.1))
+	require.Equal(t, 24, addSamples(2, 100))
+	require.Equal(t, 8, addSamples(10*lowerSampleCount, 3))
+
+	state = controller{processorCount: 1, maxProcessorCount: 1}
+	require.Equal(t, 1, addSamples(lowerSampleCount, 0))
+	require.Equal(t, 1, addSamples(1, 1))
+}
