@@ -125,19 +125,20 @@ func receiveRows(ctx context.Context, body io.Reader, group *groupWriter, lock *
 	buffer := getRowBuffer(geometry)
 	defer putRowBuffer(geometry, buffer)
 	for rowIndex := range geometry.GetRowCount() {
-		cellSize := geometry.GetRow(rowIndex).CellSize
-		cells := (*buffer)[:cellSize*geometry.GetDataFragmentCount()]
+		cells := (*buffer)[:geometry.GetRow(rowIndex).CellSize*geometry.GetDataFragmentCount()]
 		if err := pacer.WaitForBytes(ctx, len(cells)); err != nil {
 			return err
 		}
-		for offset := 0; offset < len(cells); offset += cellSize {
-			if ctx.Err() != nil {
-				return context.Cause(ctx)
-			}
-			if _, err := io.ReadFull(body, cells[offset:][:cellSize]); err != nil {
+		// Asking for the whole row lets the transport wake up once for it.
+		for offset := 0; offset < len(cells); {
+			size, err := body.Read(cells[offset:])
+			lock.writtenBytes.Add(uint64(size))
+			if offset += size; err != nil && offset < len(cells) {
 				return cmp.Or(context.Cause(ctx), errcode.New(errcode.Unavailable, "receive row %d: %w", rowIndex, err))
 			}
-			lock.writtenBytes.Add(uint64(cellSize))
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
 		}
 		if err := group.writeRow(rowIndex, cells); err != nil {
 			return err

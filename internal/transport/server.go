@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -254,6 +255,14 @@ type helloRecorder struct {
 	agentName   string // once set, the handshake is abandoned and its alert is discarded
 	web         *Web
 	isWeb       bool
+}
+
+// SyscallConn exposes the descriptor, for the low-water mark.
+func (r *helloRecorder) SyscallConn() (syscall.RawConn, error) {
+	if connection, ok := r.Conn.(syscall.Conn); ok {
+		return connection.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 func (r *helloRecorder) inspectHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/repair/bandwidth"
 	"github.com/fedstore/fedstore/internal/storeclient"
+	"github.com/fedstore/fedstore/internal/transport"
 	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
@@ -184,6 +185,7 @@ func (t *transfer) readSlice(ctx context.Context, c *chunk, groupIndex int) erro
 		return err
 	}
 	defer response.Close()
+	transport.PromiseFullReads(response)
 	buffer := bufferpool.Get(c.size)
 	if _, err := io.ReadFull(response, buffer); err != nil {
 		bufferpool.Put(buffer)

@@ -181,6 +181,7 @@ func (t *transfer) receiveRegenerated(ctx context.Context) error {
 		return err
 	}
 	defer response.Close()
+	transport.PromiseFullReads(response)
 	buffer := bufferpool.Get(t.getSliceSize(0))
 	defer bufferpool.Put(buffer)
 	for t.nextRow < t.geometry.GetRowCount() {
