@@ -34,8 +34,9 @@ type file interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// StartWriteback starts writing a range to the device, so that Sync has little left to do.
-	StartWriteback(offset, size int64)
+	// WriteThrough is WriteAt for page-aligned data that will not be read soon. It bypasses the page
+	// cache if it can, and leaves Sync little to do.
+	WriteThrough(data []byte, offset int64) error
 	Sync() error
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fedstore/fedstore/internal/bufferpool"
 	"github.com/fedstore/fedstore/internal/erasure"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
@@ -146,11 +147,12 @@ func (w *groupWriter) writeRow(rowIndex int, cells []byte) error {
 		if offset := fragment.header.FragmentIndex * len(parity); offset < len(cells) {
 			cell = cells[offset:][:len(parity)]
 		}
-		if err := fragment.writeCell(rowIndex, cell); err != nil {
-			return err
-		}
+		fragment.addCell(cell)
 	}
-	return nil
+	if !isFlushRow(w.location.geometry, rowIndex) {
+		return nil
+	}
+	return runConcurrently(w.fragments, (*fragmentWriter).flush)
 }
 
 // finish checks the hashes that the location expects, makes the fragments durable, and returns the
@@ -186,6 +188,7 @@ func (w *groupWriter) close() {
 		if fragment.file != nil {
 			_ = fragment.file.Close() // a durable file has nothing left to write
 		}
+		bufferpool.Put(fragment.pending)
 		if !w.isDurable {
 			fragment.discard()
 		}

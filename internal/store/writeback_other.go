@@ -2,4 +2,7 @@
 
 package store
 
-func (osFile) StartWriteback(_, _ int64) {}
+func (f osFile) WriteThrough(data []byte, offset int64) error {
+	_, err := f.WriteAt(data, offset)
+	return err
+}
