@@ -34,9 +34,8 @@ type file interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// WriteThrough is WriteAt for page-aligned data that will not be read soon. It bypasses the page
-	// cache if it can, and leaves Sync little to do.
-	WriteThrough(data []byte, offset int64) error
+	// StartWriteback starts writing a range to the device, so that Sync has little left to do.
+	StartWriteback(offset, size int64)
 	Sync() error
 }
 

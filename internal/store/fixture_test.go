@@ -217,11 +217,6 @@ func (f *faultFile) WriteAt(data []byte, offset int64) (size int, err error) {
 	return size, err
 }
 
-func (f *faultFile) WriteThrough(data []byte, offset int64) error {
-	_, err := f.WriteAt(data, offset)
-	return err
-}
-
 func (f *faultFile) Sync() error {
 	return f.system.runOperation(func() error { return nil }, func() { delete(f.system.unsynced, f.path) })
 }

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"github.com/fedstore/fedstore/internal/bufferpool"
 	"github.com/fedstore/fedstore/internal/content"
 	"github.com/fedstore/fedstore/internal/erasure"
 	"github.com/fedstore/fedstore/internal/errcode"
@@ -17,11 +16,11 @@ import (
 )
 
 const (
-	// Cells are written every 1 MiB of a fragment, and every 256 KiB of its last 2 MiB, so the final
+	// Writeback starts every 1 MiB of a fragment, and every 256 KiB of its last 2 MiB, so the final
 	// sync waits for at most 256 KiB of each fragment.
-	flushRowCount      = 16
-	finalFlushRowCount = 4
-	finalRowCount      = 32
+	writebackRowCount      = 16
+	finalWritebackRowCount = 4
+	finalRowCount          = 32
 )
 
 // groupLocation is one placement of one group at this store.
@@ -156,11 +155,9 @@ type fragmentWriter struct {
 	isRetained bool
 	// isReplacing means that path has a complete copy of the fragment, parts of which may be needed
 	// until the new file has been verified and synced under a temporary name.
-	isReplacing bool
-	isRenamed   bool
-	// pending has the cells after the first flushedSize bytes.
-	pending     []byte
-	flushedSize int64
+	isReplacing     bool
+	isRenamed       bool
+	writebackOffset int64
 }
 
 func (w *fragmentWriter) getCreationPath() string {
@@ -183,37 +180,26 @@ func (w *fragmentWriter) create() (err error) {
 	return w.recordError(err)
 }
 
-// isFlushRow reports whether the cells up to rowIndex are written through to the device.
-func isFlushRow(geometry erasure.Geometry, rowIndex int) bool {
-	interval, remainingRowCount := flushRowCount, geometry.GetRowCount()-rowIndex-1
-	if remainingRowCount < finalRowCount {
-		interval = finalFlushRowCount
-	}
-	return geometry.HasAlignedCells() && (rowIndex+1)%interval == 0 && remainingRowCount > 0
-}
-
-func (w *fragmentWriter) addCell(cell []byte) {
-	if w.isRetained {
-		return
-	}
-	if w.pending == nil {
-		w.pending = bufferpool.Get(int(min(w.header.Geometry.GetFragmentSize(), flushRowCount*erasure.MaxCellSize)))[:0]
-	}
-	w.pending = append(w.pending, cell...)
-	w.header.Checksums = append(w.header.Checksums, erasure.GetChecksum(cell))
-}
-
-func (w *fragmentWriter) getPendingOffset() int64 {
-	return int64(w.header.Geometry.GetHeaderSize()) + w.flushedSize
-}
-
-func (w *fragmentWriter) flush() error {
+func (w *fragmentWriter) writeCell(rowIndex int, cell []byte) error {
 	if w.isRetained {
 		return nil
 	}
-	err := w.file.WriteThrough(w.pending, w.getPendingOffset())
-	w.pending, w.flushedSize = w.pending[:0], w.flushedSize+int64(len(w.pending))
-	return w.recordError(err)
+	geometry := w.header.Geometry
+	offset := int64(geometry.GetHeaderSize()) + int64(geometry.GetRow(rowIndex).FragmentOffset)
+	if _, err := w.file.WriteAt(cell, offset); err != nil {
+		return w.recordError(err)
+	}
+	w.header.Checksums = append(w.header.Checksums, erasure.GetChecksum(cell))
+	interval, remainingRowCount := writebackRowCount, geometry.GetRowCount()-rowIndex-1
+	if remainingRowCount < finalRowCount {
+		interval = finalWritebackRowCount
+	}
+	if end := offset + int64(len(cell)); (rowIndex+1)%interval == 0 && remainingRowCount > 0 {
+		start := max(w.writebackOffset, int64(geometry.GetHeaderSize()))
+		w.file.StartWriteback(start, end-start)
+		w.writebackOffset = end
+	}
+	return nil
 }
 
 // finish completes the header, and makes the file and its name durable.
@@ -224,11 +210,7 @@ func (w *fragmentWriter) finish(hash content.Hash) error {
 	}
 	if !w.isRetained {
 		w.header.Hash = hash
-		_, err := w.file.WriteAt(w.pending, w.getPendingOffset())
-		if err == nil {
-			_, err = w.file.WriteAt(w.header.Encode(), 0)
-		}
-		if err != nil {
+		if _, err := w.file.WriteAt(w.header.Encode(), 0); err != nil {
 			return w.recordError(err)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fedstore/fedstore/internal/bufferpool"
 	"github.com/fedstore/fedstore/internal/erasure"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
@@ -147,12 +146,11 @@ func (w *groupWriter) writeRow(rowIndex int, cells []byte) error {
 		if offset := fragment.header.FragmentIndex * len(parity); offset < len(cells) {
 			cell = cells[offset:][:len(parity)]
 		}
-		fragment.addCell(cell)
+		if err := fragment.writeCell(rowIndex, cell); err != nil {
+			return err
+		}
 	}
-	if !isFlushRow(w.location.geometry, rowIndex) {
-		return nil
-	}
-	return runConcurrently(w.fragments, (*fragmentWriter).flush)
+	return nil
 }
 
 // finish checks the hashes that the location expects, makes the fragments durable, and returns the
@@ -188,7 +186,6 @@ func (w *groupWriter) close() {
 		if fragment.file != nil {
 			_ = fragment.file.Close() // a durable file has nothing left to write
 		}
-		bufferpool.Put(fragment.pending)
 		if !w.isDurable {
 			fragment.discard()
 		}

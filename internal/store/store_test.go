@@ -154,7 +154,7 @@ func TestFailureOfEveryWriteOperation(t *testing.T) {
 		_, err := f.upload(stripe, 0, stream)
 		if countdown, _ := f.files.getState(); countdown > 0 {
 			require.NoError(t, err)
-			require.Greater(t, number, 4*5, "create, two headers, the cells and a sync for each fragment")
+			require.Greater(t, number, 4*7, "create, two headers, three cells and a sync for each fragment")
 			return
 		}
 		requireCode(t, errcode.Unavailable, err)

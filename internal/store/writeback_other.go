@@ -2,7 +2,4 @@
 
 package store
 
-func (f osFile) WriteThrough(data []byte, offset int64) error {
-	_, err := f.WriteAt(data, offset)
-	return err
-}
+func (osFile) StartWriteback(_, _ int64) {}
