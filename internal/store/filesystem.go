@@ -34,6 +34,8 @@ type file interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// Preallocate reserves space if it can, which makes writes cheaper and the file contiguous.
+	Preallocate(size int64)
 	// StartWriteback starts writing a range to the device, so that Sync has little left to do.
 	StartWriteback(offset, size int64)
 	Sync() error

@@ -175,6 +175,9 @@ func (w *fragmentWriter) create() (err error) {
 		}
 	}
 	if err == nil {
+		if geometry := w.header.Geometry; geometry.GetRowCount() >= writebackRowCount {
+			w.file.Preallocate(int64(geometry.GetFragmentFileSize()))
+		}
 		_, err = w.file.WriteAt(w.header.Encode(), 0)
 	}
 	return w.recordError(err)

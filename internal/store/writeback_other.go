@@ -3,3 +3,5 @@
 package store
 
 func (osFile) StartWriteback(_, _ int64) {}
+
+func (osFile) Preallocate(int64) {}
