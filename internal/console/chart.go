@@ -3,6 +3,7 @@ package console
 import (
 	"fmt"
 	"strings"
+	"time"
 )
 
 // The coordinates of a chart, which the style sheet stretches to its box.
@@ -17,6 +18,11 @@ type chart struct {
 	Lines []string
 	// Maximum is the value at the top edge.
 	Maximum float64
+}
+
+// getChartDuration returns the time that the width of a chart stands for.
+func getChartDuration(samples []sample) time.Duration {
+	return max(samples[len(samples)-1].time.Sub(samples[0].time), time.Minute)
 }
 
 // newChart plots getValues, which returns one value for each series, over at least one sample. The
@@ -34,7 +40,7 @@ func newChart(samples []sample, minMaximum float64, getValues func(sample) []flo
 		if lines == nil && len(values) > 0 {
 			lines = make([]strings.Builder, len(values))
 		}
-		x := chartWidth * (1 - end.Sub(current.time).Seconds()/historyDuration.Seconds())
+		x := chartWidth * (1 - end.Sub(current.time).Seconds()/getChartDuration(samples).Seconds())
 		for i, value := range values {
 			fmt.Fprintf(&lines[i], "%.1f,%.1f ", x, chartHeight*(1-value/result.Maximum))
 		}

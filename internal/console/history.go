@@ -14,7 +14,7 @@ import (
 
 const (
 	sampleInterval = 2 * time.Second
-	// historyDuration is the width of the charts, and how long sampling outlasts the last viewer.
+	// historyDuration is the greatest width of the charts, and how long sampling outlasts the last viewer.
 	historyDuration = 5 * time.Minute
 	// A node has reportTimeout to answer, and the core, which may first wait for a majority, statusTimeout.
 	reportTimeout = 1500 * time.Millisecond

@@ -48,6 +48,7 @@ type operationsView struct {
 	Repair, Traffic            chart
 	RepairSummary, RepairScale string
 	TrafficScale               string
+	ChartSeconds               int
 }
 
 type marginRow struct {
@@ -67,6 +68,7 @@ func (c *Console) showSites(response http.ResponseWriter, request *http.Request,
 		}
 		view.Sites = append(view.Sites, row)
 	}
+	slices.SortFunc(view.Sites, func(a, b siteRow) int { return strings.Compare(a.Name, b.Name) })
 	principal := viewer.Profile.Principal
 	if principal.Role == identity.RoleAdmin {
 		if samples := c.history.getSamples(request.Context(), principal); len(samples) > 0 {
@@ -80,7 +82,7 @@ func (c *Console) showSites(response http.ResponseWriter, request *http.Request,
 
 func newOperationsView(samples []sample) *operationsView {
 	status := samples[len(samples)-1].status
-	view := &operationsView{Status: status, RepairSummary: describeRepair(status.GetRepair())}
+	view := &operationsView{Status: status, RepairSummary: describeRepair(status.GetRepair()), ChartSeconds: int(getChartDuration(samples).Seconds())}
 	var byMargin [3]uint64
 	copy(byMargin[:], status.GetStripes().GetByMargin())
 	view.Margins = []marginRow{
@@ -113,7 +115,7 @@ func describeRepair(repair *pb.RepairStatus) string {
 		end := time.Unix(time.Now().Unix()+int64(repair.RemainingBytes/repair.BytesPerSecond), 0)
 		return fmt.Sprintf("%s left at %s/s, until about %s", remaining, humanize.IBytes(repair.BytesPerSecond), formatTime(end))
 	default:
-		return fmt.Sprintf("%s left; %d groups in progress", remaining, repair.PendingGroupCount)
+		return fmt.Sprintf("%s left; groups in progress: %d", remaining, repair.PendingGroupCount)
 	}
 }
 
