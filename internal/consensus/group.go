@@ -23,6 +23,7 @@ type groupState struct {
 	// appliedIndex is stored after the state is visible to readers.
 	appliedIndex atomic.Uint64
 	confirmedAt  atomic.Int64 // protocol.Status.ConfirmedAt
+	behindSince  atomic.Int64 // protocol.Status.BehindSince
 	isLeader     atomic.Bool
 	// isReceiving states that a snapshot is being received.
 	isReceiving atomic.Bool
@@ -58,6 +59,7 @@ func (g *groupState) publishStatus(status protocol.Status) {
 	g.mutex.Lock()
 	g.status = status
 	g.mutex.Unlock()
+	g.behindSince.Store(int64(status.BehindSince))
 	g.isLeader.Store(status.IsLeader)
 	g.confirmedAt.Store(int64(status.ConfirmedAt))
 }

@@ -87,6 +87,16 @@ func (n *Node) GetStaleness(group GroupID) time.Duration {
 	return time.Since(n.startedAt) - confirmedAt
 }
 
+// GetLag returns for how long this node has known of a committed entry of group that it has not
+// applied, or 0. Unlike GetStaleness, it does not grow while the node is cut off.
+func (n *Node) GetLag(group GroupID) time.Duration {
+	behindSince := time.Duration(n.groups[group].behindSince.Load())
+	if behindSince == 0 {
+		return 0
+	}
+	return time.Since(n.startedAt) - behindSince
+}
+
 // GetMirrorCount returns the number of disks that currently hold this node's log and state.
 func (n *Node) GetMirrorCount() int { return n.store.Mirror.GetMemberCount() }
 

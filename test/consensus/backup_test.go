@@ -57,8 +57,10 @@ func TestRestoreRevokesGrantsAndKeepsLaterFragments(t *testing.T) {
 	require.Greater(t, len(fragments), savedCount)
 	require.NoError(t, federation.AddSite(t.Context(), sim.SiteTopology{Name: "site06"}))
 	simtest.WaitUntil(t, func() error {
-		if health, err := federation.GetHealth(t.Context(), origin); len(health.KeyHolders) != 6 {
-			return fmt.Errorf("the key holders are %q (error: %v)", health.KeyHolders, err)
+		if health, err := federation.GetHealth(t.Context(), origin); err != nil {
+			return err
+		} else if len(health.KeyHolders) != 6 {
+			return fmt.Errorf("the key holders are %q", health.KeyHolders)
 		}
 		return nil
 	})

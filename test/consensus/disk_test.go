@@ -55,9 +55,9 @@ func TestMirrorMovesToAFragmentDiskAndOutlivesBothMetadataDisks(t *testing.T) {
 	simtest.WaitUntil(t, func() error {
 		labels, err := filepath.Glob(filepath.Join(filepath.Dir(disks[0].Path), "*", "core", "raft", "MIRROR"))
 		if len(labels) < 3 { // the unplugged disk, the other one and a spare
-			return fmt.Errorf("the mirrors are %q (error: %v)", labels, err)
+			return fmt.Errorf("the mirrors are %q", labels)
 		}
-		return nil
+		return err
 	})
 	require.NoError(t, federation.WipeDisk(origin, disks[1].ID))
 	require.NoError(t, federation.KillTarget(t.Context(), origin))

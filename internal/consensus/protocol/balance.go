@@ -14,6 +14,8 @@ const (
 	settledHeartbeats = 4
 	// roundTripMargin keeps scheduling noise on short links from moving leaders.
 	roundTripMargin = 15 * time.Millisecond
+	// thinLinkPenalty makes a voter with a thin link count as poorly connected.
+	thinLinkPenalty = time.Second
 )
 
 // measureQuorumRoundTrip returns the round trip within which this replica reaches a majority of
@@ -35,6 +37,9 @@ func (r *Replica) measureQuorumRoundTrip() time.Duration {
 		return 0
 	}
 	slices.Sort(roundTrips)
+	if r.hasThinLink {
+		return thinLinkPenalty + roundTrips[getMajority(len(voters))-1]
+	}
 	return roundTrips[getMajority(len(voters))-1]
 }
 

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -59,11 +60,6 @@ func (r *Replica) runTick() {
 // getIdleTickCount returns how many of the next ticks may run late, together with the one after them.
 func (r *Replica) getIdleTickCount() uint64 {
 	period := uint64(pingTicks)
-	for _, p := range r.peers {
-		if p.outboxes[IndexLane].Envelope != nil {
-			return 0
-		}
-	}
 	for _, g := range r.groups {
 		isOwnVoter := isVoter(g.getVoterSet(), r.options.RaftID)
 		if len(g.proposals.unappended) > 0 || isOwnVoter && (g.leaderID == raft.None || g.election.silentTicks+heartbeatTicks >= leaderTimeoutTicks) {
@@ -73,5 +69,9 @@ func (r *Replica) getIdleTickCount() uint64 {
 			period = heartbeatTicks
 		}
 	}
-	return period - 1 - r.tickCount%period
+	idleCount := period - 1 - r.tickCount%period
+	if slices.ContainsFunc(r.peers, func(p *peer) bool { return p.outboxes[IndexLane].Envelope != nil }) {
+		return min(idleCount, deferralTicks-1-r.tickCount%deferralTicks)
+	}
+	return idleCount
 }

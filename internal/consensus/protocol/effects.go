@@ -104,6 +104,8 @@ type Status struct {
 	// ConfirmedAt is a time such that the applied state has every command committed before it;
 	// 0 if none is known.
 	ConfirmedAt time.Duration
+	// BehindSince is when the replica learned of the oldest read index that it has not applied, or 0.
+	BehindSince time.Duration
 }
 
 // PeerStatus describes the link to a site's core. HeardAt is 0 if it has not been heard.

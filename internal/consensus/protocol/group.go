@@ -94,10 +94,14 @@ func newGroup(r *Replica, id uint32, stored StoredGroup) (*group, error) {
 func (g *group) isLeader() bool { return g.role == raft.StateLeader }
 
 func (g *group) getStatus() Status {
-	return Status{
+	status := Status{
 		Group: g.id, LeaderID: g.leaderID, Term: g.log.term, CommitIndex: g.log.commit, IsLeader: g.isLeader(),
 		IsRecovering: g.recovery.isActive, Membership: g.applied.GetMembership(), ConfirmedAt: g.reads.confirmedAt,
 	}
+	if len(g.reads.confirmations) > 0 {
+		status.BehindSince = g.reads.confirmations[0].finishedAt
+	}
+	return status
 }
 
 // getProgress returns the leader's record of raftID, which is zero if that is not a member.

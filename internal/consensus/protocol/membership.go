@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -30,6 +31,8 @@ type leadership struct {
 	stableHeartbeats int
 	// probedIDs are the replicas whose log the leader is searching, which takes heartbeats.
 	probedIDs []uint64
+	// distantIDs are the voters beyond the nearest majority that keeps up. Their index entries are deferrable.
+	distantIDs []uint64
 	// pullingIDs are the learners that last said that they pull from another replica.
 	pullingIDs []uint64
 }
@@ -49,6 +52,7 @@ func (g *group) tickLeader() {
 			state.probedIDs = append(state.probedIDs, id)
 		}
 	})
+	state.distantIDs = g.findDistantVoters()
 	state.recentCommits[state.heartbeatCount%caughtUpHeartbeats] = g.log.commit
 	state.heartbeatCount++
 	state.stableHeartbeats++
@@ -59,6 +63,19 @@ func (g *group) tickLeader() {
 	g.raft.Tick()
 	g.isDirty = true
 	g.convergeMembership()
+}
+
+func (g *group) findDistantVoters() []uint64 {
+	r, set := g.replica, g.getVoterSet()
+	if GetLane(g.id) != IndexLane || len(set.GetOutgoingVoters()) > 0 || g.log.commit == g.leadership.recentCommits[g.leadership.heartbeatCount%caughtUpHeartbeats] {
+		return nil
+	}
+	followers := slices.DeleteFunc(slices.Clone(set.GetVoters()), func(id uint64) bool {
+		p := r.getMember(id)
+		return p == nil || p.hasThinLink || p.silentTicks > heartbeatTicks+deferralTicks || !g.isCaughtUp(id)
+	})
+	slices.SortStableFunc(followers, func(a, b uint64) int { return cmp.Compare(r.getMember(a).roundTrip, r.getMember(b).roundTrip) })
+	return followers[min(len(followers), getMajority(len(set.GetVoters()))-1):]
 }
 
 // isCaughtUp reports whether raftID is active and holds what was committed a second ago.

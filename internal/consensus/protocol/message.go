@@ -39,7 +39,7 @@ func (g *group) sendMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		encoded.Entries, sizeBytes = encodeEntries(message.GetEntries())
-		lane, isDue = GetLane(g.id), sizeBytes > 0
+		lane, isDue = GetLane(g.id), sizeBytes > 0 && !slices.Contains(g.leadership.distantIDs, message.GetTo())
 	case raftpb.MsgHeartbeat:
 		isDue = isVoter(g.getVoterSet(), message.GetTo()) || slices.Contains(g.leadership.probedIDs, message.GetTo())
 		if !isDue && r.tickCount%pingTicks >= heartbeatTicks {

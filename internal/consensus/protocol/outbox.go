@@ -3,9 +3,10 @@ package protocol
 import "github.com/fedstore/fedstore/internal/pb"
 
 const (
-	// maxDeferrablePerTick bounds the envelopes to one peer that carry only commit indexes and relayed
-	// entries of index groups. Further ones wait for the next tick, an append or a read.
-	maxDeferrablePerTick = 1
+	// deferralTicks is the least time between two envelopes to one peer that carry only deferrable
+	// contents of index groups, unless they reach maxDeferredBytes or the peer starts a read.
+	deferralTicks    = 2
+	maxDeferredBytes = 64 << 10
 	// envelopeTargetBytes is the size at which an envelope is closed.
 	envelopeTargetBytes = 1 << 20
 )
@@ -38,7 +39,8 @@ func (r *Replica) flushEnvelopes(p *peer) {
 		r.sendOutbox(p, ControlLane)
 	}
 	for lane := AccessLane; lane < LaneCount; lane++ {
-		if p.outboxes[lane].Envelope != nil && (lane != IndexLane || p.isIndexDue || p.deferrableCount < maxDeferrablePerTick) {
+		isDeferred := lane == IndexLane && !p.isIndexDue && r.tickCount < p.deferredUntilTick && p.outboxes[lane].SizeBytes < maxDeferredBytes
+		if p.outboxes[lane].Envelope != nil && !isDeferred {
 			r.sendOutbox(p, lane)
 		}
 	}
@@ -50,7 +52,7 @@ func (r *Replica) sendOutbox(p *peer, lane Lane) {
 	envelope.Sender, envelope.ReceiverBoot, envelope.BootTable = r.boot, p.boot.GetNumber(), r.bootTable
 	envelope.Lineage = r.getLineage()
 	if lane == IndexLane && !p.isIndexDue {
-		p.deferrableCount++
+		p.deferredUntilTick = (r.tickCount/deferralTicks + 1) * deferralTicks
 	}
 	if lane == ControlLane {
 		p.isControlDue, p.unsentTicks, envelope.MirrorCount = false, 0, r.mirrorCount

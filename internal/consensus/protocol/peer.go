@@ -31,12 +31,14 @@ type peer struct {
 	// isControlDue states that the control outbox is sent by the next TakeEffects. Without it the
 	// contents wait for the next tick that needs the lane.
 	isControlDue bool
-	// isIndexDue is the same for the index lane. deferrableCount counts its other envelopes in this tick.
-	isIndexDue      bool
-	deferrableCount int
+	// isIndexDue is the same for the index lane, whose contents otherwise wait for deferredUntilTick.
+	isIndexDue        bool
+	deferredUntilTick uint64
 	// unsentTicks is the time since the last control envelope to the peer.
-	unsentTicks     int
-	mirrorCount     uint32
+	unsentTicks int
+	mirrorCount uint32
+	// hasThinLink states that the directory declares its link far slower than most.
+	hasThinLink     bool
 	hasOtherLineage bool
 	// deferredQueries are recovery queries that wait for the boot table to become durable.
 	deferredQueries []*pb.RaftQuery
@@ -48,7 +50,7 @@ func (r *Replica) tickPeer(p *peer) {
 	p.silentTicks++
 	p.unsentTicks++
 	p.activeTickCount++
-	if p.deferrableCount = 0; !p.isActive() {
+	if !p.isActive() {
 		p.activeTickCount = 0
 	}
 	if r.tickCount%heartbeatTicks != 0 {
@@ -68,23 +70,40 @@ func (r *Replica) tickPeer(p *peer) {
 func (r *Replica) SetDirectory(directory *pb.Directory) {
 	var peers []*peer
 	r.targetVoters, r.directoryVersion = nil, directory.GetVersion()
+	thinRate := getThinLinkRate(directory)
 	for _, site := range directory.GetSites() {
+		hasThinLink := site.GetLinkBytesPerSecond() != 0 && site.GetLinkBytesPerSecond() < thinRate
 		isLost := site.GetState() == pb.SiteState_SITE_STATE_LOST
 		if !isLost && slices.Contains(directory.GetVoters(), site.GetName()) {
 			r.targetVoters = append(r.targetVoters, site.GetId())
 		}
 		if site.GetId() == r.siteID {
-			r.isLost = isLost
+			r.isLost, r.hasThinLink = isLost, hasThinLink
 		} else if !isLost {
 			p := r.getPeer(site.GetId())
 			if p == nil {
 				p = &peer{siteID: site.GetId(), boot: findBoot(r.bootTable, site.GetId()), isControlDue: true}
 			}
+			p.hasThinLink = hasThinLink
 			peers = append(peers, p)
 		}
 	}
 	slices.SortFunc(peers, func(a, b *peer) int { return cmp.Compare(a.siteID, b.siteID) })
 	r.peers = peers
+}
+
+// getThinLinkRate returns a quarter of the median of the declared link rates.
+func getThinLinkRate(directory *pb.Directory) uint64 {
+	var rates []uint64
+	for _, site := range directory.GetSites() {
+		if rate := site.GetLinkBytesPerSecond(); rate != 0 && site.GetState() != pb.SiteState_SITE_STATE_LOST {
+			rates = append(rates, rate)
+		}
+	}
+	if slices.Sort(rates); len(rates) == 0 {
+		return 0
+	}
+	return rates[len(rates)/2] / 4
 }
 
 // GetPeers returns the status of every peer.

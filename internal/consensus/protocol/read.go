@@ -46,8 +46,8 @@ type readRound struct {
 }
 
 type confirmation struct {
-	index     uint64
-	startedAt time.Duration
+	index                 uint64
+	startedAt, finishedAt time.Duration
 }
 
 // StartRead starts a read of group and returns its round. A ReadResult ends it.
@@ -102,7 +102,7 @@ func (g *group) evaluateReads() {
 		if index, found := g.findReadIndex(round.answers); found {
 			g.finishReads(i+1, ReadResult{Index: index})
 			g.pulling.readIndex = index
-			g.recordConfirmation(confirmation{index, round.startedAt})
+			g.recordConfirmation(confirmation{index, round.startedAt, g.replica.now})
 			return
 		}
 	}
@@ -179,7 +179,7 @@ func (g *group) recordConfirmation(finished confirmation) {
 	waiting := g.reads.confirmations
 	// A later confirmation with no higher index supersedes; a full list gives up its newest.
 	for len(waiting) == maxConfirmationCount || len(waiting) > 0 && waiting[len(waiting)-1].index >= finished.index {
-		waiting = waiting[:len(waiting)-1]
+		finished.finishedAt, waiting = waiting[len(waiting)-1].finishedAt, waiting[:len(waiting)-1]
 	}
 	g.reads.confirmations = append(waiting, finished)
 	g.advanceConfirmation()

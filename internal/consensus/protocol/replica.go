@@ -67,6 +67,7 @@ type Replica struct {
 	directoryVersion            uint64
 	targetVoters                []uint32
 	isLost                      bool // the directory lists this site as lost
+	hasThinLink                 bool
 	quorumRoundTrip             time.Duration
 
 	// writes holds what follows each LogWrite that has not been reported, in order.

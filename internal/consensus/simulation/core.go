@@ -110,6 +110,9 @@ func (c *core) runEvent(event func()) {
 	}
 	if writes := effects.Writes; len(writes) > 0 {
 		c.unwrittenCount++
+		if slices.ContainsFunc(writes, func(write protocol.LogWrite) bool { return !write.SkipsSync }) {
+			w.Counts["log syncs"]++
+		}
 		c.scheduleDiskOperation(&c.writesDoneAt, func() {
 			for _, write := range writes {
 				if c.unsynced = append(c.unsynced, write); !write.SkipsSync {

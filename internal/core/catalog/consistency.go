@@ -21,11 +21,11 @@ const (
 	// maxLookupStaleness is the age past which a group serves no lookup. A group that has not been
 	// confirmed since the process started is older, so a core with an old disk catches up first.
 	maxLookupStaleness = time.Hour
-	// maxShardLag is how much staler than access a shard may be before lookups prefer its leader.
-	// Staleness is measured every 450 ms, so a change is visible everywhere within about a second.
-	maxShardLag = 750 * time.Millisecond
+	// maxShardLag is how long a shard may lack a committed entry before lookups prefer its leader. It
+	// is above the delay of a learner that keeps up: a round trip of 150 ms and 100 ms of batching.
+	maxShardLag = 400 * time.Millisecond
 	// maxLeaderSilence is the silence after which a leader is not preferred to stale local state.
-	maxLeaderSilence = time.Second
+	maxLeaderSilence = 1500 * time.Millisecond
 	// maxCatchUpWait is how long a request waits for the local replica before it is forwarded. It
 	// is two of the longest round trips, which is about what forwarding costs.
 	maxCatchUpWait = 300 * time.Millisecond
@@ -125,8 +125,7 @@ func (r *request) findRemoteLeader(group consensus.GroupID) string {
 // is connected, as it does during a rescan that a thin link cannot carry.
 func (r *request) preferLeader(shards []consensus.GroupID) error {
 	for _, group := range shards {
-		staleness := r.replica.GetStaleness(group)
-		if staleness <= maxShardLag || staleness <= r.replica.GetStaleness(consensus.AccessGroup)+maxShardLag || slices.Contains(r.confirmedGroups, group) {
+		if r.replica.GetLag(group) <= maxShardLag || slices.Contains(r.confirmedGroups, group) {
 			continue
 		}
 		if leader := r.findRemoteLeader(group); leader != "" && time.Since(r.replica.GetPeers()[leader].LastHeard) < maxLeaderSilence {
