@@ -342,6 +342,11 @@ func TestSiteIsIneligibleUntilItConfirmsDeletion(t *testing.T) {
 	f.setDiskFailed(vacated.Site, vacated.Fragments[0].DiskId, false)
 	f.requireRejected(move, errcode.Placement, "has not confirmed the deletion")
 
+	earlier := f.listDeletions(vacated.Site)
+	earlier[0].LogIndex--
+	f.requireApplied(newConfirmCommand(vacated.Site, earlier))
+	f.requireRejected(move, errcode.Placement, "has not confirmed the deletion")
+
 	f.requireApplied(newConfirmCommand(vacated.Site, f.listDeletions(vacated.Site)))
 	require.Equal(t, vacated.Site, f.requireApplied(move).Stripes[0].Groups[1].Site)
 }

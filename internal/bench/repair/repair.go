@@ -93,7 +93,10 @@ func (j *Job) Run(ctx context.Context) (Result, error) {
 	if err := j.waitUntilUnreachable(ctx); err != nil {
 		return result, err
 	}
-	baseline, err := j.measure(ctx, load, func(start time.Time) (bool, error) { return time.Since(start) >= baselineDuration, nil })
+	baseline, err := j.measure(ctx, load, func(start time.Time) (bool, error) {
+		_, err := j.getHealth(ctx) // the same polling as during the repair
+		return time.Since(start) >= baselineDuration, err
+	})
 	if err != nil {
 		return result, err
 	}
