@@ -24,6 +24,8 @@ const (
 	maxLocalRepairCount  = 8
 	// maxOutcomeCount leaves room in a batch of 1024 for the last task's second outcome.
 	maxOutcomeCount = 1023
+	// outcomeBatchInterval separates small batches. Each is a log entry that every site receives and syncs.
+	outcomeBatchInterval = 300 * time.Millisecond
 	// repairPollTimeout is longer than the core holds a poll.
 	repairPollTimeout = 45 * time.Second
 	// failureReportDelay keeps a repair that fails at once from being scheduled in a tight loop.
@@ -87,7 +89,7 @@ func (s *server) runRepair(ctx context.Context, task *pb.RepairTask, slots *sema
 	}
 }
 
-// sendOutcomes commits, in one batch, whatever has finished during the previous commit.
+// sendOutcomes commits, in one batch, whatever has finished since the previous commit.
 func (s *server) sendOutcomes(ctx context.Context, outcomes <-chan []*pb.RepairOutcome) {
 	for {
 		request := &pb.FinishRepairsRequest{}
@@ -110,6 +112,9 @@ func (s *server) sendOutcomes(ctx context.Context, outcomes <-chan []*pb.RepairO
 				s.logger.Warn("committing repairs failed; retrying", "outcome_count", len(request.Outcomes), "error", err)
 			}
 			_ = watchdog.WaitBeforeRetry(ctx, failureCount)
+		}
+		if len(outcomes) < maxOutcomeCount/2 {
+			_ = watchdog.Sleep(ctx, outcomeBatchInterval)
 		}
 	}
 }
