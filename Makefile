@@ -3,7 +3,7 @@ BUF = go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 VERSION = $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo devel)
 PLATFORMS = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
-.PHONY: build skew dist test race verify generate
+.PHONY: chaos planted build skew dist test race verify generate
 
 build: ## Build bin/fedstore
 	CGO_ENABLED=0 go build -o bin/fedstore ./cmd/fedstore
@@ -40,3 +40,9 @@ generate: ## Regenerate internal/pb from proto/
 	GOBIN=$(CURDIR)/bin go install google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
 	GOBIN=$(CURDIR)/bin go install google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2
 	PATH="$(CURDIR)/bin:$$PATH" $(BUF) generate
+
+SEEDS = 1-4
+PARALLEL = 1
+chaos: ## Run the fault campaign of docs/promises.md, such as: make chaos SEEDS=1-50 PARALLEL=4
+	CGO_ENABLED=0 go build -o bin/ ./cmd/fedstore ./test/chaos
+	bin/chaos -fedstore bin/fedstore -seeds $(SEEDS) -parallel $(PARALLEL) -output bin/chaos-results

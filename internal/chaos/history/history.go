@@ -1,0 +1,191 @@
+// Package history defines the record of a fault campaign: every request with its response, every
+// fault, and every observation of disks and replicas. It depends on no other package of the product.
+package history
+
+import (
+	"bufio"
+	"cmp"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Kind is the type of an event.
+type Kind string
+
+// Client operations. Files maps a path to its hash; an absent or empty hash means no file.
+const (
+	Edit          Kind = "edit"           // Files were changed in the directory of collection Name
+	Publish       Kind = "publish"        // a rescan while the directory held Files
+	List          Kind = "list"           // a linearizable listing of collection Name gave Files
+	LocalList     Kind = "local-list"     // the same from the nearest replica
+	Grant         Kind = "grant"          // User was granted project Name
+	Revoke        Kind = "revoke"         // User's grant was revoked
+	AddItem       Kind = "add-item"       // Path was pinned in project Name while its hash was Hash
+	RemoveItem    Kind = "remove-item"    // Path was removed from project Name
+	Resolve       Kind = "resolve"        // User resolved Name:Path to Hash for a fetch
+	Read          Kind = "read"           // User read a range of the version Hash
+	Fetch         Kind = "fetch"          // User fetched Name to a directory, which then held Files
+	Protect       Kind = "protect"        // Files of collection Name were protected
+	Release       Kind = "release"        // their durable copies were released
+	ListCopies    Kind = "list-copies"    // a linearizable listing gave Files; a file without a copy has an empty hash
+	AwaitGrant    Kind = "await-grant"    // from the acknowledgement of a grant until User saw it
+	Restore       Kind = "restore"        // the version Hash was read after the promised failure
+	AwaitRecovery Kind = "await-recovery" // from the end of the faults until the condition Detail held
+)
+
+// Faults and observations.
+const (
+	Setup           Kind = "setup"            // Site has Regions and PledgedBytes
+	Fault           Kind = "fault"            // the fault Detail affected Sites, and Disk if set
+	Crash           Kind = "crash"            // the process Name ended or panicked without a fault that explains it
+	Manifest        Kind = "manifest"         // Site listed a form of Stripe that was not seen before
+	SiteUsage       Kind = "site-usage"       // one listing of the manifests put UsedBytes on Site
+	DiskSample      Kind = "disk-sample"      // the disks of Site held the fragments of Stripe at one instant
+	MissingFragment Kind = "missing-fragment" // Disk lacked a fragment that manifests listed before and after
+	ReplicaDigest   Kind = "replica-digest"   // Site's replica of group Name had the digest Hash at LogIndex
+)
+
+// Outcome is the result of an operation.
+type Outcome string
+
+// A mutation with any outcome but OK may or may not take effect, also after it has returned.
+const (
+	OK          Outcome = "ok"
+	Refused     Outcome = "refused" // denied or not found
+	Unavailable Outcome = "unavailable"
+	Corrupt     Outcome = "corrupt"
+	Failed      Outcome = "failed"
+)
+
+// Event is one line of a history. Start and End are on one monotonic clock.
+type Event struct {
+	Kind    Kind          `json:"kind"`
+	Start   time.Duration `json:"start_ns"`
+	End     time.Duration `json:"end_ns"`
+	Outcome Outcome       `json:"outcome,omitempty"`
+	Error   string        `json:"error,omitempty"`
+	Detail  string        `json:"detail,omitempty"`
+
+	// Site is where the client or the observed replica or disk is.
+	Site   string            `json:"site,omitempty"`
+	User   string            `json:"user,omitempty"`
+	Name   string            `json:"name,omitempty"`
+	Path   string            `json:"path,omitempty"`
+	Source string            `json:"source,omitempty"`
+	Hash   string            `json:"hash,omitempty"`
+	Files  map[string]string `json:"files,omitempty"`
+	// The digests of the bytes that a read returned, and of those that were written at that range.
+	ActualDigest   string `json:"actual_digest,omitempty"`
+	ExpectedDigest string `json:"expected_digest,omitempty"`
+
+	Sites        []string `json:"sites,omitempty"`
+	Disk         string   `json:"disk,omitempty"`
+	Regions      []string `json:"regions,omitempty"`
+	PledgedBytes uint64   `json:"pledged_bytes,omitempty"`
+	UsedBytes    uint64   `json:"used_bytes,omitempty"`
+	LogIndex     uint64   `json:"log_index,omitempty"`
+	Stripe       *Stripe  `json:"stripe,omitempty"`
+}
+
+// Stripe is a line of 'fedstore stripe list --json', or the part of a stripe on one site's disks.
+type Stripe struct {
+	ID        uint64     `json:"id"`
+	State     string     `json:"state,omitempty"`
+	Region    string     `json:"region,omitempty"`
+	Layout    string     `json:"layout,omitempty"`
+	Fragments []Fragment `json:"fragments"`
+}
+
+// Fragment is one fragment in a manifest or on a disk.
+type Fragment struct {
+	Group      int    `json:"group"`
+	Index      int    `json:"index"`
+	Site       string `json:"site,omitempty"`
+	Disk       string `json:"disk"`
+	Generation uint64 `json:"generation"`
+	Size       uint64 `json:"size,omitempty"`
+	Hash       string `json:"hash,omitempty"`
+}
+
+// String returns the event in at most 400 bytes, for reports.
+func (e Event) String() string {
+	start, end, kind := e.Start, e.End, e.Kind
+	var fields map[string]any
+	encoded, _ := json.Marshal(e)
+	_ = json.Unmarshal(encoded, &fields)
+	for _, key := range []string{"kind", "start_ns", "end_ns", "stripe", "files"} {
+		delete(fields, key)
+	}
+	encoded, _ = json.Marshal(fields)
+	return fmt.Sprintf("[%.3f, %.3f] %s %.400s", start.Seconds(), end.Seconds(), kind, encoded)
+}
+
+// Recorder writes a history as gzip-compressed JSON lines. It is safe for concurrent use.
+type Recorder struct {
+	// StartTime is the origin of the events' times.
+	StartTime time.Time
+
+	mutex      sync.Mutex
+	file       *os.File
+	compressor *gzip.Writer
+	firstError error
+}
+
+// NewRecorder creates the history file at path.
+func NewRecorder(path string) (*Recorder, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	return &Recorder{StartTime: time.Now(), file: file, compressor: gzip.NewWriter(file)}, nil
+}
+
+// GetTime returns the time since StartTime.
+func (r *Recorder) GetTime() time.Duration { return time.Since(r.StartTime) }
+
+// Record appends event. An End of 0 is set to the current time.
+func (r *Recorder) Record(event Event) {
+	event.End = cmp.Or(event.End, r.GetTime())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.firstError = cmp.Or(r.firstError, json.NewEncoder(r.compressor).Encode(event))
+}
+
+// Close completes the file and returns the first write error.
+func (r *Recorder) Close() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return errors.Join(r.firstError, r.compressor.Close(), r.file.Close())
+}
+
+// Load reads a history file and orders its events by Start.
+func Load(path string) ([]Event, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decompressor, err := gzip.NewReader(bufio.NewReader(file))
+	if err != nil {
+		return nil, fmt.Errorf("read history %q: %w", path, err)
+	}
+	var events []Event
+	for decoder := json.NewDecoder(decompressor); ; {
+		var event Event
+		if err := decoder.Decode(&event); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, fmt.Errorf("read event %d of history %q: %w", len(events), path, err)
+		}
+		events = append(events, event)
+	}
+	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Start, b.Start) })
+	return events, nil
+}
