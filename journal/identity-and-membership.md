@@ -41,6 +41,7 @@ carry the authority and the key share. An agent's third copy is beside its confi
 | Symptom | Cause | Fix |
 |---|---|---|
 | A join with a used token left disks that refused the next join | Disks were labelled before the request was accepted | Label afterwards |
+| With sites 10 minutes apart (`make skew`), a destroyed site stayed `up` and voters were not replaced | The detector took a state's age from the log's time, which a fast leader had moved ahead | It also measures the age on its own monotonic clock |
 | By reading: a site that left used up one of the key's two tolerated losses until a resharing ran | It was dropped from the key only once it was lost | Reshare first, then retire it |
 | By reading: after a restore from before a resharing, holders would erase the only valid shares | A share newer than the current epoch looked like an abandoned attempt | Holders record activations, and have a lost epoch adopted |
 | A test wiped the second metadata disk as soon as the keys were copied, and the core exited | The test did not wait for the log's mirror | The test stops the site before the second loss |

@@ -21,6 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 const (
@@ -123,10 +124,7 @@ func (f *failover) selectEndpoint(ctx context.Context) (*endpoint, error) {
 		}
 		f.tried = f.tried[:0]
 		f.delay = min(max(2*f.delay, minRetryDelay), maxRetryDelay)
-		select {
-		case <-time.After(f.delay):
-		case <-ctx.Done():
-		}
+		_ = watchdog.Sleep(ctx, f.delay)
 	}
 	return nil, f.getFinalError(ctx)
 }

@@ -2,9 +2,9 @@ package coreclient
 
 import (
 	"context"
-	"time"
 
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 // RefreshDirectory updates the connection's Trust from a core.
@@ -26,10 +26,7 @@ func (c *Connection) WatchDirectory(ctx context.Context) {
 			c.trust.Update(directory)
 		}
 		if c.trust.GetDirectory().GetVersion() == version {
-			select {
-			case <-time.After(maxRetryDelay):
-			case <-ctx.Done():
-			}
+			_ = watchdog.Sleep(ctx, maxRetryDelay)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 const (
@@ -136,10 +137,7 @@ func (a *attempt) watchSilence() {
 		if !a.endpoint.checkAlive() {
 			a.cancel(errSilent)
 		}
-		select {
-		case <-time.After(probeInterval):
-		case <-a.ctx.Done():
-		}
+		_ = watchdog.Sleep(a.ctx, probeInterval)
 	}
 }
 

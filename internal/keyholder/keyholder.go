@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/node"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 // retryDelay separates two attempts to watch the key state or to act on it.
@@ -90,9 +91,6 @@ func watchKeyState(ctx context.Context, rt *node.Runtime, states chan *pb.KeySta
 			}
 		}
 		rt.Logger.Debug("key state watch ended", "error", err)
-		select {
-		case <-ctx.Done():
-		case <-time.After(retryDelay):
-		}
+		_ = watchdog.Sleep(ctx, retryDelay)
 	}
 }

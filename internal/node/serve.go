@@ -16,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/relay"
 	"github.com/fedstore/fedstore/internal/version"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 const (
@@ -57,7 +58,7 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
 	// Peers refuse an expired certificate for good, so the role must not start with one.
 	for r.Credentials.GetCertificate().NotAfter.Before(time.Now()) && ctx.Err() == nil {
 		if !r.renewCertificate(ctx) {
-			sleep(ctx, time.Second)
+			_ = watchdog.Sleep(ctx, time.Second)
 		}
 	}
 	background.Go(func() { r.keepCertificateCurrent(ctx) })
@@ -115,7 +116,7 @@ func (r *Runtime) repairMirrors(ctx context.Context) {
 	metrics := promauto.With(r.Metrics)
 	copies := metrics.NewGauge(prometheus.GaugeOpts{Name: "fedstore_key_copies", Help: "Number of disks that hold the node's keys."})
 	failing := metrics.NewGauge(prometheus.GaugeOpts{Name: "fedstore_state_directory_failing", Help: "1 if a state directory cannot be written."})
-	for wasFailing := false; ctx.Err() == nil; sleep(ctx, mirrorRepairInterval) {
+	for wasFailing := false; ctx.Err() == nil; _ = watchdog.Sleep(ctx, mirrorRepairInterval) {
 		copyCount, err := r.State.Repair()
 		copies.Set(float64(copyCount))
 		if err != nil && !wasFailing {
@@ -130,7 +131,7 @@ func (r *Runtime) repairMirrors(ctx context.Context) {
 }
 
 func (r *Runtime) keepCertificateCurrent(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, renewalCheckInterval) {
+	for ; ctx.Err() == nil; _ = watchdog.Sleep(ctx, renewalCheckInterval) {
 		if r.Credentials.GetCertificate().IsRenewalDue(time.Now()) {
 			r.renewCertificate(ctx)
 		}
@@ -148,12 +149,4 @@ func (r *Runtime) renewCertificate(ctx context.Context) bool {
 		r.Logger.Info("certificate renewed", "expires", expiry)
 	}
 	return err == nil
-}
-
-// sleep returns after duration, or when ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

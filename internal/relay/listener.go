@@ -17,6 +17,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 const (
@@ -116,10 +117,7 @@ func (l *listener) keepIdleConnection(ctx context.Context, gateway transport.Tar
 		if delay < maxRedialDelay && 2*delay >= maxRedialDelay {
 			logger.Warn("cannot connect to the gateway, so no client can reach this agent through it", "error", err)
 		}
-		select {
-		case <-time.After(delay/2 + rand.N(delay/2)):
-		case <-ctx.Done():
-		}
+		_ = watchdog.Sleep(ctx, delay/2+rand.N(delay/2))
 		delay = min(2*delay, maxRedialDelay)
 	}
 }

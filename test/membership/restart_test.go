@@ -52,7 +52,9 @@ func TestSiteRestartsFromOldAndEmptyMetadataDisks(t *testing.T) {
 		require.NoError(t, federation.StartTarget(t.Context(), "site01"))
 		requireSiteWorks(t, federation, files)
 	}
-	restartAfter(func(disk sim.Disk) { require.NoError(t, os.CopyFS(filepath.Join(backup, disk.ID), os.DirFS(disk.Path))) })
+	restartAfter(func(disk sim.Disk) {
+		require.NoError(t, os.CopyFS(filepath.Join(backup, disk.ID), os.DirFS(disk.Path)))
+	})
 	restartAfter(func(disk sim.Disk) {
 		require.NoError(t, federation.WipeDisk("site01", disk.ID))
 		require.NoError(t, os.CopyFS(disk.Path, os.DirFS(filepath.Join(backup, disk.ID))))

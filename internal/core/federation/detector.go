@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/access/membership"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 const (
@@ -114,7 +115,7 @@ func (o observation) planVoters(directory *pb.Directory) []string {
 
 func (s *service) runDetector(ctx context.Context) {
 	current := observation{ownSite: s.runtime.Principal.Site, stateStarts: make(map[string]stateStart)}
-	for ; ctx.Err() == nil; sleep(ctx, detectorInterval) {
+	for ; ctx.Err() == nil; _ = watchdog.Sleep(ctx, detectorInterval) {
 		isLeading := s.replica.IsLeader(consensus.AccessGroup) && s.replica.GetStaleness(consensus.AccessGroup) < maxObservationGap
 		if !isLeading {
 			current.now = time.Time{}

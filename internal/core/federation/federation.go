@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/node"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 const (
@@ -64,7 +65,7 @@ func (s *service) followAccessState(ctx context.Context) error {
 			return err
 		}
 		if s.replica.WaitApplied(ctx, consensus.AccessGroup, appliedIndex+1) != nil {
-			sleep(ctx, detectorInterval)
+			_ = watchdog.Sleep(ctx, detectorInterval)
 		}
 	}
 	return nil
@@ -89,11 +90,11 @@ func (s *service) followPeers(ctx context.Context) {
 		directory := s.runtime.Trust.GetDirectory()
 		peer := directory.Sites[turn%len(directory.Sites)]
 		if s.replica.GetStaleness(consensus.AccessGroup) < maxDirectoryStaleness {
-			sleep(ctx, detectorInterval)
+			_ = watchdog.Sleep(ctx, detectorInterval)
 			continue
 		}
 		if peer.Name == s.runtime.Principal.Site || peer.State == pb.SiteState_SITE_STATE_LOST || s.pollPeer(ctx, peer) != nil {
-			sleep(ctx, detectorInterval/10)
+			_ = watchdog.Sleep(ctx, detectorInterval/10)
 		}
 	}
 }
@@ -121,12 +122,4 @@ func (s *service) pollPeer(ctx context.Context, peer *pb.Site) error {
 		s.runtime.Logger.Warn("this site has left or was declared lost, so other sites refuse its nodes; run 'fedstore site resume' to return")
 	}
 	return nil
-}
-
-// sleep returns after duration, or when ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/kv"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 const (
@@ -195,7 +196,7 @@ func (s *service) DeclareSiteLost(ctx context.Context, request *pb.SiteRequest) 
 	if _, err := transport.RequirePeer(ctx, identity.RoleAdmin); err != nil {
 		return nil, err
 	}
-	for start := time.Now(); ctx.Err() == nil && time.Since(start) < 3*unreachableTimeout; sleep(ctx, detectorInterval/4) {
+	for start := time.Now(); ctx.Err() == nil && time.Since(start) < 3*unreachableTimeout; _ = watchdog.Sleep(ctx, detectorInterval/4) {
 		site := s.runtime.Trust.GetSite(request.Site)
 		isPresent := site.GetState() == pb.SiteState_SITE_STATE_UP || site.GetState() == pb.SiteState_SITE_STATE_DRAINING
 		if site == nil || !isPresent || site.Name == s.runtime.Principal.Site || s.replica.GetPeers()[site.Name].LastHeard.After(start) {

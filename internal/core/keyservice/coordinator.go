@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 // These durations affect progress only. The state machine decides whether a step is safe.
@@ -50,10 +51,7 @@ func (c *coordinator) runLoop(ctx context.Context) error {
 				c.logger.Warn("key coordination failed", "error", err)
 			}
 			// A rejected proposal is an entry too, and must not start the next pass.
-			select {
-			case <-ctx.Done():
-			case <-time.After(passInterval):
-			}
+			_ = watchdog.Sleep(ctx, passInterval)
 		}
 		waitForEntry(ctx, c.replica, appliedIndex, passInterval)
 	}
