@@ -41,14 +41,15 @@ func (f *fixture) writeTree(fileCount, filesPerDirectory, fileSize int) {
 }
 
 func BenchmarkRescan(b *testing.B) {
-	const fileCount = 200_000
+	const fileCount = 900_000
 	f := newFixture(b)
-	f.writeTree(fileCount, 100, 0)
+	f.writeTree(fileCount, 100, 1)
 	start := time.Now()
 	f.requirePublish()
 	firstDuration, startCPU := time.Since(start), getCPUTime()
 	for b.Loop() {
-		require.Zero(b, f.requirePublish().ChangedCount)
+		result := f.requirePublish()
+		require.Zero(b, result.ChangedCount+result.HashedBytes)
 	}
 	b.ReportMetric(fileCount/firstDuration.Seconds(), "first-files/s")
 	b.ReportMetric(float64(fileCount*b.N)/b.Elapsed().Seconds(), "files/s")

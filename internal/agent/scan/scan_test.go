@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 	"pgregory.net/rapid"
 
 	"github.com/fedstore/fedstore/internal/agent/dataset"
@@ -235,7 +237,12 @@ func TestEmptyDirectoryDeletesNothingAfterLossOfTheCache(t *testing.T) {
 
 func TestReadErrorDeletesNothing(t *testing.T) {
 	if os.Geteuid() == 0 {
-		t.Skip("permissions do not restrict root")
+		const nobody = 65534 // Permissions do not restrict root.
+		command := exec.Command("/proc/self/exe", "-test.run=^"+t.Name()+"$")
+		command.Dir, command.Env, command.SysProcAttr = "/", []string{}, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return
 	}
 	f := newFixture(t, "closed/a", "closed/b", "unlistable/a", "unreadable")
 	expected := f.listExpectedEntries()
@@ -246,6 +253,30 @@ func TestReadErrorDeletesNothing(t *testing.T) {
 	require.NoError(t, f.runScan(Job{}))
 	require.Equal(t, expected, f.index)
 	require.ElementsMatch(t, []string{"closed", "unlistable", "unreadable"}, f.failures)
+}
+
+// No file system produces these errors on demand, so the test passes them to the code that decides.
+func TestIOErrorDeletesNothing(t *testing.T) {
+	for _, err := range []error{syscall.EIO, syscall.ESTALE, syscall.ENOTCONN, syscall.EMFILE, syscall.ETIMEDOUT} {
+		for _, directoryErr := range []error{nil, err} {
+			var reported []error
+			job := Job{ReportFailure: func(_ string, err error) { reported = append(reported, err) }}
+			e := examiner{scanner: &scanner{Job: job, reportedDirectories: map[string]bool{}}, directoryErr: directoryErr}
+			e.handleStatError("file", &statcache.Record{}, err)
+			require.Empty(t, e.changes)
+			require.Len(t, reported, 1)
+			require.ErrorIs(t, reported[0], err)
+		}
+	}
+}
+
+func TestScheduledScanIsPacedAndReadsNothing(t *testing.T) {
+	f := newFixture(t, "same", "edited")
+	require.NoError(t, os.WriteFile(f.getPath("edited"), []byte("EDITED"), 0o644))
+	limiter := rate.NewLimiter(1e-9, 100)
+	require.NoError(t, f.runScan(Job{Mode: ModeDetect, FileLimiter: limiter}))
+	require.Equal(t, []uint64{1, 0}, []uint64{f.counts.ChangedCount.Load(), f.counts.HashedBytes.Load()})
+	require.InDelta(t, 100-3, limiter.Tokens(), 0.1, "two files and one directory")
 }
 
 func TestFileThatChangesWhileHashedIsUnstable(t *testing.T) {
