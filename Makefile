@@ -48,3 +48,6 @@ PARALLEL = 1
 chaos: ## Run the fault campaign of docs/promises.md, such as: make chaos SEEDS=1-50 PARALLEL=4
 	CGO_ENABLED=0 go build -o bin/ ./cmd/fedstore ./test/chaos
 	bin/chaos -fedstore bin/fedstore -seeds $(SEEDS) -parallel $(PARALLEL) -output bin/chaos-results
+
+planted: ## Show that the checkers catch each bug in test/planted, or those named in BUGS
+	test/planted/run $(BUGS)

@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/chaos/check"
 	"github.com/fedstore/fedstore/internal/chaos/history"
@@ -46,15 +47,10 @@ func (c *campaign) destroySite(ctx context.Context, random *rand.Rand, event *hi
 	return c.damageSite(shuffleItems(random, c.sites), event, func(site string) error {
 		event.Disk = check.AllDisks
 		c.damage.markGone(site)
-		declaringSite := excludeItems(c.sites, site)[0]
 		c.backgroundTasks.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, c.options.FaultDuration+check.RedundancyRecoveryLimit)
 			defer cancel()
-			// If this never succeeds, the recovery check fails.
-			_ = sim.RetryUntilSuccess(ctx, func() error {
-				_, err := c.runAdminCommand(ctx, declaringSite, "site", "declare-lost", site)
-				return err
-			})
+			_ = c.declareSiteLost(ctx, site) // If this never succeeds, the recovery check fails.
 		})
 		return c.federation.DestroyTarget(ctx, site)
 	})
@@ -70,5 +66,43 @@ func (c *campaign) takeSiteAway(ctx context.Context, random *rand.Rand, event *h
 			return c.federation.KillTarget(ctx, site)
 		},
 		c.federation.StartTarget,
+	})
+}
+
+// loseAndReturnSite stops a site until it has been declared lost, and brings it back with its old
+// fragments while they are being rebuilt elsewhere.
+func (c *campaign) loseAndReturnSite(ctx context.Context, random *rand.Rand, event *history.Event) error {
+	const declarationTimeout = 20 * time.Second
+	sites, unlock := c.lockSites(shuffleItems(random, excludeItems(c.sites, c.getLeavingSite())), 1)
+	defer unlock()
+	if event.Sites = sites; len(sites) == 0 {
+		return nil
+	}
+	site := sites[0]
+	if err := c.federation.KillTarget(ctx, site); err != nil {
+		return err
+	}
+	declarationContext, cancel := context.WithTimeout(ctx, declarationTimeout)
+	defer cancel()
+	if err := c.declareSiteLost(declarationContext, site); err != nil {
+		event.Detail, event.Error = "kill-site-for-long", err.Error()
+	}
+	sleepFor(ctx, drawDuration(random, 0, 2*time.Second))
+	if err := c.federation.StartTarget(ctx, site); err != nil {
+		return err
+	}
+	ctx, cancel = context.WithTimeout(ctx, check.RedundancyRecoveryLimit)
+	defer cancel()
+	return sim.RetryUntilSuccess(ctx, func() error {
+		_, err := c.runAdminCommand(ctx, site, "site", "resume", site)
+		return err
+	})
+}
+
+func (c *campaign) declareSiteLost(ctx context.Context, site string) error {
+	return sim.RetryUntilSuccess(ctx, func() error {
+		declaringSite := c.damage.selectRunningSites(excludeItems(c.sites, site))[0]
+		_, err := c.runAdminCommand(ctx, declaringSite, "site", "declare-lost", site)
+		return err
 	})
 }

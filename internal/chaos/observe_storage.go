@@ -36,6 +36,14 @@ func decodeLines[T any](output []byte) ([]T, error) {
 	return items, nil
 }
 
+func (c *campaign) listStripes(ctx context.Context, site string) ([]history.Stripe, error) {
+	output, err := c.runAdminCommand(ctx, site, "stripe", "list", "--reserved")
+	if err != nil {
+		return nil, err
+	}
+	return decodeLines[history.Stripe](output)
+}
+
 // observeStorage alternates between listing the manifests at a random site and scanning all disks.
 // The scans also continue while no listing is possible.
 func (c *campaign) observeStorage(ctx context.Context) {
@@ -61,11 +69,7 @@ func (o *storageObserver) recordOnce(event history.Event) {
 
 func (o *storageObserver) listManifests(ctx context.Context, site string) []history.Stripe {
 	start := o.recorder.GetTime()
-	output, err := o.runAdminCommand(ctx, site, "stripe", "list", "--reserved")
-	if err != nil {
-		return nil
-	}
-	stripes, _ := decodeLines[history.Stripe](output) // The coverage check fails if no listing decodes.
+	stripes, _ := o.listStripes(ctx, site) // The coverage check fails if no listing succeeds.
 	usedBytes := map[string]uint64{}
 	for _, stripe := range stripes {
 		o.recordOnce(history.Event{Kind: history.Manifest, Start: start, Site: site, Stripe: &stripe})

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -29,8 +30,8 @@ var (
 	workPaths = generatePaths("work", 16)
 	// Files in archive/ never change, and are protected and released.
 	archivePaths = generatePaths("archive", 4)
-	// fileSizes cover one block, block boundaries, and more than one row of a stripe.
-	fileSizes = []int{16, 100, 3000, 3000, 20_000, 20_000, 70_000, 256 << 10, 256<<10 + 1, 700_000}
+	// fileSizes cover one block, block boundaries and, rarely, more than one row of a stripe.
+	fileSizes = append(slices.Repeat([]int{16, 100, 3000, 3000, 20_000, 20_000, 70_000, 256 << 10, 256<<10 + 1, 700_000}, 4), 5_000_000)
 )
 
 const sharedWorkPathCount = 5
@@ -108,7 +109,7 @@ func (p *publisher) publishDirectory(ctx context.Context) error {
 
 // protectFiles requires that the last edit was followed by an acknowledged rescan.
 func (p *publisher) protectFiles(ctx context.Context, prefix string) error {
-	event := history.Event{Kind: history.Protect, Site: p.site, Name: p.collection, Path: prefix, Files: maps.Clone(p.hashes)}
+	event := history.Event{Kind: history.Protect, Site: p.site, Name: p.collection, Path: prefix, Files: maps.Clone(p.hashes), Regions: []string{cmp.Or(p.region, "valley")}}
 	maps.DeleteFunc(event.Files, func(path, _ string) bool { return !strings.HasPrefix(path, prefix) })
 	return p.recordOperation(event, func(*history.Event) error {
 		_, err := p.clients[p.site].Protect(ctx, client.Target{Name: p.collection, Path: prefix}, client.ProtectOptions{})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -105,6 +106,47 @@ func (c *campaign) verifyRedundancy(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%.300s: %w", output.Stdout, err)
 	}
+	return c.compareDisksWithManifests(ctx, sites[0])
+}
+
+// compareDisksWithManifests confirms the result of fsck from outside: nothing is reserved, and the
+// disks hold every fragment of every manifest with its hash, and no other.
+func (c *campaign) compareDisksWithManifests(ctx context.Context, site string) error {
+	stripes, err := c.listStripes(ctx, site)
+	if err != nil {
+		return err
+	}
+	status, err := c.federation.GetStatus()
+	if err != nil {
+		return err
+	}
+	describe := func(stripeID uint64, fragment history.Fragment) string {
+		return fmt.Sprintf("stripe %d group %d fragment %d with hash %s on disk %s of %s", stripeID, fragment.Group, fragment.Index, fragment.Hash, fragment.Disk, fragment.Site)
+	}
+	expectedFragments := map[string]bool{}
+	for _, stripe := range stripes {
+		if stripe.State != "committed" {
+			return fmt.Errorf("stripe %d is %s", stripe.ID, stripe.State)
+		}
+		for _, fragment := range stripe.Fragments {
+			expectedFragments[describe(stripe.ID, fragment)] = true
+		}
+	}
+	for _, siteStatus := range status.Sites {
+		for _, disk := range siteStatus.Disks {
+			for _, file := range readFragmentFiles(disk.Path) {
+				file.Site, file.Hash = siteStatus.Name, file.computeCellHash()
+				description := describe(file.stripeID, file.Fragment)
+				if !expectedFragments[description] {
+					return fmt.Errorf("no manifest lists %s", description)
+				}
+				delete(expectedFragments, description)
+			}
+		}
+	}
+	if len(expectedFragments) > 0 {
+		return fmt.Errorf("%d fragments are missing, such as %s", len(expectedFragments), slices.Min(slices.Collect(maps.Keys(expectedFragments))))
+	}
 	return nil
 }
 
@@ -173,7 +215,7 @@ func (c *campaign) restoreSavedVersions(ctx context.Context) {
 func (p *project) restoreVersion(ctx context.Context, entry client.Entry, failureTime time.Duration) {
 	target := client.Target{Name: p.collection, Path: entry.Path}
 	event := newClientEvent(history.Restore, p.site, target)
-	event.Hash = entry.Hash
+	event.Hash, event.Regions = entry.Hash, []string{entry.Region}
 	ctx, cancel := context.WithDeadline(ctx, p.recorder.StartTime.Add(failureTime+check.ServiceRecoveryLimit))
 	defer cancel()
 	_ = p.recordOperation(event, func(event *history.Event) error {

@@ -116,7 +116,7 @@ func CheckHistory(path string) (Summary, error) {
 			event.Detail = "grant visibility"
 			fallthrough
 		case history.AwaitRecovery:
-			summary.MaxSeconds[event.Detail] = max(summary.MaxSeconds[event.Detail], (event.End - event.Start).Round(time.Millisecond).Seconds())
+			summary.MaxSeconds[event.Detail] = max(summary.MaxSeconds[event.Detail], float64((event.End-event.Start).Milliseconds())/1000)
 		}
 	}
 	return summary, nil

@@ -66,7 +66,10 @@ var faultSequences = []faultSequence{
 		{"add-site", (*campaign).addSite, false},
 		{"remove-site", (*campaign).removeSite, true},
 		{"destroy-site", (*campaign).destroySite, true},
+	}},
+	{name: "absences", minGap: time.Second, maxGap: 6 * time.Second, runsOnce: true, kinds: []faultKind{
 		{"site-away", (*campaign).takeSiteAway, false},
+		{"lose-and-return-site", (*campaign).loseAndReturnSite, false},
 	}},
 }
 

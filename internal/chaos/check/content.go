@@ -96,6 +96,9 @@ func checkRestore(events []history.Event) []Violation {
 		if restore := restores[version]; restore.Outcome != history.OK || restore.ActualDigest != version.Hash {
 			violations = append(violations, newViolation([]history.Event{protect, restore},
 				"saved version %s of %s:%s was not restored", version.Hash, version.Collection, version.Path))
+		} else if !slices.Equal(restore.Regions, protect.Regions) {
+			violations = append(violations, newViolation([]history.Event{protect, restore},
+				"%s:%s was saved in region %q, expected %q", version.Collection, version.Path, restore.Regions, protect.Regions))
 		}
 	}
 	return violations
