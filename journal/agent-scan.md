@@ -64,3 +64,14 @@ Recursing over `guts.CompressSlice` makes none (4.7-5.2 GB/s).
 Recording each file's device number was rejected on paper: NFS device numbers change at reboot, so real
 deletions would be refused afterwards. The scan records which directories are mount roots instead. An
 empty root is refused regardless, because the agent cannot see an export that is unmounted on a server.
+
+## Background changes go through one queue
+
+A scheduled scan of 50 million files at 10,000 files/s takes 83 minutes. Holding the collection's lock
+for that long would stall notifications and `publish`. So the scheduled scan only detects: it takes no
+lock, reads no content, and puts differing paths in the queue that notifications and failed reads use.
+Short rounds index the paths that have been quiet for 2 s, and `publish` interrupts a round.
+
+inotify is called directly, in 110 lines, instead of through fsnotify. Watches are added on directories
+that the scan has already opened without following links, and adding one again renames it, which is
+what a moved directory needs.
