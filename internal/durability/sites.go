@@ -94,7 +94,7 @@ func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 		if diskUpdate.Id == 0 {
 			return errcode.New(errcode.Invalid, "disk %q of site %q has ID 0", diskUpdate.Path, site.Name)
 		}
-		if slices.Contains(store.RemovedDiskIds, diskUpdate.Id) {
+		if placement.IsDiskRemoved(store, diskUpdate.Id) {
 			continue
 		}
 		disk := placement.GetDisk(store, diskUpdate.Id)
@@ -133,7 +133,7 @@ func (t *transaction) changeDisk(command *pb.ChangeDiskCommand) error {
 	isKnown := false
 	for _, store := range t.editSite(command.Site).GetStores() {
 		disk := placement.GetDisk(store, command.DiskId)
-		isKnown = isKnown || disk != nil || command.Action != pb.DiskAction_DISK_ACTION_CANCEL_EVACUATION && slices.Contains(store.RemovedDiskIds, command.DiskId)
+		isKnown = isKnown || disk != nil || command.Action != pb.DiskAction_DISK_ACTION_CANCEL_EVACUATION && placement.IsDiskRemoved(store, command.DiskId)
 		if disk == nil {
 			continue
 		}
@@ -149,7 +149,7 @@ func (t *transaction) changeDisk(command *pb.ChangeDiskCommand) error {
 			continue
 		}
 		store.Disks = slices.DeleteFunc(store.Disks, func(other *pb.StorageDisk) bool { return other == disk })
-		store.RemovedDiskIds = append(store.RemovedDiskIds, disk.Id)
+		store.RemovedDisks = append(store.RemovedDisks, &pb.StorageDisk{Id: disk.Id, Path: disk.Path})
 		prefix := encodeKey(prefixDeletion, uint64(store.Id), disk.Id)
 		if err := t.tx.DeleteRange(prefix, kv.GetPrefixEnd(prefix)); err != nil {
 			return err

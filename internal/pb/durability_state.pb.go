@@ -371,9 +371,9 @@ type StorageStore struct {
 	// at this store's own ID counts all its stripes.
 	SharedStripeCounts []uint64 `protobuf:"varint,7,rep,packed,name=shared_stripe_counts,json=sharedStripeCounts,proto3" json:"shared_stripe_counts,omitempty"`
 	DownSinceNs        int64    `protobuf:"varint,8,opt,name=down_since_ns,json=downSinceNs,proto3" json:"down_since_ns,omitempty"`
-	// Reports of these disks are ignored.
-	RemovedDiskIds    []uint64 `protobuf:"varint,9,rep,packed,name=removed_disk_ids,json=removedDiskIds,proto3" json:"removed_disk_ids,omitempty"`
-	DamagedGroupCount uint64   `protobuf:"varint,10,opt,name=damaged_group_count,json=damagedGroupCount,proto3" json:"damaged_group_count,omitempty"`
+	// Only IDs and paths. Reports of these disks are ignored.
+	RemovedDisks      []*StorageDisk `protobuf:"bytes,9,rep,name=removed_disks,json=removedDisks,proto3" json:"removed_disks,omitempty"`
+	DamagedGroupCount uint64         `protobuf:"varint,10,opt,name=damaged_group_count,json=damagedGroupCount,proto3" json:"damaged_group_count,omitempty"`
 	// Log index of the last entry that marked one of its groups damaged.
 	DamageLogIndex uint64 `protobuf:"varint,11,opt,name=damage_log_index,json=damageLogIndex,proto3" json:"damage_log_index,omitempty"`
 	// The pending groups that it is to receive from other sites, and those that it rebuilds locally.
@@ -469,9 +469,9 @@ func (x *StorageStore) GetDownSinceNs() int64 {
 	return 0
 }
 
-func (x *StorageStore) GetRemovedDiskIds() []uint64 {
+func (x *StorageStore) GetRemovedDisks() []*StorageDisk {
 	if x != nil {
-		return x.RemovedDiskIds
+		return x.RemovedDisks
 	}
 	return nil
 }
@@ -2130,7 +2130,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0ffailed_since_ns\x18\a \x01(\x03R\rfailedSinceNs\x12\x1e\n" +
 	"\n" +
 	"evacuating\x18\b \x01(\bR\n" +
-	"evacuating\"\x87\x04\n" +
+	"evacuating\"\x9c\x04\n" +
 	"\fStorageStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2140,8 +2140,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x04down\x18\x05 \x01(\bR\x04down\x12.\n" +
 	"\x05disks\x18\x06 \x03(\v2\x18.fedstore.v1.StorageDiskR\x05disks\x120\n" +
 	"\x14shared_stripe_counts\x18\a \x03(\x04R\x12sharedStripeCounts\x12\"\n" +
-	"\rdown_since_ns\x18\b \x01(\x03R\vdownSinceNs\x12(\n" +
-	"\x10removed_disk_ids\x18\t \x03(\x04R\x0eremovedDiskIds\x12.\n" +
+	"\rdown_since_ns\x18\b \x01(\x03R\vdownSinceNs\x12=\n" +
+	"\rremoved_disks\x18\t \x03(\v2\x18.fedstore.v1.StorageDiskR\fremovedDisks\x12.\n" +
 	"\x13damaged_group_count\x18\n" +
 	" \x01(\x04R\x11damagedGroupCount\x12(\n" +
 	"\x10damage_log_index\x18\v \x01(\x04R\x0edamageLogIndex\x12>\n" +
@@ -2337,45 +2337,46 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	28, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
 	3,  // 1: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
-	5,  // 2: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
-	5,  // 3: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	29, // 4: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
-	4,  // 5: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
-	30, // 6: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
-	6,  // 7: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
-	4,  // 8: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	31, // 9: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	30, // 10: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
-	32, // 11: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	33, // 12: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	32, // 13: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
-	18, // 14: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
-	20, // 15: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	34, // 16: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	0,  // 17: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	1,  // 18: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	35, // 19: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	9,  // 20: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	10, // 21: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	11, // 22: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	12, // 23: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	13, // 24: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	14, // 25: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	15, // 26: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	16, // 27: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	17, // 28: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	19, // 29: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	21, // 30: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	22, // 31: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	23, // 32: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	24, // 33: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	30, // 34: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	27, // 35: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	3,  // 2: fedstore.v1.StorageStore.removed_disks:type_name -> fedstore.v1.StorageDisk
+	5,  // 3: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
+	5,  // 4: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
+	29, // 5: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	4,  // 6: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
+	30, // 7: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
+	6,  // 8: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
+	4,  // 9: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
+	31, // 10: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	30, // 11: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	32, // 12: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	33, // 13: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	32, // 14: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	18, // 15: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
+	20, // 16: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
+	34, // 17: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	0,  // 18: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	1,  // 19: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	35, // 20: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	9,  // 21: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	10, // 22: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	11, // 23: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	12, // 24: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	13, // 25: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	14, // 26: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	15, // 27: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	16, // 28: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	17, // 29: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	19, // 30: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	21, // 31: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	22, // 32: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	23, // 33: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	24, // 34: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	30, // 35: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	27, // 36: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }

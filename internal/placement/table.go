@@ -53,6 +53,11 @@ func GetDisk(store *pb.StorageStore, diskID uint64) *pb.StorageDisk {
 	return nil
 }
 
+// IsDiskRemoved reports whether an administrator has removed the disk with diskID from store.
+func IsDiskRemoved(store *pb.StorageStore, diskID uint64) bool {
+	return slices.ContainsFunc(store.GetRemovedDisks(), func(disk *pb.StorageDisk) bool { return disk.Id == diskID })
+}
+
 // IsOnline reports whether a site in state is expected to answer requests.
 func IsOnline(state pb.SiteState) bool {
 	return state == pb.SiteState_SITE_STATE_UP || state == pb.SiteState_SITE_STATE_DRAINING

@@ -74,7 +74,10 @@ func TestDisksAreAddedRemovedAndReplaced(t *testing.T) {
 
 	require.NoError(t, federation.WipeDisk(site, original[1].ID))
 	waitForStatus(t, federation, func(status) bool { return listDisks(t, federation, site)[0].State == "failed" })
-	federation.RunAsAdmin(t, site, "disk", "replace", original[1].ID)
+	for range 2 {
+		federation.RunAsAdmin(t, site, "disk", "replace", original[1].ID)
+	}
+	federation.RequireExit(t, 2, admin, "disk", "add", original[0].Path, "--config", configPath)
 	var paths []string
 	for _, current := range listDisks(t, federation, site) {
 		require.Equal(t, "up", current.State)

@@ -46,26 +46,42 @@ func getDiskState(site *pb.StorageSite, store *pb.StorageStore, disk *pb.Storage
 	}
 }
 
+func newDiskJSON(site *pb.StorageSite, store *pb.StorageStore, disk *pb.StorageDisk) diskJSON {
+	return diskJSON{disk.Id, site.Name, store.Name, disk.Path, getDiskState(site, store, disk), disk.CapacityBytes, disk.UsedBytes}
+}
+
 // listDisks returns the disks of the named site, or of every site if name is empty.
 func (s session) listDisks(ctx context.Context, name string) (disks []diskJSON, err error) {
 	sites, err := s.getSites(ctx, name)
 	for _, site := range sites {
 		for _, store := range site.Stores {
 			for _, disk := range store.Disks {
-				disks = append(disks, diskJSON{disk.Id, site.Name, store.Name, disk.Path, getDiskState(site, store, disk), disk.CapacityBytes, disk.UsedBytes})
+				disks = append(disks, newDiskJSON(site, store, disk))
 			}
 		}
 	}
 	return disks, err
 }
 
-// findDisk returns a disk of the profile's site, with ID 0 if there is none with diskID.
-func (s session) findDisk(ctx context.Context, diskID uint64) (diskJSON, error) {
-	disks, err := s.listDisks(ctx, s.Principal.Site)
-	if position := slices.IndexFunc(disks, func(disk diskJSON) bool { return disk.ID == diskID }); position >= 0 {
-		return disks[position], nil
+// findDisk returns a disk of the profile's site, with ID 0 if there never was one with diskID. A
+// disk that has been removed has the state "removed", so that commands on it can be run again.
+func (s session) findDisk(ctx context.Context, diskID uint64) (found diskJSON, err error) {
+	sites, err := s.getSites(ctx, s.Principal.Site)
+	if err != nil {
+		return found, err
 	}
-	return diskJSON{}, err
+	for _, store := range sites[0].Stores {
+		for _, disk := range store.RemovedDisks {
+			if disk.Id == diskID && found.ID == 0 {
+				found = diskJSON{ID: diskID, Site: sites[0].Name, Store: store.Name, Path: disk.Path, State: "removed"}
+			}
+		}
+		// A disk that moved between stores has failed in the first.
+		if disk := placement.GetDisk(store, diskID); disk != nil && (found.ID == 0 || found.State == "removed" || !disk.Failed) {
+			found = newDiskJSON(sites[0], store, disk)
+		}
+	}
+	return found, nil
 }
 
 func (s session) printDisk(disk diskJSON) error {
@@ -153,7 +169,10 @@ func (s session) addDisk(ctx context.Context, path, configPath string) (disk dis
 		if disk, err = s.findDisk(ctx, diskID); err != nil || disk.State == "up" || disk.State == "full" {
 			return obstacle{}, err
 		}
-		return obstacle{description: fmt.Sprintf("no store has reported disk %d at %q as working; a store must be running, its log names a refusal, and a removed disk must be erased first", diskID, path)}, nil
+		if disk.State == "removed" {
+			return obstacle{}, errcode.New(errcode.Invalid, "%q is disk %d, which was removed; erase it first", path, diskID)
+		}
+		return obstacle{description: fmt.Sprintf("no store has reported disk %d at %q as working; it must be running, and its log names a refusal", diskID, path)}, nil
 	})
 	return disk, err
 }
@@ -215,7 +234,7 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 	}
 	err = s.waitUntilDone(ctx, func() (obstacle, error) {
 		disk, err := s.findDisk(ctx, diskID)
-		if disk.ID == 0 {
+		if err != nil || disk.State == "removed" {
 			return obstacle{}, err
 		}
 		if disk.State != "evacuating" {

@@ -115,7 +115,7 @@ func validateReport(request *pb.ReportStoreRequest) error {
 func newStoreUpdate(name string, known *pb.StorageStore, request *pb.ReportStoreRequest) *pb.StorageStore {
 	update := &pb.StorageStore{Name: name, Address: request.Address, PublicKey: request.PublicKey}
 	for _, report := range request.Disks {
-		if report.Failed || report.Id == 0 || slices.Contains(known.GetRemovedDiskIds(), report.Id) {
+		if report.Failed || report.Id == 0 || placement.IsDiskRemoved(known, report.Id) {
 			continue
 		}
 		knownDisk := placement.GetDisk(known, report.Id)

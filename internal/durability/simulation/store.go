@@ -102,7 +102,7 @@ func (w *Workload) writeFragment(s *store, target *disk, stripeID uint64, file f
 	for _, other := range s.disks {
 		existing, found := other.files[stripeID]
 		if found && (existing.groupIndex != file.groupIndex || other == target && existing.fragmentIndex != file.fragmentIndex) &&
-			!slices.Contains(loadStore(w.log.GetCurrentView(), s).GetRemovedDiskIds(), other.id) {
+			!placement.IsDiskRemoved(loadStore(w.log.GetCurrentView(), s), other.id) {
 			w.reportViolation("%s writes %+v of stripe %d to disk %d while disk %d holds %+v", s.site.Name, file, stripeID, target.id, other.id, existing)
 		}
 	}
@@ -134,7 +134,7 @@ func (w *Workload) stepStore(s *store) {
 func (w *Workload) reportStore(s *store, known *pb.StorageStore) {
 	update, isChanged := &pb.StorageStore{Name: durabilitytest.StoreName, Down: s.isStopped}, known == nil || known.Down != s.isStopped
 	for _, current := range s.disks {
-		if slices.Contains(known.GetRemovedDiskIds(), current.id) {
+		if placement.IsDiskRemoved(known, current.id) {
 			current.wipe()
 		}
 		knownDisk := placement.GetDisk(known, current.id)
