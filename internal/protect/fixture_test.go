@@ -187,11 +187,9 @@ func (f *fixture) restoreFiles() map[string][]byte {
 	return restored
 }
 
-// readPayload reads every group, and checks that the parity groups match the data groups.
-func (f *fixture) readPayload(stripe *pb.Stripe) (payload []byte) {
+func (f *fixture) readStreams(stripe *pb.Stripe) (streams [][]byte) {
 	geometry, err := erasure.GetStripeGeometry(stripe)
 	require.NoError(f, err)
-	var streams [][]byte
 	for groupIndex, group := range stripe.Groups {
 		group.StoreAddress = f.stores[group.Site].Target.Address
 		response, err := storeclient.ReadGroup(f.Context(), f.runtime.Dialer, group, &pb.ReadGroupRequest{
@@ -204,6 +202,14 @@ func (f *fixture) readPayload(stripe *pb.Stripe) (payload []byte) {
 		require.NoError(f, response.Close())
 		streams = append(streams, stream)
 	}
+	return streams
+}
+
+// readPayload reads every group, and checks that the parity groups match the data groups.
+func (f *fixture) readPayload(stripe *pb.Stripe) (payload []byte) {
+	geometry, err := erasure.GetStripeGeometry(stripe)
+	require.NoError(f, err)
+	streams := f.readStreams(stripe)
 	decoded := append([][]byte{nil, nil}, streams[2:]...)
 	require.NoError(f, geometry.ReconstructData(decoded))
 	require.True(f, slices.EqualFunc(streams, decoded, bytes.Equal), "parity of stripe %d is inconsistent", stripe.Id)

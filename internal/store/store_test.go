@@ -307,7 +307,7 @@ func TestDeletionRemovesOnlyDeadGenerations(t *testing.T) {
 	f.requireReadable(current, replacedStream)
 }
 
-func TestOrphansFromBeforeARestoreAreKept(t *testing.T) {
+func TestOnlyTrueOrphansAreRemoved(t *testing.T) {
 	f := newFixture(t)
 	lost, _ := f.reserveAndUpload(1000)
 	f.core.Update(func(state *storetest.State) {
@@ -316,11 +316,13 @@ func TestOrphansFromBeforeARestoreAreKept(t *testing.T) {
 	})
 	orphan, _ := f.reserveAndUpload(1000)
 	live, _ := f.reserveAndUpload(1000)
+	moved, _ := f.reserveAndUpload(1000)
 	f.core.Update(func(state *storetest.State) {
 		delete(state.Stripes, lost.Id)
 		delete(state.Stripes, orphan.Id)
+		state.Stripes[moved.Id].Groups[0].Store = "former"
 	})
-	for stripe, expectedCount := range map[*pb.Stripe]int{lost: 4, orphan: 0, live: 4} {
+	for stripe, expectedCount := range map[*pb.Stripe]int{lost: 4, orphan: 0, live: 4, moved: 4} {
 		f.waitUntil(func(*storetest.State) bool { return f.server.locks.getHolder(stripe.Id) == nil })
 		require.NoError(t, f.server.correctStripe(t.Context(), stripe.Id, correctAll))
 		require.Len(t, f.listFragments(stripe), expectedCount)

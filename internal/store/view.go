@@ -93,8 +93,11 @@ func hasDisk(group *pb.Group, diskID uint64) bool {
 	return slices.ContainsFunc(group.GetFragments(), func(fragment *pb.Fragment) bool { return fragment.GetDiskId() == diskID })
 }
 
+// isReferenced does not ask which store the manifest expects the disk at, so that a disk which an
+// operator has moved to another store keeps its fragments.
 func (v *stripeView) isReferenced(diskID uint64) bool {
-	return hasDisk(v.current.GetGroup(), diskID) || hasDisk(v.pending.GetGroup(), diskID)
+	return slices.ContainsFunc(v.stripe.GetGroups(), func(group *pb.Group) bool { return hasDisk(group, diskID) }) ||
+		slices.ContainsFunc(v.stripe.GetPendingGroups(), func(pending *pb.GroupPlacement) bool { return hasDisk(pending.GetGroup(), diskID) })
 }
 
 // isPreserved reports whether an unreferenced file stays, because log entries that a restore of the
