@@ -23,7 +23,8 @@ func BenchmarkEncode(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			f := &fixture{memory: &contenttest.Source{}, contents: map[string][]byte{}}
 			f.addFiles(sizes...)
-			for plan := range planStripes(listFiles(f.files, nil), defaultLimits) {
+			for plan, err := range planStripes(listFiles(f.files, nil), defaultLimits) {
+				require.NoError(b, err)
 				geometry, err := erasure.NewGeometry(&pb.Layout{DataGroupCount: 8, DataFragmentCount: 8}, plan.payloadSize)
 				require.NoError(b, err)
 				b.SetBytes(int64(plan.payloadSize))

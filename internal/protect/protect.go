@@ -8,7 +8,6 @@
 package protect
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,9 +25,17 @@ import (
 	"github.com/fedstore/fedstore/internal/transport"
 )
 
-// maxOpenStripeCount bounds the stripes between reservation and commit. Two send at full rate; the
-// others wait for syncs, a commit, or a slow site that finishes in the background.
-const maxOpenStripeCount = 8
+const (
+	// maxOpenStripeCount bounds one lane's stripes between reservation and commit. Two send at full
+	// rate; the others wait for syncs, a commit, or a slow site that finishes in the background.
+	maxOpenStripeCount = 8
+	// One TCP stream carries about streamBytesPerSecond on a long path with default buffers. A job
+	// sends enough stripes side by side, each in a lane, to fill its site's declared link.
+	streamBytesPerSecond = 20e6
+	minStreamCount       = 8
+	// maxLaneCount fills 10 Gbit/s with the default layout, in about 500 MiB of buffers.
+	maxLaneCount = 7
+)
 
 // Job describes one run over files of one collection.
 type Job struct {
@@ -130,57 +137,96 @@ func (p *pipeline) run(ctx context.Context) error {
 	return err
 }
 
-// writeStripes starts each planned stripe when its predecessors are far enough, and waits for all. After
-// an error it starts no more, but lets the open ones finish.
+// writeStripes writes all planned stripes. After an error it starts no more, but lets the open ones finish.
 func (p *pipeline) writeStripes(ctx context.Context) error {
 	startContext, stopStarting := context.WithCancelCause(ctx)
 	defer stopStarting(nil)
 	var running sync.WaitGroup
-	var stripeError atomic.Pointer[error]
 	plans := make(chan *stripePlan, 1)
 	var planError error
 	running.Go(func() {
 		defer close(plans)
 		planError = p.sendPlans(startContext, plans)
 	})
+	var firstError atomic.Pointer[error]
+	lanes := &laneGroup{pipeline: p, plans: plans, startContext: startContext, running: &running}
+	lanes.fail = func(err error) {
+		firstError.CompareAndSwap(nil, &err)
+		stopStarting(err)
+	}
+	// The first reservation tells the layout, and so the number of streams in a stripe.
+	var addLanes sync.Once
+	lanes.observeReservation = func(stripe *pb.Stripe) {
+		addLanes.Do(func() {
+			site := p.job.Runtime.Trust.GetSite(p.job.Runtime.Principal.Site)
+			for range getLaneCount(site.GetLinkBytesPerSecond(), len(stripe.GetGroups())) - 1 {
+				running.Go(func() { lanes.runLane(ctx) })
+			}
+		})
+	}
+	running.Go(func() { lanes.runLane(ctx) })
+	running.Wait()
+	if err := firstError.Load(); err != nil {
+		return *err
+	}
+	return planError
+}
 
+// getLaneCount takes 0 for a link whose rate is not declared.
+func getLaneCount(linkBytesPerSecond uint64, groupCount int) int {
+	streamCount := max(minStreamCount, linkBytesPerSecond/streamBytesPerSecond)
+	return int(min(maxLaneCount, (streamCount-1)/uint64(max(1, groupCount))+1))
+}
+
+// laneGroup has what the lanes of one job share.
+type laneGroup struct {
+	pipeline *pipeline
+	plans    <-chan *stripePlan
+	// startContext ends when no more stripes may start.
+	startContext       context.Context
+	running            *sync.WaitGroup
+	fail               func(error)
+	observeReservation func(*pb.Stripe)
+}
+
+// runLane starts stripes one after another, each when its predecessors are far enough.
+func (l *laneGroup) runLane(ctx context.Context) {
 	openStripes := semaphore.NewWeighted(maxOpenStripeCount)
 	previous, beforePrevious := newStripeSignals(), newStripeSignals()
 	previous.markDone()
 	beforePrevious.markDone()
-	var startError error
-	for plan := range plans {
+	for {
 		<-previous.nearEnd.done
-		if startError = openStripes.Acquire(startContext, 1); startError != nil {
-			break
+		plan, isOpen := <-l.plans
+		if !isOpen {
+			return
 		}
-		stripe, err := p.reserveStripe(startContext, plan)
-		if startError = err; err != nil {
-			break
+		var stripe *reservedStripe
+		err := openStripes.Acquire(l.startContext, 1)
+		if err == nil {
+			stripe, err = l.pipeline.reserveStripe(l.startContext, plan)
+		}
+		if err != nil {
+			l.fail(err)
+			return
 		}
 		if stripe == nil {
 			openStripes.Release(1)
 			continue
 		}
+		l.observeReservation(stripe.reservation.GetStripes()[0])
 		<-previous.encoded.done
 		<-beforePrevious.mostlySent.done
 		signals := newStripeSignals()
 		previous, beforePrevious = signals, previous
-		running.Go(func() {
+		l.running.Go(func() {
 			defer openStripes.Release(1)
 			defer signals.markDone()
-			if err := p.writeStripe(ctx, stripe, signals); err != nil {
-				stripeError.CompareAndSwap(nil, &err)
-				stopStarting(err)
+			if err := l.pipeline.writeStripe(ctx, stripe, signals); err != nil {
+				l.fail(err)
 			}
 		})
 	}
-	stopStarting(startError)
-	running.Wait()
-	if err := stripeError.Load(); err != nil {
-		return *err
-	}
-	return cmp.Or(startError, planError)
 }
 
 func (p *pipeline) sendPlans(ctx context.Context, plans chan<- *stripePlan) error {

@@ -43,6 +43,14 @@ func TestFilesRoundTrip(t *testing.T) {
 	}
 }
 
+func TestLanesFillTheLink(t *testing.T) {
+	require.Equal(t, 1, getLaneCount(0, 10))
+	require.Equal(t, 1, getLaneCount(125e6, 8))
+	require.Equal(t, 2, getLaneCount(125e6, 4))
+	require.Equal(t, 7, getLaneCount(1250e6, 10))
+	require.Equal(t, maxLaneCount, getLaneCount(1<<64-1, 4))
+}
+
 func TestNoFilesOpenNoSession(t *testing.T) {
 	f := newFixture(t, 4, 2, 1)
 	final, err := f.run(t.Context())
