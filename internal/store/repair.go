@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"time"
 
@@ -77,6 +78,11 @@ func (s *server) runRepair(ctx context.Context, task *pb.RepairTask, slots *sema
 	if ctx.Err() != nil {
 		return // the task is listed again after a restart
 	}
+	method, result := strings.TrimPrefix(task.GetPlacements()[0].GetMethod().String(), "REPAIR_METHOD_"), "failed"
+	if results[0].Acknowledgement != nil {
+		result = "repaired"
+	}
+	s.metrics.repairs.WithLabelValues(strings.ToLower(method), result).Inc()
 	if err != nil {
 		s.logger.Warn("repair failed", "stripe_id", task.GetStripe().GetId(), "group_index", results[0].GroupIndex, "error", err)
 		if watchdog.Sleep(ctx, failureReportDelay) != nil {

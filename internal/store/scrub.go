@@ -106,6 +106,7 @@ func (s *server) correctStripe(ctx context.Context, stripeID uint64, scope corre
 		diskID := location.group.GetFragments()[fragmentIndex].GetDiskId()
 		if target, err := s.disks.getWritable(diskID); isDamage(failure) && err == nil && s.disks.confirmAttached(target, diskID) == nil {
 			s.logger.Warn("rebuilding a damaged fragment", "stripe_id", stripeID, "disk_id", diskID, "error", failure)
+			s.metrics.damagedFragments.Inc()
 			damagedIndexes = append(damagedIndexes, fragmentIndex)
 		}
 	}
@@ -203,6 +204,7 @@ func (s *server) scrubDisks(ctx context.Context, state *scrubState) error {
 		if err := watchdog.Sleep(ctx, time.Until(end)); err != nil {
 			return err
 		}
+		s.metrics.scrubbedBytes.Add(float64(entry.location.geometry.GetFragmentFileSize()) * float64(entry.location.geometry.GetFragmentCount()))
 		if state.LastStripeID = entry.stripeID; time.Since(lastSave) > scrubSaveInterval {
 			lastSave = time.Now()
 			s.saveScrubState(*state)

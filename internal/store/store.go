@@ -48,6 +48,7 @@ type server struct {
 	logger      *slog.Logger
 	disks       *diskSet
 	locks       stripeLocks
+	metrics     metrics
 	// configInfo identifies the version of the file at configPath that was last applied.
 	configPath string
 	configInfo fs.FileInfo
@@ -81,7 +82,7 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 		ready: make(chan struct{}), deletionsPending: make(chan struct{}, 1),
 		repair: pb.NewRepairClient(runtime.Core), limiter: bandwidth.NewLimiter(runtime.Core), state: runtime.State,
 		corrections:   correctionQueue{stripeIDs: make(chan uint64, maxQueuedCorrectionCount)},
-		scrubInterval: runtime.Config.GetScrubInterval(), configPath: runtime.Config.Path,
+		scrubInterval: runtime.Config.GetScrubInterval(), configPath: runtime.Config.Path, metrics: newMetrics(runtime.Metrics),
 	}
 	s.fetcher = rebuild.NewFetcher(runtime.Dialer, runtime.Trust, s.limiter)
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })
