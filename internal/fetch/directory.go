@@ -66,6 +66,7 @@ func (e *Engine) FetchDirectory(ctx context.Context, request DirectoryRequest) e
 	d.next = d.newJob(nil)
 	err := d.listPages(ctx, e.timeout, nil, func(page *pb.FetchPage) error { return d.addPage(ctx, page) })
 	if err == nil {
+		d.next.isLast = true
 		err = errors.Join(d.openOutput(), d.startJob(ctx))
 	}
 	d.running.Wait()

@@ -99,7 +99,7 @@ func TestOriginIsPreferredAndCorrectFilesAreSkipped(t *testing.T) {
 		result := f.requireFetched(t, directory, SourceAuto)
 		require.Equal(t, result.TotalBytes.Load(), result.OriginBytes.Load())
 		require.EqualValues(t, len(f.data), f.requireFetched(t, directory, SourceAuto).SkippedCount.Load())
-		require.Equal(t, map[string]int{"resolve": 2, "page": 6, "origin": 1}, f.callCounts)
+		require.Equal(t, map[string]int{"resolve": 2, "page": 6, "origin": 4}, f.callCounts)
 
 		f.authorize = func(string, *pb.FileVersion) error { return errRevoked }
 		require.Equal(t, errcode.Denied, errcode.Get(f.fetchAll(t, directory, SourceAuto).err))
@@ -278,9 +278,12 @@ func TestResumeTransfersOnlyMissingBlocks(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f, directory := newFakeFederation(), t.TempDir()
 			f.addFile(1, "large", 40*content.BlockSize)
+			start := time.Now()
 			f.wrapOrigin = func(ctx context.Context, getResponse func() []byte) (io.Reader, error) {
-				f.wrapOrigin = originFaults["dead"]
-				return originFaults["dead in mid-response"](ctx, getResponse)
+				if time.Now().After(start) {
+					return nil, errRefused
+				}
+				return originFaults["silent in mid-response"](ctx, getResponse)
 			}
 			first := f.fetchAll(t, directory, SourceAuto)
 			require.Equal(t, map[string]errcode.Code{"large": errcode.Unavailable}, first.failures)

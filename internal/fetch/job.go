@@ -26,8 +26,10 @@ type job struct {
 	files []*file
 	// startAfter is the path that precedes the first file in the listing.
 	startAfter []byte
-	manifests  map[uint64]*pb.Stripe
-	keyEpoch   *pb.KeyEpoch
+	// isLast is set if no later job will share the origin's streams.
+	isLast    bool
+	manifests map[uint64]*pb.Stripe
+	keyEpoch  *pb.KeyEpoch
 	// reportFailure is called once for each file that fails.
 	reportFailure func(f *file, err error)
 	// hasAdvanced is set when a block is delivered, and cleared before each pass.

@@ -20,6 +20,12 @@ import (
 )
 
 const (
+	// originStreamCount requests to one agent run at once, because each is limited to one core's
+	// compression and one TCP window. On a lossy 1 Gbit/s path, 1 stream gave 24 MB/s, 8 gave about 100
+	// and 32 gave 68.
+	originStreamCount = 8
+	// minBatchSize is the least size in bytes for which another stream pays.
+	minBatchSize = 2 << 20
 	// maxBatchSize and maxBatchRunCount bound one request, which is one authorization.
 	maxBatchSize     = flowwindow.MaxRequestSize
 	maxBatchRunCount = 1024
@@ -69,7 +75,7 @@ func (e *Engine) getAgent(id agentID) *agentState {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.agents[id] == nil {
-		e.agents[id] = &agentState{window: flowwindow.New()}
+		e.agents[id] = &agentState{window: flowwindow.New(originStreamCount)}
 	}
 	return e.agents[id]
 }
@@ -116,8 +122,22 @@ type originBatch struct {
 
 func getRunWeight(size uint64) int64 { return max(int64(size), minRunWeight) }
 
+// getBatchSize divides totalSize bytes so that all streams are busy until the end.
+func getBatchSize(totalSize int64) int64 {
+	roundCount := totalSize/(originStreamCount*maxBatchSize) + 1
+	return max(totalSize/(originStreamCount*roundCount)+1, minBatchSize)
+}
+
 // splitBatches divides the missing blocks of files into requests.
-func splitBatches(files []*file) iter.Seq[*originBatch] {
+func (j *job) splitBatches(files []*file) iter.Seq[*originBatch] {
+	batchSize := int64(maxBatchSize)
+	if j.isLast {
+		var totalSize int64
+		for _, f := range files {
+			totalSize += getRunWeight(min(f.missingCount*content.BlockSize, f.entry.GetFile().GetSize()))
+		}
+		batchSize = getBatchSize(totalSize)
+	}
 	return func(yield func(*originBatch) bool) {
 		batch := &originBatch{}
 		for _, f := range files {
@@ -127,13 +147,13 @@ func splitBatches(files []*file) iter.Seq[*originBatch] {
 				if blockCount == 0 {
 					break
 				}
-				blockCount = min(blockCount, uint64(maxBatchSize-batch.weight+content.BlockSize-1)/content.BlockSize)
+				blockCount = min(blockCount, uint64(batchSize-batch.weight+content.BlockSize-1)/content.BlockSize)
 				nextBlock = firstBlock + blockCount
 				batch.runs = append(batch.runs, &pb.BlockRun{File: version, FirstBlock: firstBlock, BlockCount: blockCount})
 				batch.files = append(batch.files, f)
 				batch.weight += getRunWeight(min(version.GetSize(), nextBlock*content.BlockSize) - firstBlock*content.BlockSize)
 				batch.pathSize += int64(len(version.GetPath()))
-				if batch.weight >= maxBatchSize || len(batch.runs) >= maxBatchRunCount || batch.pathSize >= maxBatchPathSize {
+				if batch.weight >= batchSize || len(batch.runs) >= maxBatchRunCount || batch.pathSize >= maxBatchPathSize {
 					if !yield(batch) {
 						return
 					}
@@ -158,7 +178,7 @@ func (j *job) readAgent(agent *agentState, files []*file) {
 	}
 	earlierFailure, failureCount := agent.failure.Load(), agent.failureCount.Load()
 	var running sync.WaitGroup
-	for batch := range splitBatches(files) {
+	for batch := range j.splitBatches(files) {
 		share, err := agent.window.Acquire(ctx, batch.weight)
 		if err != nil {
 			break

@@ -17,9 +17,8 @@ const (
 	// A range is read in parts, each a job. Their size doubles from the first to the largest, which
 	// staggers their ends so that the link stays full.
 	firstPartBlockCount = 16
-	maxPartBlockCount   = maxBatchSize / content.BlockSize
 	// maxActivePartCount bounds the blocks that wait for the writer to 128 MiB.
-	maxActivePartCount = 8
+	maxActivePartCount = originStreamCount
 )
 
 // Version is a resolved file version. It grants nothing: each read of it is authorized anew.
@@ -105,7 +104,8 @@ func (e *Engine) ReadRange(ctx context.Context, version *Version, source Source,
 	t := &transfer{Engine: e, query: version.query, source: source, counters: &Counters{}, abort: abort}
 	var parts []*part
 	var writtenSize uint64
-	for partBlockCount := uint64(firstPartBlockCount); nextBlock < endBlock || len(parts) > 0; parts = parts[1:] {
+	maxPartBlockCount := content.GetBlockCount(uint64(getBatchSize(int64(end - offset))))
+	for partBlockCount := min(firstPartBlockCount, maxPartBlockCount); nextBlock < endBlock || len(parts) > 0; parts = parts[1:] {
 		for nextBlock < endBlock && len(parts) < maxActivePartCount {
 			next, partJob := t.newPart(version, nextBlock, min(nextBlock+partBlockCount, endBlock))
 			running.Go(func() { partJob.run(ctx) })

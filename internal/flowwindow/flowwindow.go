@@ -34,8 +34,10 @@ const (
 type Window struct {
 	// turn is held by the first waiter, which changed wakes.
 	turn, changed chan struct{}
+	minShareCount int
 
 	mutex                     sync.Mutex
+	shareCount                int
 	outstandingSize, heldSize int64
 	bytesPerSecond            float64
 	intervalStart             time.Time
@@ -45,9 +47,9 @@ type Window struct {
 	latencyTime time.Time
 }
 
-// New returns an empty Window.
-func New() *Window {
-	return &Window{turn: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
+// New returns an empty Window that admits minShareCount requests whatever their size.
+func New(minShareCount int) *Window {
+	return &Window{minShareCount: minShareCount, turn: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
 }
 
 // Share is the part of a Window that one request holds. The methods of a nil Share do nothing.
@@ -81,11 +83,12 @@ func (w *Window) Acquire(ctx context.Context, size int64) (*Share, error) {
 func (w *Window) tryAcquire(size int64) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !w.hasRoom(size) {
+	if w.shareCount >= w.minShareCount && !w.hasRoom(size) {
 		return false
 	}
 	w.outstandingSize += size
 	w.heldSize += size
+	w.shareCount++
 	return true
 }
 
@@ -146,11 +149,12 @@ func (s *Share) EndTransfer() {
 	})
 }
 
-// Release returns the whole share.
+// Release returns the whole share. It must be called once.
 func (s *Share) Release() {
 	s.update(func(w *Window) {
 		w.outstandingSize -= s.outstandingSize
 		w.heldSize -= s.size
+		w.shareCount--
 		s.size, s.outstandingSize = 0, 0
 	})
 }

@@ -56,7 +56,7 @@ type Reader struct {
 
 // New returns a Reader.
 func New() *Reader {
-	return &Reader{window: flowwindow.New()}
+	return &Reader{window: flowwindow.New(0)}
 }
 
 // stripeRead is the state of one call of Read.
