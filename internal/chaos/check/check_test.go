@@ -28,8 +28,8 @@ func withOutcome(event history.Event, outcome history.Outcome) history.Event {
 	return event
 }
 
-func withInterval(event history.Event, startSeconds, endSeconds time.Duration) history.Event {
-	event.Start, event.End = startSeconds*time.Second, endSeconds*time.Second
+func withInterval(event history.Event, startSeconds, endSeconds int) history.Event {
+	event.Start, event.End = time.Duration(startSeconds)*time.Second, time.Duration(endSeconds)*time.Second
 	return event
 }
 
