@@ -4,8 +4,11 @@ VERSION = $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null 
 PLATFORMS = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 # These tests pass a time of their own clock to --at or --since.
 WALL_CLOCK_TESTS = TestDurableVersionsStayListed|TestAuditSurvivesRestart|TestCommands/restore_at_a_time
+SCRIPTS = .ci/run $(wildcard bench/*/*.sh test/*/*.sh) test/planted/run
+SEEDS = 1-4
+PARALLEL = 1
 
-.PHONY: chaos planted build skew dist test race verify generate
+.PHONY: build chaos dist generate help planted race skew test verify
 
 build: ## Build bin/fedstore
 	CGO_ENABLED=0 go build -o bin/fedstore ./cmd/fedstore
@@ -31,10 +34,12 @@ skew: ## Run the tests on real processes with ten minutes of clock skew between 
 race: ## Run the package tests under the race detector
 	go test -race -timeout 60m ./client/... ./internal/...
 
-verify: ## Check formatting, lint, the module file and the other platforms' builds
-	go vet ./...
+verify: ## Check formatting, lint, the module files and the other platforms' builds; needs shellcheck
 	$(GOLANGCI_LINT) run ./...
+	cd bench/etcd && $(GOLANGCI_LINT) run ./...
 	go mod tidy -diff
+	cd bench/etcd && go mod tidy -diff
+	shellcheck $(SCRIPTS)
 	GOOS=darwin go build ./...
 	GOOS=windows go build ./...
 
@@ -43,11 +48,12 @@ generate: ## Regenerate internal/pb from proto/
 	GOBIN=$(CURDIR)/bin go install google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2
 	PATH="$(CURDIR)/bin:$$PATH" $(BUF) generate
 
-SEEDS = 1-4
-PARALLEL = 1
 chaos: ## Run the fault campaign of docs/promises.md, such as: make chaos SEEDS=1-50 PARALLEL=4
 	CGO_ENABLED=0 go build -o bin/ ./cmd/fedstore ./test/chaos
 	bin/chaos -fedstore bin/fedstore -seeds $(SEEDS) -parallel $(PARALLEL) -output bin/chaos-results
 
 planted: ## Show that the checkers catch each bug in test/planted, or those named in BUGS
 	test/planted/run $(BUGS)
+
+help: ## List the targets
+	@sed -n 's/^\([a-z]*\):.*## /\1\t/p' Makefile | expand -t 10
