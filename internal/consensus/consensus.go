@@ -45,9 +45,8 @@ const (
 	// MaxRequestIDSize bounds Proposal.RequestID, in bytes.
 	MaxRequestIDSize = 1024
 
-	defaultCacheBytes             = 512 << 20
-	defaultRetainedLogBytes       = 32 << 20
-	defaultSnapshotBytesPerSecond = 105_000_000 // 84% of 1 Gbit/s
+	defaultCacheBytes       = 512 << 20
+	defaultRetainedLogBytes = 32 << 20
 )
 
 // Config describes a site's replica.
@@ -70,8 +69,6 @@ type Config struct {
 	CacheBytes int64
 	// RetainedLogBytes is how much of each group's applied log stays for replicas that lag.
 	RetainedLogBytes uint64
-	// SnapshotBytesPerSecond bounds the compressed snapshots that this node sends, in total.
-	SnapshotBytesPerSecond int
 }
 
 // openStore fills in the defaults of config and opens its directories.
@@ -83,7 +80,6 @@ func openStore(config *Config) (*storage.Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
-	config.SnapshotBytesPerSecond = cmp.Or(config.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
 	return storage.Open(config.getStoreOptions())
 }
 

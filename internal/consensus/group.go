@@ -18,7 +18,9 @@ type groupState struct {
 	id      GroupID
 	reader  kv.Reader
 	applies *queue[protocol.ApplyTask]
-	applier *protocol.Applier // used only by the consumer of applies
+	// Only the consumer of applies uses applier and state.
+	applier *protocol.Applier
+	state   *pb.RaftAppliedState
 
 	// appliedIndex is stored after the state is visible to readers.
 	appliedIndex atomic.Uint64
@@ -41,7 +43,7 @@ type groupState struct {
 func newGroupState(n *Node, id GroupID, applied *pb.RaftAppliedState) *groupState {
 	g := &groupState{
 		node: n, id: id, reader: n.store.GetReader(id), applies: newQueue[protocol.ApplyTask](),
-		applier: protocol.NewApplier(n.config.Machines[id], applied), status: protocol.Status{Membership: applied.GetMembership()},
+		applier: protocol.NewApplier(n.config.Machines[id], applied), state: applied, status: protocol.Status{Membership: applied.GetMembership()},
 	}
 	g.appliedIndex.Store(applied.GetIndex())
 	return g
@@ -77,9 +79,14 @@ func (g *groupState) runApplyTasks(tasks []protocol.ApplyTask) error {
 			task.Entries = append(task.Entries, merged.Entries...)
 		}
 		state, outcomes, err := run(task)
+		if storage.IsWorthRetrying(err) && task.Snapshot == nil {
+			g.applier = protocol.NewApplier(g.node.config.Machines[g.id], g.state)
+			state, outcomes, err = run(task)
+		}
 		if err != nil {
 			return err
 		}
+		g.state = state
 		g.publishApplied(state.GetIndex())
 		g.node.reportEvent(func() { g.node.replica.ReportApplied(task, state, outcomes) })
 		tasks = tasks[count:]

@@ -1,12 +1,14 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
@@ -53,6 +55,9 @@ func (n *Node) applyDirectory(ctx context.Context) {
 	directory := n.directory.Load()
 	n.replica.SetDirectory(directory)
 	for _, site := range directory.GetSites() {
+		if site.GetId() == n.config.SiteID {
+			n.snapshotLimiter.SetLimit(snapshotLinkShare * rate.Limit(cmp.Or(site.GetLinkBytesPerSecond(), defaultLinkBytesPerSecond)))
+		}
 		current, target := n.links[site.GetId()], transport.GetCoreTarget(site)
 		isPeer := site.GetId() != n.config.SiteID && site.GetState() != pb.SiteState_SITE_STATE_LOST && target.Address != "" && n.config.Dialer != nil
 		if current != nil && (!isPeer || current.target != target) {

@@ -21,6 +21,7 @@ import (
 const (
 	// maxQueuedEventCount is also the most events that share one batch of effects.
 	maxQueuedEventCount = 1024
+	scrubInterval       = 24 * time.Hour
 	mirrorCheckInterval = 2 * time.Second
 )
 
@@ -66,7 +67,7 @@ func Open(config Config) (*Node, error) {
 		events: make(chan func(), maxQueuedEventCount), links: map[uint32]*link{}, stopped: make(chan struct{}),
 		directorySignal: make(chan struct{}, 1), readSignal: make(chan struct{}, 1),
 		writes: newQueue[protocol.LogWrite](), flushes: newQueue[GroupID](),
-		snapshotLimiter: rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotBurstBytes),
+		snapshotLimiter: rate.NewLimiter(snapshotLinkShare*defaultLinkBytesPerSecond, snapshotBurstBytes),
 		snapshotSlots:   make(chan struct{}, maxIndexSnapshotCount),
 	}
 	if err := n.loadReplica(); err != nil {
@@ -140,7 +141,10 @@ func (n *Node) Run(ctx context.Context) error {
 	workers.Go(func() error { n.runLoop(ctx); return nil })
 	workers.Go(func() error { return n.writes.consumeItems(ctx, n.writeLog) })
 	workers.Go(func() error { return n.flushes.consumeItems(ctx, n.flushStates) })
-	workers.Go(func() error { return n.checkMirror(ctx) })
+	workers.Go(func() error { return repeatUntilDone(ctx, mirrorCheckInterval, n.store.Mirror.Check) })
+	workers.Go(func() error {
+		return repeatUntilDone(ctx, scrubInterval, func() error { return n.store.Mirror.Scrub(ctx) })
+	})
 	for _, g := range n.groups {
 		workers.Go(func() error { return g.applies.consumeItems(ctx, g.runApplyTasks) })
 	}
@@ -279,11 +283,12 @@ func (n *Node) flushStates(groups []GroupID) error {
 	return nil
 }
 
-func (n *Node) checkMirror(ctx context.Context) error {
-	ticker := time.NewTicker(mirrorCheckInterval)
+// repeatUntilDone calls run now and then every interval, until it fails or ctx ends.
+func repeatUntilDone(ctx context.Context, interval time.Duration, run func() error) error {
+	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for {
-		if err := n.store.Mirror.Check(); err != nil {
+		if err := run(); err != nil {
 			return err
 		}
 		select {

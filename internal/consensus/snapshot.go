@@ -17,7 +17,10 @@ const (
 	// maxIndexSnapshotCount bounds the index snapshots that a node sends at a time. Those of access
 	// and durability never wait.
 	maxIndexSnapshotCount = 8
-	snapshotBurstBytes    = 1 << 20
+	// snapshotLinkShare is the part of the site's link that the node's snapshots may take together.
+	snapshotLinkShare         = 0.9
+	defaultLinkBytesPerSecond = 125_000_000 // for a site that declares none
+	snapshotBurstBytes        = 1 << 20
 	// snapshotRetryDelay follows a failed transfer.
 	snapshotRetryDelay = 250 * time.Millisecond
 	// snapshotConnectionName keeps index snapshots from delaying entries.
@@ -95,7 +98,10 @@ func streamView(view *storage.View, header *pb.RaftSnapshotHeader, send func(*pb
 	if err := send(&pb.RaftSnapshotChunk{Header: header}); err != nil {
 		return err
 	}
-	if err := view.ScanChunks(func(pairs []byte) error { return send(&pb.RaftSnapshotChunk{Pairs: protocol.Compress(nil, pairs)}) }); err != nil {
+	compress := func(pairs []byte) ([]byte, error) {
+		return protocol.Compress(make([]byte, 0, len(pairs)/2), pairs), nil
+	}
+	if err := runPipeline(view.ScanChunks, compress, func(frame []byte) error { return send(&pb.RaftSnapshotChunk{Pairs: frame}) }); err != nil {
 		return err
 	}
 	return send(&pb.RaftSnapshotChunk{IsLast: true})
@@ -173,22 +179,28 @@ func (n *Node) validateSnapshotHeader(siteID uint32, header *pb.RaftSnapshotHead
 
 // receiveState reads the chunks after the header.
 func receiveState(snapshot *storage.IncomingSnapshot, receive func() (*pb.RaftSnapshotChunk, error)) error {
-	var pairs []byte
-	for {
-		chunk, err := receive()
-		if errors.Is(err, io.EOF) {
-			return errcode.New(errcode.Invalid, "the snapshot ended before its last chunk")
-		} else if err != nil {
-			return err
-		}
-		if chunk.GetIsLast() {
-			return snapshot.Finish()
-		}
-		if pairs, err = protocol.Decompress(pairs[:0], chunk.GetPairs()); err != nil {
-			return errcode.New(errcode.Invalid, "decompress a snapshot chunk: %v", err)
-		}
-		if err := snapshot.AddChunk(pairs); err != nil {
-			return err
+	produce := func(emit func([]byte) error) error {
+		for {
+			chunk, err := receive()
+			if errors.Is(err, io.EOF) {
+				return errcode.New(errcode.Invalid, "the snapshot ended before its last chunk")
+			} else if err != nil || chunk.GetIsLast() {
+				return err
+			}
+			if err := emit(chunk.GetPairs()); err != nil {
+				return err
+			}
 		}
 	}
+	decompress := func(frame []byte) ([]byte, error) {
+		pairs, err := protocol.Decompress(nil, frame)
+		if err != nil {
+			return nil, errcode.New(errcode.Invalid, "decompress a snapshot chunk: %v", err)
+		}
+		return pairs, nil
+	}
+	if err := runPipeline(produce, decompress, snapshot.AddChunk); err != nil {
+		return err
+	}
+	return snapshot.Finish()
 }

@@ -176,7 +176,12 @@ func (f *FS) copyEntry(source, target string, mode copyMode) error {
 	return errors.Join(err, output.Sync(), output.Close())
 }
 
-func markSourceError(err error) error { return fmt.Errorf("%w: %w", errSource, err) }
+func markSourceError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errSource, err)
+}
 
 // sourceReader tells read errors from write errors in a copy.
 type sourceReader struct{ reader io.Reader }

@@ -1,8 +1,10 @@
 package mirrorfs
 
 import (
+	"bufio"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"sync"
 
@@ -157,3 +159,21 @@ func (f *file) Close() (err error) {
 	f.handles = nil
 	return err
 }
+
+// tableBufferSize replaces Pebble's 4 KiB, at which the system calls cost more than the copying.
+const tableBufferSize = 128 << 10
+
+// tableFile buffers the writes to a new table, which is not read before it is synced or closed.
+type tableFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func (f *tableFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+func (f *tableFile) Sync() error                    { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f *tableFile) SyncData() error                { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+func (f *tableFile) Close() error                   { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+
+// Fd returns a descriptor that is never open. Pebble only compares it with vfs.InvalidFd, for which
+// it would replace each SyncTo, one per 512 KiB, by an fsync.
+func (f *tableFile) Fd() uintptr { return math.MaxInt32 }

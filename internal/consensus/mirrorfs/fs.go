@@ -1,6 +1,7 @@
 package mirrorfs
 
 import (
+	"bufio"
 	"io"
 	"os"
 	"slices"
@@ -100,7 +101,11 @@ func (f *FS) openForReading(open func(*member) (vfs.File, error)) (vfs.File, err
 
 // Create implements vfs.FS.
 func (f *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.openForWriting(name, category, func(m *member) (vfs.File, error) { return f.base.Create(f.getPath(m, name), category) })
+	created, err := f.openForWriting(name, category, func(m *member) (vfs.File, error) { return f.base.Create(f.getPath(m, name), category) })
+	if err == nil && isTable(name) {
+		return &tableFile{File: created, buffer: bufio.NewWriterSize(created, tableBufferSize)}, nil
+	}
+	return created, err
 }
 
 // OpenReadWrite implements vfs.FS.

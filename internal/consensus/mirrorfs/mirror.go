@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -38,6 +39,12 @@ type label struct {
 	Generation int64 `json:"generation"`
 	// Stamp increases with every label written. It is Unix time unless the clock went back.
 	Stamp int64 `json:"stamp"`
+	// Checksum is the CRC-32 of the other three fields. Every format keeps it.
+	Checksum uint32 `json:"checksum"`
+}
+
+func (l label) computeChecksum() uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %d %d", l.FormatVersion, l.Generation, l.Stamp))
 }
 
 // member is one directory while it is part of the mirror.
@@ -77,8 +84,11 @@ func (f *FS) readLabelFile(root, name string) (label, error) {
 	} else if err == nil {
 		err = errors.Join(json.NewDecoder(file).Decode(&result), file.Close())
 	}
-	if err != nil {
-		return label{}, fmt.Errorf("%w in %q; empty that directory to rejoin from other sites: %w", errUnreadableLabel, root, err)
+	if err == nil && result.Checksum != result.computeChecksum() {
+		err = fmt.Errorf("%+v has the wrong checksum", result)
+	}
+	if result.Checksum = 0; err != nil {
+		return label{}, fmt.Errorf("%w in %q; 'fedstore core reset' lets the core rejoin from other sites: %w", errUnreadableLabel, root, err)
 	}
 	return result, nil
 }
@@ -86,6 +96,7 @@ func (f *FS) readLabelFile(root, name string) (label, error) {
 func (f *FS) writeLabel(root string) error { return f.writeLabelFile(root, labelName, f.label) }
 
 func (f *FS) writeLabelFile(root, name string, value label) error {
+	value.Checksum = value.computeChecksum()
 	content, err := json.Marshal(value)
 	if err != nil {
 		return err

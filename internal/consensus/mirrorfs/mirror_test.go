@@ -1,6 +1,8 @@
 package mirrorfs_test
 
 import (
+	"fmt"
+	"hash/crc32"
 	"io"
 	"log/slog"
 	"os"
@@ -147,7 +149,8 @@ func TestLossOfEveryDiskIsAnError(t *testing.T) {
 }
 
 func TestUnreadableOrNewerLabelIsRefused(t *testing.T) {
-	for content, expected := range map[string]string{"{": "unreadable label", `{"format_version":2}`: "mirror format 2"} {
+	newerLabel := fmt.Sprintf(`{"format_version":2,"checksum":%d}`, crc32.ChecksumIEEE([]byte("2 0 0")))
+	for content, expected := range map[string]string{"{": "unreadable label", `{"format_version":2}`: "wrong checksum", newerLabel: "mirror format 2"} {
 		roots := makeRoots(t)
 		require.NoError(t, os.Mkdir(roots[1], 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(roots[1], "MIRROR"), []byte(content), 0o600))

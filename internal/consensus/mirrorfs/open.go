@@ -97,7 +97,13 @@ func (f *FS) adoptSource(source candidate, targets []candidate) error {
 			defer target.lock.Close()
 			continue
 		}
-		err := f.copyAtOpen(source.root, target.root)
+		var err error
+		if source.label.Stamp != 0 {
+			err = f.repairTree(source.root, target.root, new(int64(maxOpenCompareBytes)))
+		}
+		if err == nil {
+			err = f.copyAtOpen(source.root, target.root)
+		}
 		if errors.Is(err, errSource) {
 			return err
 		} else if err != nil {

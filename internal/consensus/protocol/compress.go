@@ -19,7 +19,7 @@ const (
 var (
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {
 		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20),
-			zstd.WithEncoderConcurrency(min(runtime.NumCPU(), 4)))
+			zstd.WithEncoderConcurrency(min(runtime.NumCPU(), 8)))
 		if err != nil {
 			panic(err) // the options are constant
 		}

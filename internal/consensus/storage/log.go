@@ -59,6 +59,14 @@ func (s *Store) WriteLog(writes []protocol.LogWrite) error {
 
 // ReadEntries implements protocol.LogReader.
 func (s *Store) ReadEntries(group uint32, low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.scanEntries(group, low, high, maxBytes)
+	if IsWorthRetrying(err) {
+		return s.scanEntries(group, low, high, maxBytes)
+	}
+	return entries, err
+}
+
+func (s *Store) scanEntries(group uint32, low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	iterator, err := s.log.NewIter(&pebble.IterOptions{LowerBound: makeEntryKey(group, low), UpperBound: makeEntryKey(group, high)})
 	if err != nil {
 		return nil, err

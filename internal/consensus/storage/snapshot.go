@@ -25,7 +25,7 @@ const (
 )
 
 // ScanChunks calls visit with the whole view, in the form that IncomingSnapshot.AddChunk takes.
-// A chunk is valid during the call.
+// visit may keep its chunk.
 func (v *View) ScanChunks(visit func(chunk []byte) error) error {
 	iterator, err := v.snapshot.NewIter(&pebble.IterOptions{LowerBound: makePrefix(v.group, kindMachine), UpperBound: makePrefix(v.group, kindApplied)})
 	if err != nil {
@@ -35,7 +35,9 @@ func (v *View) ScanChunks(visit func(chunk []byte) error) error {
 	for valid := iterator.First(); valid && err == nil; {
 		chunk = protowire.AppendBytes(protowire.AppendBytes(chunk, iterator.Key()[groupNumberSize:]), iterator.Value())
 		if valid = iterator.Next(); !valid || len(chunk) >= snapshotChunkBytes {
-			err, chunk = visit(chunk), chunk[:0]
+			if err = visit(chunk); valid {
+				chunk = make([]byte, 0, snapshotChunkBytes+snapshotChunkBytes/16)
+			}
 		}
 	}
 	return errors.Join(err, iterator.Close())

@@ -12,8 +12,14 @@ import (
 	"github.com/fedstore/fedstore/internal/kv"
 )
 
+// IsWorthRetrying reports whether err is a corruption, after which reads use another disk.
+func IsWorthRetrying(err error) bool { return err != nil && pebble.IsCorruptionError(err) }
+
 func getValue(source pebble.Reader, key []byte) ([]byte, bool, error) {
 	value, closer, err := source.Get(key)
+	if IsWorthRetrying(err) {
+		value, closer, err = source.Get(key)
+	}
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false, nil
 	} else if err != nil {

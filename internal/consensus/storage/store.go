@@ -178,7 +178,7 @@ func (s *Store) makeDatabaseOptions(cache *pebble.Cache, memtableBytes uint64, m
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { logger.Error("metadata storage failed", "error", err) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				// Later reads, and the next start if the failed read ends this process, use another disk.
+				// The retry and later reads use another disk.
 				logger.Error("corrupt metadata file", "path", info.Path, "error", errors.Join(info.Details, s.Mirror.DropReadMember(info.Details)))
 			},
 		},

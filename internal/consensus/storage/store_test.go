@@ -3,10 +3,13 @@ package storage
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -134,6 +137,104 @@ func TestDiskFailureAtAnyOperationLosesNothing(t *testing.T) {
 		require.NoError(t, restarted.Mirror.Check())
 		require.Equal(t, 2, restarted.Mirror.GetMemberCount())
 		require.NoError(t, restarted.Close())
+	}
+}
+
+func flipBit(t *testing.T, fs vfs.FS, path string, drawOffset func(size int64) int64) {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	defer file.Close()
+	info, err := file.Stat()
+	if require.NoError(t, err); info.Size() > 0 {
+		content, offset := []byte{0}, drawOffset(info.Size())
+		_, err = file.ReadAt(content, offset)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte{content[0] ^ 1}, offset)
+		require.NoError(t, err)
+	}
+}
+
+func listFiles(t *testing.T, fs vfs.FS, path string) (paths []string) {
+	info, err := fs.Stat(path)
+	if require.NoError(t, err); !info.IsDir() {
+		return []string{path}
+	}
+	names, err := fs.List(path)
+	require.NoError(t, err)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		paths = append(paths, listFiles(t, fs, fs.PathJoin(path, name))...)
+	}
+	return paths
+}
+
+// fillStore leaves log entries in tables and in the write-ahead log, and state in tables.
+func fillStore(t *testing.T, store *Store) {
+	for index := uint64(1); index <= 20; index++ {
+		appendEntry(t, store, index)
+	}
+	setKeys(t, store, 2, 20, "a")
+	require.NoError(t, errors.Join(store.FlushState(2), store.log.Flush()))
+	appendEntry(t, store, 21)
+	appendEntry(t, store, 22)
+}
+
+func requireFilled(t *testing.T, store *Store) {
+	requireEntries(t, store, 22)
+	value, _, err := store.GetReader(2).Get([]byte("a"))
+	require.NoError(t, err)
+	require.Equal(t, "value of a", string(value))
+}
+
+func TestCorruptFilesOnOneDiskAreRepairedAtOpen(t *testing.T) {
+	t.Parallel()
+	original := newDisks(t)
+	fillStore(t, openStore(t, original))
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		fs, disk := original.CrashClone(vfs.CrashCloneCfg{}), disks[seed%2]
+		for _, path := range listFiles(t, fs, disk) {
+			switch random.IntN(8) {
+			case 0, 1:
+				flipBit(t, fs, path, random.Int64N)
+			case 2: // looks like a torn tail
+				flipBit(t, fs, path, func(size int64) int64 { return size - 1 - random.Int64N(min(size, 30)) })
+			case 3:
+				require.NoError(t, fs.Remove(path))
+			}
+		}
+		store, err := Open(makeOptions(fs))
+		require.NoError(t, err, "seed %d", seed)
+		requireFilled(t, store)
+		require.NoError(t, errors.Join(store.Mirror.Check(), store.Close(), fs.RemoveAll(disks[(seed+1)%2])))
+
+		store, err = Open(makeOptions(fs))
+		require.NoError(t, err, "seed %d", seed)
+		requireFilled(t, store)
+		require.NoError(t, store.Close())
+	}
+}
+
+func TestCorruptTablesAreFoundByReadsAndByScrub(t *testing.T) {
+	t.Parallel()
+	for i, disk := range disks {
+		fs := newDisks(t)
+		store := openStore(t, fs)
+		fillStore(t, store)
+		require.NoError(t, store.Mirror.Scrub(t.Context()))
+		require.Equal(t, 2, store.Mirror.GetMemberCount())
+		for _, path := range listFiles(t, fs, disk) {
+			if strings.HasSuffix(path, ".sst") {
+				flipBit(t, fs, path, func(int64) int64 { return 10 })
+			}
+		}
+		if isReadFrom := i == 0; !isReadFrom {
+			require.NoError(t, store.Mirror.Scrub(t.Context()))
+		}
+		requireFilled(t, store)
+		require.Equal(t, 1, store.Mirror.GetMemberCount())
+		require.NoError(t, store.Mirror.Check())
+		require.NoError(t, store.Mirror.Scrub(t.Context()))
+		require.Equal(t, 2, store.Mirror.GetMemberCount())
 	}
 }
 

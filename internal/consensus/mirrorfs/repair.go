@@ -1,0 +1,204 @@
+package mirrorfs
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+)
+
+// Copies of a file differ after a crash, in an unsynced tail, or when a disk has corrupted one.
+// Pebble's own checksums tell which copy has more intact content. That one is right in both cases.
+const (
+	// maxOpenCompareBytes bounds the tables that Open compares. Scrub compares them all.
+	maxOpenCompareBytes = 512 << 20
+	compareChunkSize    = 256 << 10
+	scrubBytesPerSecond = 20 << 20
+)
+
+// countIntactParts returns the number of intact records at the start of a log or manifest, 1 for an
+// intact table or any other file, and -1 for a file that is corrupt or cannot be opened.
+func (f *FS) countIntactParts(path string) (count int) {
+	file, err := f.base.Open(path)
+	if err != nil {
+		return -1
+	}
+	name := f.base.PathBase(path)
+	if isTable(name) {
+		if validateTable(file) != nil {
+			return -1
+		}
+		return 1
+	}
+	defer file.Close()
+	number, isLog := strings.CutSuffix(name, ".log")
+	if !isLog && !strings.HasPrefix(name, "MANIFEST") {
+		return 1
+	}
+	logNumber, _ := strconv.ParseUint(number, 10, 64) // 0 for a manifest, as Pebble reads it
+	for reader := newRecordReader(record.NewReader, file, logNumber); ; count++ {
+		content, err := reader.Next()
+		if err == nil {
+			_, err = io.Copy(io.Discard, content)
+		}
+		if err != nil {
+			return count
+		}
+	}
+}
+
+// newRecordReader converts logNumber to a type that Pebble does not export.
+func newRecordReader[Number ~uint64](construct func(io.Reader, Number) *record.Reader, file io.Reader, logNumber uint64) *record.Reader {
+	return construct(file, Number(logNumber))
+}
+
+// validateTable closes file.
+func validateTable(file vfs.File) error {
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}
+
+// areEqual reports whether both files can be read and have the same content. It calls pace before
+// each chunk.
+func (f *FS) areEqual(paths [2]string, pace func() error) bool {
+	var files [2]vfs.File
+	var chunks [2][]byte
+	for i, path := range paths {
+		var err error
+		if files[i], err = f.base.Open(path); err != nil {
+			return false
+		}
+		defer files[i].Close()
+		chunks[i] = make([]byte, compareChunkSize)
+	}
+	for pace() == nil {
+		count, err := io.ReadFull(files[0], chunks[0])
+		otherCount, otherErr := io.ReadFull(files[1], chunks[1])
+		if !bytes.Equal(chunks[0][:count], chunks[1][:otherCount]) || !errors.Is(err, otherErr) {
+			return false
+		} else if err != nil {
+			return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+		}
+	}
+	return true
+}
+
+// repairTree gives source the better copy of every file of target, a member of the same
+// generation, and removes the worse tables from target. Pebble ignores the obsolete files among them.
+func (f *FS) repairTree(source, target string, remainingBytes *int64) error {
+	names, err := f.base.List(target)
+	if err != nil {
+		return err
+	}
+	if err := f.base.MkdirAll(source, 0o700); err != nil {
+		return markSourceError(err)
+	}
+	for _, name := range slices.DeleteFunc(names, isMirrorFile) {
+		sourcePath, targetPath := f.base.PathJoin(source, name), f.base.PathJoin(target, name)
+		info, err := f.base.Stat(targetPath)
+		if err == nil && info.IsDir() {
+			err = f.repairTree(sourcePath, targetPath, remainingBytes)
+		} else if err == nil {
+			err = f.repairFile(sourcePath, targetPath, info.Size(), remainingBytes)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return markSourceError(f.syncDirectory(source))
+}
+
+func (f *FS) repairFile(source, target string, size int64, remainingBytes *int64) error {
+	info, statErr := f.base.Stat(source)
+	if statErr == nil && isTable(source) && info.Size() == size {
+		if *remainingBytes -= size; *remainingBytes < 0 {
+			return nil
+		}
+	}
+	if f.areEqual([2]string{source, target}, func() error { return nil }) {
+		return nil
+	}
+	if strings.HasPrefix(f.base.PathBase(source), "OPTIONS") { // has no checksum, and Pebble writes it anew
+		return markSourceError(f.base.RemoveAll(source))
+	}
+	if f.countIntactParts(source) >= f.countIntactParts(target) {
+		if isTable(target) {
+			return f.base.Remove(target)
+		}
+		return nil
+	}
+	f.logger.Info("taking the other disk's copy of a metadata file", "path", source)
+	temporary := f.base.PathJoin(f.base.PathDir(source), stagingName)
+	err := f.copyEntry(target, temporary, copyEverything)
+	if errors.Is(err, errSource) { // here that is target
+		return fmt.Errorf("read %q: %s", target, err.Error())
+	} else if err == nil {
+		err = f.base.Rename(temporary, source)
+	}
+	return markSourceError(err)
+}
+
+// Scrub compares the members' tables at a limited rate, and drops a member that has a corrupt one,
+// which Check then rebuilds.
+func (f *FS) Scrub(ctx context.Context) error {
+	limiter := rate.NewLimiter(scrubBytesPerSecond, compareChunkSize)
+	return f.scrubDirectory(ctx, "", func() error { return limiter.WaitN(ctx, compareChunkSize) })
+}
+
+func (f *FS) scrubDirectory(ctx context.Context, directory string, pace func() error) error {
+	names, _ := f.List(directory) // what cannot be listed is not a directory, or Check reports it
+	for _, name := range slices.DeleteFunc(names, isMirrorFile) {
+		path, members := f.base.PathJoin(directory, name), f.getMembers()
+		if ctx.Err() != nil || len(members) < 2 {
+			return nil
+		}
+		var err error
+		if directory == "" {
+			err = f.scrubDirectory(ctx, path, pace)
+		}
+		for _, other := range members[1:] {
+			if err == nil && isTable(name) && !f.areEqual([2]string{f.getPath(members[0], path), f.getPath(other, path)}, pace) {
+				err = f.dropCorruptMember(path, members[0], other)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropCorruptMember drops the member whose copy of a table is corrupt while the other's is intact.
+// A table that is being written or deleted is intact on neither while changes are excluded.
+func (f *FS) dropCorruptMember(name string, first, second *member) error {
+	if _, err := f.Stat(name); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	f.changeMutex.Lock()
+	defer f.changeMutex.Unlock()
+	firstCount, secondCount := f.countIntactParts(f.getPath(first, name)), f.countIntactParts(f.getPath(second, name))
+	cause := fmt.Errorf("its copy of %q is corrupt", name)
+	if firstCount < secondCount {
+		return f.dropMember(first, cause)
+	} else if secondCount < firstCount {
+		return f.dropMember(second, cause)
+	}
+	return nil
+}
