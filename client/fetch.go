@@ -49,6 +49,9 @@ type FetchOptions struct {
 	ReportProgress func(FetchResult)
 	// ReportFailure, if set, is called for each entry that fails.
 	ReportFailure func(FileFailure)
+	// ReportFallback, if set, is called once, when an origin fails and durable copies replace it. The
+	// call may be concurrent with the other callbacks.
+	ReportFallback func(error)
 }
 
 // FetchResult counts files and symbolic links; directories are counted only when they fail.
@@ -96,7 +99,8 @@ func (c *Client) Fetch(ctx context.Context, target Target, outputDirectory strin
 	}
 	err = c.engine.FetchDirectory(ctx, fetch.DirectoryRequest{
 		Query:  &pb.ResolveFetchRequest{Name: target.Name, Path: []byte(target.Path), AtNs: toNanos(options.At)},
-		Source: source, OutputDirectory: outputDirectory, Overwrite: options.Overwrite, Counters: counters, ReportFailure: failures.add,
+		Source: source, OutputDirectory: outputDirectory, Overwrite: options.Overwrite, Counters: counters,
+		ReportFailure: failures.add, ReportFallback: options.ReportFallback,
 	})
 	return toFetchResult(counters), failures.getError(err)
 }

@@ -37,6 +37,8 @@ type DirectoryRequest struct {
 	Counters        *Counters
 	// ReportFailure is called, concurrently, for each entry that fails.
 	ReportFailure func(path []byte, err error)
+	// ReportFallback, if set, is called once, when an origin fails and durable copies replace it.
+	ReportFallback func(error)
 }
 
 // directoryFetch divides a listing into jobs.
@@ -62,6 +64,10 @@ func (e *Engine) FetchDirectory(ctx context.Context, request DirectoryRequest) e
 	d := &directoryFetch{
 		transfer: &transfer{Engine: e, query: request.Query, source: request.Source, counters: request.Counters, abort: abort},
 		request:  request, active: semaphore.NewWeighted(maxActiveWeight),
+	}
+	if request.ReportFallback != nil {
+		var once sync.Once
+		d.reportFallback = func(err error) { once.Do(func() { request.ReportFallback(err) }) }
 	}
 	d.next = d.newJob(nil)
 	err := d.listPages(ctx, e.timeout, nil, func(page *pb.FetchPage) error { return d.addPage(ctx, page) })

@@ -92,6 +92,8 @@ type transfer struct {
 	source   Source
 	counters *Counters
 	progress watchdog.Clock
+	// reportFallback, if set, receives the failure of an agent whose files have durable copies.
+	reportFallback func(error)
 	// abort ends all jobs, because the reader has lost access.
 	abort context.CancelCauseFunc
 	// hasStalled is set from the timeout of a job until the next block arrives. Meanwhile jobs try

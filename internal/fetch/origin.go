@@ -205,6 +205,9 @@ func (j *job) readAgent(agent *agentState, files []*file) {
 	}
 	running.Wait()
 	if ctx.Err() != nil && j.ctx.Err() == nil {
+		if j.reportFallback != nil && slices.ContainsFunc(files, (*file).hasFallback) {
+			j.reportFallback(context.Cause(ctx))
+		}
 		recordOriginError(files, context.Cause(ctx))
 	}
 }

@@ -22,6 +22,7 @@ func (c commands) newFetchCommand() *cobra.Command {
 		func(ctx context.Context, user *client.Client, target client.Target, rest []string) error {
 			progress := c.startProgress("fetch")
 			options.ReportFailure = progress.messages.printFailure
+			options.ReportFallback = func(err error) { progress.messages.PrintMessage("Reading durable copies instead of %v", err) }
 			options.ReportProgress = func(result client.FetchResult) {
 				progress.update(result.OriginBytes+result.DurableBytes+result.PresentBytes, result.PlannedBytes,
 					fmt.Sprintf("%s / %s", humanize.Comma(int64(result.FileCount)), formatCount(result.PlannedFileCount, "file")))

@@ -68,16 +68,13 @@ func (c commands) newProjectShowCommand() *cobra.Command {
 		})
 }
 
-// readOperands returns arguments followed by the non-empty lines of listPath, which may be "" or "-".
+// readOperands returns arguments followed by the non-blank lines of listPath, which may be "" or "-".
 // If the list contains a NUL byte, that separates its entries instead.
 func readOperands(arguments []string, listPath string) ([]string, error) {
 	var list []byte
 	var err error
 	switch listPath {
 	case "":
-		if len(arguments) == 0 {
-			return nil, errcode.New(errcode.Invalid, "no path is given; name some, or use --files-from")
-		}
 	case "-":
 		list, err = io.ReadAll(os.Stdin)
 	default:
@@ -95,9 +92,12 @@ func readOperands(arguments []string, listPath string) ([]string, error) {
 		text, separator = strings.ReplaceAll(text, "\r\n", "\n"), "\n"
 	}
 	for operand := range strings.SplitSeq(text, separator) {
-		if operand != "" {
+		if strings.TrimSpace(operand) != "" {
 			arguments = append(arguments, operand)
 		}
+	}
+	if len(arguments) == 0 {
+		return nil, errcode.New(errcode.Invalid, "no path is given, neither as an argument nor in --files-from")
 	}
 	return arguments, nil
 }
