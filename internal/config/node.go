@@ -168,7 +168,7 @@ func (n *Node) Validate(path string) error {
 		}
 	}
 	if n.OIDC != nil {
-		return n.OIDC.validate(path, n.Role)
+		return n.OIDC.validateTable(path, n.Role)
 	}
 	return nil
 }

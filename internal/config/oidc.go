@@ -21,7 +21,7 @@ type OIDC struct {
 	CreateUsers bool `toml:"create_users,omitempty"`
 }
 
-func (o *OIDC) validate(path string, role identity.Role) error {
+func (o *OIDC) validateTable(path string, role identity.Role) error {
 	if role != identity.RoleGateway {
 		return NewKeyError(path, "oidc.issuer", o.Issuer, errors.New("the table applies only to a gateway"))
 	}

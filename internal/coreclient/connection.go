@@ -168,7 +168,7 @@ func (c *Connection) Invoke(ctx context.Context, method string, request, reply a
 			return err
 		}
 		err = attempt.connection.Invoke(attempt.ctx, method, request, reply, options...)
-		attempt.end()
+		attempt.endCall()
 		if err == nil {
 			return nil
 		}

@@ -141,7 +141,7 @@ func (a *attempt) watchSilence() {
 	}
 }
 
-func (a *attempt) end() {
+func (a *attempt) endCall() {
 	if a.timer != nil {
 		a.timer.Stop()
 	}

@@ -16,7 +16,7 @@ import (
 // and the next one prefers another core. The caller must end ctx or receive until an error.
 func (c *Connection) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	s := &stream{ctx: ctx, description: description, method: method, options: options, state: failover{connection: c}}
-	if err := s.open(); err != nil {
+	if err := s.openStream(); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -34,7 +34,7 @@ type stream struct {
 	request proto.Message
 }
 
-func (s *stream) open() error {
+func (s *stream) openStream() error {
 	for {
 		attempt, err := s.state.beginAttempt(s.ctx, s.options)
 		if err != nil {
@@ -45,7 +45,7 @@ func (s *stream) open() error {
 			s.ClientStream, s.attempt = opened, attempt
 			return nil
 		}
-		attempt.end()
+		attempt.endCall()
 		if shouldRetry, err := s.state.recordFailure(s.ctx, attempt, err); !shouldRetry {
 			return err
 		}
@@ -64,7 +64,7 @@ func (s *stream) RecvMsg(message any) error {
 	for {
 		err := s.ClientStream.RecvMsg(message)
 		if err != nil || !s.description.ServerStreams {
-			s.attempt.end()
+			s.attempt.endCall()
 		}
 		if err == nil || errors.Is(err, io.EOF) {
 			if s.request != nil {
@@ -75,7 +75,7 @@ func (s *stream) RecvMsg(message any) error {
 		if shouldRetry, err := s.state.recordFailure(s.ctx, s.attempt, err); !shouldRetry || s.request == nil {
 			return err
 		}
-		if err := s.open(); err != nil {
+		if err := s.openStream(); err != nil {
 			return err
 		}
 		// A failure of these two is reported by the next RecvMsg.

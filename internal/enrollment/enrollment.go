@@ -15,12 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/statedir"
 	"github.com/fedstore/fedstore/internal/transport"
-)
-
-const (
-	// The delay after every gateway has failed doubles between these bounds.
-	minRetryDelay = 20 * time.Millisecond
-	maxRetryDelay = time.Second
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 // JoinSite asks the site that issued token to admit candidate. It can be repeated.
@@ -136,7 +131,7 @@ func CallGateway[Client, Response any](
 	ctx context.Context, dialer *transport.Dialer, site *pb.Site, newClient func(grpc.ClientConnInterface) Client, call func(Client) (*Response, error),
 ) (*Response, error) {
 	cause := errors.New("no answer")
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for failureCount := 0; ; failureCount++ {
 		for _, gateway := range transport.GetGatewayTargets(site) {
 			connection, err := dialer.GetConnection(gateway, "")
 			if err != nil {
@@ -150,9 +145,7 @@ func CallGateway[Client, Response any](
 				cause = errors.New(transport.GetRPCMessage(err))
 			}
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if watchdog.WaitBeforeRetry(ctx, failureCount) != nil {
 			return nil, errcode.New(errcode.Unavailable, "no gateway of site %s could serve the request: %w", site.GetName(), cause)
 		}
 	}

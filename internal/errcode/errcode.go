@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -109,5 +110,29 @@ func GetExitCode(err error) int {
 		return 6
 	default:
 		return 1
+	}
+}
+
+// IsRefusal reports whether err is Denied or NotFound, which a caller cannot tell apart.
+func IsRefusal(err error) bool {
+	code := Get(err)
+	return code == Denied || code == NotFound
+}
+
+// GetHTTPStatus returns the status of an HTTP response that fails with code.
+func GetHTTPStatus(code Code) int {
+	switch code {
+	case Invalid:
+		return http.StatusBadRequest
+	case Denied:
+		return http.StatusForbidden
+	case NotFound:
+		return http.StatusNotFound
+	case Unavailable:
+		return http.StatusServiceUnavailable
+	case Conflict, Placement, Corrupt:
+		return http.StatusConflict
+	default:
+		return http.StatusInternalServerError
 	}
 }

@@ -21,7 +21,7 @@ func newSite(t testing.TB, name string) (*Authority, *pb.Site) {
 	return authority, &pb.Site{Name: name, CaCertificate: authority.GetCertificate().Raw}
 }
 
-func issue(t testing.TB, authority *Authority, principal Principal) *Credentials {
+func issueCredentials(t testing.TB, authority *Authority, principal Principal) *Credentials {
 	credentials, err := authority.IssueCredentials(principal, CertificateLifetime)
 	require.NoError(t, err)
 	return credentials
@@ -31,12 +31,12 @@ func TestAuthoritySpeaksOnlyForItsSite(t *testing.T) {
 	north, northSite := newSite(t, "north")
 	south, southSite := newSite(t, "south")
 	trust := NewTrust(&pb.Directory{Sites: []*pb.Site{northSite, southSite}})
-	require.NoError(t, trust.Verify(t.Context(), issue(t, north, alice).GetCertificate()))
+	require.NoError(t, trust.Verify(t.Context(), issueCredentials(t, north, alice).GetCertificate()))
 
 	_, err := south.IssueCredentials(alice, time.Hour)
 	require.Equal(t, errcode.Denied, errcode.Get(err))
 	south.site = "north" // An authority that skips its own check.
-	misissued := issue(t, south, alice).GetCertificate()
+	misissued := issueCredentials(t, south, alice).GetCertificate()
 	require.Equal(t, errcode.Denied, errcode.Get(trust.Verify(t.Context(), misissued)))
 	require.Error(t, misissued.VerifyIssuer(south.GetCertificate()))
 
@@ -54,7 +54,7 @@ func TestValidityAllowsClockSkew(t *testing.T) {
 		require.NoError(t, credentials.GetCertificate().VerifyTime(time.Now().Add(skew)))
 		require.Error(t, credentials.GetCertificate().VerifyTime(time.Now().Add(4*skew)))
 	}
-	certificate := issue(t, authority, alice).GetCertificate()
+	certificate := issueCredentials(t, authority, alice).GetCertificate()
 	require.False(t, certificate.IsRenewalDue(time.Now()))
 	require.True(t, certificate.IsRenewalDue(time.Now().Add(CertificateLifetime/2)))
 }
@@ -65,14 +65,14 @@ func TestKeysSurviveRestart(t *testing.T) {
 	require.NoError(t, authority.Save(state))
 	loadedAuthority, err := LoadAuthority(state, "north")
 	require.NoError(t, err)
-	expected := issue(t, loadedAuthority, alice)
+	expected := issueCredentials(t, loadedAuthority, alice)
 	require.NoError(t, expected.Save(state))
 	actual, err := LoadCredentials(state)
 	require.NoError(t, err)
 	require.NoError(t, actual.GetCertificate().VerifyIssuer(authority.GetCertificate()))
 	require.Equal(t, expected.Sign([]byte("message")), actual.Sign([]byte("message")))
 
-	require.ErrorContains(t, actual.SetCertificate(issue(t, authority, alice).GetCertificate().Raw), "another key")
+	require.ErrorContains(t, actual.SetCertificate(issueCredentials(t, authority, alice).GetCertificate().Raw), "another key")
 	renamed, err := authority.Issue(Principal{Site: "north", Role: RoleAdmin, Name: "alice"}, actual.GetPublicKey(), time.Hour)
 	require.NoError(t, err)
 	require.ErrorContains(t, actual.SetCertificate(renamed), "expected user alice@north")
@@ -115,7 +115,7 @@ func TestNames(t *testing.T) {
 func FuzzParseCertificate(f *testing.F) {
 	authority, site := newSite(f, "north")
 	f.Add(site.CaCertificate)
-	f.Add(issue(f, authority, alice).GetCertificate().Raw)
+	f.Add(issueCredentials(f, authority, alice).GetCertificate().Raw)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if certificate, err := ParseCertificate(encoded); err == nil && certificate.VerifyIssuer(authority.GetCertificate()) == nil {
 			require.Equal(t, alice, certificate.Principal)

@@ -214,7 +214,7 @@ func (f *Federation) AddSite(ctx context.Context, site SiteTopology) error {
 		}
 		current = stored
 		stored.Topology.Sites = append(stored.Topology.Sites, site)
-		if err := stored.Topology.validate(); err != nil {
+		if err := stored.Topology.validateSettings(); err != nil {
 			return errcode.New(errcode.Invalid, "%w", err)
 		}
 		return nil

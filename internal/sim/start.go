@@ -26,7 +26,7 @@ const (
 func (f *Federation) Start(ctx context.Context, topology Topology, publishRoot string) error {
 	current, err := f.loadState()
 	if errcode.Get(err) == errcode.NotFound {
-		return f.create(ctx, topology, publishRoot)
+		return f.createFederation(ctx, topology, publishRoot)
 	} else if err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func (f *Federation) Start(ctx context.Context, topology Topology, publishRoot s
 	return f.waitUntilReady(ctx, current, 0)
 }
 
-func (f *Federation) create(ctx context.Context, topology Topology, publishRoot string) (err error) {
+func (f *Federation) createFederation(ctx context.Context, topology Topology, publishRoot string) (err error) {
 	current, err := f.createState(topology, publishRoot)
 	if err != nil {
 		return err
@@ -84,7 +84,7 @@ func (f *Federation) create(ctx context.Context, topology Topology, publishRoot 
 }
 
 func (f *Federation) createState(topology Topology, publishRoot string) (*state, error) {
-	if err := topology.validate(); err != nil {
+	if err := topology.validateSettings(); err != nil {
 		return nil, errcode.New(errcode.Invalid, "topology: %w", err)
 	}
 	publishRoot, err := filepath.Abs(publishRoot)

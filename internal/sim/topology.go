@@ -71,13 +71,13 @@ func LoadTopology(path string) (Topology, error) {
 	if len(topology.Sites) == 0 {
 		topology.Sites = NewTopology(defaultSiteCount).Sites
 	}
-	if err := topology.validate(); err != nil {
+	if err := topology.validateSettings(); err != nil {
 		return topology, errcode.New(errcode.Invalid, "topology %q: %w", path, err)
 	}
 	return topology, nil
 }
 
-func (t *Topology) validate() error {
+func (t *Topology) validateSettings() error {
 	if len(t.Sites) > maxSiteCount {
 		return fmt.Errorf("%d sites exceed the limit of %d", len(t.Sites), maxSiteCount)
 	}

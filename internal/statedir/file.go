@@ -29,7 +29,7 @@ func WriteFile(path string, data []byte) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return syncDirectory(filepath.Dir(path))
+	return SyncDirectory(filepath.Dir(path))
 }
 
 // removeIfAbandoned removes a temporary file that a crash left, since it may hold a superseded key.
@@ -41,8 +41,8 @@ func removeIfAbandoned(directory string, entry fs.DirEntry) {
 	}
 }
 
-// createDirectory durably creates path if it is absent. Its parent must exist.
-func createDirectory(path string) error {
+// CreateDirectory durably creates path if it is absent. Its parent must exist.
+func CreateDirectory(path string) error {
 	err := os.Mkdir(path, 0o700)
 	if errors.Is(err, fs.ErrExist) {
 		return nil
@@ -50,10 +50,11 @@ func createDirectory(path string) error {
 	if err != nil {
 		return err
 	}
-	return syncDirectory(filepath.Dir(path))
+	return SyncDirectory(filepath.Dir(path))
 }
 
-func syncDirectory(path string) error {
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(path string) error {
 	if runtime.GOOS == "windows" {
 		return nil // Windows cannot sync a directory.
 	}

@@ -1,5 +1,5 @@
 // Package statedir stores a node's small files, such as keys, on each of its metadata disks and on
-// one other disk of its site. When a disk fails, a spare takes its place.
+// one other disk of its site. When a disk fails, a spare replaces it.
 //
 // A file survives the loss or corruption of all but one directory. Each copy carries a checksum
 // and a generation, so a read returns the newest intact copy and replaces the others. Files are
@@ -89,7 +89,7 @@ func (s *Store) Read(name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, _ = s.distribute(name, newest, generations) // Repair reports a directory that keeps failing.
+	_, _ = s.distributeRecord(name, newest, generations) // Repair reports a directory that keeps failing.
 	if newest.removed {
 		return nil, s.wrapReadError(name, fs.ErrNotExist)
 	}
@@ -98,16 +98,18 @@ func (s *Store) Read(name string) ([]byte, error) {
 
 // Write replaces name in every working directory and syncs it. It fails only if no directory
 // works; Repair reports how many do.
-func (s *Store) Write(name string, data []byte) error { return s.replace(name, record{data: data}, 1) }
+func (s *Store) Write(name string, data []byte) error {
+	return s.replaceFile(name, record{data: data}, 1)
+}
 
 // WriteMirrored is Write, but also fails if the store has several directories and only one works.
 func (s *Store) WriteMirrored(name string, data []byte) error {
-	return s.replace(name, record{data: data}, min(2, len(s.directories)))
+	return s.replaceFile(name, record{data: data}, min(2, len(s.directories)))
 }
 
 // Remove erases the content of name. The directories record the removal, so that the file does not
 // reappear with a disk that was absent.
-func (s *Store) Remove(name string) error { return s.replace(name, record{removed: true}, 1) }
+func (s *Store) Remove(name string) error { return s.replaceFile(name, record{removed: true}, 1) }
 
 // Repair copies every file to the directories that lack its newest generation. It returns the
 // least number of copies that any file then has, and the errors of the directories that fail.
@@ -116,7 +118,7 @@ func (s *Store) Repair() (copyCount int, _ error) {
 	defer s.mutex.Unlock()
 	var names []string
 	for _, directory := range s.directories {
-		entries, _ := os.ReadDir(directory) // An unreadable directory fails in distribute.
+		entries, _ := os.ReadDir(directory) // An unreadable directory fails in distributeRecord.
 		for _, entry := range entries {
 			removeIfAbandoned(directory, entry)
 			if validateName(entry.Name()) == nil && !slices.Contains(names, entry.Name()) {
@@ -133,14 +135,14 @@ func (s *Store) Repair() (copyCount int, _ error) {
 		count := 0
 		newest, generations, err := s.findNewest(name)
 		if err == nil {
-			count, err = s.distribute(name, newest, generations)
+			count, err = s.distributeRecord(name, newest, generations)
 		}
 		copyCount, failure = min(copyCount, count), cmp.Or(failure, err)
 	}
 	return copyCount, failure
 }
 
-func (s *Store) replace(name string, next record, minCopyCount int) error {
+func (s *Store) replaceFile(name string, next record, minCopyCount int) error {
 	if err := validateName(name); err != nil {
 		return err
 	}
@@ -152,7 +154,7 @@ func (s *Store) replace(name string, next record, minCopyCount int) error {
 	}
 	// The clock orders two writes that reached disjoint sets of directories.
 	next.generation = max(newest.generation+1, uint64(time.Now().UnixNano()))
-	if copyCount, err := s.distribute(name, next, generations); copyCount < minCopyCount {
+	if copyCount, err := s.distributeRecord(name, next, generations); copyCount < minCopyCount {
 		return fmt.Errorf("state file %q was written to %d disks, expected at least %d: %w", name, copyCount, minCopyCount, cmp.Or(err, errNoSpare))
 	}
 	return nil
@@ -188,9 +190,9 @@ func (s *Store) wrapReadError(name string, err error) error {
 	return fmt.Errorf("state file %q in %q: %w", name, s.directories[:s.primaryCount], err)
 }
 
-// distribute requires s.mutex. It brings content to the primary directories and the spares in use,
+// distributeRecord requires s.mutex. It brings content to the primary directories and the spares in use,
 // adds spares while copies are missing, and returns the number of copies.
-func (s *Store) distribute(name string, content record, generations []uint64) (copyCount int, _ error) {
+func (s *Store) distributeRecord(name string, content record, generations []uint64) (copyCount int, _ error) {
 	var outdated, unusedSpares []string
 	for i, directory := range s.directories {
 		if generations[i] == content.generation {
@@ -249,9 +251,9 @@ func writeCopies(directories []string, name string, content record) (int, error)
 	var group sync.WaitGroup
 	for i, directory := range directories {
 		group.Go(func() {
-			failures[i] = createDirectory(filepath.Dir(directory))
+			failures[i] = CreateDirectory(filepath.Dir(directory))
 			if failures[i] == nil {
-				failures[i] = createDirectory(directory)
+				failures[i] = CreateDirectory(directory)
 			}
 			if failures[i] == nil {
 				failures[i] = WriteFile(filepath.Join(directory, name), encoded)

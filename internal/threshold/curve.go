@@ -144,8 +144,8 @@ func (e *tableEntry) selectEntry(row *[multipleCount]tableEntry, digit int8) {
 	e.product.Select(negated.Negate(&e.product), &e.product, int(signMask&1))
 }
 
-// multiply returns the extended coordinates of the table's base times the scalar with digits.
-func (t *baseTable) multiply(digits *[digitCount]int8) (point projectivePoint, product field.Element) {
+// multiplyScalar returns the extended coordinates of the table's base times the scalar with digits.
+func (t *baseTable) multiplyScalar(digits *[digitCount]int8) (point projectivePoint, product field.Element) {
 	point.y.One()
 	point.z.One()
 	var entry tableEntry
@@ -181,11 +181,11 @@ const (
 
 func multiplyCapsuleBases(points *[capsulePointCount]projectivePoint, keyTable *baseTable, randomness, nonce *edwards25519.Scalar) {
 	randomnessDigits, nonceDigits := getDigits(randomness), getDigits(nonce)
-	points[pointIndex], _ = getGeneratorTable().multiply(&randomnessDigits)
-	points[commitmentIndex], _ = getGeneratorTable().multiply(&nonceDigits)
-	points[secondPointIndex], _ = getSecondGeneratorTable().multiply(&randomnessDigits)
-	points[secondCommitmentIndex], _ = getSecondGeneratorTable().multiply(&nonceDigits)
-	points[sharedPointIndex], _ = keyTable.multiply(&randomnessDigits)
+	points[pointIndex], _ = getGeneratorTable().multiplyScalar(&randomnessDigits)
+	points[commitmentIndex], _ = getGeneratorTable().multiplyScalar(&nonceDigits)
+	points[secondPointIndex], _ = getSecondGeneratorTable().multiplyScalar(&randomnessDigits)
+	points[secondCommitmentIndex], _ = getSecondGeneratorTable().multiplyScalar(&nonceDigits)
+	points[sharedPointIndex], _ = keyTable.multiplyScalar(&randomnessDigits)
 }
 
 func newScalar(value uint32) *edwards25519.Scalar {

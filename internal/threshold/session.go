@@ -55,7 +55,7 @@ func (s *Session) Start(current *pb.KeyEpoch, attempt *pb.KeyAttempt, currentSha
 	}
 	s.shareIndex = uint32(shareIndex)
 	isDealer := attempt.GetParticipants()[shareIndex].GetDealer()
-	if err := s.configure(current, attempt); err != nil {
+	if err := s.configureGenerator(current, attempt); err != nil {
 		return nil, err
 	}
 	if isDealer && current.GetEpoch() != 0 {
@@ -84,7 +84,7 @@ func (s *Session) Start(current *pb.KeyEpoch, attempt *pb.KeyAttempt, currentSha
 	return bundle, nil
 }
 
-func (s *Session) configure(current *pb.KeyEpoch, attempt *pb.KeyAttempt) error {
+func (s *Session) configureGenerator(current *pb.KeyEpoch, attempt *pb.KeyAttempt) error {
 	s.config = &dkg.Config{Suite: suite, Longterm: s.privateKey, Threshold: int(attempt.GetThreshold()), Auth: schnorr.NewScheme(suite)}
 	s.dealerIndexes = map[string]uint32{}
 	for _, holder := range current.GetHolders() {

@@ -118,7 +118,7 @@ func (s *statement) appendCommitments(dst []projectivePoint) []projectivePoint {
 	responseDigits := getDigits(&s.response)
 	negatedChallenge := []shortScalar{newShortScalar(s.challenge, -1)}
 	for i, table := range []*baseTable{getGeneratorTable(), getSecondGeneratorTable()} {
-		point, product := table.multiply(&responseDigits)
+		point, product := table.multiplyScalar(&responseDigits)
 		commitment, err := new(edwards25519.Point).SetExtendedCoordinates(&point.x, &point.y, &point.z, &product)
 		if err != nil {
 			panic(err) // a sum of table entries is on the curve

@@ -57,7 +57,7 @@ func (d *Dialer) DoBulk(ctx context.Context, target Target, method, path string,
 			return nil, err
 		}
 		isPooled := connection.isPooled
-		response, err := connection.exchange(ctx, bulkRequest{method, path, body, bodySize})
+		response, err := connection.exchangeRequest(ctx, bulkRequest{method, path, body, bodySize})
 		var networkFailure *networkError
 		if !isPooled || !isReplayable || ctx.Err() != nil || !errors.As(err, &networkFailure) {
 			return response, err
@@ -115,7 +115,7 @@ func (c *bulkConnection) readReply() {
 	c.replies <- reply
 }
 
-func (c *bulkConnection) exchange(ctx context.Context, request bulkRequest) (io.ReadCloser, error) {
+func (c *bulkConnection) exchangeRequest(ctx context.Context, request bulkRequest) (io.ReadCloser, error) {
 	stop := context.AfterFunc(ctx, func() { _ = c.Close() })
 	writer := &requestWriter{connection: c}
 	err := writer.writeRequest(request)

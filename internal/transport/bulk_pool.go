@@ -61,7 +61,7 @@ func (d *Dialer) completePreconnection(target Target, result chan *bulkConnectio
 }
 
 func (d *Dialer) dialBulk(ctx context.Context, target Target) (*bulkConnection, error) {
-	secure, err := d.dial(ctx, target, protocolBulk)
+	secure, err := d.dialTLS(ctx, target, protocolBulk)
 	if err != nil {
 		return nil, err
 	}

@@ -58,26 +58,9 @@ func (s *Server) HandleBulk(pattern string, handler func(http.ResponseWriter, *h
 		response.Header().Set("Content-Length", strconv.Itoa(len(err.Error())))
 		// Without this, net/http would wait for more of the request body before it answers.
 		response.Header().Set("Connection", "close")
-		response.WriteHeader(getHTTPStatus(code))
+		response.WriteHeader(errcode.GetHTTPStatus(code))
 		_, _ = io.WriteString(response, err.Error())
 	})
-}
-
-func getHTTPStatus(code errcode.Code) int {
-	switch code {
-	case errcode.Invalid:
-		return http.StatusBadRequest
-	case errcode.Denied:
-		return http.StatusForbidden
-	case errcode.NotFound:
-		return http.StatusNotFound
-	case errcode.Unavailable:
-		return http.StatusServiceUnavailable
-	case errcode.Conflict, errcode.Placement:
-		return http.StatusConflict
-	default:
-		return http.StatusInternalServerError
-	}
 }
 
 // responseWriter sends each write, with its HTTP framing, in one batch.

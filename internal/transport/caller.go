@@ -38,7 +38,7 @@ func newCaller(trust *identity.Trust, state tls.ConnectionState) *caller {
 // AuthType implements credentials.AuthInfo.
 func (*caller) AuthType() string { return "fedstore" }
 
-func (c *caller) authenticate(ctx context.Context) (identity.Principal, error) {
+func (c *caller) authenticateCaller(ctx context.Context) (identity.Principal, error) {
 	if c.certificate == nil {
 		return identity.Principal{}, c.certificateError
 	}
@@ -52,7 +52,7 @@ func (c *caller) authenticate(ctx context.Context) (identity.Principal, error) {
 }
 
 func (c *caller) requireRole(ctx context.Context, roles []identity.Role) (identity.Principal, error) {
-	principal, err := c.authenticate(ctx)
+	principal, err := c.authenticateCaller(ctx)
 	if err == nil {
 		err = c.trust.VerifyNotLost(principal)
 	}
@@ -85,7 +85,7 @@ func RequirePeer(ctx context.Context, roles ...identity.Role) (identity.Principa
 
 // AuthenticatePeer is RequirePeer for public methods that also serve the nodes of a lost site.
 func AuthenticatePeer(ctx context.Context) (identity.Principal, error) {
-	return getCaller(ctx).authenticate(ctx)
+	return getCaller(ctx).authenticateCaller(ctx)
 }
 
 // GetUnverifiedCertificate returns the certificate whose key the caller holds. Its issuer and its

@@ -105,7 +105,7 @@ func (d *Dialer) GetConnection(target Target, lane string) (*grpc.ClientConn, er
 	}
 	connection, err := grpc.NewClient("passthrough:///fedstore",
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-			secure, err := d.dial(ctx, target, protocolRPC)
+			secure, err := d.dialTLS(ctx, target, protocolRPC)
 			if err != nil {
 				return nil, err
 			}
@@ -113,7 +113,7 @@ func (d *Dialer) GetConnection(target Target, lane string) (*grpc.ClientConn, er
 			// does not require that, and the real frame then applies as an update.
 			return NewPrefixedConnection(secure, emptySettingsFrame), nil
 		}),
-		grpc.WithTransportCredentials(insecure.NewCredentials()), // dial has already set up TLS.
+		grpc.WithTransportCredentials(insecure.NewCredentials()), // dialTLS has already set up TLS.
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),
 		grpc.WithDisableRetry(),
@@ -147,7 +147,7 @@ func GetRPCMessage(err error) string {
 // DialRelay authenticates an agent to gateway and returns the TCP connection beneath TLS, which
 // the gateway hands to Relay.AddConnection. Neither side sends a TLS record after the handshake.
 func (d *Dialer) DialRelay(ctx context.Context, gateway Target) (net.Conn, error) {
-	connection, err := d.dial(ctx, gateway, protocolRelay)
+	connection, err := d.dialTLS(ctx, gateway, protocolRelay)
 	if err != nil {
 		return nil, err
 	}
@@ -172,9 +172,9 @@ func (d *Dialer) Close() error {
 	return nil
 }
 
-// dial returns a verified connection. Every failure is errcode.Unavailable, since another node or
+// dialTLS returns a verified connection. Every failure is errcode.Unavailable, since another node or
 // a later attempt may succeed.
-func (d *Dialer) dial(ctx context.Context, target Target, protocol string) (*secureConnection, error) {
+func (d *Dialer) dialTLS(ctx context.Context, target Target, protocol string) (*secureConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	raw, err := d.proxy.Dial(ctx, target.Address)

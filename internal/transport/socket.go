@@ -88,7 +88,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.batchDepth == 0 || len(p) > bufferSize-s.pendingSize {
-		s.flush()
+		s.flushWrites()
 	}
 	if s.writeError != nil {
 		return 0, s.writeError
@@ -115,7 +115,7 @@ func (s *socket) endBatch(err error) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.batchDepth--; s.batchDepth == 0 {
-		s.flush()
+		s.flushWrites()
 	}
 	if err != nil {
 		return err
@@ -123,8 +123,8 @@ func (s *socket) endBatch(err error) error {
 	return s.writeError
 }
 
-// flush requires s.writeMutex.
-func (s *socket) flush() {
+// flushWrites requires s.writeMutex.
+func (s *socket) flushWrites() {
 	if s.writeBuffer != nil {
 		_, s.writeError = s.writeSystem(s.writeBuffer[:s.pendingSize])
 		bufferPool.Put(s.writeBuffer)

@@ -30,10 +30,10 @@ func shareCollection(t *testing.T, federation *simtest.Federation, directory str
 }
 
 // destroyOriginAndVoter applies the promised failure and returns the other destroyed site.
-func destroyOriginAndVoter(t *testing.T, federation *simtest.Federation, survivor string) string {
-	health, err := federation.GetHealth(t.Context(), survivor)
+func destroyOriginAndVoter(t *testing.T, federation *simtest.Federation, remainingSite string) string {
+	health, err := federation.GetHealth(t.Context(), remainingSite)
 	require.NoError(t, err)
-	voter := health.Voters[slices.IndexFunc(health.Voters, func(site string) bool { return site != origin && site != survivor })]
+	voter := health.Voters[slices.IndexFunc(health.Voters, func(site string) bool { return site != origin && site != remainingSite })]
 	status, err := federation.GetStatus()
 	require.NoError(t, err)
 	for index, site := range status.Sites {

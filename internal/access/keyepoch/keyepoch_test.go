@@ -152,7 +152,7 @@ func TestAbandonedAttemptAcceptsNoDelayedStep(t *testing.T) {
 	m.generateKey()
 	m.applyToAll([]string{"", ""}, newOpen(2))
 	m.applyCommand(errcode.Conflict, "", newOpen(3))
-	m.applyCommand(errcode.Denied, "stranger", newJoin(getPoint("stranger"), 0))
+	m.applyCommand(errcode.Denied, "non-member", newJoin(getPoint("non-member"), 0))
 	m.applyCommand(errcode.Invalid, "site01", newJoin(nil, 1))
 	m.applyCommand(errcode.Invalid, "site01", new(pb.KeyCommand))
 	m.joinSites(getSites(1, 6), 1)

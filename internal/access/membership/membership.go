@@ -91,14 +91,14 @@ type transaction struct {
 // the corresponding call of the Membership service returns.
 func Apply(tx kv.Writer, entry kv.LogEntry, command *pb.MembershipCommand) ([]byte, error) {
 	t := &transaction{Writer: tx, entry: entry, actorSite: command.GetActorSite()}
-	result, err := t.execute(command)
+	result, err := t.executeCommand(command)
 	if err != nil {
 		return nil, err
 	}
 	return proto.MarshalOptions{Deterministic: true}.Marshal(result)
 }
 
-func (t *transaction) execute(command *pb.MembershipCommand) (_ proto.Message, err error) {
+func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Message, err error) {
 	if founding := command.GetCreateFederation(); founding != nil {
 		return t.createFederation(founding)
 	}

@@ -40,7 +40,7 @@ func getSiteName(number int) string { return fmt.Sprintf("site%02d", number) }
 
 func newMachine(t testing.TB, siteCount int) *machine {
 	m := &machine{t: t, state: kv.NewMemory()}
-	m.Builder = &membershiptest.Builder{T: t, Execute: m.apply}
+	m.Builder = &membershiptest.Builder{T: t, Execute: m.applyCommand}
 	var sites []*pb.Site
 	for i := range siteCount {
 		sites = append(sites, &pb.Site{Name: getSiteName(i + 1)})
@@ -57,7 +57,7 @@ func (m *machine) dumpState() (dump []string) {
 	return dump
 }
 
-func (m *machine) apply(command *pb.MembershipCommand) ([]byte, error) {
+func (m *machine) applyCommand(command *pb.MembershipCommand) ([]byte, error) {
 	m.entry.Index++
 	m.entry.TimeNanos++
 	before := m.dumpState()
@@ -69,10 +69,10 @@ func (m *machine) apply(command *pb.MembershipCommand) ([]byte, error) {
 	return result, err
 }
 
-// run applies command for actor and returns the code of its result.
-func (m *machine) run(actor string, command *pb.MembershipCommand) errcode.Code {
+// runCommand applies command for actor and returns the code of its result.
+func (m *machine) runCommand(actor string, command *pb.MembershipCommand) errcode.Code {
 	command.ActorSite = actor
-	_, err := m.apply(command)
+	_, err := m.applyCommand(command)
 	return errcode.Get(err)
 }
 
@@ -87,46 +87,46 @@ func (m *machine) getSite(name string) *pb.Site { return membership.FindSite(m.g
 func getPublicKey(key ed25519.PrivateKey) []byte { return key.Public().(ed25519.PublicKey) }
 
 func (m *machine) inviteSite(actor, site string, key ed25519.PrivateKey) errcode.Code {
-	return m.run(actor, &pb.MembershipCommand{Command: &pb.MembershipCommand_InviteSite{InviteSite: &pb.InviteSiteRequest{Site: site, TokenPublicKey: getPublicKey(key), LifetimeNs: hourNanos}}})
+	return m.runCommand(actor, &pb.MembershipCommand{Command: &pb.MembershipCommand_InviteSite{InviteSite: &pb.InviteSiteRequest{Site: site, TokenPublicKey: getPublicKey(key), LifetimeNs: hourNanos}}})
 }
 
 func (m *machine) joinSite(candidate *pb.Site, key ed25519.PrivateKey) errcode.Code {
 	candidate = membershiptest.CompleteSite(candidate)
 	signature := ed25519.Sign(key, membership.EncodeJoinProof(membershiptest.FederationID, candidate))
-	return m.run("", &pb.MembershipCommand{Command: &pb.MembershipCommand_JoinSite{JoinSite: &pb.JoinSiteRequest{Candidate: candidate, TokenSignature: signature}}})
+	return m.runCommand("", &pb.MembershipCommand{Command: &pb.MembershipCommand_JoinSite{JoinSite: &pb.JoinSiteRequest{Candidate: candidate, TokenSignature: signature}}})
 }
 
 func (m *machine) approveSite(actor, site string) errcode.Code {
 	admission, err := membership.GetAdmission(m.state, site)
 	require.NoError(m.t, err)
-	return m.run(actor, &pb.MembershipCommand{Command: &pb.MembershipCommand_ApproveSite{ApproveSite: &pb.ApproveSiteRequest{RequestId: admission.GetRequestId()}}})
+	return m.runCommand(actor, &pb.MembershipCommand{Command: &pb.MembershipCommand_ApproveSite{ApproveSite: &pb.ApproveSiteRequest{RequestId: admission.GetRequestId()}}})
 }
 
 func (m *machine) setState(name string, state pb.SiteState) errcode.Code {
 	site := m.getSite(name)
-	return m.run("site01", &pb.MembershipCommand{Command: &pb.MembershipCommand_SetSiteState{SetSiteState: &pb.SetSiteStateCommand{
+	return m.runCommand("site01", &pb.MembershipCommand{Command: &pb.MembershipCommand_SetSiteState{SetSiteState: &pb.SetSiteStateCommand{
 		Site: name, ExpectedState: site.GetState(), ExpectedSinceNs: site.GetStateSinceNs(), State: state,
 	}}})
 }
 
 func (m *machine) bookAbsence(site string, startNanos int64) errcode.Code {
-	return m.run(site, &pb.MembershipCommand{Command: &pb.MembershipCommand_BookAbsence{BookAbsence: &pb.BookAbsenceRequest{Site: site, StartNs: startNanos, DurationNs: hourNanos}}})
+	return m.runCommand(site, &pb.MembershipCommand{Command: &pb.MembershipCommand_BookAbsence{BookAbsence: &pb.BookAbsenceRequest{Site: site, StartNs: startNanos, DurationNs: hourNanos}}})
 }
 
 func (m *machine) resumeSite(actor, site string) errcode.Code {
-	return m.run(actor, &pb.MembershipCommand{Command: &pb.MembershipCommand_ResumeSite{ResumeSite: &pb.SiteRequest{Site: site}}})
+	return m.runCommand(actor, &pb.MembershipCommand{Command: &pb.MembershipCommand_ResumeSite{ResumeSite: &pb.SiteRequest{Site: site}}})
 }
 
 func (m *machine) leaveSite(actor, site string) errcode.Code {
-	return m.run(actor, &pb.MembershipCommand{Command: &pb.MembershipCommand_LeaveSite{LeaveSite: &pb.SiteRequest{Site: site}}})
+	return m.runCommand(actor, &pb.MembershipCommand{Command: &pb.MembershipCommand_LeaveSite{LeaveSite: &pb.SiteRequest{Site: site}}})
 }
 
 func (m *machine) completeLeave(site string) errcode.Code {
-	return m.run("site01", &pb.MembershipCommand{Command: &pb.MembershipCommand_CompleteLeave{CompleteLeave: &pb.SiteRequest{Site: site}}})
+	return m.runCommand("site01", &pb.MembershipCommand{Command: &pb.MembershipCommand_CompleteLeave{CompleteLeave: &pb.SiteRequest{Site: site}}})
 }
 
 func (m *machine) declareLost(actor, site string) errcode.Code {
-	return m.run(actor, &pb.MembershipCommand{Command: &pb.MembershipCommand_DeclareSiteLost{DeclareSiteLost: &pb.SiteRequest{Site: site}}})
+	return m.runCommand(actor, &pb.MembershipCommand{Command: &pb.MembershipCommand_DeclareSiteLost{DeclareSiteLost: &pb.SiteRequest{Site: site}}})
 }
 
 func TestAdmissionNeedsKeyThresholdOfSites(t *testing.T) {
@@ -184,14 +184,14 @@ func TestInvitationIsSingleUseAndExpires(t *testing.T) {
 func TestUserLifecycle(t *testing.T) {
 	m, token := newMachine(t, 2), identity.NewKey()
 	addUser := func(name string, token ed25519.PrivateKey) errcode.Code {
-		return m.run("site01", &pb.MembershipCommand{Command: &pb.MembershipCommand_AddUser{AddUser: &pb.AddUserRequest{Name: name, TokenPublicKey: getPublicKey(token), LifetimeNs: hourNanos}}})
+		return m.runCommand("site01", &pb.MembershipCommand{Command: &pb.MembershipCommand_AddUser{AddUser: &pb.AddUserRequest{Name: name, TokenPublicKey: getPublicKey(token), LifetimeNs: hourNanos}}})
 	}
 	redeemToken := func(site, key string) errcode.Code {
 		signature := ed25519.Sign(token, membership.EncodeLoginProof(membershiptest.FederationID, "alice@"+site, []byte(key)))
-		return m.run(site, &pb.MembershipCommand{Command: &pb.MembershipCommand_RedeemToken{RedeemToken: &pb.RedeemTokenRequest{Name: "alice", PublicKey: []byte(key), TokenSignature: signature}}})
+		return m.runCommand(site, &pb.MembershipCommand{Command: &pb.MembershipCommand_RedeemToken{RedeemToken: &pb.RedeemTokenRequest{Name: "alice", PublicKey: []byte(key), TokenSignature: signature}}})
 	}
 	enableUser := func(version uint64) errcode.Code {
-		return m.run("site01", &pb.MembershipCommand{Command: &pb.MembershipCommand_SetUserDisabled{SetUserDisabled: &pb.SetUserDisabledRequest{Name: "alice", ExpectedVersion: version}}})
+		return m.runCommand("site01", &pb.MembershipCommand{Command: &pb.MembershipCommand_SetUserDisabled{SetUserDisabled: &pb.SetUserDisabledRequest{Name: "alice", ExpectedVersion: version}}})
 	}
 	require.Equal(t, errcode.Invalid, addUser("admin", token))
 	require.Equal(t, errcode.Invalid, addUser("alice@site02", token))
@@ -230,7 +230,7 @@ func TestPublishersRotateOverShards(t *testing.T) {
 	}
 	for owner, expected := range map[string]errcode.Code{"bob": errcode.Conflict, "nobody": errcode.NotFound} {
 		request := &pb.RegisterPublisherRequest{Name: "agent0", OwnerName: owner}
-		require.Equal(t, expected, m.run("site01", &pb.MembershipCommand{Command: &pb.MembershipCommand_RegisterPublisher{RegisterPublisher: request}}))
+		require.Equal(t, expected, m.runCommand("site01", &pb.MembershipCommand{Command: &pb.MembershipCommand_RegisterPublisher{RegisterPublisher: request}}))
 	}
 }
 

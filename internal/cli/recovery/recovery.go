@@ -68,17 +68,6 @@ func (s session) getStatus(ctx context.Context, request *pb.ReplicaStatusRequest
 	return status, s.describeError(err)
 }
 
-func formatGroup(group consensus.GroupID) string {
-	switch group {
-	case consensus.AccessGroup:
-		return "access"
-	case consensus.DurabilityGroup:
-		return "durability"
-	default:
-		return fmt.Sprint("index-", group-consensus.GetIndexGroup(0))
-	}
-}
-
 type groupStatus struct {
 	Group        string   `json:"group"`
 	Leader       string   `json:"leader"`
@@ -120,7 +109,7 @@ func (s session) printStatus(status *pb.ReplicaStatus) error {
 	_, _ = fmt.Fprintln(table, "GROUP\tLEADER\tTERM\tCOMMITTED\tAPPLIED\tSTALENESS\tSTATE\t")
 	for _, encoded := range status.GetGroups() {
 		group := groupStatus{
-			Group: formatGroup(encoded.GetGroup()), Leader: encoded.GetLeader(), Voters: append([]string{}, encoded.GetVoters()...), Term: encoded.GetTerm(),
+			Group: consensus.FormatGroup(encoded.GetGroup()), Leader: encoded.GetLeader(), Voters: append([]string{}, encoded.GetVoters()...), Term: encoded.GetTerm(),
 			CommitIndex: encoded.GetCommitIndex(), AppliedIndex: encoded.GetAppliedIndex(), Voting: encoded.GetIsVoting(),
 			Recovering: encoded.GetIsRecovering(), Digest: hex.EncodeToString(encoded.GetDigest()),
 		}
@@ -156,7 +145,7 @@ restored from a copy: committed changes could be lost.`,
 			}{Groups: []string{}}
 			for _, group := range status.GetGroups() {
 				if group.GetIsRecovering() {
-					result.Groups = append(result.Groups, formatGroup(group.GetGroup()))
+					result.Groups = append(result.Groups, consensus.FormatGroup(group.GetGroup()))
 				}
 			}
 			if len(result.Groups) == 0 {

@@ -108,7 +108,7 @@ func newJoinCommand(environment *command.Environment) *cobra.Command {
 			return environment.PrintResult(output, formatAdmission(admission)+"\n"+plan.formatNextSteps())
 		},
 	}
-	flags.register(subcommand)
+	flags.registerFlags(subcommand)
 	subcommand.Flags().String("token-file", "", "file with the output of 'fedstore site invite', or - for standard input")
 	markRequired(subcommand, "token-file")
 	return subcommand
@@ -117,7 +117,7 @@ func newJoinCommand(environment *command.Environment) *cobra.Command {
 // joinFederation saves the site's authority before it uses the token, and an interrupted run finds
 // it again, so that the single-use token is never spent on a key that no longer exists.
 func joinFederation(ctx context.Context, plan *installation, token *enrollment.Token) (*pb.SiteAdmission, error) {
-	proxy, err := plan.flags.proxy.parse()
+	proxy, err := plan.flags.proxy.parseProxy()
 	if err != nil {
 		return nil, err
 	}

@@ -55,7 +55,7 @@ func newInitCommand(environment *command.Environment) *cobra.Command {
 				fmt.Sprintf("Created a federation with site %s. %s", siteName, plan.formatNextSteps()))
 		},
 	}
-	flags.register(subcommand)
+	flags.registerFlags(subcommand)
 	subcommand.Flags().StringVar(&siteName, "site", "", "name of this site")
 	subcommand.Flags().DurationVar(&gracePeriod, "repair-grace-period", defaultRepairGracePeriod, "how long a site may be unreachable before it is lost and its fragments are rebuilt")
 	subcommand.Flags().DurationVar(&retentionPeriod, "retention-period", membership.DefaultRetentionPeriod, "how long a released durable copy stays recoverable")

@@ -47,7 +47,7 @@ func newLoginCommand(environment *command.Environment) *cobra.Command {
 				fmt.Sprintf("Logged in as %s. The profile is in %s.", user.GetAddress(), command.EscapeText(directory)))
 		},
 	}
-	proxy.register(subcommand)
+	proxy.registerFlags(subcommand)
 	subcommand.Flags().String("token-file", "", "file with the output of 'fedstore user add', or - for standard input")
 	subcommand.Flags().String("site-file", "", "file with the output of 'fedstore site export', to sign in with OpenID Connect")
 	subcommand.MarkFlagsOneRequired("token-file", "site-file")
@@ -58,7 +58,7 @@ func newLoginCommand(environment *command.Environment) *cobra.Command {
 // createUserProfile saves the key before it uses the token, so that an interrupted login can be
 // repeated with the same token.
 func createUserProfile(ctx context.Context, environment *command.Environment, directory string, token *enrollment.Token, flags proxyFlags) (user identity.Principal, _ error) {
-	proxy, err := flags.parse()
+	proxy, err := flags.parseProxy()
 	if err != nil {
 		return user, err
 	}

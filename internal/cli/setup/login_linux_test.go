@@ -87,7 +87,7 @@ func (h *harness) signIn(expectedCode int, profileName, siteFile string, provide
 
 // startSiteWithProvider returns the path of the site file.
 func (h *harness) startSiteWithProvider(issuer, settings string) string {
-	h.initialize()
+	h.initializeFederation()
 	path := h.getPath("config1", "gateway.toml")
 	text, err := os.ReadFile(path)
 	require.NoError(h.t, err)
@@ -102,17 +102,17 @@ func TestSignInWithProvider(t *testing.T) {
 	issuer, provider := startProvider(t, accountStore{"1": {ID: "1", Username: "Alice"}, "2": {ID: "2", Username: "alice"}, "3": {ID: "3", Username: "admin"}})
 	siteFile := h.startSiteWithProvider(issuer, "")
 	require.Contains(t, h.signIn(3, "alice", siteFile, provider, "1"), "fedstore user add alice")
-	h.run(0, "admin1", "user", "add", "alice")
+	h.runCommand(0, "admin1", "user", "add", "alice")
 	require.Contains(t, h.signIn(3, "alice", siteFile, provider, ""), "declined")
 	require.Contains(t, h.signIn(0, "alice", siteFile, provider, "1"), "alice@site1")
-	h.run(0, "alice", "project", "create", "after-sign-in")
+	h.runCommand(0, "alice", "project", "create", "after-sign-in")
 	h.signIn(0, "laptop", siteFile, provider, "1")
 
 	require.Contains(t, h.signIn(3, "successor", siteFile, provider, "2"), "another account")
 	require.Contains(t, h.signIn(2, "successor", siteFile, provider, "3"), "reserved")
-	h.run(0, "admin1", "user", "disable", "alice")
+	h.runCommand(0, "admin1", "user", "disable", "alice")
 	require.Contains(t, h.signIn(3, "successor", siteFile, provider, "1"), "disabled")
-	require.Contains(t, h.run(2, "successor", "login", "--token-file", siteFile), "--site-file")
+	require.Contains(t, h.runCommand(2, "successor", "login", "--token-file", siteFile), "--site-file")
 }
 
 func TestSignInByEmailCreatesUsers(t *testing.T) {
@@ -128,12 +128,12 @@ func TestSignInByEmailCreatesUsers(t *testing.T) {
 	require.Contains(t, h.signIn(3, "other", siteFile, provider, "2"), "oidc.user_domain")
 	require.Contains(t, h.signIn(3, "other", siteFile, provider, "3"), "not verified")
 	require.Contains(t, h.signIn(3, "other", siteFile, provider, "4"), "lowercase letters")
-	require.Equal(t, "j.doe@site1\n", h.run(0, "admin1", "user", "list"))
+	require.Equal(t, "j.doe@site1\n", h.runCommand(0, "admin1", "user", "list"))
 }
 
 func TestSignInWithoutProvider(t *testing.T) {
 	h := newHarness(t)
-	h.initialize()
+	h.initializeFederation()
 	h.serveSite(1, "core", "gateway")
-	require.Contains(t, h.run(3, "alice", "login", "--site-file", h.createToken("site", "export")), "no identity provider")
+	require.Contains(t, h.runCommand(3, "alice", "login", "--site-file", h.createToken("site", "export")), "no identity provider")
 }

@@ -11,9 +11,9 @@ import (
 
 func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	h := newHarness(t)
-	h.initialize()
+	h.initializeFederation()
 	h.serveSite(1, "core", "gateway", "store")
-	h.run(0, "admin1", "user", "add", "alice")
+	h.runCommand(0, "admin1", "user", "add", "alice")
 	var exported string
 	for _, port := range []string{"7410", "7411", "7412"} {
 		h.waitForHealth(h.subnet+"1:"+port, http.StatusOK)

@@ -72,12 +72,14 @@ type proxyFlags struct {
 	noProxy []string
 }
 
-func (f *proxyFlags) register(subcommand *cobra.Command) {
+func (f *proxyFlags) registerFlags(subcommand *cobra.Command) {
 	subcommand.Flags().StringVar(&f.url, "proxy", "", "HTTP CONNECT proxy for outbound connections, as http://HOST:PORT")
 	subcommand.Flags().StringSliceVar(&f.noProxy, "no-proxy", nil, "host, domain or CIDR prefix to reach without the proxy (repeatable)")
 }
 
-func (f *proxyFlags) parse() (transport.Proxy, error) { return transport.ParseProxy(f.url, f.noProxy) }
+func (f *proxyFlags) parseProxy() (transport.Proxy, error) {
+	return transport.ParseProxy(f.url, f.noProxy)
+}
 
 func (f *proxyFlags) getSettings() profile.Settings {
 	return profile.Settings{Proxy: f.url, NoProxy: f.noProxy}

@@ -46,8 +46,8 @@ func (h *harness) getPath(parts ...string) string {
 	return filepath.Join(append([]string{h.directory}, parts...)...)
 }
 
-// run requires an exit code, and returns standard output on success and standard error otherwise.
-func (h *harness) run(expectedCode int, profileName string, arguments ...string) string {
+// runCommand requires an exit code, and returns standard output on success and standard error otherwise.
+func (h *harness) runCommand(expectedCode int, profileName string, arguments ...string) string {
 	h.t.Helper()
 	var stdout, stderr bytes.Buffer
 	code := cli.Run(h.t.Context(), append([]string{"--profile", h.getPath(profileName)}, arguments...), &stdout, &stderr)
@@ -58,8 +58,8 @@ func (h *harness) run(expectedCode int, profileName string, arguments ...string)
 	return stdout.String()
 }
 
-// serve runs a node until the test ends.
-func (h *harness) serve(role, configPath string) {
+// startNode runs a node until the test ends.
+func (h *harness) startNode(role, configPath string) {
 	var group sync.WaitGroup
 	var log bytes.Buffer
 	group.Go(func() {
@@ -70,7 +70,7 @@ func (h *harness) serve(role, configPath string) {
 
 func (h *harness) serveSite(number int, roles ...string) {
 	for _, role := range roles {
-		h.serve(role, h.getPath(fmt.Sprint("config", number), role+".toml"))
+		h.startNode(role, h.getPath(fmt.Sprint("config", number), role+".toml"))
 	}
 }
 
@@ -85,14 +85,14 @@ func (h *harness) getSiteArguments(number int, arguments ...string) []string {
 	}, arguments[flagIndex:])
 }
 
-func (h *harness) initialize() {
-	h.run(0, "admin1", h.getSiteArguments(1, "init", "--site", "site1", "--index-shards", "1")...)
+func (h *harness) initializeFederation() {
+	h.runCommand(0, "admin1", h.getSiteArguments(1, "init", "--site", "site1", "--index-shards", "1")...)
 }
 
 // createToken runs a command as admin1 and returns the path of a file with its output.
 func (h *harness) createToken(arguments ...string) string {
 	path := filepath.Join(h.t.TempDir(), "token")
-	require.NoError(h.t, os.WriteFile(path, []byte(h.run(0, "admin1", arguments...)), 0o600))
+	require.NoError(h.t, os.WriteFile(path, []byte(h.runCommand(0, "admin1", arguments...)), 0o600))
 	return path
 }
 
@@ -102,7 +102,7 @@ type admission struct {
 }
 
 func (h *harness) runAdmission(profileName string, arguments ...string) (result admission) {
-	require.NoError(h.t, json.Unmarshal([]byte(h.run(0, profileName, append(arguments, "--json")...)), &result))
+	require.NoError(h.t, json.Unmarshal([]byte(h.runCommand(0, profileName, append(arguments, "--json")...)), &result))
 	return result
 }
 
@@ -126,11 +126,11 @@ func (h *harness) waitForHealth(address string, expected int) {
 
 func TestSitesJoinByApproval(t *testing.T) {
 	h := newHarness(t)
-	h.initialize()
+	h.initializeFederation()
 	h.serveSite(1, "core")
 	secondToken := h.createToken("site", "invite", "site2")
 	require.True(t, h.runAdmission("admin2", h.getSiteArguments(2, "site", "join", "--token-file", secondToken)...).Admitted)
-	require.Contains(t, h.run(3, "admin3", h.getSiteArguments(3, "site", "join", "--token-file", secondToken)...), "already been used")
+	require.Contains(t, h.runCommand(3, "admin3", h.getSiteArguments(3, "site", "join", "--token-file", secondToken)...), "already been used")
 
 	joinThird := h.getSiteArguments(3, "site", "join", "--token-file", h.createToken("site", "invite", "site3", "--json"))
 	request := h.runAdmission("admin3", joinThird...)
@@ -141,60 +141,60 @@ func TestSitesJoinByApproval(t *testing.T) {
 
 	h.serveSite(3, "core", "gateway", "store")
 	h.waitForHealth(h.subnet+"3:7410", http.StatusServiceUnavailable)
-	require.Contains(t, h.run(0, "admin2", "site", "requests"), "fedstore site approve "+request.RequestID)
-	h.run(4, "admin3", "site", "approve", request.RequestID, "--timeout", "1s")
-	h.run(3, "admin2", "site", "approve", "site3-0000")
+	require.Contains(t, h.runCommand(0, "admin2", "site", "requests"), "fedstore site approve "+request.RequestID)
+	h.runCommand(4, "admin3", "site", "approve", request.RequestID, "--timeout", "1s")
+	h.runCommand(3, "admin2", "site", "approve", "site3-0000")
 	require.False(t, h.runAdmission("admin1", "site", "approve", request.RequestID).Admitted)
 	require.True(t, h.runAdmission("admin2", "site", "approve", request.RequestID).Admitted)
 	for _, port := range []string{"7410", "7411", "7412"} {
 		h.waitForHealth(h.subnet+"3:"+port, http.StatusOK)
 	}
 
-	require.Contains(t, h.run(0, "admin3", "site", "set", "site3", "--pledge", "2GiB", "--repair-mbit", "80"), "2.0 GiB. Its repair budget is 80 Mbit/s")
-	h.run(3, "admin3", "site", "set", "site1", "--pledge", "0")
-	require.Contains(t, h.run(1, "admin3", "site", "declare-lost", "site1"), "only an unreachable site")
-	require.Empty(t, h.run(0, "admin3", "site", "requests"))
+	require.Contains(t, h.runCommand(0, "admin3", "site", "set", "site3", "--pledge", "2GiB", "--repair-mbit", "80"), "2.0 GiB. Its repair budget is 80 Mbit/s")
+	h.runCommand(3, "admin3", "site", "set", "site1", "--pledge", "0")
+	require.Contains(t, h.runCommand(1, "admin3", "site", "declare-lost", "site1"), "only an unreachable site")
+	require.Empty(t, h.runCommand(0, "admin3", "site", "requests"))
 }
 
 func TestUsersAndAgents(t *testing.T) {
 	h := newHarness(t)
-	h.initialize()
+	h.initializeFederation()
 	h.serveSite(1, "core", "gateway")
 	token := h.createToken("user", "add", "alice")
-	require.Contains(t, h.run(0, "alice", "login", "--token-file", token), "alice@site1")
-	require.Contains(t, h.run(1, "alice", "login", "--token-file", token), "already holds a profile")
-	require.Contains(t, h.run(3, "laptop", "login", "--token-file", token), "already been used")
-	require.Contains(t, h.run(3, "laptop", "login", "--token-file", h.createToken("user", "add", "alice", "--expires", "1ns")), "expired")
-	h.run(0, "laptop", "login", "--token-file", h.createToken("user", "add", "alice"))
-	h.run(0, "bob", "login", "--token-file", h.createToken("user", "add", "bob"))
+	require.Contains(t, h.runCommand(0, "alice", "login", "--token-file", token), "alice@site1")
+	require.Contains(t, h.runCommand(1, "alice", "login", "--token-file", token), "already holds a profile")
+	require.Contains(t, h.runCommand(3, "laptop", "login", "--token-file", token), "already been used")
+	require.Contains(t, h.runCommand(3, "laptop", "login", "--token-file", h.createToken("user", "add", "alice", "--expires", "1ns")), "expired")
+	h.runCommand(0, "laptop", "login", "--token-file", h.createToken("user", "add", "alice"))
+	h.runCommand(0, "bob", "login", "--token-file", h.createToken("user", "add", "bob"))
 
 	require.NoError(t, os.MkdirAll(h.getPath("data", "run1"), 0o755))
 	require.NoError(t, os.WriteFile(h.getPath("data", "run1", "file"), []byte("content"), 0o644))
 	enroll := func(instance string) []string {
 		return []string{"agent", "enroll", "--name", "lab", "--publish-root", h.getPath("data"), "--state-dir", h.getPath(instance), "--config", h.getPath(instance + ".toml")}
 	}
-	h.run(3, "admin1", enroll("by-admin")...)
-	h.run(0, "alice", enroll("agent")...)
-	require.Contains(t, h.run(1, "bob", enroll("by-bob")...), "belongs to another user")
+	h.runCommand(3, "admin1", enroll("by-admin")...)
+	h.runCommand(0, "alice", enroll("agent")...)
+	require.Contains(t, h.runCommand(1, "bob", enroll("by-bob")...), "belongs to another user")
 
 	// Both the agent and the laptop have been off since their certificates expired, and the agent
 	// has lost its state directory.
 	h.expireCertificate("agent.keys")
 	require.NoError(t, os.RemoveAll(h.getPath("agent")))
 	h.expireCertificate("laptop")
-	h.serve("agent", h.getPath("agent.toml"))
-	h.run(0, "laptop", "agent", "use", "lab")
-	h.run(0, "laptop", "publish", h.getPath("data", "run1"), "--name", "run1")
-	require.Equal(t, "content", h.run(0, "alice", "cat", "run1:file"))
+	h.startNode("agent", h.getPath("agent.toml"))
+	h.runCommand(0, "laptop", "agent", "use", "lab")
+	h.runCommand(0, "laptop", "publish", h.getPath("data", "run1"), "--name", "run1")
+	require.Equal(t, "content", h.runCommand(0, "alice", "cat", "run1:file"))
 
-	h.run(0, "admin1", "user", "disable", "alice@site1")
-	require.Equal(t, "alice@site1 (disabled)\nbob@site1\n", h.run(0, "admin1", "user", "list"))
-	h.run(3, "alice", "cat", "run1:file")
+	h.runCommand(0, "admin1", "user", "disable", "alice@site1")
+	require.Equal(t, "alice@site1 (disabled)\nbob@site1\n", h.runCommand(0, "admin1", "user", "list"))
+	h.runCommand(3, "alice", "cat", "run1:file")
 	h.expireCertificate("laptop")
-	require.Contains(t, h.run(3, "laptop", "cat", "run1:file"), "is disabled")
-	h.run(0, "recovered", "site", "create-admin", "--config", h.getPath("config1", "gateway.toml"))
-	h.run(0, "recovered", "user", "enable", "alice")
-	require.Equal(t, "content", h.run(0, "laptop", "cat", "run1:file"))
+	require.Contains(t, h.runCommand(3, "laptop", "cat", "run1:file"), "is disabled")
+	h.runCommand(0, "recovered", "site", "create-admin", "--config", h.getPath("config1", "gateway.toml"))
+	h.runCommand(0, "recovered", "user", "enable", "alice")
+	require.Equal(t, "content", h.runCommand(0, "laptop", "cat", "run1:file"))
 
 	h.requireEveryCallNeedsRole("bob")
 }
@@ -247,15 +247,15 @@ func TestInitChecksInputAndKeepsKeys(t *testing.T) {
 		`both --disk and`:          {"--disk", h.getPath("disks1", "m1")},
 		`metrics_address = "9100"`: {"--metrics-address", "9100"},
 	} {
-		require.Contains(t, h.run(2, "admin1", append(h.getSiteArguments(1, "init", "--site", "site1"), arguments...)...), expected)
+		require.Contains(t, h.runCommand(2, "admin1", append(h.getSiteArguments(1, "init", "--site", "site1"), arguments...)...), expected)
 	}
-	h.initialize()
-	require.Contains(t, h.run(2, "other", h.getSiteArguments(1, "init", "--site", "site1", "--config-dir", h.getPath("other"), "--allow-shared-device=false")...), "on one device")
-	require.Contains(t, h.run(1, "admin1", h.getSiteArguments(2, "init", "--site", "site2")...), "already holds a profile")
-	require.Contains(t, h.run(1, "other", h.getSiteArguments(1, "init", "--site", "site2")...), "already exists")
-	require.Contains(t, h.run(1, "other", h.getSiteArguments(1, "init", "--site", "site1")...), "holds the keys or metadata of a site")
-	require.Contains(t, h.run(2, "admin1", "serve", "store", "--config", h.getPath("config1", "core.toml")), `role = "core"`)
-	require.Contains(t, h.run(2, "absent", "user", "list"), "fedstore login")
+	h.initializeFederation()
+	require.Contains(t, h.runCommand(2, "other", h.getSiteArguments(1, "init", "--site", "site1", "--config-dir", h.getPath("other"), "--allow-shared-device=false")...), "on one device")
+	require.Contains(t, h.runCommand(1, "admin1", h.getSiteArguments(2, "init", "--site", "site2")...), "already holds a profile")
+	require.Contains(t, h.runCommand(1, "other", h.getSiteArguments(1, "init", "--site", "site2")...), "already exists")
+	require.Contains(t, h.runCommand(1, "other", h.getSiteArguments(1, "init", "--site", "site1")...), "holds the keys or metadata of a site")
+	require.Contains(t, h.runCommand(2, "admin1", "serve", "store", "--config", h.getPath("config1", "core.toml")), `role = "core"`)
+	require.Contains(t, h.runCommand(2, "absent", "user", "list"), "fedstore login")
 
 	keyCount := 0
 	require.NoError(t, filepath.WalkDir(h.directory, func(path string, entry fs.DirEntry, err error) error {

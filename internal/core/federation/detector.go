@@ -153,7 +153,7 @@ func (s *service) applyPlan(ctx context.Context, current observation) error {
 		return nil
 	}
 	command := &pb.SetVotersCommand{ExpectedVersion: directory.Version, Voters: voters}
-	_, err := propose(ctx, s, &pb.MembershipCommand{ActorSite: current.ownSite, Command: &pb.MembershipCommand_SetVoters{SetVoters: command}}, &pb.Directory{})
+	_, err := proposeCommand(ctx, s, &pb.MembershipCommand{ActorSite: current.ownSite, Command: &pb.MembershipCommand_SetVoters{SetVoters: command}}, &pb.Directory{})
 	if err == nil {
 		s.runtime.Logger.Info("target voter set changed", "from", directory.Voters, "to", voters)
 	}
@@ -162,7 +162,7 @@ func (s *service) applyPlan(ctx context.Context, current observation) error {
 
 func (s *service) proposeState(ctx context.Context, site *pb.Site, state pb.SiteState) (*pb.Directory, error) {
 	command := &pb.SetSiteStateCommand{Site: site.Name, ExpectedState: site.State, ExpectedSinceNs: site.StateSinceNs, State: state}
-	directory, err := propose(ctx, s, &pb.MembershipCommand{ActorSite: s.runtime.Principal.Site, Command: &pb.MembershipCommand_SetSiteState{SetSiteState: command}}, &pb.Directory{})
+	directory, err := proposeCommand(ctx, s, &pb.MembershipCommand{ActorSite: s.runtime.Principal.Site, Command: &pb.MembershipCommand_SetSiteState{SetSiteState: command}}, &pb.Directory{})
 	if err == nil {
 		s.runtime.Logger.Info("site state changed", "peer", site.Name, "from", membership.FormatState(site.State),
 			"to", membership.FormatState(membership.FindSite(directory, site.Name).GetState()))

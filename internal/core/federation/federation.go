@@ -40,10 +40,10 @@ func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
 	runtime.AddCollector(s.collectMetrics)
 	runtime.AddHealthCheck(s.checkHealth)
 	replica.SetDirectory(runtime.Trust.GetDirectory())
-	return s.run, nil
+	return s.runLoops, nil
 }
 
-func (s *service) run(ctx context.Context) error {
+func (s *service) runLoops(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	defer group.Wait()

@@ -21,21 +21,10 @@ func (s *service) checkHealth() error {
 	return nil
 }
 
-func getGroupName(group consensus.GroupID) string {
-	switch group {
-	case consensus.AccessGroup:
-		return "access"
-	case consensus.DurabilityGroup:
-		return "durability"
-	default:
-		return fmt.Sprint("index-", group-consensus.GetIndexGroup(0))
-	}
-}
-
 func (s *service) collectMetrics(_ context.Context, samples node.Samples) error {
 	directory := s.runtime.Trust.GetDirectory()
 	for group := range consensus.GetIndexGroup(directory.IndexShardCount) {
-		status, labels := s.replica.GetStatus(group), []string{"group", getGroupName(group)}
+		status, labels := s.replica.GetStatus(group), []string{"group", consensus.FormatGroup(group)}
 		samples.AddFlag("raft_has_leader", "1 if the core knows the group's leader.", status.Leader != "", labels...)
 		samples.AddFlag("raft_is_leader", "1 if the core leads the group.", s.replica.IsLeader(group), labels...)
 		samples.AddFlag("raft_is_voter", "1 if the core votes in the group.", slices.Contains(status.Voters, s.runtime.Principal.Site), labels...)

@@ -27,8 +27,8 @@ const (
 	maxCommandSize = 64 << 10
 )
 
-// propose commits command and decodes its result into result.
-func propose[T proto.Message](ctx context.Context, s *service, command *pb.MembershipCommand, result T) (_ T, err error) {
+// proposeCommand commits command and decodes its result into result.
+func proposeCommand[T proto.Message](ctx context.Context, s *service, command *pb.MembershipCommand, result T) (_ T, err error) {
 	var none T
 	encoded, err := membership.EncodeCommand(command)
 	if err != nil || len(encoded) > maxCommandSize {
@@ -52,7 +52,7 @@ func proposeAs[T proto.Message](ctx context.Context, s *service, role identity.R
 		return none, err
 	}
 	command.ActorSite = caller.Site
-	return propose(ctx, s, command, result)
+	return proposeCommand(ctx, s, command, result)
 }
 
 func convertTimeout(ctx context.Context, err error) error {
@@ -114,7 +114,7 @@ func (s *service) GetPublisher(ctx context.Context, _ *pb.Empty) (*pb.Publisher,
 	return membership.GetPublisher(state, agent.Site, agent.Name)
 }
 
-// JoinSite checks the invitation before it proposes, so that strangers cannot write to the log.
+// JoinSite checks the invitation before it proposes, so that unauthenticated callers cannot write to the log.
 func (s *service) JoinSite(ctx context.Context, request *pb.JoinSiteRequest) (*pb.JoinSiteResponse, error) {
 	candidate := request.GetCandidate()
 	if err := membership.ValidateSite(candidate); err != nil {
@@ -138,7 +138,7 @@ func (s *service) JoinSite(ctx context.Context, request *pb.JoinSiteRequest) (*p
 	if err := membership.VerifyTokenSignature(admission.GetToken(), proof, request.TokenSignature); err != nil {
 		return nil, err
 	}
-	admission, err = propose(ctx, s, &pb.MembershipCommand{Command: &pb.MembershipCommand_JoinSite{JoinSite: request}}, &pb.SiteAdmission{})
+	admission, err = proposeCommand(ctx, s, &pb.MembershipCommand{Command: &pb.MembershipCommand_JoinSite{JoinSite: request}}, &pb.SiteAdmission{})
 	if err != nil {
 		return nil, err
 	}
@@ -264,7 +264,7 @@ func (s *service) GetUser(ctx context.Context, request *pb.GetUserRequest) (*pb.
 	return membership.GetUser(state, request.Name+"@"+caller.Site)
 }
 
-// RedeemToken checks the token before it proposes, since the gateway relays it from a stranger.
+// RedeemToken checks the token before it proposes, since the gateway relays it from an unauthenticated caller.
 func (s *service) RedeemToken(ctx context.Context, request *pb.RedeemTokenRequest) (*pb.User, error) {
 	gateway, err := transport.RequirePeer(ctx, identity.RoleGateway)
 	if err != nil {

@@ -73,7 +73,7 @@ func (n *Network) transmitSegments(ctx context.Context, from, to *endpoint, read
 		}
 		sentTime := time.Now()
 		if from != to {
-			sentTime = getLaterTime(from.uplink.reserve(sentTime, size), to.downlink.reserve(sentTime, size))
+			sentTime = getLaterTime(from.uplink.reserveBytes(sentTime, size), to.downlink.reserveBytes(sentTime, size))
 			from.uplink.byteCount.Add(uint64(size))
 		}
 		next.arrivalTime = sentTime.Add(delay)

@@ -46,8 +46,8 @@ type link struct {
 	idleTime time.Time // when the last reserved byte has been transmitted
 }
 
-// reserve queues size bytes and returns when their transmission ends. An idle link earns no credit.
-func (l *link) reserve(now time.Time, size int) time.Time {
+// reserveBytes queues size bytes and returns when their transmission ends. An idle link earns no credit.
+func (l *link) reserveBytes(now time.Time, size int) time.Time {
 	rate := l.bytesPerSecond.Load()
 	if rate == 0 {
 		return now

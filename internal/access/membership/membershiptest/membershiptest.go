@@ -34,7 +34,7 @@ func NewBuilder(t testing.TB, tx kv.Writer) *Builder {
 	}}
 }
 
-func (b *Builder) execute(command *pb.MembershipCommand, result proto.Message) {
+func (b *Builder) executeCommand(command *pb.MembershipCommand, result proto.Message) {
 	b.T.Helper()
 	encoded, err := b.Execute(command)
 	require.NoError(b.T, err)
@@ -63,7 +63,7 @@ func CompleteSite(site *pb.Site) *pb.Site {
 // only its name.
 func (b *Builder) CreateFederation(shardCount uint32, sites ...*pb.Site) {
 	b.T.Helper()
-	b.execute(&pb.MembershipCommand{Command: &pb.MembershipCommand_CreateFederation{CreateFederation: &pb.Directory{
+	b.executeCommand(&pb.MembershipCommand{Command: &pb.MembershipCommand_CreateFederation{CreateFederation: &pb.Directory{
 		FederationId: FederationID, IndexShardCount: shardCount, RepairGracePeriodNs: int64(24 * time.Hour), Sites: []*pb.Site{CompleteSite(sites[0])},
 	}}}, &pb.Directory{})
 	approvers := []string{sites[0].Name}
@@ -77,15 +77,15 @@ func (b *Builder) CreateFederation(shardCount uint32, sites ...*pb.Site) {
 func (b *Builder) AddSite(site *pb.Site, approvers ...string) {
 	b.T.Helper()
 	key, candidate, admission := identity.NewKey(), CompleteSite(site), &pb.SiteAdmission{}
-	b.execute(&pb.MembershipCommand{ActorSite: approvers[0], Command: &pb.MembershipCommand_InviteSite{InviteSite: &pb.InviteSiteRequest{
+	b.executeCommand(&pb.MembershipCommand{ActorSite: approvers[0], Command: &pb.MembershipCommand_InviteSite{InviteSite: &pb.InviteSiteRequest{
 		Site: site.Name, TokenPublicKey: key.Public().(ed25519.PublicKey), LifetimeNs: int64(time.Hour),
 	}}}, admission)
-	b.execute(&pb.MembershipCommand{Command: &pb.MembershipCommand_JoinSite{JoinSite: &pb.JoinSiteRequest{
+	b.executeCommand(&pb.MembershipCommand{Command: &pb.MembershipCommand_JoinSite{JoinSite: &pb.JoinSiteRequest{
 		Candidate: candidate, TokenSignature: ed25519.Sign(key, membership.EncodeJoinProof(FederationID, candidate)),
 	}}}, admission)
 	for _, approver := range approvers[1:] {
 		if !admission.Admitted {
-			b.execute(&pb.MembershipCommand{ActorSite: approver, Command: &pb.MembershipCommand_ApproveSite{ApproveSite: &pb.ApproveSiteRequest{RequestId: admission.RequestId}}}, admission)
+			b.executeCommand(&pb.MembershipCommand{ActorSite: approver, Command: &pb.MembershipCommand_ApproveSite{ApproveSite: &pb.ApproveSiteRequest{RequestId: admission.RequestId}}}, admission)
 		}
 	}
 	require.True(b.T, admission.Admitted)
@@ -95,7 +95,7 @@ func (b *Builder) AddSite(site *pb.Site, approvers ...string) {
 func (b *Builder) AddUser(site, name string) *pb.User {
 	b.T.Helper()
 	user := &pb.User{}
-	b.execute(&pb.MembershipCommand{ActorSite: site, Command: &pb.MembershipCommand_AddUser{AddUser: &pb.AddUserRequest{
+	b.executeCommand(&pb.MembershipCommand{ActorSite: site, Command: &pb.MembershipCommand_AddUser{AddUser: &pb.AddUserRequest{
 		Name: name, TokenPublicKey: identity.NewKey().Public().(ed25519.PublicKey), LifetimeNs: int64(time.Hour),
 	}}}, user)
 	return user
@@ -104,13 +104,13 @@ func (b *Builder) AddUser(site, name string) *pb.User {
 // DisableUser disables name@site.
 func (b *Builder) DisableUser(site, name string) {
 	b.T.Helper()
-	b.execute(&pb.MembershipCommand{ActorSite: site, Command: &pb.MembershipCommand_SetUserDisabled{SetUserDisabled: &pb.SetUserDisabledRequest{Name: name, Disabled: true}}}, &pb.User{})
+	b.executeCommand(&pb.MembershipCommand{ActorSite: site, Command: &pb.MembershipCommand_SetUserDisabled{SetUserDisabled: &pb.SetUserDisabledRequest{Name: name, Disabled: true}}}, &pb.User{})
 }
 
 // AddPublisher enrols the agent name for the user ownerName@site.
 func (b *Builder) AddPublisher(site, name, ownerName string) *pb.Publisher {
 	b.T.Helper()
 	publisher := &pb.Publisher{}
-	b.execute(&pb.MembershipCommand{ActorSite: site, Command: &pb.MembershipCommand_RegisterPublisher{RegisterPublisher: &pb.RegisterPublisherRequest{Name: name, OwnerName: ownerName}}}, publisher)
+	b.executeCommand(&pb.MembershipCommand{ActorSite: site, Command: &pb.MembershipCommand_RegisterPublisher{RegisterPublisher: &pb.RegisterPublisherRequest{Name: name, OwnerName: ownerName}}}, publisher)
 	return publisher
 }
