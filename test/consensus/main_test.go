@@ -26,6 +26,7 @@ type replicaStatus struct {
 	MirrorCount int `json:"mirror_count"`
 	Groups      []struct {
 		Group, Leader, Digest string
+		Term                  uint64
 		Voters                []string
 		AppliedIndex          uint64 `json:"applied_index"`
 		IsVoter               bool   `json:"voting"`
@@ -33,11 +34,12 @@ type replicaStatus struct {
 	}
 }
 
-func getReplicaStatus(t *testing.T, federation *simtest.Federation, site string) (status replicaStatus, err error) {
-	return status, federation.RunJSON(t.Context(), federation.GetAdminProfile(site), &status, "core", "status", "--digest")
+func getReplicaStatus(t testing.TB, federation *simtest.Federation, site string, flags ...string) (status replicaStatus, err error) {
+	err = federation.RunJSON(t.Context(), federation.GetAdminProfile(site), &status, append([]string{"core", "status"}, flags...)...)
+	return status, err
 }
 
-func getSites(t *testing.T, federation *simtest.Federation) []sim.SiteStatus {
+func getSites(t testing.TB, federation *simtest.Federation) []sim.SiteStatus {
 	status, err := federation.GetStatus()
 	require.NoError(t, err)
 	return slices.DeleteFunc(status.Sites, func(site sim.SiteStatus) bool { return site.Destroyed })
@@ -55,7 +57,7 @@ func waitForEqualReplicas(t *testing.T, federation *simtest.Federation) {
 	simtest.WaitUntil(t, func() error {
 		var expected replicaStatus
 		for i, site := range getSites(t, federation) {
-			actual, err := getReplicaStatus(t, federation, site.Name)
+			actual, err := getReplicaStatus(t, federation, site.Name, "--digest")
 			if err != nil {
 				return err
 			} else if i == 0 {

@@ -166,8 +166,8 @@ func (f *FS) scrubDirectory(ctx context.Context, directory string, pace func() e
 	names, _ := f.List(directory) // what cannot be listed is not a directory, or Check reports it
 	for _, name := range slices.DeleteFunc(names, isMirrorFile) {
 		path, members := f.base.PathJoin(directory, name), f.getMembers()
-		if ctx.Err() != nil || len(members) < 2 {
-			return nil
+		if len(members) < 2 || ctx.Err() != nil {
+			break
 		}
 		var err error
 		if directory == "" {
