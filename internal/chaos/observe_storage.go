@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -14,10 +15,11 @@ import (
 
 const sampleInterval = time.Second
 
-// storageObserver records manifests and the content of the disks, each form once.
+// storageObserver records every change of the manifests, and each distinct content of the disks.
 type storageObserver struct {
 	*campaign
 	recordedForms map[string]bool
+	lastListing   map[uint64]history.Stripe
 	// hashedFiles are the files whose cells matched the manifest's hash.
 	hashedFiles map[string]bool
 	// suspects are listed fragments that the last scan of the disks did not find.
@@ -55,11 +57,7 @@ func (c *campaign) observeStorage(ctx context.Context) {
 }
 
 func (o *storageObserver) recordOnce(event history.Event) {
-	site := event.Site
-	if event.Kind == history.Manifest {
-		site = ""
-	}
-	encoded, _ := json.Marshal([]any{event.Kind, site, event.Stripe, event.UsedBytes})
+	encoded, _ := json.Marshal([]any{event.Kind, event.Site, event.Stripe, event.UsedBytes})
 	if form := computeHash(encoded); !o.recordedForms[form] {
 		o.recordedForms[form] = true
 		event.Outcome = history.OK
@@ -69,14 +67,28 @@ func (o *storageObserver) recordOnce(event history.Event) {
 
 func (o *storageObserver) listManifests(ctx context.Context, site string) []history.Stripe {
 	start := o.recorder.GetTime()
-	stripes, _ := o.listStripes(ctx, site) // The coverage check fails if no listing succeeds.
-	usedBytes := map[string]uint64{}
+	stripes, err := o.listStripes(ctx, site)
+	if err != nil {
+		return nil // The coverage check fails if no listing succeeds.
+	}
+	recordManifest := func(stripe history.Stripe) {
+		o.recorder.Record(history.Event{Kind: history.Manifest, Start: start, Outcome: history.OK, Site: site, Stripe: &stripe})
+	}
+	usedBytes, listing := map[string]uint64{}, map[uint64]history.Stripe{}
 	for _, stripe := range stripes {
-		o.recordOnce(history.Event{Kind: history.Manifest, Start: start, Site: site, Stripe: &stripe})
+		if listing[stripe.ID] = stripe; !reflect.DeepEqual(stripe, o.lastListing[stripe.ID]) {
+			recordManifest(stripe)
+		}
 		for _, fragment := range stripe.Fragments {
 			usedBytes[fragment.Site] += fragment.Size
 		}
 	}
+	for stripeID := range o.lastListing {
+		if _, isListed := listing[stripeID]; !isListed {
+			recordManifest(history.Stripe{ID: stripeID, State: history.DeletedState})
+		}
+	}
+	o.lastListing = listing
 	for site, byteCount := range usedBytes {
 		o.recordOnce(history.Event{Kind: history.SiteUsage, Start: start, Site: site, UsedBytes: byteCount})
 	}
@@ -138,7 +150,7 @@ func (o *storageObserver) findMissingFragments(stripes []history.Stripe, filesBy
 	}
 	suspects := map[string]history.Event{}
 	for _, stripe := range stripes {
-		if stripe.State != "committed" {
+		if stripe.State != history.CommittedState {
 			continue
 		}
 		for _, fragment := range stripe.Fragments {

@@ -125,7 +125,7 @@ func (c *campaign) compareDisksWithManifests(ctx context.Context, site string) e
 	}
 	expectedFragments := map[string]bool{}
 	for _, stripe := range stripes {
-		if stripe.State != "committed" {
+		if stripe.State != history.CommittedState {
 			return fmt.Errorf("stripe %d is %s", stripe.ID, stripe.State)
 		}
 		for _, fragment := range stripe.Fragments {

@@ -42,7 +42,7 @@ func newCollectionEvent(kind history.Kind, hash string) history.Event {
 }
 
 func newStripeEvent(kind history.Kind, fragments ...history.Fragment) history.Event {
-	return history.Event{Kind: kind, Stripe: &history.Stripe{ID: 1, State: "committed", Region: "north", Layout: "0+2 x 0+1", Fragments: fragments}}
+	return history.Event{Kind: kind, Stripe: &history.Stripe{ID: 1, State: history.CommittedState, Region: "north", Layout: "0+2 x 0+1", Fragments: fragments}}
 }
 
 func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
@@ -66,6 +66,8 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 	first, second := history.Fragment{Site: "a", Disk: "1"}, history.Fragment{Site: "b", Disk: "1", Group: 1}
 	manifest := newStripeEvent(history.Manifest, first, second)
 	movedManifest := newStripeEvent(history.Manifest, history.Fragment{Site: "a", Disk: "2"}, second)
+	repairedManifest := newStripeEvent(history.Manifest, history.Fragment{Site: "c", Generation: 2}, second)
+	deletion := history.Event{Kind: history.Manifest, Stripe: &history.Stripe{ID: 1, State: history.DeletedState}}
 	diskFault := history.Event{Kind: history.Fault, Sites: []string{"a"}, Disk: "1"}
 	missing := newStripeEvent(history.MissingFragment, first)
 	missing.Site, missing.Disk = "a", "1"
@@ -100,8 +102,11 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 		"two fragments on a disk":      {checkPlacement, events{newStripeEvent(history.DiskSample, first, history.Fragment{Site: "a", Disk: "2", Index: 1})}, events{newStripeEvent(history.DiskSample, first, history.Fragment{Site: "a", Disk: "1", Index: 1})}},
 		"pledge":                       {checkPlacement, events{siteA, {Kind: history.SiteUsage, Site: "a", UsedBytes: 10}}, events{siteA, {Kind: history.SiteUsage, Site: "a", UsedBytes: 11}}},
 		"two disks in one generation":  {checkManifestForks, events{manifest, diskFault, movedManifest}, events{manifest, movedManifest}},
-		"two sites in one generation":  {checkManifestForks, events{manifest, newStripeEvent(history.Manifest, history.Fragment{Site: "c", Generation: 2})}, events{manifest, diskFault, newStripeEvent(history.Manifest, history.Fragment{Site: "c", Disk: "1"})}},
-		"two hashes":                   {checkManifestForks, events{manifest, manifest}, events{manifest, newStripeEvent(history.Manifest, history.Fragment{Site: "c", Generation: 2, Hash: "other"})}},
+		"two sites in one generation":  {checkManifestForks, events{manifest, repairedManifest}, events{manifest, diskFault, newStripeEvent(history.Manifest, history.Fragment{Site: "c", Disk: "1"}, second)}},
+		"two hashes":                   {checkManifestForks, events{manifest, manifest}, events{manifest, newStripeEvent(history.Manifest, history.Fragment{Site: "c", Generation: 2, Hash: "other"}, second)}},
+		"generation goes back":         {checkManifestForks, events{manifest, repairedManifest}, events{repairedManifest, manifest}},
+		"disk goes back":               {checkManifestForks, events{manifest, diskFault, movedManifest}, events{manifest, diskFault, movedManifest, manifest}},
+		"deleted stripe returns":       {checkManifestForks, events{manifest, deletion}, events{deletion, manifest}},
 		"missing fragment":             {checkFragmentPresence, events{diskFault, missing}, events{missing, diskFault}},
 		"diverged replicas":            {checkReplicas, events{newDigest(1, "x"), newDigest(2, "y")}, events{newDigest(1, "x"), newDigest(1, "y")}},
 		"late grant":                   {checkGrantVisibility, events{withInterval(grantWait, 1, 31)}, events{withInterval(grantWait, 1, 32)}},

@@ -15,7 +15,7 @@ func checkPlacement(events []history.Event) []Violation {
 	for event := range selectEvents(events, history.Setup, history.Manifest) {
 		if event.Kind == history.Setup {
 			sites[event.Site] = event
-		} else {
+		} else if event.Stripe.State != history.DeletedState {
 			regions[event.Stripe.ID] = event.Stripe.Region
 		}
 	}
@@ -23,7 +23,7 @@ func checkPlacement(events []history.Event) []Violation {
 	for event := range selectEvents(events, history.Manifest, history.DiskSample) {
 		if err := validateFragments(event.Stripe.Fragments, regions[event.Stripe.ID], sites); err != nil {
 			violations = append(violations, newEventViolation(event, "stripe %d: %v", event.Stripe.ID, err))
-		} else if err := validateLayout(*event.Stripe); event.Kind == history.Manifest && err != nil {
+		} else if err := validateLayout(*event.Stripe); event.Kind == history.Manifest && event.Stripe.State != history.DeletedState && err != nil {
 			violations = append(violations, newEventViolation(event, "stripe %d: %v", event.Stripe.ID, err))
 		}
 	}
@@ -69,38 +69,48 @@ func validateLayout(stripe history.Stripe) error {
 	return nil
 }
 
-// checkManifestForks requires all sites to agree at all times on each committed fragment's hash,
-// region and layout, and on the site and disk of each of its generations. Only a rebuild inside a
-// site keeps the generation, so a second disk needs a fault on one of the two.
+// checkManifestForks requires the listings, which are linearizable and were made one after another at
+// different sites, to show one line of descent for each stripe.
 func checkManifestForks(events []history.Event) []Violation {
-	type claim struct {
-		value, disk string
-		event       history.Event
-	}
-	claims, faults := map[string]claim{}, slices.Collect(selectEvents(events, history.Fault))
+	lastEvents, faults := map[uint64]history.Event{}, slices.Collect(selectEvents(events, history.Fault))
 	var violations []Violation
 	for event := range selectEvents(events, history.Manifest) {
-		if event.Stripe.State != "committed" {
-			continue
-		}
-		for _, fragment := range event.Stripe.Fragments {
-			position := fmt.Sprintf("stripe %d group %d fragment %d", event.Stripe.ID, fragment.Group, fragment.Index)
-			for key, current := range map[string]claim{
-				position: {fmt.Sprint(fragment.Hash, " ", event.Stripe.Region, " ", event.Stripe.Layout), "", event},
-				fmt.Sprint(position, " generation ", fragment.Generation): {fragment.Site, fragment.Disk, event},
-			} {
-				previous, exists := claims[key]
-				claims[key] = current
-				isSameDisk := previous.disk == current.disk ||
-					isDiskDamaged(faults, fragment.Site, previous.disk, event.End) || isDiskDamaged(faults, fragment.Site, current.disk, event.End)
-				if exists && (previous.value != current.value || !isSameDisk) {
-					violations = append(violations, newViolation([]history.Event{previous.event, event},
-						"%s is both %q and %q", key, previous.value+" "+previous.disk, current.value+" "+current.disk))
-				}
+		if previous, exists := lastEvents[event.Stripe.ID]; exists {
+			if err := validateSuccessor(*previous.Stripe, event, faults); err != nil {
+				violations = append(violations, newViolation([]history.Event{previous, event}, "stripe %d: %v", event.Stripe.ID, err))
 			}
 		}
+		lastEvents[event.Stripe.ID] = event
 	}
 	return violations
+}
+
+// validateSuccessor requires that states and generations only advance, that committed hashes never
+// change, and that a fragment moves within a generation only off a faulty disk and inside its site.
+func validateSuccessor(previous history.Stripe, event history.Event, faults []history.Event) error {
+	next, states := *event.Stripe, []string{history.ReservedState, history.CommittedState, history.DeletedState}
+	if slices.Index(states, next.State) < max(0, slices.Index(states, previous.State)) {
+		return fmt.Errorf("state %q follows %q", next.State, previous.State)
+	}
+	if next.State == history.DeletedState {
+		return nil
+	}
+	if next.Region != previous.Region || next.Layout != previous.Layout || len(next.Fragments) != len(previous.Fragments) {
+		return fmt.Errorf("%d fragments of layout %q in %q follow %d of %q in %q",
+			len(next.Fragments), next.Layout, next.Region, len(previous.Fragments), previous.Layout, previous.Region)
+	}
+	for index, fragment := range next.Fragments {
+		old := previous.Fragments[index]
+		isSameContent := fragment.Group == old.Group && fragment.Index == old.Index && (fragment.Hash == old.Hash || previous.State == history.ReservedState)
+		isLegalDisk := fragment.Disk == old.Disk || slices.ContainsFunc(faults, func(fault history.Event) bool {
+			return fault.Start <= event.End && slices.Contains(fault.Sites, old.Site) && fault.Disk == old.Disk
+		})
+		isLegalLocation := fragment.Generation > old.Generation || (fragment.Generation == old.Generation && fragment.Site == old.Site && isLegalDisk)
+		if !isSameContent || !isLegalLocation {
+			return fmt.Errorf("%+v follows %+v", fragment, old)
+		}
+	}
+	return nil
 }
 
 func isDiskDamaged(faults []history.Event, site, disk string, at time.Duration) bool {

@@ -45,7 +45,7 @@ const (
 	Setup           Kind = "setup"            // Site has Regions and PledgedBytes
 	Fault           Kind = "fault"            // the fault Detail affected Sites, and Disk if set
 	Crash           Kind = "crash"            // the process Name ended or panicked without a fault that explains it
-	Manifest        Kind = "manifest"         // Site listed a form of Stripe that was not seen before
+	Manifest        Kind = "manifest"         // Site listed Stripe, which differs from its last listing
 	SiteUsage       Kind = "site-usage"       // one listing of the manifests put UsedBytes on Site
 	DiskSample      Kind = "disk-sample"      // the disks of Site held the fragments of Stripe at one instant
 	MissingFragment Kind = "missing-fragment" // Disk lacked a fragment that manifests listed before and after
@@ -93,6 +93,13 @@ type Event struct {
 	LogIndex     uint64   `json:"log_index,omitempty"`
 	Stripe       *Stripe  `json:"stripe,omitempty"`
 }
+
+// The states of a stripe. DeletedState marks one that is no longer listed.
+const (
+	ReservedState  = "reserved"
+	CommittedState = "committed"
+	DeletedState   = "deleted"
+)
 
 // Stripe is a line of 'fedstore stripe list --json', or the part of a stripe on one site's disks.
 type Stripe struct {
