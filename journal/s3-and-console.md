@@ -2,7 +2,7 @@
 
 ## No protocol library
 
-gofakes3, the one S3 server library among the Go modules available here, is meant for tests. Four read
+gofakes3 was considered, but it is a fake for tests. Four read
 operations and signature checking take about 700 lines. The tests sign with the AWS SDK's own signer,
 compare listings with a model, and run rclone and the AWS CLI.
 
