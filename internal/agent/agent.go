@@ -83,10 +83,10 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	pb.RegisterAgentServer(runtime.Server, a)
 	runtime.Server.HandleBulk("POST "+origin.Path, a.serveOrigin)
 	protect.RegisterRegeneration(runtime, a.openCollectionSource)
-	return a.run, nil
+	return a.runUntilStopped, nil
 }
 
-func (a *agent) run(ctx context.Context) error {
+func (a *agent) runUntilStopped(ctx context.Context) error {
 	if _, err := a.getEpoch(ctx); err != nil && ctx.Err() == nil {
 		a.runtime.Logger.Error("cannot publish; the next request tries again", "error", err)
 	}

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/content"
-	"github.com/fedstore/fedstore/internal/origin"
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
@@ -85,7 +84,7 @@ func benchmarkServing(b *testing.B, fileCount, fileSize int) {
 		readers.SetLimit(12)
 		for _, request := range requests {
 			readers.Go(func() error {
-				return origin.Read(b.Context(), f.alice.Dialer, f.agent.Target, request, func(_ int, _ uint64, data []byte) error {
+				return f.readOrigin(f.alice, request, func(_ int, _ uint64, data []byte) error {
 					receivedSize.Add(int64(len(data)))
 					return nil
 				}, func(_ int, err error) { b.Error(err) })

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/access"
 	"github.com/fedstore/fedstore/internal/access/membership"
@@ -93,7 +95,7 @@ func (f *fixture) startAgent() {
 	f.bob = f.federation.NewProfile(identity.Principal{Site: site, Role: identity.RoleUser, Name: "bob"})
 	// After a restart, the gateway may at first have only the connections of the previous agent.
 	require.Eventually(f.t, func() bool {
-		return errcode.Get(origin.Read(f.t.Context(), f.alice.Dialer, f.agent.Target, &pb.ReadOriginRequest{}, nil, nil)) != errcode.Unavailable
+		return errcode.Get(f.readOrigin(f.alice, &pb.ReadOriginRequest{}, nil, nil)) != errcode.Unavailable
 	}, time.Minute, 10*time.Millisecond)
 }
 
@@ -184,10 +186,23 @@ func (f *fixture) checkIndex(t require.TestingT, expected map[string][]byte) {
 	require.Equal(t, expectedHashes, actualHashes)
 }
 
+func (f *fixture) readOrigin(user *profile.Profile, request *pb.ReadOriginRequest, visit func(int, uint64, []byte) error, fail func(int, error)) error {
+	encoded, err := proto.Marshal(request)
+	if err != nil {
+		return err
+	}
+	body, err := user.Dialer.DoBulk(f.t.Context(), f.agent.Target, http.MethodPost, origin.Path, bytes.NewReader(encoded), int64(len(encoded)))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return origin.ReadResponse(body, request, visit, fail)
+}
+
 // readFile returns the bytes that the agent released, and the error of the request or of the run.
 func (f *fixture) readFile(user *profile.Profile, file *pb.FileVersion) (data []byte, runErr error) {
 	request := &pb.ReadOriginRequest{Name: collectionName, Runs: []*pb.BlockRun{{File: file, BlockCount: content.GetBlockCount(file.Size)}}}
-	err := origin.Read(f.t.Context(), user.Dialer, f.agent.Target, request, func(_ int, _ uint64, block []byte) error {
+	err := f.readOrigin(user, request, func(_ int, _ uint64, block []byte) error {
 		data = append(data, block...)
 		return nil
 	}, func(_ int, err error) { runErr = err })

@@ -64,7 +64,7 @@ func (a *agent) setCollection(collection *pb.Collection, firstScanDelay time.Dur
 	var ctx context.Context
 	ctx, m.stop = context.WithCancel(a.lifetime)
 	u.monitor = m
-	a.background.Go(func() { m.run(ctx, firstScanDelay) })
+	a.background.Go(func() { m.runLoops(ctx, firstScanDelay) })
 }
 
 // getMonitor returns nil unless the collection is published.
@@ -97,7 +97,7 @@ func (m *monitor) interruptRound() {
 	}
 }
 
-func (m *monitor) run(ctx context.Context, firstScanDelay time.Duration) {
+func (m *monitor) runLoops(ctx context.Context, firstScanDelay time.Duration) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	if m.watcher != nil {

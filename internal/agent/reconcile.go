@@ -6,10 +6,10 @@ import (
 	"io"
 	"iter"
 
-	"github.com/fedstore/fedstore/internal/agent/publisher"
 	"github.com/fedstore/fedstore/internal/agent/statcache"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 // reconcileBatchCount is the number of records that reconciliation writes at once.
@@ -103,7 +103,7 @@ func (a *agent) listEntries(ctx context.Context, name string, path []byte) iter.
 			if errors.Is(err, io.EOF) {
 				return
 			}
-			if errcode.Get(err) != errcode.Unavailable || publisher.WaitBeforeRetry(ctx, failureCount) != nil {
+			if errcode.Get(err) != errcode.Unavailable || watchdog.WaitBeforeRetry(ctx, failureCount) != nil {
 				yield(nil, errcode.FromRPC(err))
 				return
 			}

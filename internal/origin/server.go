@@ -141,7 +141,7 @@ func (w *responseWriter) planSegment(plan *segmentPlan) bool {
 			plan.pieces = append(plan.pieces, piece{w.nextRunIndex, firstBlock, run.FirstBlock + run.plannedCount})
 		}
 		if failed || run.plannedCount == run.BlockCount {
-			run.release()
+			run.releaseReference()
 			w.nextRunIndex++
 		}
 	}
@@ -190,7 +190,7 @@ func (w *responseWriter) writeSegment(ctx context.Context, plan *segmentPlan) er
 // appendPiece appends the frames of piece up to the first failure, and then that failure.
 func (w *responseWriter) appendPiece(ctx context.Context, segment []byte, piece piece) []byte {
 	run := &w.runs[piece.runIndex]
-	defer run.release()
+	defer run.releaseReference()
 	run.openOnce.Do(func() {
 		if run.openErr == nil {
 			run.reader, run.openErr = w.source.OpenFile(ctx, run.File)
@@ -221,7 +221,7 @@ func encodeFailure(err error) []byte {
 	return encoded
 }
 
-func (r *runState) release() {
+func (r *runState) releaseReference() {
 	if r.pendingCount.Add(-1) == 0 {
 		r.closeReader()
 	}

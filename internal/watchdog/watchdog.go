@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -59,10 +60,11 @@ func (c *Clock) Watch(ctx context.Context, timeout time.Duration) (context.Conte
 	return ctx, func() { cancel(nil) }
 }
 
-// WaitBeforeRetry sleeps for a delay that grows with failureCount. It returns early, with the
-// cause, if ctx ends.
+// WaitBeforeRetry sleeps for a delay that grows with failureCount, and is random so that callers
+// spread out. It returns early, with the cause, if ctx ends.
 func WaitBeforeRetry(ctx context.Context, failureCount int) error {
-	return Sleep(ctx, min(minRetryDelay<<min(failureCount, 8), maxRetryDelay))
+	delay := min(minRetryDelay<<min(failureCount, 8), maxRetryDelay)
+	return Sleep(ctx, delay/2+rand.N(delay/2))
 }
 
 // Sleep waits for duration. It returns early, with the cause, if ctx ends.

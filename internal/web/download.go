@@ -171,18 +171,5 @@ func GetStatusCode(err error) int {
 			return status
 		}
 	}
-	switch errcode.Get(err) {
-	case errcode.Invalid:
-		return http.StatusBadRequest
-	case errcode.Denied:
-		return http.StatusForbidden
-	case errcode.NotFound:
-		return http.StatusNotFound
-	case errcode.Corrupt:
-		return http.StatusConflict
-	case errcode.Unavailable:
-		return http.StatusServiceUnavailable
-	default:
-		return http.StatusInternalServerError
-	}
+	return errcode.GetHTTPStatus(errcode.Get(err))
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/agent/scan"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 const (
@@ -46,10 +47,10 @@ func (q *Queue) AddChange(path string, scope scan.Scope) bool {
 }
 
 // AddSuspect notes that path changed at some earlier time. It waits while the queue is half full, so
-// that room remains for AddChange.
+// that capacity remains for AddChange.
 func (q *Queue) AddSuspect(ctx context.Context, path string) error {
 	for !q.addPath(path, queuedPath{}, MaxPathCount/2) {
-		if err := sleep(ctx, pollInterval); err != nil {
+		if err := watchdog.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
 	}
@@ -100,7 +101,7 @@ func (q *Queue) TakeQuietPaths(ctx context.Context) (map[string]scan.Scope, erro
 			case <-ctx.Done():
 			}
 		}
-		if err := sleep(ctx, pollInterval); err != nil {
+		if err := watchdog.Sleep(ctx, pollInterval); err != nil {
 			return nil, err
 		}
 	}
@@ -124,12 +125,4 @@ func (q *Queue) removeQuietPaths() (targets map[string]scan.Scope, hasOthers boo
 		q.paths = map[string]queuedPath{} // A map never shrinks.
 	}
 	return targets, len(q.paths) > 0
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

@@ -9,13 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/agent/scan"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 // repeatFor calls work ten times a second in the background.
 func repeatFor(t *testing.T, duration time.Duration, work func()) {
 	end := time.Now().Add(duration)
 	go func() {
-		for time.Now().Before(end) && sleep(t.Context(), 100*time.Millisecond) == nil {
+		for time.Now().Before(end) && watchdog.Sleep(t.Context(), 100*time.Millisecond) == nil {
 			work()
 		}
 	}()

@@ -21,7 +21,7 @@ const (
 	coalescingDelay = 20 * time.Millisecond
 )
 
-// Watcher reports changes in some directories through inotify. It is only a hint: it misses changes
+// Watcher reports changes in some directories through inotify. It is incomplete: it misses changes
 // made on other machines or through other hard links, and directories past its own or the kernel's
 // limit. It takes open directories, so it follows no link and tracks a directory that is renamed.
 type Watcher struct {

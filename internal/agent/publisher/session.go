@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	mathrand "math/rand/v2"
 	"sync"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 const (
@@ -30,9 +30,7 @@ const (
 	// acknowledgementTimeout replaces a silent stream. It allows a full batch at 300 kbit/s.
 	acknowledgementTimeout = 30 * time.Second
 	// idleTimeout closes an unused stream, which would cost a health check every second.
-	idleTimeout   = 2 * time.Second
-	minRetryDelay = 20 * time.Millisecond
-	maxRetryDelay = time.Second
+	idleTimeout = 2 * time.Second
 )
 
 // Session publishes batches in one epoch. It is safe for concurrent use.
@@ -68,20 +66,10 @@ func Begin(ctx context.Context, client pb.PublishingClient) (*Session, *pb.Begin
 		if err == nil {
 			return &Session{client: client, epoch: response.Epoch, changed: make(chan struct{})}, response, nil
 		}
-		if errcode.Get(err) != errcode.Unavailable || WaitBeforeRetry(ctx, failureCount) != nil {
+		if errcode.Get(err) != errcode.Unavailable || watchdog.WaitBeforeRetry(ctx, failureCount) != nil {
 			return nil, nil, fmt.Errorf("begin a publishing epoch: %w", errcode.FromRPC(err))
 		}
 	}
-}
-
-// WaitBeforeRetry sleeps for a random delay that doubles with failureCount, or until ctx ends.
-func WaitBeforeRetry(ctx context.Context, failureCount int) error {
-	delay := min(minRetryDelay<<min(failureCount, 16), maxRetryDelay)
-	select {
-	case <-time.After(delay/2 + mathrand.N(delay/2)):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }
 
 // Send numbers batch and queues it, waiting while the window is full. The session owns batch from
@@ -140,7 +128,7 @@ func (s *Session) Run(ctx context.Context) error {
 			if s.acknowledgedSequence >= firstSequence { // Only this goroutine writes the field.
 				failureCount = 0
 			}
-			err = WaitBeforeRetry(ctx, failureCount)
+			err = watchdog.WaitBeforeRetry(ctx, failureCount)
 		}
 	}
 	s.mutex.Lock()

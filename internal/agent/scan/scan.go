@@ -54,7 +54,7 @@ const (
 	// ModeIndex hashes files and submits their records. Cache must equal the index, and have no other
 	// writer of records during the scan.
 	ModeIndex Mode = iota
-	// ModeCount stores and submits nothing, and reads a file only if its metadata leaves a doubt.
+	// ModeCount stores and submits nothing, and reads a file only if its ctime or inode alone differs.
 	ModeCount
 	// ModeDetect reads no file, and submits the paths that may differ. Their records are meaningless.
 	ModeDetect

@@ -169,7 +169,7 @@ func (c *Cache) Acquire() (*Database, error) {
 	failedDirectory := ""
 	if old := c.current; old != nil && old.GetFailure() != nil {
 		c.current, failedDirectory = nil, filepath.Dir(old.directory)
-		c.closers.Go(old.close)
+		c.closers.Go(old.closeWhenUnused)
 	}
 	if c.current == nil {
 		var err error
@@ -185,7 +185,7 @@ func (c *Cache) Acquire() (*Database, error) {
 func (c *Cache) Close() {
 	c.mutex.Lock()
 	if c.current != nil {
-		c.closers.Go(c.current.close)
+		c.closers.Go(c.current.closeWhenUnused)
 	}
 	c.current, c.isClosed = nil, true
 	c.mutex.Unlock()
@@ -227,7 +227,7 @@ func (d *Database) recordError(err error) error {
 	return ErrFailed
 }
 
-func (d *Database) close() {
+func (d *Database) closeWhenUnused() {
 	d.users.Wait()
 	select {
 	case <-d.StartFlush():

@@ -29,7 +29,7 @@ type Checkpoint struct {
 	Epoch, Sequence uint64
 }
 
-func (c Checkpoint) encode() []byte {
+func (c Checkpoint) encodeValue() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(c.Publisher), c.Epoch), c.Sequence)
 }
 
@@ -46,12 +46,12 @@ type Change struct {
 // collection remains reconciled.
 func (d *Database) Resume(checkpoint Checkpoint) error {
 	stored, err := d.getValue([]byte{keyCheckpoint})
-	if err != nil || bytes.Equal(stored, checkpoint.encode()) {
+	if err != nil || bytes.Equal(stored, checkpoint.encodeValue()) {
 		return err
 	}
 	return d.commitBatch(func(batch *pebble.Batch) {
 		_ = batch.DeleteRange([]byte{keyReconciled}, []byte{keyReconciled + 1}, nil)
-		_ = batch.Set([]byte{keyCheckpoint}, checkpoint.encode(), nil)
+		_ = batch.Set([]byte{keyCheckpoint}, checkpoint.encodeValue(), nil)
 	})
 }
 
@@ -98,7 +98,7 @@ func (c Collection) ApplyChanges(changes []Change, checkpoint *Checkpoint) error
 			if change.Record == nil {
 				_ = batch.Delete(key, nil)
 			} else {
-				value := change.Record.encode()
+				value := change.Record.encodeValue()
 				_ = batch.Set(key, value[:], nil)
 				newSize = change.Record.Size
 			}
@@ -109,7 +109,7 @@ func (c Collection) ApplyChanges(changes []Change, checkpoint *Checkpoint) error
 			}
 		}
 		if checkpoint != nil {
-			_ = batch.Set([]byte{keyCheckpoint}, checkpoint.encode(), nil)
+			_ = batch.Set([]byte{keyCheckpoint}, checkpoint.encodeValue(), nil)
 		}
 	})
 }

@@ -45,7 +45,7 @@ func (r *Record) ToFileVersion(path string) *pb.FileVersion {
 	return &pb.FileVersion{Path: []byte(path), Hash: r.Hash[:], Size: r.Size, Type: r.Type, Mode: r.Mode, MtimeNs: r.MtimeNanos}
 }
 
-func (r *Record) encode() (value [recordSize]byte) {
+func (r *Record) encodeValue() (value [recordSize]byte) {
 	fields := value[copy(value[:], r.Hash[:]):]
 	fields[0] = byte(r.Type)
 	if r.IsTrusted {
