@@ -152,6 +152,10 @@ func (f *failover) recordFailure(ctx context.Context, attempt *attempt, err erro
 		err = errcode.New(errcode.Unavailable, "%s", transport.GetRPCMessage(err))
 		attempt.endpoint.recordFailure()
 	}
+	// Every core refuses such a node, except for the directory, whose watch asks again by itself.
+	if err := f.connection.dialer.VerifyNotLost(); err != nil {
+		return false, err
+	}
 	f.tried = append(f.tried, attempt.endpoint)
 	if isAnswered := attempt.endpoint.isReachable(); f.cause == nil || isAnswered && !f.isCauseAnswered {
 		f.cause, f.isCauseAnswered = err, isAnswered

@@ -96,6 +96,15 @@ func TestRefusalIsNotRetried(t *testing.T) {
 	require.Equal(t, errcode.Denied, errcode.Get(err))
 }
 
+func TestNodeOfLostSiteFailsWithoutRetrying(t *testing.T) {
+	f := newFixture(t)
+	store := f.NewProfile(identity.Principal{Site: "site03", Role: identity.RoleStore, Name: "store"})
+	f.UpdateSite("site03", func(site *pb.Site) { site.State = pb.SiteState_SITE_STATE_LOST })
+	_, err := pb.NewMembershipClient(store.Core).GetUser(t.Context(), &pb.GetUserRequest{})
+	require.EqualError(t, err, "store of site03 is refused because its site is lost")
+	require.Equal(t, errcode.Unavailable, errcode.Get(err))
+}
+
 func TestSilentCoreIsSkipped(t *testing.T) {
 	f := newFixture(t)
 	silent, err := net.Listen("tcp", "127.0.0.1:0") // It never accepts, like a paused process.

@@ -144,11 +144,11 @@ func (t *Trust) Verify(ctx context.Context, certificate *Certificate) error {
 	return certificate.VerifyTime(time.Now())
 }
 
-// VerifyNotLost returns errcode.Denied for the core, store or gateway of a lost site. Its users,
-// administrators and agents keep their identities.
+// VerifyNotLost returns errcode.Unavailable for the core, store or gateway of a lost site. Its
+// users, administrators and agents keep their identities.
 func (t *Trust) VerifyNotLost(principal Principal) error {
 	if principal.Role.IsSiteNode() && t.GetSite(principal.Site).GetState() == pb.SiteState_SITE_STATE_LOST {
-		return errcode.New(errcode.Denied, "%s is refused because its site is lost", principal)
+		return errcode.New(errcode.Unavailable, "%s is refused because its site is lost", principal)
 	}
 	return nil
 }

@@ -44,6 +44,10 @@ func (c *caller) authenticateCaller(ctx context.Context) (identity.Principal, er
 	}
 	if !c.isVerified.Load() {
 		if err := c.trust.Verify(ctx, c.certificate); err != nil {
+			// A node passes errors on to the reader that it serves, to whom Denied means a revocation.
+			if role := c.certificate.Principal.Role; role.IsSiteNode() || role == identity.RoleAgent {
+				err = errcode.New(errcode.Unavailable, "%s", err.Error())
+			}
 			return identity.Principal{}, err
 		}
 		c.isVerified.Store(true)
@@ -75,7 +79,8 @@ func getCaller(ctx context.Context) *caller {
 }
 
 // RequirePeer returns the caller of a gRPC or bulk handler. It returns errcode.Denied if the
-// caller has none of roles, or is a node of a lost site. Without roles, it accepts every role.
+// caller has none of roles, and errcode.Unavailable for a node whose site is lost or whose
+// certificate is not valid. Without roles, it accepts every role.
 func RequirePeer(ctx context.Context, roles ...identity.Role) (identity.Principal, error) {
 	if len(roles) == 0 {
 		roles = identity.AllRoles

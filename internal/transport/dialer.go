@@ -81,6 +81,14 @@ func NewDialer(credentials *identity.Credentials, trust *identity.Trust, proxy P
 	}
 }
 
+// VerifyNotLost returns an error if the dialer acts for a node whose site is known to be lost.
+func (d *Dialer) VerifyNotLost() error {
+	if d.credentials == nil {
+		return nil
+	}
+	return d.trust.VerifyNotLost(d.credentials.GetPrincipal())
+}
+
 // GetProxy returns the dialer's proxy setting.
 func (d *Dialer) GetProxy() Proxy { return d.proxy }
 

@@ -6,9 +6,14 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/identity"
 )
+
+// expiredConnectionLifetime lets a caller renew its expired certificate. Closing the connection
+// then makes it present the new one.
+const expiredConnectionLifetime = time.Minute
 
 // dispatchConnection completes the handshake and passes the connection to the server of its
 // protocol, or forwards it to an agent without answering.
@@ -41,6 +46,9 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueue,
 	}
 	if err == nil {
 		connection := &secureConnection{Conn: secure, socket: socket, caller: newCaller(s.trust, secure.ConnectionState())}
+		if certificate := connection.caller.certificate; certificate != nil && time.Now().After(certificate.NotAfter) {
+			time.AfterFunc(expiredConnectionLifetime, func() { _ = raw.Close() })
+		}
 		switch secure.ConnectionState().NegotiatedProtocol {
 		case protocolRPC:
 			rpcQueue.Add(connection)

@@ -227,8 +227,10 @@ func TestRolesAndLostSites(t *testing.T) {
 	federation.UpdateSite("site02", func(site *pb.Site) { site.State = pb.SiteState_SITE_STATE_LOST })
 	_, err = newClient(t, remoteStore, target).ReturnSite(t.Context(), &pb.Empty{})
 	require.ErrorContains(t, err, "its site is lost", "on a connection that was already open")
+	require.Equal(t, errcode.Unavailable, errcode.Get(err))
 	_, err = remoteStore.DoBulk(t.Context(), target, "GET", "/address", nil, 0)
-	require.Equal(t, errcode.Denied, errcode.Get(err))
+	require.ErrorContains(t, err, "its site is lost")
+	require.Equal(t, errcode.Unavailable, errcode.Get(err))
 	_, err = newClient(t, federation.NewDialer(alice), target).GetPublisher(t.Context(), &pb.Empty{})
 	require.NoError(t, err, "the users of a lost site keep their identities")
 }
@@ -247,6 +249,20 @@ func TestCallerWithoutValidCertificateIsRefused(t *testing.T) {
 			require.Equal(t, errcode.Denied, errcode.Get(err))
 			require.ErrorContains(t, err, expected)
 		}
+		require.NoError(t, dialer.Close())
+	}
+}
+
+func TestRefusalOfNodeIsUnavailable(t *testing.T) {
+	federation := transporttest.NewFederation(t, "site01", "site02")
+	target := startEchoServer(federation, storeNode, nil).Target
+	for _, principal := range []identity.Principal{storeNode, agentNode} {
+		expired, err := federation.GetAuthority("site01").IssueCredentials(principal, -2*identity.MaxClockSkew)
+		require.NoError(t, err)
+		dialer := transport.NewDialer(expired, federation.Trust, transport.Proxy{})
+		_, err = newClient(t, dialer, target).ReturnSite(t.Context(), &pb.Empty{})
+		require.ErrorContains(t, err, "is valid from")
+		require.Equal(t, errcode.Unavailable, errcode.Get(err))
 		require.NoError(t, dialer.Close())
 	}
 }

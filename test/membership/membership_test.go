@@ -117,3 +117,20 @@ func TestAnnouncedAbsenceOutlastsGracePeriod(t *testing.T) {
 	federation.RunAsAdmin(t, "site04", "site", "resume", "site04")
 	waitForState(t, federation, "site01", "site04", "up")
 }
+
+// The core refuses a lost site's store and gateway. A reader must not take that for a revocation.
+func TestRefusalOfLostSiteIsNotPassedToReader(t *testing.T) {
+	t.Parallel()
+	federation := simtest.Start(t, sim.NewTopology(5))
+	files := shareDataset(t, federation)
+	read := []string{"--timeout", "5s", "cat", "data:large", "--source", "durable"}
+	// Without the owner's store, the lost group has no other site.
+	require.NoError(t, federation.KillTarget(t.Context(), "site01-store"))
+	require.NoError(t, federation.KillTarget(t.Context(), "site05-core"))
+	federation.RunAsAdmin(t, "site01", "site", "declare-lost", "site05")
+	require.Equal(t, files["large"], federation.RunAsUser(t, "site01", read[2:]...).Stdout)
+
+	require.NoError(t, federation.KillTarget(t.Context(), "site02-store"))
+	require.NoError(t, federation.KillTarget(t.Context(), "site03-store"))
+	federation.RequireExit(t, 4, federation.GetUserProfile("site01"), read...)
+}
