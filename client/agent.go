@@ -24,16 +24,16 @@ type agentCall[Progress any] struct {
 	getDurableWork func() uint64
 }
 
-// run repeats the call while the agent is unavailable. An attempt times out when its work stops
+// runCall repeats the call while the agent is unavailable. An attempt times out when its work stops
 // growing. The repetition times out when no attempt gets further than the earlier ones.
-func (a agentCall[Progress]) run(ctx context.Context, c *Client) error {
+func (a agentCall[Progress]) runCall(ctx context.Context, c *Client) error {
 	var clock, retryClock watchdog.Clock
 	ctx, stop := clock.Watch(ctx, c.options.Timeout)
 	defer stop()
 	var lastErr error
 	var durableWork uint64
 	for failureCount := 0; ; failureCount++ {
-		err := a.attempt(ctx, c, failureCount, &clock)
+		err := a.attemptCall(ctx, c, failureCount, &clock)
 		if err == nil || ctx.Err() == nil && errcode.Get(err) != errcode.Unavailable {
 			return err
 		}
@@ -52,7 +52,7 @@ func (a agentCall[Progress]) run(ctx context.Context, c *Client) error {
 	}
 }
 
-func (a agentCall[Progress]) attempt(ctx context.Context, c *Client, failureCount int, clock *watchdog.Clock) error {
+func (a agentCall[Progress]) attemptCall(ctx context.Context, c *Client, failureCount int, clock *watchdog.Clock) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	target, err := getAgentTarget(ctx, c.profile, a.site, a.name, failureCount)

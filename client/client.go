@@ -98,7 +98,7 @@ func ParseTarget(text string) (Target, error) {
 
 func (t Target) String() string { return t.Name + ":" + t.Path }
 
-func (t Target) validate() error {
+func (t Target) validateFields() error {
 	return errors.Join(names.ValidateName(t.Name), names.ValidatePrefix([]byte(t.Path)))
 }
 

@@ -18,7 +18,7 @@ func TestConcurrentProcessesKeepTheGreatestPositions(t *testing.T) {
 	var writers sync.WaitGroup
 	for index := range uint64(50) {
 		writers.Go(func() {
-			assert.NoError(t, newPositionStore(directory).record([]*pb.Position{{Group: 0, Index: index + 1}, {Group: 3, Index: 100 - index}}))
+			assert.NoError(t, newPositionStore(directory).recordPositions([]*pb.Position{{Group: 0, Index: index + 1}, {Group: 3, Index: 100 - index}}))
 		})
 	}
 	writers.Wait()
@@ -37,7 +37,7 @@ func TestFailuresKeepTheirKindOnlyIfAllShareAnExitCode(t *testing.T) {
 	} {
 		summary := &failureSummary{}
 		for _, code := range codes {
-			summary.add([]byte("path"), errcode.New(code, "cause"))
+			summary.addFailure([]byte("path"), errcode.New(code, "cause"))
 		}
 		require.Equal(t, expected, GetErrorKind(summary.getError(nil)))
 	}

@@ -25,7 +25,7 @@ type failureSummary struct {
 	code errcode.Code
 }
 
-func (s *failureSummary) add(path []byte, err error) {
+func (s *failureSummary) addFailure(path []byte, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	failure, code := FileFailure{Path: string(path), Err: err}, errcode.Get(err)

@@ -25,7 +25,7 @@ const (
 	SourceDurable Source = "durable"
 )
 
-func (s Source) parse() (fetch.Source, error) {
+func (s Source) parseSource() (fetch.Source, error) {
 	switch s {
 	case "", SourceAuto:
 		return fetch.SourceAuto, nil
@@ -83,9 +83,9 @@ func toFetchResult(counters *fetch.Counters) FetchResult {
 // If some entries fail, the others are completed. The error then has the kind that the failures
 // share, or KindOther. The result is valid even with an error.
 func (c *Client) Fetch(ctx context.Context, target Target, outputDirectory string, options FetchOptions) (FetchResult, error) {
-	source, err := options.Source.parse()
+	source, err := options.Source.parseSource()
 	if err == nil {
-		err = target.validate()
+		err = target.validateFields()
 	}
 	if err == nil && outputDirectory == "" {
 		err = errcode.New(errcode.Invalid, "the output directory is empty")
@@ -100,7 +100,7 @@ func (c *Client) Fetch(ctx context.Context, target Target, outputDirectory strin
 	err = c.engine.FetchDirectory(ctx, fetch.DirectoryRequest{
 		Query:  &pb.ResolveFetchRequest{Name: target.Name, Path: []byte(target.Path), AtNs: toNanos(options.At)},
 		Source: source, OutputDirectory: outputDirectory, Overwrite: options.Overwrite, Counters: counters,
-		ReportFailure: failures.add, ReportFallback: options.ReportFallback,
+		ReportFailure: failures.addFailure, ReportFallback: options.ReportFallback,
 	})
 	return toFetchResult(counters), failures.getError(err)
 }
@@ -144,9 +144,9 @@ type OpenOptions struct {
 
 // OpenFile resolves target to its current version, or in a project to the pinned one.
 func (c *Client) OpenFile(ctx context.Context, target Target, options OpenOptions) (*File, error) {
-	source, err := options.Source.parse()
+	source, err := options.Source.parseSource()
 	if err == nil {
-		err = target.validate()
+		err = target.validateFields()
 	}
 	if err != nil {
 		return nil, err

@@ -65,7 +65,7 @@ func toEntry(entry *pb.Entry) Entry {
 // Stat looks up one entry at the nearest replica. The second result is an upper bound of how far
 // that replica lags.
 func (c *Client) Stat(ctx context.Context, target Target) (Entry, time.Duration, error) {
-	if err := target.validate(); err != nil {
+	if err := target.validateFields(); err != nil {
 		return Entry{}, 0, err
 	}
 	reply, err := lookUp(ctx, c, func(ctx context.Context, consistency *pb.Consistency) (*pb.StatResponse, error) {
@@ -114,7 +114,7 @@ func (c *Client) List(ctx context.Context, target Target, options ListOptions) i
 			}
 			return nil
 		}
-		err := target.validate()
+		err := target.validateFields()
 		if err == nil {
 			err = watchdog.ReadStream(ctx, c.options.Timeout, open, visit)
 		}

@@ -42,7 +42,7 @@ func (c *Client) changeName(
 	if err != nil {
 		return err
 	}
-	return c.positions.record(reply.GetPositions())
+	return c.positions.recordPositions(reply.GetPositions())
 }
 
 var manifestEscaper = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)

@@ -59,8 +59,8 @@ func (s *positionStore) getPath(group uint32, index uint64) string {
 	return filepath.Join(s.directory, fmt.Sprintf("%d-%d", group, index))
 }
 
-// record adds the positions of a committed write.
-func (s *positionStore) record(positions []*pb.Position) error {
+// recordPositions adds the positions of a committed write.
+func (s *positionStore) recordPositions(positions []*pb.Position) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var paths []string

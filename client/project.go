@@ -98,7 +98,7 @@ func (c *Client) changeProject(ctx context.Context, call projectCall, request *p
 	if err != nil {
 		return nil, err
 	}
-	return reply, c.positions.record(reply.GetPositions())
+	return reply, c.positions.recordPositions(reply.GetPositions())
 }
 
 // guardCall makes call carry the version that project has now. A grant or addition then fails if a
@@ -148,7 +148,7 @@ type ItemOptions struct {
 func (c *Client) AddFiles(ctx context.Context, project string, targets []Target, options ItemOptions) (fileCount uint64, err error) {
 	paths := make([]*pb.ProjectPath, len(targets))
 	for i, target := range targets {
-		if err := target.validate(); err != nil {
+		if err := target.validateFields(); err != nil {
 			return 0, err
 		}
 		paths[i] = &pb.ProjectPath{Collection: target.Name, Path: []byte(target.Path)}
@@ -162,7 +162,7 @@ func (c *Client) RemoveFiles(ctx context.Context, project string, paths []string
 	converted := make([]*pb.ProjectPath, len(paths))
 	for i, projectPath := range paths {
 		collection, path := names.SplitProjectPath([]byte(projectPath))
-		if err := (Target{Name: collection, Path: string(path)}).validate(); err != nil {
+		if err := (Target{Name: collection, Path: string(path)}).validateFields(); err != nil {
 			return 0, errcode.New(errcode.Invalid, "%q is not of the form COLLECTION/PATH: %w", projectPath, err)
 		}
 		converted[i] = &pb.ProjectPath{Collection: collection, Path: path}
@@ -180,7 +180,7 @@ func (c *Client) changeItems(ctx context.Context, call projectCall, project stri
 		var reply *pb.ProjectResponse
 		reply, err = c.changeProject(ctx, call, &pb.ProjectRequest{Project: project, Paths: paths[:pathCount], AtNs: toNanos(options.At)})
 		for _, failure := range reply.GetFailures() {
-			failures.add(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
+			failures.addFailure(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
 		}
 		fileCount, paths = fileCount+reply.GetFileCount(), paths[pathCount:]
 	}

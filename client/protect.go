@@ -38,7 +38,7 @@ type ProtectResult struct {
 // saved. Only a collection's owner may protect its files; another owner's unprotected file in a
 // project is a failure. Failures of single entries are handled as by Fetch.
 func (c *Client) Protect(ctx context.Context, target Target, options ProtectOptions) (ProtectResult, error) {
-	if err := errors.Join(target.validate(), validateText("region", options.Region)); err != nil {
+	if err := errors.Join(target.validateFields(), validateText("region", options.Region)); err != nil {
 		return ProtectResult{}, err
 	}
 	info, err := c.getName(ctx, target.Name)
@@ -93,7 +93,7 @@ func (r *protectRun) checkForeignCollection(ctx context.Context, collection *pb.
 			return err
 		}
 		if !entry.Durable {
-			r.failures.add([]byte(entry.Path), refusal)
+			r.failures.addFailure([]byte(entry.Path), refusal)
 		}
 	}
 	return nil
@@ -114,7 +114,7 @@ func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection) e
 		},
 		visit: func(progress *pb.ProtectProgress) (uint64, error) {
 			for _, failure := range progress.GetFailures() {
-				r.failures.add(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
+				r.failures.addFailure(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
 			}
 			r.result = ProtectResult{
 				FileCount: earlier.FileCount + progress.GetFileCount(), TotalBytes: earlier.TotalBytes + progress.GetTotalBytes(),
@@ -126,8 +126,8 @@ func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection) e
 				r.options.ReportProgress(r.result)
 			}
 			work := progress.GetSentBytes() + progress.GetPlannedBytes() + progress.GetStripeCount() + progress.GetFileCount() + r.failures.count
-			return work, r.client.positions.record(progress.GetPositions())
+			return work, r.client.positions.recordPositions(progress.GetPositions())
 		},
 		getDurableWork: func() uint64 { return r.result.FileCount },
-	}.run(ctx, r.client)
+	}.runCall(ctx, r.client)
 }

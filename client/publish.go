@@ -76,7 +76,7 @@ func (c *Client) Publish(ctx context.Context, directory, collection string, opti
 		},
 		visit: func(progress *pb.PublishProgress) (uint64, error) {
 			for _, failure := range progress.GetFailures() {
-				failures.add(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
+				failures.addFailure(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
 			}
 			for _, warning := range progress.GetWarnings() {
 				if options.ReportWarning != nil {
@@ -92,11 +92,11 @@ func (c *Client) Publish(ctx context.Context, directory, collection string, opti
 				options.ReportProgress(result)
 			}
 			work := progress.GetWorkCount() + progress.GetHashedBytes() + progress.GetFileCount() + progress.GetChangedCount()
-			return work, c.positions.record(progress.GetPositions())
+			return work, c.positions.recordPositions(progress.GetPositions())
 		},
 		// The counts do not tell which changes were committed.
 		getDurableWork: func() uint64 { return 0 },
-	}.run(ctx, c)
+	}.runCall(ctx, c)
 	if err != nil {
 		return result, err
 	}

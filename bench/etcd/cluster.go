@@ -92,7 +92,7 @@ func startCluster(ctx context.Context) (*cluster, error) {
 	return c, nil
 }
 
-func (c *cluster) stop() {
+func (c *cluster) stopMembers() {
 	for _, client := range c.clients {
 		_ = client.Close()
 	}

@@ -159,7 +159,7 @@ func runBenchmark(ctx context.Context) error {
 		return fmt.Errorf("expected -case load or peak, and 1 <= -member-count <= -agent-count <= -file-count")
 	}
 	members, err := startCluster(ctx)
-	defer members.stop()
+	defer members.stopMembers()
 	if err != nil {
 		return err
 	}

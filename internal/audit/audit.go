@@ -8,9 +8,6 @@
 package audit
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -111,7 +108,7 @@ func (l *Log) writeBatch(records *batch) error {
 			l.logger.Warn("a metadata disk does not accept audit segments", "error", err)
 		}
 	}
-	err := l.segment.write(records.data)
+	err := l.segment.writeData(records.data)
 	if len(l.segment.files) == 0 {
 		return errcode.New(errcode.Unavailable, "write the audit log in %q: no disk works: %v", l.directories, err)
 	}
@@ -144,23 +141,4 @@ func (l *Log) restoreMirrors(segments []segmentCopies) {
 			}
 		}
 	}
-}
-
-// createDirectory does not create the parent, whose absence means that the disk is gone.
-func createDirectory(directory string) error {
-	switch err := os.Mkdir(directory, 0o700); {
-	case errors.Is(err, fs.ErrExist):
-		return nil
-	case err != nil:
-		return err
-	}
-	return syncDirectory(filepath.Dir(directory))
-}
-
-func syncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return fmt.Errorf("sync directory: %w", err)
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/statedir"
 )
 
 // A segment is segmentMagic, one byte of format version, and records. A record is its size and its
@@ -57,7 +58,7 @@ type segmentWriter struct {
 func (s *segmentWriter) createFiles(directories []string, firstNanos int64) error {
 	*s = segmentWriter{files: make([]*os.File, len(directories)), firstNanos: firstNanos}
 	return s.applyToFiles(func(i int) (err error) {
-		if err := createDirectory(directories[i]); err != nil {
+		if err := statedir.CreateDirectory(directories[i]); err != nil {
 			return err
 		}
 		path := filepath.Join(directories[i], fmt.Sprintf("%020d%s", firstNanos, segmentSuffix))
@@ -67,11 +68,11 @@ func (s *segmentWriter) createFiles(directories []string, firstNanos int64) erro
 		if _, err := s.files[i].Write(append([]byte(segmentMagic), formatVersion)); err != nil {
 			return err
 		}
-		return syncDirectory(directories[i])
+		return statedir.SyncDirectory(directories[i])
 	})
 }
 
-func (s *segmentWriter) write(data []byte) error {
+func (s *segmentWriter) writeData(data []byte) error {
 	s.size += len(data)
 	return s.applyToFiles(func(i int) error {
 		if _, err := s.files[i].Write(data); err != nil {
@@ -113,7 +114,7 @@ func (s *segmentWriter) closeFiles() {
 
 // copySegment replaces target. A crash leaves a shorter copy, which the next start replaces.
 func copySegment(sourcePath, targetPath string) error {
-	if err := createDirectory(filepath.Dir(targetPath)); err != nil {
+	if err := statedir.CreateDirectory(filepath.Dir(targetPath)); err != nil {
 		return err
 	}
 	source, err := os.Open(sourcePath)
@@ -126,5 +127,5 @@ func copySegment(sourcePath, targetPath string) error {
 		return err
 	}
 	_, err = io.Copy(target, source)
-	return errors.Join(err, target.Sync(), target.Close(), syncDirectory(filepath.Dir(targetPath)))
+	return errors.Join(err, target.Sync(), target.Close(), statedir.SyncDirectory(filepath.Dir(targetPath)))
 }

@@ -42,7 +42,7 @@ func openRoot(t testing.TB, directory string, options Options) *Root {
 	return root
 }
 
-func (e testEntry) prepare(t testing.TB, root *Root) (file *File, present []uint64, err error) {
+func (e testEntry) prepareFile(t testing.TB, root *Root) (file *File, present []uint64, err error) {
 	hash := content.Sum(e.data)
 	file, err = root.Prepare(t.Context(), Request{
 		Path:           []byte(e.path),
@@ -56,9 +56,9 @@ func (e testEntry) writeBlock(file *File, blockIndex uint64) error {
 	return file.WriteBlock(blockIndex, e.data[blockIndex*content.BlockSize:][:content.GetBlockSize(uint64(len(e.data)), blockIndex)])
 }
 
-// write returns whether the entry had to be written.
-func (e testEntry) write(t testing.TB, root *Root) (bool, error) {
-	file, present, err := e.prepare(t, root)
+// writeFile returns whether the entry had to be written.
+func (e testEntry) writeFile(t testing.TB, root *Root) (bool, error) {
+	file, present, err := e.prepareFile(t, root)
 	if file == nil {
 		return false, err
 	}
@@ -74,7 +74,7 @@ func (e testEntry) write(t testing.TB, root *Root) (bool, error) {
 
 func (e testEntry) requireWritten(t *testing.T, directory string, options Options) {
 	t.Helper()
-	isWritten, err := e.write(t, openRoot(t, directory, options))
+	isWritten, err := e.writeFile(t, openRoot(t, directory, options))
 	require.NoError(t, err)
 	require.True(t, isWritten)
 	path := filepath.Join(directory, e.path)
@@ -120,7 +120,7 @@ func TestWriteSkipAndOverwriteEveryPairOfTypes(t *testing.T) {
 			t.Run(oldName+" to "+newName, func(t *testing.T) {
 				directory := t.TempDir()
 				old.requireWritten(t, directory, Options{})
-				isWritten, err := replacement.write(t, openRoot(t, directory, Options{}))
+				isWritten, err := replacement.writeFile(t, openRoot(t, directory, Options{}))
 				require.False(t, isWritten)
 				if oldName == newName {
 					require.NoError(t, err)
@@ -128,7 +128,7 @@ func TestWriteSkipAndOverwriteEveryPairOfTypes(t *testing.T) {
 				}
 				require.Equal(t, errcode.Conflict, errcode.Get(err))
 				if oldName == "directory" {
-					_, err = replacement.write(t, openRoot(t, directory, Options{Overwrite: true}))
+					_, err = replacement.writeFile(t, openRoot(t, directory, Options{Overwrite: true}))
 					require.ErrorContains(t, err, "remove it first")
 				} else {
 					replacement.requireWritten(t, directory, Options{Overwrite: true})
@@ -142,7 +142,7 @@ func TestWriteSkipAndOverwriteEveryPairOfTypes(t *testing.T) {
 func TestSameSizeAndTimeDoNotMakeAFileCorrect(t *testing.T) {
 	directory := t.TempDir()
 	testEntry{path: "f", mode: 0o644, data: []byte("old")}.requireWritten(t, directory, Options{})
-	_, err := testEntry{path: "f", mode: 0o644, data: []byte("new")}.write(t, openRoot(t, directory, Options{}))
+	_, err := testEntry{path: "f", mode: 0o644, data: []byte("new")}.writeFile(t, openRoot(t, directory, Options{}))
 	require.ErrorContains(t, err, "--overwrite")
 }
 
@@ -156,7 +156,7 @@ func TestUnusualNames(t *testing.T) {
 			directory := t.TempDir()
 			entry.path = path
 			for _, expected := range []bool{true, false} {
-				isWritten, err := entry.write(t, openRoot(t, directory, Options{}))
+				isWritten, err := entry.writeFile(t, openRoot(t, directory, Options{}))
 				require.NoError(t, err)
 				require.Equal(t, expected, isWritten)
 			}
@@ -166,15 +166,15 @@ func TestUnusualNames(t *testing.T) {
 
 func TestNoWriteFollowsASymbolicLinkOrLeavesTheDirectory(t *testing.T) {
 	directory, outside := t.TempDir(), t.TempDir()
-	victim := filepath.Join(outside, "victim")
-	require.NoError(t, os.WriteFile(victim, []byte("intact"), 0o600))
+	outsidePath := filepath.Join(outside, "target")
+	require.NoError(t, os.WriteFile(outsidePath, []byte("intact"), 0o600))
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "inner"), 0o700))
 	require.NoError(t, os.Symlink(outside, filepath.Join(directory, "to-outside")))
 	require.NoError(t, os.Symlink("inner", filepath.Join(directory, "to-inner")))
 	root := openRoot(t, directory, Options{Overwrite: true})
 	for _, entry := range entries {
-		for _, entry.path = range []string{"to-outside/victim", "to-outside/new/f", "to-inner/f", "../f", "/f", "inner/../f", ""} {
-			_, err := entry.write(t, root)
+		for _, entry.path = range []string{"to-outside/target", "to-outside/new/f", "to-inner/f", "../f", "/f", "inner/../f", ""} {
+			_, err := entry.writeFile(t, root)
 			require.Error(t, err, entry.path)
 		}
 	}
@@ -183,16 +183,16 @@ func TestNoWriteFollowsASymbolicLinkOrLeavesTheDirectory(t *testing.T) {
 	for i, createLink := range []func(string, string) error{os.Symlink, os.Link} {
 		entry := entries["large"]
 		entry.path = fmt.Sprint("f", i)
-		file, _, err := entry.prepare(t, root)
+		file, _, err := entry.prepareFile(t, root)
 		require.NoError(t, err)
-		require.NoError(t, createLink(victim, filepath.Join(directory, file.getPartialName())))
-		require.NoError(t, createLink(victim, filepath.Join(directory, entry.path)))
+		require.NoError(t, createLink(outsidePath, filepath.Join(directory, file.getPartialName())))
+		require.NoError(t, createLink(outsidePath, filepath.Join(directory, entry.path)))
 		entry.requireWritten(t, directory, Options{Overwrite: true})
 	}
-	actual, err := os.ReadFile(victim)
+	actual, err := os.ReadFile(outsidePath)
 	require.NoError(t, err)
 	require.Equal(t, "intact", string(actual))
-	require.Equal(t, []string{"victim"}, listNames(t, outside))
+	require.Equal(t, []string{"target"}, listNames(t, outside))
 	require.Empty(t, listNames(t, filepath.Join(directory, "inner")))
 }
 
@@ -202,7 +202,7 @@ func TestEntryThatAppearsDuringTheFetchIsKept(t *testing.T) {
 		entry.path = "f"
 		root := openRoot(t, directory, Options{})
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "f"), []byte("mine"), 0o600))
-		_, err := entry.write(t, root)
+		_, err := entry.writeFile(t, root)
 		require.Equal(t, errcode.Conflict, errcode.Get(err))
 		actual, err := os.ReadFile(filepath.Join(directory, "f"))
 		require.NoError(t, err)
@@ -214,7 +214,7 @@ func TestResume(t *testing.T) {
 	entry := testEntry{path: "f", mode: 0o644, data: newData(4*content.BlockSize + 5)}
 	interrupt := func(t *testing.T) (directory, partialPath string) {
 		directory = t.TempDir()
-		file, _, err := entry.prepare(t, openRoot(t, directory, Options{}))
+		file, _, err := entry.prepareFile(t, openRoot(t, directory, Options{}))
 		require.NoError(t, err)
 		require.NoError(t, entry.writeBlock(file, 0))
 		require.NoError(t, file.WriteBlock(1, entry.data[content.BlockSize:][:8192])) // cut short by a kill
@@ -225,7 +225,7 @@ func TestResume(t *testing.T) {
 	}
 	t.Run("intact", func(t *testing.T) {
 		directory, _ := interrupt(t)
-		_, present, err := entry.prepare(t, openRoot(t, directory, Options{}))
+		_, present, err := entry.prepareFile(t, openRoot(t, directory, Options{}))
 		require.NoError(t, err)
 		require.Equal(t, []uint64{0, 3}, present)
 		entry.requireWritten(t, directory, Options{})
@@ -237,7 +237,7 @@ func TestResume(t *testing.T) {
 		require.NoError(t, err)
 		data[7]++
 		require.NoError(t, os.WriteFile(partialPath, data, 0o600))
-		_, err = entry.write(t, openRoot(t, directory, Options{}))
+		_, err = entry.writeFile(t, openRoot(t, directory, Options{}))
 		require.ErrorIs(t, err, ErrResumeMismatch)
 		require.Empty(t, listNames(t, directory))
 	})
@@ -248,10 +248,10 @@ func TestConcurrentFetchOfOneFileIsRefused(t *testing.T) {
 		t.Skip("partial files are locked only on Linux")
 	}
 	directory, entry := t.TempDir(), entries["large"]
-	first, _, err := entry.prepare(t, openRoot(t, directory, Options{}))
+	first, _, err := entry.prepareFile(t, openRoot(t, directory, Options{}))
 	require.NoError(t, err)
 	require.NoError(t, entry.writeBlock(first, 0))
-	second, _, err := entry.prepare(t, openRoot(t, directory, Options{}))
+	second, _, err := entry.prepareFile(t, openRoot(t, directory, Options{}))
 	require.NoError(t, err)
 	require.ErrorContains(t, entry.writeBlock(second, 1), "another fetch")
 	second.Discard()
@@ -263,7 +263,7 @@ func TestConcurrentFetchOfOneFileIsRefused(t *testing.T) {
 func TestOpenDirectoriesAreBounded(t *testing.T) {
 	root := openRoot(t, t.TempDir(), Options{})
 	for i := range 3 * maxOpenDirectoryCount {
-		_, err := testEntry{path: fmt.Sprintf("top/%d/f", i), mode: 0o644}.write(t, root)
+		_, err := testEntry{path: fmt.Sprintf("top/%d/f", i), mode: 0o644}.writeFile(t, root)
 		require.NoError(t, err)
 		require.LessOrEqual(t, len(root.directories), maxOpenDirectoryCount)
 	}

@@ -104,7 +104,7 @@ func (f *File) createDirectory(parent *directory) error {
 	if err != nil {
 		return err
 	}
-	defer created.close()
+	defer created.closeDirectory()
 	return f.setAttributes(created.handle, parent, f.getName())
 }
 

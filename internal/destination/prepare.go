@@ -40,7 +40,7 @@ func (r *Root) Prepare(ctx context.Context, request Request) (*File, error) {
 	}
 	isCorrect := false
 	err := r.withDirectory(path.Dir(filePath), openExisting, func(parent *directory) (err error) {
-		if isCorrect, err = file.inspect(ctx, parent); err == nil && !isCorrect && file.hasManyBlocks() {
+		if isCorrect, err = file.inspectExisting(ctx, parent); err == nil && !isCorrect && file.hasManyBlocks() {
 			file.findPresentBlocks(ctx, parent, request.ReportPresent)
 		}
 		return err
@@ -63,8 +63,8 @@ func validatePath(entryPath []byte) error {
 	return nil
 }
 
-// inspect reports whether the final name holds the version, and otherwise decides on replacing it.
-func (f *File) inspect(ctx context.Context, parent *directory) (isCorrect bool, err error) {
+// inspectExisting reports whether the final name holds the version, and otherwise decides on replacing it.
+func (f *File) inspectExisting(ctx context.Context, parent *directory) (isCorrect bool, err error) {
 	info, err := parent.root.Lstat(f.getName())
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil

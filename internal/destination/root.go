@@ -73,9 +73,9 @@ func Open(outputDirectory string, options Options) (*Root, error) {
 // Close closes the directories. Every File must have been committed or abandoned.
 func (r *Root) Close() {
 	for _, open := range r.directories {
-		open.close()
+		open.closeDirectory()
 	}
-	r.top.close()
+	r.top.closeDirectory()
 }
 
 // newDirectory takes ownership of root.
@@ -88,7 +88,7 @@ func newDirectory(root *os.Root) (*directory, error) {
 	return &directory{root: root, handle: handle}, nil
 }
 
-func (d *directory) close() {
+func (d *directory) closeDirectory() {
 	_ = d.handle.Close()
 	_ = d.root.Close()
 }
@@ -106,7 +106,7 @@ func (r *Root) withDirectory(directoryPath string, mode openMode, use func(*dire
 	if directoryPath == "." {
 		return use(r.top)
 	}
-	open := r.retain(directoryPath, nil)
+	open := r.retainDirectory(directoryPath, nil)
 	if open == nil {
 		err := r.withDirectory(path.Dir(directoryPath), mode, func(parent *directory) (err error) {
 			open, err = parent.openChild(directoryPath, mode)
@@ -115,7 +115,7 @@ func (r *Root) withDirectory(directoryPath string, mode openMode, use func(*dire
 		if err != nil {
 			return err
 		}
-		open = r.retain(directoryPath, open)
+		open = r.retainDirectory(directoryPath, open)
 	}
 	defer func() {
 		r.mutex.Lock()
@@ -125,14 +125,14 @@ func (r *Root) withDirectory(directoryPath string, mode openMode, use func(*dire
 	return use(open)
 }
 
-// retain adds a user to the cached directory at directoryPath. If there is none it caches and
+// retainDirectory adds a user to the cached directory at directoryPath. If there is none it caches and
 // returns opened, which may be nil.
-func (r *Root) retain(directoryPath string, opened *directory) *directory {
+func (r *Root) retainDirectory(directoryPath string, opened *directory) *directory {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if cached := r.directories[directoryPath]; cached != nil {
 		if opened != nil {
-			opened.close()
+			opened.closeDirectory()
 		}
 		cached.userCount++
 		return cached
@@ -143,7 +143,7 @@ func (r *Root) retain(directoryPath string, opened *directory) *directory {
 	if len(r.directories) >= maxOpenDirectoryCount {
 		for cachedPath, cached := range r.directories {
 			if cached.userCount == 0 {
-				cached.close()
+				cached.closeDirectory()
 				delete(r.directories, cachedPath)
 			}
 		}
@@ -177,7 +177,7 @@ func (d *directory) openChild(childPath string, mode openMode) (*directory, erro
 		return nil, err
 	}
 	if err := checkIdentity(child.handle, expected); err != nil {
-		child.close()
+		child.closeDirectory()
 		return nil, err
 	}
 	return child, nil

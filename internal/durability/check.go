@@ -30,7 +30,7 @@ type Checker struct {
 	referenceBalance uint64
 }
 
-func (c *Checker) report(format string, arguments ...any) {
+func (c *Checker) reportViolation(format string, arguments ...any) {
 	c.ReportViolation(fmt.Sprintf(format, arguments...))
 }
 
@@ -56,7 +56,7 @@ func (c *Checker) Run() error {
 		return err
 	}
 	if counted := c.expected.header; counted.CommittedStripeCount != header.CommittedStripeCount || counted.ReservedStripeCount != header.ReservedStripeCount {
-		c.report("there are %d committed and %d reserved stripes, but the counters are %d and %d",
+		c.reportViolation("there are %d committed and %d reserved stripes, but the counters are %d and %d",
 			counted.CommittedStripeCount, counted.ReservedStripeCount, header.CommittedStripeCount, header.ReservedStripeCount)
 	}
 	for i, site := range actual.Sites {
@@ -125,7 +125,7 @@ func (c *Checker) checkStripe(stripe *pb.Stripe) error {
 			return err
 		}
 		if !bytes.Equal(value, encodeIndexedGroup(groupIndex, group)) {
-			c.report("the index of site %q does not match group %d of stripe %d", group.Site, groupIndex, stripe.Id)
+			c.reportViolation("the index of site %q does not match group %d of stripe %d", group.Site, groupIndex, stripe.Id)
 		}
 	}
 	return c.reportProgress()
@@ -140,7 +140,7 @@ func (c *Checker) checkSite(expected, actual *pb.StorageSite) error {
 			}
 		}
 		if indexedCount != GetSharedStripeCount(store, store) || repairCount != CountRepairs(store) {
-			c.report("store %q of site %q has %d indexed groups and %d queued repairs, but its counters are %d and %d",
+			c.reportViolation("store %q of site %q has %d indexed groups and %d queued repairs, but its counters are %d and %d",
 				store.Name, actual.Name, indexedCount, repairCount, GetSharedStripeCount(store, store), CountRepairs(store))
 		}
 		// The counters of stores that joined later are stored only once they are needed.
@@ -149,7 +149,7 @@ func (c *Checker) checkSite(expected, actual *pb.StorageSite) error {
 		}
 	}
 	if !proto.Equal(expected, actual) {
-		c.report("the counters of site %q differ from its manifests, which use %d bytes; it records %d", actual.Name, expected.UsedBytes, actual.UsedBytes)
+		c.reportViolation("the counters of site %q differ from its manifests, which use %d bytes; it records %d", actual.Name, expected.UsedBytes, actual.UsedBytes)
 	}
 	return nil
 }
@@ -175,7 +175,7 @@ func (c *Checker) checkReferences() error {
 		return err
 	})
 	if err == nil && c.referenceBalance != 0 {
-		c.report("the extents of the durable copies differ from the reference counts of the stripes")
+		c.reportViolation("the extents of the durable copies differ from the reference counts of the stripes")
 	}
 	return err
 }

@@ -167,13 +167,13 @@ func (d *directoryFetch) startJob(ctx context.Context) error {
 		d.prepareFiles(ctx, started.files)
 		files := started.files
 		started.files = slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.sink == nil || duplicates[f] != nil })
-		started.run(ctx)
+		started.fetchFiles(ctx)
 		close(finished)
 		started.files = slices.DeleteFunc(files, func(f *file) bool {
 			return f.sink == nil || duplicates[f] == nil || d.copyDuplicate(ctx, f, duplicates[f])
 		})
 		if len(started.files) > 0 {
-			started.run(ctx)
+			started.fetchFiles(ctx)
 		}
 	})
 	return nil

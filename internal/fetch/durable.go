@@ -57,7 +57,7 @@ func (j *job) readStripes() {
 		}
 		running.Go(func() {
 			defer func() { <-slots }()
-			if err := task.restore(); err != nil && j.ctx.Err() == nil {
+			if err := task.restoreBlocks(); err != nil && j.ctx.Err() == nil {
 				for _, next := range task.records {
 					if next.isIncomplete() {
 						next.file.recordError(&next.file.durableErr, err)
@@ -108,8 +108,8 @@ func (j *job) planStripes() []*stripeTask {
 	return tasks
 }
 
-// restore reads, decrypts and delivers the missing blocks.
-func (t *stripeTask) restore() error {
+// restoreBlocks reads, decrypts and delivers the missing blocks.
+func (t *stripeTask) restoreBlocks() error {
 	if t.manifests[t.stripeID] == nil {
 		return errcode.New(errcode.Unavailable, "the listing omits the manifest of stripe %d", t.stripeID)
 	}
@@ -119,7 +119,7 @@ func (t *stripeTask) restore() error {
 	slices.SortFunc(t.records, compareRecords)
 	var segments []segment
 	var ranges []stripereader.Range
-	hasSeed := t.seeds.get(t.stripeID) != nil
+	hasSeed := t.seeds.getSeed(t.stripeID) != nil
 	for _, next := range t.records {
 		for nextBlock := next.extent.GetFirstBlock(); next.file.canUse(&next.file.durableErr); {
 			firstBlock, blockCount := next.file.findMissingRun(nextBlock, next.getEndBlock())
@@ -198,7 +198,7 @@ func (t *stripeTask) decryptBatch(batch *stripereader.Batch, segments []segment)
 		if data, err := content.VerifyFrame(version, current.blockIndex, frame); err != nil {
 			f.recordError(&f.durableErr, errcode.New(errcode.Corrupt, "durable copy in stripe %d: %w", t.stripeID, err))
 		} else {
-			t.deliver(f, current.blockIndex, data, &t.counters.DurableBytes)
+			t.deliverBlock(f, current.blockIndex, data, &t.counters.DurableBytes)
 		}
 	}
 	return nil

@@ -75,8 +75,8 @@ func newCapsule(file *pb.FileVersion, extent *pb.Extent) []byte {
 	return bytes.Repeat(hash[:], pack.CapsuleSize)[:pack.CapsuleSize]
 }
 
-// protect packs all entries so far into stripes of about stripeSize bytes.
-func (f *fakeFederation) protect(t *testing.T, stripeSize int) {
+// protectEntries packs all entries so far into stripes of about stripeSize bytes.
+func (f *fakeFederation) protectEntries(t *testing.T, stripeSize int) {
 	var payload []byte
 	stripeID := uint64(1)
 	flush := func() {

@@ -42,7 +42,7 @@ func newDataset() *fakeFederation {
 
 func newProtectedDataset(t *testing.T) *fakeFederation {
 	f := newDataset()
-	f.protect(t, 3<<20)
+	f.protectEntries(t, 3<<20)
 	return f
 }
 
@@ -129,7 +129,7 @@ func TestRestoreWithTwoSitesDeadMovesThePayloadOnce(t *testing.T) {
 			for i := range 2*minJobWeight + 500 {
 				f.addFile(1, fmt.Sprintf("f%04d", i), 1000)
 			}
-			f.protect(t, 2<<20)
+			f.protectEntries(t, 2<<20)
 			f.wrapOrigin, f.refusesSeeds = originFaults["dead"], refusesSeeds
 			f.setFault(stripetest.Dead, 1, 3)
 			f.requireFetched(t, t.TempDir(), SourceAuto)

@@ -174,8 +174,8 @@ func getErrorRank(err error) int {
 	return map[errcode.Code]int{errcode.NotFound: 1, errcode.Corrupt: 2, errcode.Unavailable: 3, errcode.Denied: 4}[errcode.Get(err)] + 2
 }
 
-// deliver passes a verified block to the sink, and commits the file after its last block.
-func (j *job) deliver(f *file, blockIndex uint64, data []byte, sourceBytes *atomic.Uint64) {
+// deliverBlock passes a verified block to the sink, and commits the file after its last block.
+func (j *job) deliverBlock(f *file, blockIndex uint64, data []byte, sourceBytes *atomic.Uint64) {
 	err := f.sink.WriteBlock(blockIndex, data)
 	j.progress.ReportProgress()
 	if err != nil {

@@ -37,8 +37,8 @@ type job struct {
 	denialRetryCount int
 }
 
-// run returns when every file is complete or has been reported as failed.
-func (j *job) run(ctx context.Context) {
+// fetchFiles returns when every file is complete or has been reported as failed.
+func (j *job) fetchFiles(ctx context.Context) {
 	var stop context.CancelFunc
 	j.ctx, stop = j.progress.Watch(ctx, j.timeout)
 	defer stop()
@@ -67,7 +67,7 @@ func (j *job) run(ctx context.Context) {
 				if errcode.Get(f.originErr) == errcode.Unavailable {
 					j.abandonedAgents.Store(f.getAgentID(), true)
 				}
-				j.fail(f, watchdog.AddDetail(cause, f.getError()))
+				j.failFile(f, watchdog.AddDetail(cause, f.getError()))
 			}
 			return
 		}
@@ -88,14 +88,14 @@ func (j *job) removeFinishedFiles() {
 			return false
 		}
 		if !f.isComplete {
-			j.fail(f, f.getError())
+			j.failFile(f, f.getError())
 		}
 		return true
 	})
 }
 
-// fail keeps the partial file only if a later fetch can resume it.
-func (j *job) fail(f *file, err error) {
+// failFile keeps the partial file only if a later fetch can resume it.
+func (j *job) failFile(f *file, err error) {
 	if code := errcode.Get(err); code == errcode.Unavailable || code == errcode.Other {
 		f.sink.Suspend()
 	} else {
@@ -117,11 +117,7 @@ func (f *file) needsRefresh() bool {
 	if f.isComplete || f.sinkErr != nil {
 		return false
 	}
-	return isRefusal(f.originErr) || errcode.Get(f.durableErr) == errcode.Unavailable || isRefusal(f.durableErr) && !errors.Is(f.durableErr, errNoDurableCopy)
-}
-
-func isRefusal(err error) bool {
-	return errcode.Get(err) == errcode.Denied || errcode.Get(err) == errcode.NotFound
+	return errcode.IsRefusal(f.originErr) || errcode.Get(f.durableErr) == errcode.Unavailable || errcode.IsRefusal(f.durableErr) && !errors.Is(f.durableErr, errNoDurableCopy)
 }
 
 var errEndOfRange = errors.New("end of the requested part of the listing")
@@ -150,7 +146,7 @@ func (j *job) refreshListing() {
 		}
 		return nil
 	})
-	if isRefusal(err) {
+	if errcode.IsRefusal(err) {
 		j.abort(err)
 	}
 	if err != nil && !errors.Is(err, errEndOfRange) {

@@ -27,13 +27,13 @@ type seedCache struct {
 	seeds map[uint64]*pack.Seed
 }
 
-func (c *seedCache) get(stripeID uint64) *pack.Seed {
+func (c *seedCache) getSeed(stripeID uint64) *pack.Seed {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.seeds[stripeID]
 }
 
-func (c *seedCache) put(stripeID uint64, seed *pack.Seed) {
+func (c *seedCache) putSeed(stripeID uint64, seed *pack.Seed) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.seeds == nil || len(c.seeds) >= maxCachedSeedCount {
@@ -47,7 +47,7 @@ func (c *seedCache) put(stripeID uint64, seed *pack.Seed) {
 func (j *job) planSeedRequests(tasks []*stripeTask) {
 	var unknown []*stripeTask
 	for _, task := range tasks {
-		if seed := j.seeds.get(task.stripeID); seed != nil {
+		if seed := j.seeds.getSeed(task.stripeID); seed != nil {
 			task.getSeed = func() (*pack.Seed, error) { return seed, nil }
 		} else {
 			unknown = append(unknown, task)
@@ -67,7 +67,7 @@ func (j *job) planSeedRequests(tasks []*stripeTask) {
 			task.getSeed = func() (*pack.Seed, error) {
 				seeds, err := getSeeds()
 				if seed, ok := seeds[task.stripeID]; ok {
-					j.seeds.put(task.stripeID, &seed)
+					j.seeds.putSeed(task.stripeID, &seed)
 					return &seed, nil
 				}
 				return nil, err

@@ -233,7 +233,7 @@ func (j *job) readBatch(ctx context.Context, agent *agentState, batch *originBat
 		err = origin.ReadResponse(&timedReader{body: body, timer: timer, timeout: silenceTimeout, transfer: j.transfer}, request,
 			func(runIndex int, blockIndex uint64, data []byte) error {
 				share.ReportReceived(getRunWeight(uint64(len(data))))
-				j.deliver(batch.files[runIndex], blockIndex, data, &j.counters.OriginBytes)
+				j.deliverBlock(batch.files[runIndex], blockIndex, data, &j.counters.OriginBytes)
 				return nil
 			},
 			func(runIndex int, err error) {

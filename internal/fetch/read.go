@@ -108,7 +108,7 @@ func (e *Engine) ReadRange(ctx context.Context, version *Version, source Source,
 	for partBlockCount := min(firstPartBlockCount, maxPartBlockCount); nextBlock < endBlock || len(parts) > 0; parts = parts[1:] {
 		for nextBlock < endBlock && len(parts) < maxActivePartCount {
 			next, partJob := t.newPart(version, nextBlock, min(nextBlock+partBlockCount, endBlock))
-			running.Go(func() { partJob.run(ctx) })
+			running.Go(func() { partJob.fetchFiles(ctx) })
 			parts, nextBlock = append(parts, next), nextBlock+uint64(len(next.blocks))
 			partBlockCount = min(2*partBlockCount, maxPartBlockCount)
 		}

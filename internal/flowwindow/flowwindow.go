@@ -83,7 +83,7 @@ func (w *Window) Acquire(ctx context.Context, size int64) (*Share, error) {
 func (w *Window) tryAcquire(size int64) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.shareCount >= w.minShareCount && !w.hasRoom(size) {
+	if w.shareCount >= w.minShareCount && !w.hasCapacity(size) {
 		return false
 	}
 	w.outstandingSize += size
@@ -92,15 +92,15 @@ func (w *Window) tryAcquire(size int64) bool {
 	return true
 }
 
-// hasRoom requires w.mutex.
-func (w *Window) hasRoom(size int64) bool {
+// hasCapacity requires w.mutex.
+func (w *Window) hasCapacity(size int64) bool {
 	// While the window limits the rate, the factor 2 doubles it.
 	capacity := min(max(2*w.bytesPerSecond*w.latency.Seconds()+MaxRequestSize, minCapacity), maxCapacity)
 	return float64(w.outstandingSize+size) <= capacity && float64(w.heldSize+size) <= heldFactor*capacity
 }
 
-// update runs change under the window's mutex, and wakes the first waiter if it may now fit.
-func (s *Share) update(change func(*Window)) {
+// updateWindow runs change under the window's mutex, and wakes the first waiter if it may now fit.
+func (s *Share) updateWindow(change func(*Window)) {
 	if s == nil {
 		return
 	}
@@ -120,7 +120,7 @@ func (s *Share) update(change func(*Window)) {
 
 // ReportReceived returns size bytes that have arrived.
 func (s *Share) ReportReceived(size int64) {
-	s.update(func(w *Window) {
+	s.updateWindow(func(w *Window) {
 		returned := min(size, s.outstandingSize)
 		s.outstandingSize -= returned
 		w.outstandingSize -= returned
@@ -134,7 +134,7 @@ func (s *Share) ReportReceived(size int64) {
 
 // ReportLatency records the time from the start of the request to its first byte.
 func (s *Share) ReportLatency(latency time.Duration) {
-	s.update(func(w *Window) {
+	s.updateWindow(func(w *Window) {
 		if latency > 0 && (latency < w.latency || time.Since(w.latencyTime) > latencyLifetime) {
 			w.latency, w.latencyTime = latency, time.Now()
 		}
@@ -143,7 +143,7 @@ func (s *Share) ReportLatency(latency time.Duration) {
 
 // EndTransfer returns the bytes that will not arrive. The share still counts as held memory.
 func (s *Share) EndTransfer() {
-	s.update(func(w *Window) {
+	s.updateWindow(func(w *Window) {
 		w.outstandingSize -= s.outstandingSize
 		s.outstandingSize = 0
 	})
@@ -151,7 +151,7 @@ func (s *Share) EndTransfer() {
 
 // Release returns the whole share. It must be called once.
 func (s *Share) Release() {
-	s.update(func(w *Window) {
+	s.updateWindow(func(w *Window) {
 		w.outstandingSize -= s.outstandingSize
 		w.heldSize -= s.size
 		w.shareCount--

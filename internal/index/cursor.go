@@ -29,8 +29,8 @@ func newKeyCursor(reader kv.Reader, keyPrefix, scope []byte) (keyCursor, error) 
 	return keyCursor{iterator: iterator, target: keyPrefix, prefixSize: len(keyPrefix)}, err
 }
 
-// seek returns the first key that is not less than target, without the prefix.
-func (c *keyCursor) seek(target []byte) ([]byte, bool) {
+// seekKey returns the first key that is not less than target, without the prefix.
+func (c *keyCursor) seekKey(target []byte) ([]byte, bool) {
 	ascending := c.positioned && bytes.Compare(target, c.target[c.prefixSize:]) >= 0
 	c.target, c.positioned = append(c.target[:c.prefixSize], target...), true
 	if ascending && c.isBehind() {
@@ -77,7 +77,7 @@ func NewEntryCursor(reader kv.Reader, collectionID uint64) (*EntryCursor, error)
 }
 
 // Seek implements names.PathCursor.
-func (c *EntryCursor) Seek(target []byte) ([]byte, bool) { return c.seek(target) }
+func (c *EntryCursor) Seek(target []byte) ([]byte, bool) { return c.seekKey(target) }
 
 // GetFile returns the entry that Seek found.
 func (c *EntryCursor) GetFile() (*pb.FileVersion, error) {
@@ -86,7 +86,7 @@ func (c *EntryCursor) GetFile() (*pb.FileVersion, error) {
 
 // FindHash returns the current hash of path, or nil. It is valid until the cursor moves.
 func (c *EntryCursor) FindHash(path []byte) ([]byte, error) {
-	if actual, found := c.seek(path); !found || !bytes.Equal(actual, path) {
+	if actual, found := c.seekKey(path); !found || !bytes.Equal(actual, path) {
 		return nil, nil
 	}
 	return getHash(c.iterator.Value())
@@ -129,7 +129,7 @@ func NewItemCursor(reader kv.Reader, projectID, collectionID uint64, scope []byt
 
 // Seek implements names.PathCursor.
 func (c *ItemCursor) Seek(target []byte) ([]byte, bool) {
-	for c.seek(target); c.valid; {
+	for c.seekKey(target); c.valid; {
 		if c.readStages() {
 			return c.path, true
 		}
@@ -147,7 +147,7 @@ func (c *ItemCursor) GetVersion() uint64 { return c.version }
 
 // FindHash returns the pinned hash of path, or nil. It is valid until the cursor moves.
 func (c *ItemCursor) FindHash(path []byte) ([]byte, error) {
-	if key, found := c.seek(path); !found || !bytes.Equal(key[:len(key)-itemSuffixSize], path) || !c.readStages() {
+	if key, found := c.seekKey(path); !found || !bytes.Equal(key[:len(key)-itemSuffixSize], path) || !c.readStages() {
 		return nil, nil
 	}
 	return getHash(c.value)

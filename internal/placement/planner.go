@@ -265,15 +265,15 @@ func (p *Planner) explainRefusal(stripe *pb.Stripe) error {
 	}
 	switch {
 	case len(legalSites) < minGroupCount:
-		return refuse("too few legal sites in region %q: a stripe needs %d, and it has %d: %q", stripe.Region, minGroupCount, len(legalSites), legalSites)
+		return newRefusal("too few legal sites in region %q: a stripe needs %d, and it has %d: %q", stripe.Region, minGroupCount, len(legalSites), legalSites)
 	case len(upSites) < minGroupCount:
-		return refuse("too few legal sites are up in region %q: a stripe needs %d, and only %d of %d are: %q",
+		return newRefusal("too few legal sites are up in region %q: a stripe needs %d, and only %d of %d are: %q",
 			stripe.Region, minGroupCount, len(upSites), len(legalSites), upSites)
 	case len(sitesWithDisks) < minGroupCount:
-		return refuse("too few disks in region %q: a stripe needs %d sites with a running store that has 2 working disks with %s free, and found %d: %q",
+		return newRefusal("too few disks in region %q: a stripe needs %d sites with a running store that has 2 working disks with %s free, and found %d: %q",
 			stripe.Region, minGroupCount, humanize.IBytes(fragmentBytes), len(sitesWithDisks), sitesWithDisks)
 	default:
-		return refuse("too few pledged bytes in region %q: a stripe of %s needs %d sites with %s of their pledge free, and found %d: %q",
+		return newRefusal("too few pledged bytes in region %q: a stripe of %s needs %d sites with %s of their pledge free, and found %d: %q",
 			stripe.Region, humanize.IBytes(stripe.PayloadSize), minGroupCount, humanize.IBytes(2*fragmentBytes), len(sitesWithPledge), sitesWithPledge)
 	}
 }

@@ -47,18 +47,18 @@ func GetGroupBytes(group *pb.Group, fragmentBytes uint64) (groupBytes uint64) {
 // It returns an errcode.Placement error, and changes nothing, unless the result is legal.
 func ReserveRepair(table *Table, stripe *pb.Stripe, pending *pb.GroupPlacement, fragmentBytes uint64) error {
 	if int(pending.GroupIndex) >= len(stripe.Groups) || GetPendingGroup(stripe, pending.GroupIndex) != nil {
-		return refuse("group %d of stripe %d does not exist or is already being repaired", pending.GroupIndex, stripe.Id)
+		return newRefusal("group %d of stripe %d does not exist or is already being repaired", pending.GroupIndex, stripe.Id)
 	}
 	current, target := stripe.Groups[pending.GroupIndex], pending.Group
 	isLocal, isSameSite := pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL, target.Site == current.Site
 	if isLocal != (target.Generation == current.Generation) || isLocal && (!isSameSite || HasSameDisks(current, target)) {
-		return refuse("a repair of group %d of stripe %d must keep its generation exactly if it moves fragments inside their store", pending.GroupIndex, stripe.Id)
+		return newRefusal("a repair of group %d of stripe %d must keep its generation exactly if it moves fragments inside their store", pending.GroupIndex, stripe.Id)
 	}
 	if isSameSite && !isLocal && table.IsReadable(current) {
-		return refuse("group %d of stripe %d is readable at site %q, so it is not rebuilt there", pending.GroupIndex, stripe.Id, current.Site)
+		return newRefusal("group %d of stripe %d is readable at site %q, so it is not rebuilt there", pending.GroupIndex, stripe.Id, current.Site)
 	}
 	if pending.Method == pb.RepairMethod_REPAIR_METHOD_REGENERATE && table.GetSite(pending.OwnerSite) == nil {
-		return refuse("the owner of stripe %d is at unknown site %q", stripe.Id, pending.OwnerSite)
+		return newRefusal("the owner of stripe %d is at unknown site %q", stripe.Id, pending.OwnerSite)
 	}
 	stripe.PendingGroups = append(stripe.PendingGroups, pending)
 	err := Validate(stripe, table)

@@ -94,7 +94,7 @@ func (p *Planner) PlanReassignment(stripe *pb.Stripe, groupIndex int) (*pb.Group
 	p.Table.AddUsage(current, -int64(fragmentBytes))
 	replacements := p.ListReplacements(stripe, groupIndex, fragmentBytes)
 	if len(replacements) == 0 {
-		return nil, refuse("no site in region %q can take group %d of stripe %d from site %q: each is down, holds another group, or lacks %d working disks or pledged bytes",
+		return nil, newRefusal("no site in region %q can take group %d of stripe %d from site %q: each is down, holds another group, or lacks %d working disks or pledged bytes",
 			stripe.Region, groupIndex, stripe.Id, current.Site, len(current.Fragments))
 	}
 	p.Table.AddUsage(replacements[0], int64(fragmentBytes))

@@ -23,7 +23,7 @@ const (
 	maxDataFragmentCount = 8
 )
 
-func refuse(format string, arguments ...any) error {
+func newRefusal(format string, arguments ...any) error {
 	return errcode.New(errcode.Placement, format, arguments...)
 }
 
@@ -43,14 +43,14 @@ func Validate(stripe *pb.Stripe, table *Table) error {
 	groupCount := int(stripe.GetLayout().GetDataGroupCount()) + ParityGroupCount
 	fragmentCount := int(stripe.GetLayout().GetDataFragmentCount()) + 1
 	if groupCount < minGroupCount || fragmentCount < 2 || len(stripe.Groups) != groupCount {
-		return refuse("stripe %d has %d groups for a layout of %d groups of %d fragments; the minimum is %d groups of 2",
+		return newRefusal("stripe %d has %d groups for a layout of %d groups of %d fragments; the minimum is %d groups of 2",
 			stripe.Id, len(stripe.Groups), groupCount, fragmentCount, minGroupCount)
 	}
 	placements := listPlacements(stripe, table)
 	for i, placement := range placements {
 		if !placement.retired {
 			if placement.groupIndex >= groupCount || len(placement.group.GetFragments()) != fragmentCount {
-				return refuse("group %d of stripe %d has %d fragments; its layout has %d groups of %d",
+				return newRefusal("group %d of stripe %d has %d fragments; its layout has %d groups of %d",
 					placement.groupIndex, stripe.Id, len(placement.group.GetFragments()), groupCount, fragmentCount)
 			}
 			if err := validateGroup(stripe, placement, table); err != nil {
@@ -99,18 +99,18 @@ func validateGroup(stripe *pb.Stripe, placement groupPlacement, table *Table) er
 	group := placement.group
 	store := table.GetStore(group.Site, group.Store)
 	if store == nil {
-		return refuse("group %d of stripe %d names unknown store %q of site %q", placement.groupIndex, stripe.Id, group.Store, group.Site)
+		return newRefusal("group %d of stripe %d names unknown store %q of site %q", placement.groupIndex, stripe.Id, group.Store, group.Site)
 	}
 	if !isInRegion(table.GetSite(group.Site), stripe) {
-		return refuse("group %d of stripe %d is at site %q, outside its region %q", placement.groupIndex, stripe.Id, group.Site, stripe.Region)
+		return newRefusal("group %d of stripe %d is at site %q, outside its region %q", placement.groupIndex, stripe.Id, group.Site, stripe.Region)
 	}
 	for i, fragment := range group.Fragments {
 		if GetDisk(store, fragment.GetDiskId()) == nil {
-			return refuse("group %d of stripe %d names unknown disk %d of site %q", placement.groupIndex, stripe.Id, fragment.GetDiskId(), group.Site)
+			return newRefusal("group %d of stripe %d names unknown disk %d of site %q", placement.groupIndex, stripe.Id, fragment.GetDiskId(), group.Site)
 		}
 		for _, other := range group.Fragments[:i] {
 			if other.DiskId == fragment.DiskId {
-				return refuse("stripe %d has two fragments on disk %d of site %q", stripe.Id, fragment.DiskId, group.Site)
+				return newRefusal("stripe %d has two fragments on disk %d of site %q", stripe.Id, fragment.DiskId, group.Site)
 			}
 		}
 	}
@@ -123,16 +123,16 @@ func validateSharedSite(stripe *pb.Stripe, live, other groupPlacement) error {
 	site := live.group.Site
 	if live.groupIndex != other.groupIndex || live.group.Store != other.group.Store {
 		if other.retired {
-			return refuse("site %q has not confirmed the deletion of group %d of stripe %d", site, other.groupIndex, stripe.Id)
+			return newRefusal("site %q has not confirmed the deletion of group %d of stripe %d", site, other.groupIndex, stripe.Id)
 		}
-		return refuse("stripe %d has groups %d and %d at site %q", stripe.Id, live.groupIndex, other.groupIndex, site)
+		return newRefusal("stripe %d has groups %d and %d at site %q", stripe.Id, live.groupIndex, other.groupIndex, site)
 	}
 	// Only a generation after the retirement can be told from the file that is to be deleted.
 	deletionPending := other.retired && live.group.Generation < other.logIndex
 	for i, fragment := range live.group.Fragments {
 		for j, otherFragment := range other.group.Fragments {
 			if fragment.DiskId == otherFragment.DiskId && (i != j || deletionPending) {
-				return refuse("disk %d of site %q may still hold fragment %d of group %d of stripe %d", fragment.DiskId, site, j, other.groupIndex, stripe.Id)
+				return newRefusal("disk %d of site %q may still hold fragment %d of group %d of stripe %d", fragment.DiskId, site, j, other.groupIndex, stripe.Id)
 			}
 		}
 	}
@@ -144,10 +144,10 @@ func validateSharedSite(stripe *pb.Stripe, live, other groupPlacement) error {
 func ReserveGroup(table *Table, group *pb.Group, fragmentBytes uint64) error {
 	site, groupBytes := table.GetSite(group.Site), GetGroupBytes(group, fragmentBytes)
 	if site.State != pb.SiteState_SITE_STATE_UP {
-		return refuse("site %q does not accept new fragments", group.Site)
+		return newRefusal("site %q does not accept new fragments", group.Site)
 	}
 	if groupBytes > getFreeBytes(site) {
-		return refuse("site %q has %d pledged bytes free, and the group needs %d", group.Site, getFreeBytes(site), groupBytes)
+		return newRefusal("site %q has %d pledged bytes free, and the group needs %d", group.Site, getFreeBytes(site), groupBytes)
 	}
 	return ReserveDisks(table, group, fragmentBytes)
 }
@@ -157,11 +157,11 @@ func ReserveGroup(table *Table, group *pb.Group, fragmentBytes uint64) error {
 func ReserveDisks(table *Table, group *pb.Group, fragmentBytes uint64) error {
 	store := table.GetStore(group.Site, group.Store)
 	if !IsStoreOnline(table.GetSite(group.Site), store) {
-		return refuse("store %q of site %q does not accept new fragments", group.Store, group.Site)
+		return newRefusal("store %q of site %q does not accept new fragments", group.Store, group.Site)
 	}
 	for _, fragment := range group.Fragments {
 		if fragment.DiskId != 0 && !canStore(GetDisk(store, fragment.DiskId), fragmentBytes) {
-			return refuse("disk %d of site %q has failed, is being removed or has no space for %d bytes", fragment.DiskId, group.Site, fragmentBytes)
+			return newRefusal("disk %d of site %q has failed, is being removed or has no space for %d bytes", fragment.DiskId, group.Site, fragmentBytes)
 		}
 	}
 	table.AddUsage(group, int64(fragmentBytes))
@@ -200,16 +200,16 @@ func checkRegion(table *Table, stripe *pb.Stripe) error {
 		}
 	}
 	if len(siteNames) < MinSiteCount {
-		return refuse("durable copies need a federation of at least %d sites, and this one has %d: %q", MinSiteCount, len(siteNames), siteNames)
+		return newRefusal("durable copies need a federation of at least %d sites, and this one has %d: %q", MinSiteCount, len(siteNames), siteNames)
 	}
 	for _, region := range []string{stripe.Region, cmp.Or(stripe.CollectionRegion, stripe.Region)} {
 		if !slices.Contains(regions, region) {
 			slices.Sort(regions)
-			return refuse("unknown region %q; the regions are %q", region, slices.Compact(regions))
+			return newRefusal("unknown region %q; the regions are %q", region, slices.Compact(regions))
 		}
 	}
 	if outsideSite != "" {
-		return refuse("region %q does not narrow the collection's region %q: it includes site %q", stripe.Region, stripe.CollectionRegion, outsideSite)
+		return newRefusal("region %q does not narrow the collection's region %q: it includes site %q", stripe.Region, stripe.CollectionRegion, outsideSite)
 	}
 	return nil
 }
@@ -237,7 +237,7 @@ func checkRebuildCapacity(table *Table, stripe *pb.Stripe) error {
 		}
 	}
 	if freeBytes < requiredBytes {
-		return refuse("too few pledged bytes in region %q: rebuilding its two fullest sites would take %s, and the others would have %s free",
+		return newRefusal("too few pledged bytes in region %q: rebuilding its two fullest sites would take %s, and the others would have %s free",
 			stripe.Region, humanize.IBytes(requiredBytes), humanize.IBytes(freeBytes))
 	}
 	return nil

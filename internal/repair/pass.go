@@ -63,7 +63,7 @@ func (p *pass) isExhausted() bool {
 	return len(p.proposals) >= durability.MaxRepairBatchSize || p.cost >= maxCostPerPass
 }
 
-// getDecodingRounds returns the values of mayDecodeInstead with which a sweep of level advances.
+// getDecodingRounds returns the values of mayDecodeInstead with which a scan of level advances.
 func (p *pass) getDecodingRounds(level priority) []bool {
 	isLong := float64(CountRemainingBytes(p.table, p.header, p.nowNanos)) > DefaultBytesPerSecond*maxRegenerationTime.Seconds()
 	if level == priorityNoMargin || level == priorityOneMargin && isLong {
@@ -110,7 +110,7 @@ func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []durabili
 	return isBlocked, nil
 }
 
-// getPriority returns the level of the sweep that serves group, or priorityCount if it needs nothing.
+// getPriority returns the level of the scan that serves group, or priorityCount if it needs nothing.
 func (p *pass) getPriority(group durability.IndexedGroup, margin int) priority {
 	switch p.getNeed(group, margin) {
 	case needRebuild:
@@ -154,8 +154,8 @@ func (p *pass) loadJob(stripeID uint64) (*job, error) {
 	return result, nil
 }
 
-// reserve charges pending to the table and adds it to the job's proposal, unless it is illegal.
-func (p *pass) reserve(job *job, pending *pb.GroupPlacement) bool {
+// reservePlacement charges pending to the table and adds it to the job's proposal, unless it is illegal.
+func (p *pass) reservePlacement(job *job, pending *pb.GroupPlacement) bool {
 	generation := job.stripe.Groups[pending.GroupIndex].Generation
 	if pending.Group.Generation = math.MaxUint64; pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL {
 		pending.Group.Generation = generation
@@ -199,7 +199,7 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 		if method == pb.RepairMethod_REPAIR_METHOD_REGENERATE {
 			pending.OwnerSite = job.ownerSite.Name
 		}
-		if p.reserve(job, pending) && method == pb.RepairMethod_REPAIR_METHOD_DECODE {
+		if p.reservePlacement(job, pending) && method == pb.RepairMethod_REPAIR_METHOD_DECODE {
 			method, supplierGroupIndex = pb.RepairMethod_REPAIR_METHOD_SUPPLIED, pending.GroupIndex
 		}
 	}
@@ -216,7 +216,7 @@ func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool) {
 		if target != nil && (load >= 1 || !canSend(source)) {
 			isBlocked = true
 		} else if target != nil {
-			p.reserve(job, &pb.GroupPlacement{GroupIndex: uint32(groupIndex), Group: target, Method: pb.RepairMethod_REPAIR_METHOD_COPY})
+			p.reservePlacement(job, &pb.GroupPlacement{GroupIndex: uint32(groupIndex), Group: target, Method: pb.RepairMethod_REPAIR_METHOD_COPY})
 		}
 	}
 	return isBlocked
@@ -231,7 +231,7 @@ func (p *pass) scheduleLocalMoves(job *job, groupIndexes []int) (isBlocked bool)
 		if load := p.table.GetStore(target.Site, target.Store).LocalRepairs; load.GetGroupCount() >= maxWindowGroupCount || load.GetBytes() >= localWindowBytes {
 			isBlocked = true
 		} else {
-			p.reserve(job, &pb.GroupPlacement{GroupIndex: uint32(groupIndex), Group: target, Method: pb.RepairMethod_REPAIR_METHOD_LOCAL})
+			p.reservePlacement(job, &pb.GroupPlacement{GroupIndex: uint32(groupIndex), Group: target, Method: pb.RepairMethod_REPAIR_METHOD_LOCAL})
 		}
 	}
 	return isBlocked

@@ -13,7 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/placement"
 )
 
-// priority is a class of work. Each has its own sweep over the group index, and a lower value gets
+// priority is a class of work. Each has its own scan over the group index, and a lower value gets
 // the links first.
 type priority int
 
@@ -27,7 +27,7 @@ const (
 )
 
 const (
-	// segmentCount is the number of ranges of stripe IDs that a sweep advances in turn. Neighbouring
+	// segmentCount is the number of ranges of stripe IDs that a scan advances in turn. Neighbouring
 	// stripes share an owner, so this keeps many owners busy, and one full link blocks only its segment.
 	segmentCount = 32
 	// maxProposalsPerTurn is the number of stripes that a segment schedules before the next one does.
@@ -36,10 +36,10 @@ const (
 	// 1 and a manifest manifestCost.
 	maxCostPerPass = 400_000
 	manifestCost   = 100
-	// A finished sweep repeats, for the repairs that failed or had no target, after a delay that
-	// doubles from minSweepDelay to maxSweepDelay, plus twenty times its own duration.
-	minSweepDelay  = 500 * time.Millisecond
-	maxSweepDelay  = time.Minute
+	// A finished scan repeats, for the repairs that failed or had no target, after a delay that
+	// doubles from minScanDelay to maxScanDelay, plus twenty times its own duration.
+	minScanDelay   = 500 * time.Millisecond
+	maxScanDelay   = time.Minute
 	delayPerCostNs = 5000
 	// activePassInterval batches the reservations, and is a small part of a window.
 	activePassInterval = 100 * time.Millisecond
@@ -50,13 +50,13 @@ const (
 // Scheduler plans repairs. Its memory does not depend on the number of stripes.
 type Scheduler struct {
 	random *rand.Rand
-	// conditions describes the failures for which the sweeps were started.
+	// conditions describes the failures for which the scans were started.
 	conditions string
-	sweeps     [priorityCount]sweep
+	scans      [priorityCount]scan
 }
 
-type sweep struct {
-	// segments is empty between sweeps.
+type scan struct {
+	// segments is empty between scans.
 	segments       []segment
 	cost           int64
 	delay          time.Duration
@@ -69,8 +69,8 @@ type segment struct{ startAfter, lastID uint64 }
 // NewScheduler returns a scheduler whose choices depend only on random and its inputs.
 func NewScheduler(random *rand.Rand) *Scheduler { return &Scheduler{random: random} }
 
-// RestartSweeps makes the next pass start over, as it must if a plan was not applied.
-func (s *Scheduler) RestartSweeps() { s.sweeps = [priorityCount]sweep{} }
+// RestartScans makes the next pass start over, as it must if a plan was not applied.
+func (s *Scheduler) RestartScans() { s.scans = [priorityCount]scan{} }
 
 // Input is the view from which one pass is planned.
 type Input struct {
@@ -88,7 +88,7 @@ type Plan struct {
 	Commands []*pb.DurabilityCommand
 	// HasMore means that another pass can make progress at once.
 	HasMore bool
-	// IsActive means that a sweep is waiting for repairs to finish.
+	// IsActive means that a scan is waiting for repairs to finish.
 	IsActive bool
 }
 
@@ -104,7 +104,7 @@ func (p Plan) GetDelay() time.Duration {
 	}
 }
 
-// PlanPass advances the sweeps until the links' windows or one batch are full.
+// PlanPass advances the scans until the links' windows or one batch are full.
 func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 	p, err := newPass(input, s.random)
 	if err != nil {
@@ -121,14 +121,14 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 	}
 	if conditions := p.describeConditions(); conditions != s.conditions || len(aborts) > 0 {
 		s.conditions = conditions
-		s.RestartSweeps()
+		s.RestartScans()
 	}
 	for level := range priorityCount {
-		// A sweep that is still searching may find stripes that should go before those of the next.
+		// A scan that is still searching may find stripes that should go before those of the next.
 		if plan.HasMore && level != priorityLocal {
 			continue
 		}
-		hasMore, err := s.sweeps[level].advance(p, level)
+		hasMore, err := s.scans[level].advanceScan(p, level)
 		if err != nil {
 			return Plan{}, err
 		}
@@ -137,12 +137,12 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 			p.proposals = nil
 		}
 		plan.HasMore = plan.HasMore || hasMore
-		plan.IsActive = plan.IsActive || len(s.sweeps[level].segments) > 0
+		plan.IsActive = plan.IsActive || len(s.scans[level].segments) > 0
 	}
 	return plan, nil
 }
 
-// describeConditions returns a text that changes when the sweeps may find new work or new targets.
+// describeConditions returns a text that changes when the scans may find new work or new targets.
 func (p *pass) describeConditions() string {
 	var text strings.Builder
 	for _, site := range p.table.Sites {
@@ -182,9 +182,9 @@ func (p *pass) listAborts() (aborts []*pb.RepairResult, err error) {
 	return aborts, nil
 }
 
-// advance visits the segments in turn until each has ended or is blocked. It reports whether it
+// advanceScan visits the segments in turn until each has ended or is blocked. It reports whether it
 // stopped before that, at a limit of the pass.
-func (s *sweep) advance(p *pass, level priority) (hasMore bool, err error) {
+func (s *scan) advanceScan(p *pass, level priority) (hasMore bool, err error) {
 	stores := p.selectStores(level)
 	if len(stores) == 0 {
 		s.segments = nil
@@ -219,7 +219,7 @@ func (s *sweep) advance(p *pass, level priority) (hasMore bool, err error) {
 		}
 	}
 	if len(s.segments) == 0 {
-		s.delay = min(max(2*s.delay, minSweepDelay), maxSweepDelay)
+		s.delay = min(max(2*s.delay, minScanDelay), maxScanDelay)
 		s.nextStartNanos = p.nowNanos + int64(s.delay) + (s.cost+p.cost)*delayPerCostNs
 	}
 	return false, nil
@@ -241,7 +241,7 @@ func splitStripeIDs(header *pb.DurabilityHeader) (segments []segment) {
 	return segments
 }
 
-// selectStores returns the stores whose indexes the sweep of level merges, or nil if the counters
+// selectStores returns the stores whose indexes the scan of level merges, or nil if the counters
 // show that it has no work.
 func (p *pass) selectStores(level priority) map[*pb.StorageStore]bool {
 	stores, hasWork := map[*pb.StorageStore]bool{}, false

@@ -50,7 +50,7 @@ type stream struct {
 // Stat is Catalog.Stat.
 func (c *Client) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatResponse, error) {
 	if current := c.current.Load(); current != nil {
-		reply := current.exchange(ctx, request)
+		reply := current.exchangeRequest(ctx, request)
 		if err := errcode.FromFailure(reply.GetFailure()); reply != nil && errcode.Get(err) != errcode.Unavailable {
 			return reply.Response, err
 		}
@@ -60,8 +60,8 @@ func (c *Client) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatRes
 	return c.catalog.Stat(ctx, request)
 }
 
-// exchange returns nil if the stream is full or has ended, or if ctx ends.
-func (s *stream) exchange(ctx context.Context, request *pb.StatRequest) *pb.StatReply {
+// exchangeRequest returns nil if the stream is full or has ended, or if ctx ends.
+func (s *stream) exchangeRequest(ctx context.Context, request *pb.StatRequest) *pb.StatReply {
 	s.sendMutex.Lock()
 	if s.isClosed || len(s.pending) == maxPendingCount {
 		s.sendMutex.Unlock()

@@ -42,8 +42,8 @@ type assembly struct {
 	missingSize atomic.Int64
 }
 
-// locate returns the data groups and spans that hold target, in payload order.
-func (s *stripeRead) locate(target Range) iter.Seq2[int, span] {
+// locateRange returns the data groups and spans that hold target, in payload order.
+func (s *stripeRead) locateRange(target Range) iter.Seq2[int, span] {
 	return func(yield func(int, span) bool) {
 		for located := range s.geometry.GetSpans(target.Offset, uint64(target.Size)) {
 			if !yield(located.GroupIndex, span{located.GroupOffset, located.GroupOffset + uint64(located.Size)}) {
@@ -97,8 +97,8 @@ func (s *stripeRead) splitChunks() iter.Seq[*chunk] {
 }
 
 func (s *stripeRead) addPart(target *chunk, next part) {
-	for groupIndex, located := range s.locate(next.Range) {
-		target.needed[groupIndex] = target.needed[groupIndex].add(located)
+	for groupIndex, located := range s.locateRange(next.Range) {
+		target.needed[groupIndex] = target.needed[groupIndex].addSpan(located)
 	}
 	if last := len(target.parts) - 1; last >= 0 && target.parts[last].rangeIndex == next.rangeIndex {
 		target.parts[last].Size += next.Size
@@ -110,9 +110,9 @@ func (s *stripeRead) addPart(target *chunk, next part) {
 // readChunk reads, decodes and visits one chunk.
 func (s *stripeRead) readChunk(ctx context.Context, current *chunk, share *flowwindow.Share) error {
 	g := s.newGather(ctx, share)
-	complete, err := g.collect(current.needed)
-	g.stop()
-	defer g.held.release()
+	complete, err := g.collectSpans(current.needed)
+	g.stopReads()
+	defer g.held.releaseBuffers()
 	if err != nil {
 		return err
 	}
@@ -136,11 +136,11 @@ func (s *stripeRead) readChunk(ctx context.Context, current *chunk, share *floww
 		}
 		batch.Indexes = append(batch.Indexes, next.rangeIndex)
 	}
-	rejected, err := batch.visit()
+	rejected, err := batch.visitRanges()
 	if err != nil || len(rejected) == 0 {
 		return err
 	}
-	g.held.release()
+	g.held.releaseBuffers()
 	return s.recoverRanges(ctx, rejected)
 }
 
@@ -171,7 +171,7 @@ func (b *Batch) Reject(rangeIndex int) { b.rejected = append(b.rejected, rangeIn
 // getBytes returns the bytes of target, or fewer if some are not held.
 func (b *Batch) getBytes(target Range) []byte {
 	b.scratch = b.scratch[:0]
-	for groupIndex, located := range b.read.locate(target) {
+	for groupIndex, located := range b.read.locateRange(target) {
 		if prefix := b.held.groups[groupIndex].getPrefix(located); len(prefix) == target.Size {
 			return prefix
 		}
@@ -180,8 +180,8 @@ func (b *Batch) getBytes(target Range) []byte {
 	return b.scratch
 }
 
-// visit passes b to the visitor and returns the ascending indexes of the rejected ranges.
-func (b *Batch) visit() ([]int, error) {
+// visitRanges passes b to the visitor and returns the ascending indexes of the rejected ranges.
+func (b *Batch) visitRanges() ([]int, error) {
 	if len(b.Indexes) == 0 {
 		return nil, nil
 	}

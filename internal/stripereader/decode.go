@@ -15,21 +15,21 @@ type stripeData struct {
 	buffers [][]byte
 }
 
-func (d *stripeData) allocate(size int) []byte {
+func (d *stripeData) allocateBuffer(size int) []byte {
 	buffer := bufferpool.Get(size)
 	d.buffers = append(d.buffers, buffer)
 	return buffer
 }
 
-func (d *stripeData) release() {
+func (d *stripeData) releaseBuffers() {
 	for _, buffer := range d.buffers {
 		bufferpool.Put(buffer)
 	}
 	d.groups, d.buffers = nil, nil
 }
 
-// concatenate returns the bytes of spans, all of which the group holds, in one slice.
-func (d *stripeData) concatenate(groupIndex int, spans spanSet) []byte {
+// concatenateSpans returns the bytes of spans, all of which the group holds, in one slice.
+func (d *stripeData) concatenateSpans(groupIndex int, spans spanSet) []byte {
 	group, size := d.groups[groupIndex], spans.getSize()
 	if prefix := group.getPrefix(spans[0]); len(prefix) == size {
 		return prefix
@@ -39,22 +39,22 @@ func (d *stripeData) concatenate(groupIndex int, spans spanSet) []byte {
 			return held.data
 		}
 	}
-	data := d.allocate(size)[:0]
+	data := d.allocateBuffer(size)[:0]
 	for _, next := range spans {
 		data = group.appendSpan(data, next)
 	}
 	return data
 }
 
-// decode computes spans of the groups targets from the k groups sources, and adds them to held.
-func (s *stripeRead) decode(held *stripeData, spans spanSet, sources, targets []int) error {
+// decodeSpans computes spans of the groups targets from the k groups sources, and adds them to held.
+func (s *stripeRead) decodeSpans(held *stripeData, spans spanSet, sources, targets []int) error {
 	shards, required := make([][]byte, len(held.groups)), make([]bool, len(held.groups))
 	for _, groupIndex := range sources {
-		shards[groupIndex] = held.concatenate(groupIndex, spans)
+		shards[groupIndex] = held.concatenateSpans(groupIndex, spans)
 	}
 	size := spans.getSize()
 	for _, groupIndex := range targets {
-		shards[groupIndex], required[groupIndex] = held.allocate(size)[:0], true
+		shards[groupIndex], required[groupIndex] = held.allocateBuffer(size)[:0], true
 	}
 	if err := s.geometry.ReconstructSome(shards, required); err != nil {
 		return err
@@ -74,11 +74,11 @@ func (s *stripeRead) recoverRanges(ctx context.Context, rejected []int) error {
 	}
 	var spans spanSet
 	for _, needed := range current.needed {
-		spans = spans.unite(needed)
+		spans = spans.uniteSpans(needed)
 	}
 	g := s.newGather(ctx, nil)
-	defer g.held.release()
-	defer g.stop()
+	defer g.held.releaseBuffers()
+	defer g.stopReads()
 	for groupIndex := range g.held.groups {
 		if !s.hasFailed(groupIndex) {
 			g.startRead(groupIndex, spans)
@@ -87,7 +87,7 @@ func (s *stripeRead) recoverRanges(ctx context.Context, rejected []int) error {
 
 	var arrived []int
 	for len(g.pending) > 0 {
-		if err := g.wait(); err != nil {
+		if err := g.waitForRead(); err != nil {
 			return err
 		}
 		for groupIndex, group := range g.held.groups {
@@ -117,7 +117,7 @@ func (s *stripeRead) recoverRanges(ctx context.Context, rejected []int) error {
 // that are rejected.
 func (s *stripeRead) trySources(held *stripeData, spans spanSet, sources, indexes []int) ([]int, error) {
 	trial := &stripeData{groups: make([]groupData, len(held.groups))}
-	defer trial.release()
+	defer trial.releaseBuffers()
 	var targets []int
 	for groupIndex, group := range held.groups {
 		if slices.Contains(sources, groupIndex) {
@@ -127,11 +127,11 @@ func (s *stripeRead) trySources(held *stripeData, spans spanSet, sources, indexe
 		}
 	}
 	if len(targets) > 0 {
-		if err := s.decode(trial, spans, sources, targets); err != nil {
+		if err := s.decodeSpans(trial, spans, sources, targets); err != nil {
 			return nil, err
 		}
 	}
-	return (&Batch{Indexes: indexes, read: s, held: trial}).visit()
+	return (&Batch{Indexes: indexes, read: s, held: trial}).visitRanges()
 }
 
 // listSubsets returns every subset of members that has size elements.

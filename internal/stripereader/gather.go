@@ -63,21 +63,21 @@ func (s *stripeRead) newGather(ctx context.Context, share *flowwindow.Share) *ga
 	return g
 }
 
-// stop abandons the pending reads.
-func (g *gather) stop() {
+// stopReads abandons the pending reads.
+func (g *gather) stopReads() {
 	g.cancel()
 	g.ticker.Stop()
 }
 
-// collect puts needed into g.held. If too many groups have failed, it collects what the others
+// collectSpans puts needed into g.held. If too many groups have failed, it collects what the others
 // hold and returns false.
-func (g *gather) collect(needed []spanSet) (complete bool, err error) {
+func (g *gather) collectSpans(needed []spanSet) (complete bool, err error) {
 	for {
 		var targets []int
 		var missing spanSet
 		for groupIndex, group := range g.held.groups {
 			if spans := group.getMissing(needed[groupIndex]); len(spans) > 0 {
-				targets, missing = append(targets, groupIndex), missing.unite(spans)
+				targets, missing = append(targets, groupIndex), missing.uniteSpans(spans)
 			}
 		}
 		if len(targets) == 0 {
@@ -90,14 +90,14 @@ func (g *gather) collect(needed []spanSet) (complete bool, err error) {
 			}
 		}
 		if len(sources) >= g.dataGroupCount {
-			g.penalizeLateReads()
-			return true, g.decode(g.held, missing, sources[:g.dataGroupCount], targets)
+			g.recordLateReads()
+			return true, g.decodeSpans(g.held, missing, sources[:g.dataGroupCount], targets)
 		}
 		g.startMissingReads(needed)
 		if len(g.pending) == 0 {
 			return false, nil
 		}
-		if err := g.wait(); err != nil {
+		if err := g.waitForRead(); err != nil {
 			return false, err
 		}
 	}
@@ -112,15 +112,15 @@ func (g *gather) startMissingReads(needed []spanSet) {
 	if len(sources) == g.dataGroupCount {
 		for groupIndex, group := range g.held.groups {
 			if !slices.Contains(sources, groupIndex) {
-				decoded = decoded.unite(group.getMissing(needed[groupIndex]))
+				decoded = decoded.uniteSpans(group.getMissing(needed[groupIndex]))
 			}
 		}
 	}
 	for _, groupIndex := range sources {
-		spans := g.held.groups[groupIndex].getMissing(needed[groupIndex].unite(decoded))
+		spans := g.held.groups[groupIndex].getMissing(needed[groupIndex].uniteSpans(decoded))
 		for _, read := range g.pending {
 			if read.groupIndex == groupIndex {
-				spans = spans.subtract(read.spans)
+				spans = spans.subtractSpans(read.spans)
 			}
 		}
 		if len(spans) > 0 {
@@ -136,7 +136,7 @@ func (g *gather) startRead(groupIndex int, spans spanSet) {
 	group := g.Stripe.GetGroups()[groupIndex]
 	g.reader.health.addPendingSize(group, len(read.data))
 	go func() {
-		if read.err = g.receive(ctx, read); read.err != nil && ctx.Err() != nil {
+		if read.err = g.receiveData(ctx, read); read.err != nil && ctx.Err() != nil {
 			read.err = context.Cause(ctx)
 		}
 		cancel(nil)
@@ -149,8 +149,8 @@ func (g *gather) startRead(groupIndex int, spans spanSet) {
 	}()
 }
 
-// receive fills read.data.
-func (g *gather) receive(ctx context.Context, read *groupRead) error {
+// receiveData fills read.data.
+func (g *gather) receiveData(ctx context.Context, read *groupRead) error {
 	ranges := make([]*pb.ByteRange, len(read.spans))
 	for i, next := range read.spans {
 		ranges[i] = &pb.ByteRange{Offset: next.start, Length: next.end - next.start}
@@ -188,8 +188,8 @@ func (g *gather) receive(ctx context.Context, read *groupRead) error {
 	return nil
 }
 
-// wait returns when a pending read has ended or has become late.
-func (g *gather) wait() error {
+// waitForRead returns when a pending read has ended or has become late.
+func (g *gather) waitForRead() error {
 	for {
 		select {
 		case <-g.ctx.Done():
@@ -247,8 +247,8 @@ func (g *gather) isSlow(read *groupRead) bool {
 	return elapsed > typical+slowMargin && remaining > typical+slowMargin
 }
 
-// penalizeLateReads makes later chunks avoid the stores whose reads lost to their hedges.
-func (g *gather) penalizeLateReads() {
+// recordLateReads makes later chunks avoid the stores whose reads lost to their hedges.
+func (g *gather) recordLateReads() {
 	for _, read := range g.pending {
 		if read.late {
 			level := penaltySlow

@@ -73,7 +73,7 @@ func TestSpanSetMatchesBitmap(t *testing.T) {
 		bitmap := rapid.Uint16().Draw(t, label)
 		for bit := range uint64(16) {
 			if bitmap>>bit&1 == 1 {
-				set = set.add(span{bit * unit, (bit + 1) * unit})
+				set = set.addSpan(span{bit * unit, (bit + 1) * unit})
 			}
 		}
 		return set, bitmap
@@ -87,8 +87,8 @@ func TestSpanSetMatchesBitmap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		left, leftBitmap := drawSet(t, "left")
 		right, rightBitmap := drawSet(t, "right")
-		require.Equal(t, leftBitmap|rightBitmap, toBitmap(left.unite(right)))
-		require.Equal(t, leftBitmap&^rightBitmap, toBitmap(left.subtract(right)))
+		require.Equal(t, leftBitmap|rightBitmap, toBitmap(left.uniteSpans(right)))
+		require.Equal(t, leftBitmap&^rightBitmap, toBitmap(left.subtractSpans(right)))
 	})
 }
 

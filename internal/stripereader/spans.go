@@ -16,8 +16,8 @@ type span struct{ start, end uint64 }
 // spanSet is an ascending list of disjoint, non-empty spans.
 type spanSet []span
 
-// add appends next, which must not start before the last span does.
-func (s spanSet) add(next span) spanSet {
+// addSpan appends next, which must not start before the last span does.
+func (s spanSet) addSpan(next span) spanSet {
 	if last := len(s) - 1; last >= 0 && next.start <= s[last].end+maxGapSize {
 		s[last].end = max(s[last].end, next.end)
 		return s
@@ -25,8 +25,8 @@ func (s spanSet) add(next span) spanSet {
 	return append(s, next)
 }
 
-// unite returns a set that covers s and other, and the small gaps between their spans.
-func (s spanSet) unite(other spanSet) spanSet {
+// uniteSpans returns a set that covers s and other, and the small gaps between their spans.
+func (s spanSet) uniteSpans(other spanSet) spanSet {
 	if len(other) == 0 {
 		return s
 	}
@@ -34,13 +34,13 @@ func (s spanSet) unite(other spanSet) spanSet {
 	slices.SortFunc(sorted, func(a, b span) int { return cmp.Compare(a.start, b.start) })
 	var union spanSet
 	for _, next := range sorted {
-		union = union.add(next)
+		union = union.addSpan(next)
 	}
 	return union
 }
 
-// subtract returns the bytes of s that are not in other.
-func (s spanSet) subtract(other spanSet) spanSet {
+// subtractSpans returns the bytes of s that are not in other.
+func (s spanSet) subtractSpans(other spanSet) spanSet {
 	var difference spanSet
 	for _, current := range s {
 		for len(other) > 0 && other[0].start < current.end {
@@ -90,7 +90,7 @@ type groupData []piece
 // getMissing returns the bytes of spans that g lacks.
 func (g groupData) getMissing(spans spanSet) spanSet {
 	for _, held := range g {
-		spans = spans.subtract(held.spans)
+		spans = spans.subtractSpans(held.spans)
 	}
 	return spans
 }

@@ -33,8 +33,8 @@ type session struct {
 	owner, reader                  string
 }
 
-// share publishes files and grants them to the reader.
-func share(t *testing.T, federation *simtest.Federation, name string, files map[string][]byte) *session {
+// shareFiles publishes files and grants them to the reader.
+func shareFiles(t *testing.T, federation *simtest.Federation, name string, files map[string][]byte) *session {
 	s := &session{
 		Federation: federation, t: t, collection: name, project: name + "-study", directory: federation.WriteFiles(t, name, files),
 		owner: federation.GetUserProfile(ownerSite), reader: federation.GetUserProfile(readerSite),
@@ -72,7 +72,7 @@ type entry struct {
 	Durable bool   `json:"durable"`
 }
 
-func (s *session) list(arguments ...string) []entry {
+func (s *session) listEntries(arguments ...string) []entry {
 	s.t.Helper()
 	return simtest.DecodeLines[entry](s.t, s.runAsOwner(append(arguments, "--json")...))
 }
@@ -100,7 +100,7 @@ func testRoundTrip(t *testing.T, federation *simtest.Federation) {
 	require.NoError(t, os.Symlink("../outside", filepath.Join(directory, "link")))
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "empty"), 0o750))
 	require.NoError(t, os.Chmod(filepath.Join(directory, "duplicate"), 0o766))
-	s := share(t, federation, "trip", nil)
+	s := shareFiles(t, federation, "trip", nil)
 	s.runAsOwner("protect", s.project+":")
 
 	for _, source := range []string{"origin", "durable"} {
@@ -116,17 +116,17 @@ func testRoundTrip(t *testing.T, federation *simtest.Federation) {
 		actual := s.RequireExit(t, 0, s.reader, "cat", s.project+":trip/duplicate", "--offset", "262140", "--length", "10", "--source", source)
 		require.Equal(t, files["duplicate"][262140:262150], actual.Stdout)
 	}
-	require.Equal(t, []entry{{Path: "\ufffd/\ufffd", PathHex: "ff2ffe", Type: "file", State: "current", Durable: true}}, s.list("ls", "trip:\xff"))
-	require.Len(t, s.list("find", "trip:", "--min-size", "256KiB", "--name", "sizes/*", "--newer", "2020-01-01"), 2)
+	require.Equal(t, []entry{{Path: "\ufffd/\ufffd", PathHex: "ff2ffe", Type: "file", State: "current", Durable: true}}, s.listEntries("ls", "trip:\xff"))
+	require.Len(t, s.listEntries("find", "trip:", "--min-size", "256KiB", "--name", "sizes/*", "--newer", "2020-01-01"), 2)
 	hash := content.Sum(files["duplicate"])
-	require.Len(t, s.list("find", "trip:", "--hash", hex.EncodeToString(hash[:])), 2)
+	require.Len(t, s.listEntries("find", "trip:", "--hash", hex.EncodeToString(hash[:])), 2)
 	require.NotContains(t, string(s.runAsOwner("ls", "-lr", "trip:").Stdout), "\x1b")
 	require.Contains(t, string(s.runAsOwner("__complete", "fetch", "trip:si").Stdout), "trip:sizes/\n")
 	require.Contains(t, string(s.runAsOwner("__complete", "grant", "tr").Stdout), s.project+"\n")
 }
 
 func testChangedContent(t *testing.T, federation *simtest.Federation) {
-	s := share(t, federation, "changing", map[string][]byte{"saved": []byte("old 1"), "unsaved": []byte("old 2"), "same": []byte("old 3")})
+	s := shareFiles(t, federation, "changing", map[string][]byte{"saved": []byte("old 1"), "unsaved": []byte("old 2"), "same": []byte("old 3")})
 	s.runAsOwner("protect", "changing:saved")
 	s.WriteFiles(t, "changing", map[string][]byte{"saved": []byte("new 1"), "unsaved": []byte("new 2")})
 	// The result is the same before and after the index has learned of the change.
@@ -136,13 +136,13 @@ func testChangedContent(t *testing.T, federation *simtest.Federation) {
 		require.Empty(t, s.RequireExit(t, 5, s.reader, "cat", s.project+":changing/unsaved").Stdout)
 		s.runAsOwner("publish", s.directory, "--name", "changing")
 	}
-	require.Equal(t, "superseded", s.list("stat", s.project+":changing/saved")[0].State)
+	require.Equal(t, "superseded", s.listEntries("stat", s.project+":changing/saved")[0].State)
 	require.Equal(t, 2, s.getCounts(0, s.owner, "project", "update", s.project).FileCount)
 	require.Equal(t, "new 2", string(s.RequireExit(t, 0, s.reader, "cat", s.project+":changing/unsaved").Stdout))
 }
 
 func testGrants(t *testing.T, federation *simtest.Federation) {
-	s := share(t, federation, "granted", map[string][]byte{"a": []byte("a"), "b": []byte("b"), "c": nil})
+	s := shareFiles(t, federation, "granted", map[string][]byte{"a": []byte("a"), "b": []byte("b"), "c": nil})
 	s.RequireExit(t, 3, s.reader, "protect", s.project+":")
 	s.runAsOwner("protect", "granted:")
 	require.Equal(t, 1, s.getCounts(0, s.owner, "project", "remove", s.project, "granted/b").FileCount)
@@ -165,7 +165,7 @@ func testGrants(t *testing.T, federation *simtest.Federation) {
 
 func testRestoreAtTime(t *testing.T, federation *simtest.Federation) {
 	files := map[string][]byte{"plain": simtest.GenerateBytes(9, 300_000), `back\slash é`: {1}, "sub/line\nfeed": {2}}
-	s := share(t, federation, "deleted", files)
+	s := shareFiles(t, federation, "deleted", files)
 	s.runAsOwner("protect", "deleted:")
 	protectTime := time.Now().Format(time.RFC3339Nano)
 	frozen := s.getCounts(0, s.owner, "project", "freeze", s.project)
@@ -173,8 +173,8 @@ func testRestoreAtTime(t *testing.T, federation *simtest.Federation) {
 	require.NoError(t, os.Rename(s.directory, original))
 	s.WriteFiles(t, "deleted", map[string][]byte{"later": {3}})
 	s.runAsOwner("publish", s.directory, "--name", "deleted", "--confirm-deletions")
-	require.Len(t, s.list("ls", "-r", "deleted:"), 1)
-	require.Len(t, s.list("ls", "-r", "--versions", "deleted:"), 4)
+	require.Len(t, s.listEntries("ls", "-r", "deleted:"), 1)
+	require.Len(t, s.listEntries("ls", "-r", "--versions", "deleted:"), 4)
 
 	restored := t.TempDir()
 	s.runAsOwner("fetch", "deleted:", restored, "--at", protectTime)
@@ -198,7 +198,7 @@ func testRestoreAtTime(t *testing.T, federation *simtest.Federation) {
 }
 
 func testUsage(t *testing.T, federation *simtest.Federation) {
-	s := share(t, federation, "usage", map[string][]byte{"sub/file": {1}})
+	s := shareFiles(t, federation, "usage", map[string][]byte{"sub/file": {1}})
 	output := filepath.Join(t.TempDir(), "output")
 	for expectedCode, commands := range map[int][][]string{
 		2: {
@@ -249,7 +249,7 @@ func testLibrary(t *testing.T, federation *simtest.Federation) {
 
 func TestFetchAcrossPartitions(t *testing.T) {
 	t.Parallel()
-	s := share(t, simtest.Start(t, sim.NewTopology(7)), "cut", map[string][]byte{"saved": simtest.GenerateBytes(1, 20<<20), "unsaved": {1}})
+	s := shareFiles(t, simtest.Start(t, sim.NewTopology(7)), "cut", map[string][]byte{"saved": simtest.GenerateBytes(1, 20<<20), "unsaved": {1}})
 	s.runAsOwner("protect", "cut:saved")
 
 	require.NoError(t, s.AddPartition(sim.Partition{Sites: []string{readerSite}}))

@@ -74,7 +74,7 @@ type run struct {
 // Run generates the datasets under publishRoot and runs the benchmark on the started federation.
 func Run(ctx context.Context, federation *sim.Federation, topology sim.Topology, publishRoot string, options Options) (Result, error) {
 	r := &run{Options: options, federation: federation, topology: topology, shared: make([][]byte, len(topology.Sites)), profiles: make([]string, options.UserCount)}
-	if err := r.prepare(ctx, publishRoot); err != nil {
+	if err := r.prepareData(ctx, publishRoot); err != nil {
 		return Result{}, err
 	}
 	before, err := federation.GetStatus()
@@ -108,7 +108,7 @@ func (r *run) getUser(userIndex int) (site, name string) {
 	return r.topology.Sites[userIndex%len(r.topology.Sites)].Name, fmt.Sprintf("reader%03d", userIndex)
 }
 
-func (r *run) prepare(ctx context.Context, publishRoot string) error {
+func (r *run) prepareData(ctx context.Context, publishRoot string) error {
 	var users, sites errgroup.Group
 	users.SetLimit(len(r.topology.Sites))
 	for userIndex := range r.profiles {

@@ -113,7 +113,7 @@ func (l *Load) measurePeak(ctx context.Context, c Case) Result {
 // rescanFiles sends c.LargeFileCount files from one publisher, and probes what others notice.
 func (l *Load) rescanFiles(ctx context.Context, c Case, result *Result) error {
 	large := l.newPublisher(l.allSites[0], "rescan", c.LargeFileCount)
-	if err := large.enroll(ctx); err != nil {
+	if err := large.enrollAgent(ctx); err != nil {
 		return err
 	}
 	stopProbes, err := l.startProbes(ctx, large.collection.Shard)
@@ -156,7 +156,7 @@ func (l *Load) buildProject(ctx context.Context, c Case, result *Result) error {
 	user := client.NewFromProfile(owner.profile, client.Options{})
 	for label, fileCount := range map[string]int{"large": c.LargeFileCount, "small": 1} {
 		source, project := l.newPublisher(owner, label, fileCount), l.namePrefix+label+"-project"
-		if err := source.enroll(ctx); err != nil {
+		if err := source.enrollAgent(ctx); err != nil {
 			return err
 		}
 		if err := source.publishAllFiles(ctx); err != nil {
@@ -197,7 +197,7 @@ func (l *Load) reconnectAgents(ctx context.Context, _ Case, result *Result) erro
 	for _, site := range l.allSites {
 		for _, publisher := range site.publishers {
 			agents.Go(func() {
-				err := publisher.reconnect(ctx)
+				err := publisher.reconnectAgent(ctx)
 				if err == nil {
 					_, err = publisher.changeFiles(ctx, 0, 1)
 				}

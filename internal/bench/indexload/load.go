@@ -108,7 +108,7 @@ func PrepareProfiles(ctx context.Context, profileDirectories []string, options O
 	err := load.visitPublishers(func(publisher *syntheticPublisher) error {
 		ctx, cancel := context.WithTimeout(ctx, setUpTimeout)
 		defer cancel()
-		if err := publisher.enroll(ctx); err != nil {
+		if err := publisher.enrollAgent(ctx); err != nil {
 			return err
 		}
 		return publisher.publishAllFiles(ctx)

@@ -60,14 +60,14 @@ func (p *syntheticPublisher) getFile(fileIndex int, version uint32) *pb.FileVers
 	}
 }
 
-// enroll creates the agent and its collection, and connects.
-func (p *syntheticPublisher) enroll(ctx context.Context) (err error) {
+// enrollAgent creates the agent and its collection, and connects.
+func (p *syntheticPublisher) enrollAgent(ctx context.Context) (err error) {
 	user := p.owner.profile
 	principal := identity.Principal{Site: user.Principal.Site, Role: identity.RoleAgent, Name: p.name}
 	if p.credentials, _, err = enrollment.EnrollNode(ctx, user.Dialer, user.Trust, principal); err != nil {
 		return fmt.Errorf("enrol agent %s: %w", p.name, err)
 	}
-	service, err := p.connect(ctx)
+	service, err := p.connectAgent(ctx)
 	if err != nil {
 		return err
 	}
@@ -79,9 +79,9 @@ func (p *syntheticPublisher) enroll(ctx context.Context) (err error) {
 	return nil
 }
 
-// connect does what an agent does when it starts: it connects to its gateways, follows the
+// connectAgent does what an agent does when it starts: it connects to its gateways, follows the
 // directory and begins an epoch. Once the publisher is in use, it requires p.sendMutex.
-func (p *syntheticPublisher) connect(ctx context.Context) (pb.PublishingClient, error) {
+func (p *syntheticPublisher) connectAgent(ctx context.Context) (pb.PublishingClient, error) {
 	user := p.owner.profile
 	dialer := transport.NewDialer(p.credentials, user.Trust, user.Dialer.GetProxy())
 	listener := relay.Listen(dialer, user.Trust, p.owner.name, slog.New(slog.DiscardHandler))
@@ -100,15 +100,15 @@ func (p *syntheticPublisher) connect(ctx context.Context) (pb.PublishingClient, 
 	return service, nil
 }
 
-// reconnect replaces all connections, after the batches in flight have been committed.
-func (p *syntheticPublisher) reconnect(ctx context.Context) error {
+// reconnectAgent replaces all connections, after the batches in flight have been committed.
+func (p *syntheticPublisher) reconnectAgent(ctx context.Context) error {
 	p.sendMutex.Lock()
 	defer p.sendMutex.Unlock()
 	if _, err := p.session.Flush(ctx); err != nil {
 		return err
 	}
 	p.disconnect()
-	_, err := p.connect(ctx)
+	_, err := p.connectAgent(ctx)
 	return err
 }
 

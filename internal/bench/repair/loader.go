@@ -50,7 +50,7 @@ func (l *loader) applyEntry(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 			return nil, fmt.Errorf("load stripes: %s", err.Error())
 		}
 	}
-	return nil, buffer.flush()
+	return nil, buffer.flushWrites()
 }
 
 func (l *loader) loadStripes(ctx context.Context, driver *durabilitytest.Driver, stripeCount int) error {
@@ -140,7 +140,7 @@ func (b *writeBuffer) Delete(key []byte) error {
 	return nil
 }
 
-func (b *writeBuffer) flush() (err error) {
+func (b *writeBuffer) flushWrites() (err error) {
 	for _, key := range slices.Sorted(maps.Keys(b.values)) {
 		if value := b.values[key]; value == nil {
 			err = b.Writer.Delete([]byte(key))

@@ -60,7 +60,7 @@ type Job struct {
 	WorkDirectory string
 	ReportEvent   func(string)
 
-	survivors, lostSites []string
+	remainingSites, lostSites []string
 }
 
 // Run saves the data, causes the loss, waits for full redundancy and verifies the result.
@@ -75,7 +75,7 @@ func (j *Job) Run(ctx context.Context) (Result, error) {
 	var load *indexload.Load
 	if j.LookupRate > 0 {
 		var err error
-		if load, err = indexload.Prepare(ctx, j.Federation, indexload.Options{LookupRate: j.LookupRate, AgentCount: len(j.survivors), FileCount: 1000 * len(j.survivors)}); err != nil {
+		if load, err = indexload.Prepare(ctx, j.Federation, indexload.Options{LookupRate: j.LookupRate, AgentCount: len(j.remainingSites), FileCount: 1000 * len(j.remainingSites)}); err != nil {
 			return result, err
 		}
 		defer load.Close()
@@ -93,7 +93,7 @@ func (j *Job) Run(ctx context.Context) (Result, error) {
 	if err := j.waitUntilUnreachable(ctx); err != nil {
 		return result, err
 	}
-	baseline, err := j.measure(ctx, load, func(start time.Time) (bool, error) {
+	baseline, err := j.measureTraffic(ctx, load, func(start time.Time) (bool, error) {
 		_, err := j.getHealth(ctx) // the same polling as during the repair
 		return time.Since(start) >= baselineDuration, err
 	})
@@ -111,11 +111,11 @@ func (j *Job) Run(ctx context.Context) (Result, error) {
 	if err := j.startRepair(ctx, wipedDisks); err != nil {
 		return result, err
 	}
-	repair, err := j.measure(ctx, load, j.newCompletionCheck(ctx, result.LostBytes))
+	repair, err := j.measureTraffic(ctx, load, j.newCompletionCheck(ctx, result.LostBytes))
 	if err != nil {
 		return result, err
 	}
-	result.summarize(j.Options, len(j.survivors), baseline, repair)
+	result.computeTotals(j.Options, len(j.remainingSites), baseline, repair)
 	return result, j.verifyData(ctx)
 }
 
@@ -131,10 +131,10 @@ func (j *Job) selectSites() error {
 	if len(sites) < minSiteCount {
 		return errcode.New(errcode.Invalid, "the benchmark needs %d sites; the topology has %d", minSiteCount, len(sites))
 	}
-	survivorCount := len(sites) - map[string]int{"site": 1, "two-sites": 2}[j.Loss]
-	j.survivors, j.lostSites = sites[:survivorCount], sites[survivorCount:]
-	if j.OwnerCount == 0 || j.OwnerCount > survivorCount {
-		j.OwnerCount = survivorCount
+	remainingSiteCount := len(sites) - map[string]int{"site": 1, "two-sites": 2}[j.Loss]
+	j.remainingSites, j.lostSites = sites[:remainingSiteCount], sites[remainingSiteCount:]
+	if j.OwnerCount == 0 || j.OwnerCount > remainingSiteCount {
+		j.OwnerCount = remainingSiteCount
 	}
 	j.OwnerCount = min(j.OwnerCount, j.StripeCount)
 	return nil
@@ -149,7 +149,7 @@ func (j *Job) getDataDirectory(owner string) string { return filepath.Join(j.Wor
 // forEachFile calls visit for each original, taking the owners in turn.
 func (j *Job) forEachFile(visit func(owner, path string) error) error {
 	paths := make([][]string, j.OwnerCount)
-	for i, owner := range j.survivors[:j.OwnerCount] {
+	for i, owner := range j.remainingSites[:j.OwnerCount] {
 		err := filepath.WalkDir(j.getDataDirectory(owner), func(path string, entry os.DirEntry, err error) error {
 			if err == nil && !entry.IsDir() {
 				paths[i] = append(paths[i], path)
@@ -161,7 +161,7 @@ func (j *Job) forEachFile(visit func(owner, path string) error) error {
 		}
 	}
 	for i := range j.StripeCount {
-		if err := visit(j.survivors[i%j.OwnerCount], paths[i%j.OwnerCount][i/j.OwnerCount]); err != nil {
+		if err := visit(j.remainingSites[i%j.OwnerCount], paths[i%j.OwnerCount][i/j.OwnerCount]); err != nil {
 			return err
 		}
 	}
@@ -169,7 +169,7 @@ func (j *Job) forEachFile(visit func(owner, path string) error) error {
 }
 
 func (j *Job) saveData(ctx context.Context) error {
-	for i, site := range j.survivors {
+	for i, site := range j.remainingSites {
 		if err := j.runAsAdmin(ctx, site, &struct{}{}, "site", "set", site, "--repair-mbit", fmt.Sprint(j.RepairMbit)); err != nil {
 			return err
 		}
@@ -203,7 +203,7 @@ func (j *Job) saveData(ctx context.Context) error {
 
 // changeOriginals first copies the files of the first owner, for verifyData.
 func (j *Job) changeOriginals(ctx context.Context) error {
-	owner, expected := j.survivors[0], filepath.Join(j.WorkDirectory, "expected")
+	owner, expected := j.remainingSites[0], filepath.Join(j.WorkDirectory, "expected")
 	if err := j.Federation.RunJSON(ctx, j.Federation.GetUserProfile(owner), &struct{}{}, "fetch", "data-"+owner+":", expected, "--source", "origin"); err != nil {
 		return err
 	}
@@ -239,7 +239,7 @@ type health struct {
 }
 
 func (j *Job) getHealth(ctx context.Context) (current health, err error) {
-	return current, j.runAsAdmin(ctx, j.survivors[0], &current, "status")
+	return current, j.runAsAdmin(ctx, j.remainingSites[0], &current, "status")
 }
 
 func (j *Job) waitUntilUnreachable(ctx context.Context) error {
@@ -269,7 +269,7 @@ func (j *Job) selectDisks() (map[string]string, error) {
 }
 
 func (j *Job) countLoss(ctx context.Context, wipedDisks map[string]string, result *Result) error {
-	listing, err := j.Federation.RunCommand(ctx, j.Federation.GetAdminProfile(j.survivors[0]), "stripe", "list", "--json")
+	listing, err := j.Federation.RunCommand(ctx, j.Federation.GetAdminProfile(j.remainingSites[0]), "stripe", "list", "--json")
 	if err != nil {
 		return err
 	}
@@ -316,7 +316,7 @@ func (j *Job) startRepair(ctx context.Context, wipedDisks map[string]string) err
 	}
 	var commands errgroup.Group
 	for _, site := range j.lostSites {
-		commands.Go(func() error { return j.runAsAdmin(ctx, j.survivors[0], &struct{}{}, "site", "declare-lost", site) })
+		commands.Go(func() error { return j.runAsAdmin(ctx, j.remainingSites[0], &struct{}{}, "site", "declare-lost", site) })
 	}
 	return commands.Wait()
 }
@@ -340,10 +340,10 @@ func (j *Job) newCompletionCheck(ctx context.Context, lostBytes uint64) func(tim
 
 // verifyData checks every fragment with fsck, and compares one owner's files, read from fragments, with the source.
 func (j *Job) verifyData(ctx context.Context) error {
-	if err := j.runAsAdmin(ctx, j.survivors[0], &struct{}{}, "fsck"); err != nil {
+	if err := j.runAsAdmin(ctx, j.remainingSites[0], &struct{}{}, "fsck"); err != nil {
 		return err
 	}
-	owner, expected, output := j.survivors[0], filepath.Join(j.WorkDirectory, "expected"), filepath.Join(j.WorkDirectory, "output")
+	owner, expected, output := j.remainingSites[0], filepath.Join(j.WorkDirectory, "expected"), filepath.Join(j.WorkDirectory, "output")
 	err := j.Federation.RunJSON(ctx, j.Federation.GetUserProfile(owner), &struct{}{},
 		"fetch", "data-"+owner+":", output, "--source", "durable", "--at", time.Now().Format(time.RFC3339Nano))
 	if err != nil {

@@ -51,8 +51,8 @@ type trafficSample struct {
 	bySite map[string]wan.Traffic
 }
 
-// measure samples the traffic, and runs load if it is not nil, until isDone.
-func (j *Job) measure(ctx context.Context, load *indexload.Load, isDone func(start time.Time) (bool, error)) (result measurement, err error) {
+// measureTraffic samples the traffic, and runs load if it is not nil, until isDone.
+func (j *Job) measureTraffic(ctx context.Context, load *indexload.Load, isDone func(start time.Time) (bool, error)) (result measurement, err error) {
 	if load != nil {
 		stop, lookups := make(chan struct{}), make(chan indexload.Result)
 		go func() { lookups <- load.Run(ctx, stop) }()
@@ -110,8 +110,8 @@ func (m measurement) getPeak(window time.Duration) (bytesPerSecond float64, link
 	return bytesPerSecond, link
 }
 
-func (r *Result) summarize(options Options, survivorCount int, baseline, repair measurement) {
-	budget, senderCount := float64(options.RepairMbit)*1e6/8, survivorCount
+func (r *Result) computeTotals(options Options, remainingSiteCount int, baseline, repair measurement) {
+	budget, senderCount := float64(options.RepairMbit)*1e6/8, remainingSiteCount
 	if options.Originals == "intact" {
 		senderCount = options.OwnerCount
 	}

@@ -48,8 +48,8 @@ func (p *Phase) addUsage(before, after sim.Status) {
 	}
 }
 
-// summarize computes the totals from the origin's and the collaborator's link rates in bytes per second.
-func (r *Result) summarize(uplinkRate, downlinkRate int64) {
+// computeTotals computes the totals from the origin's and the collaborator's link rates in bytes per second.
+func (r *Result) computeTotals(uplinkRate, downlinkRate int64) {
 	for _, phase := range r.Phases {
 		r.Seconds += phase.Seconds
 		r.CrossSiteBytes += phase.CrossSiteBytes

@@ -107,7 +107,7 @@ func (j *Job) runPhases(ctx context.Context) (Result, error) {
 		return j.result, err
 	}
 	j.result.StripeCount, j.result.StoredBytes = protected.StripeCount, protected.StoredBytes
-	j.result.summarize(topology.GetBytesPerSecond(0), topology.GetBytesPerSecond(collaboratorIndex))
+	j.result.computeTotals(topology.GetBytesPerSecond(0), topology.GetBytesPerSecond(collaboratorIndex))
 	return j.result, nil
 }
 

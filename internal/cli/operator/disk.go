@@ -165,14 +165,14 @@ func (s session) addDisk(ctx context.Context, path, configPath string) (disk dis
 			return diskJSON{}, err
 		}
 	}
-	err = s.waitUntilDone(ctx, func() (obstacle, error) {
+	err = s.waitUntilDone(ctx, func() (blocker, error) {
 		if disk, err = s.findDisk(ctx, diskID); err != nil || disk.State == "up" || disk.State == "full" {
-			return obstacle{}, err
+			return blocker{}, err
 		}
 		if disk.State == "removed" {
-			return obstacle{}, errcode.New(errcode.Invalid, "%q is disk %d, which was removed; erase it first", path, diskID)
+			return blocker{}, errcode.New(errcode.Invalid, "%q is disk %d, which was removed; erase it first", path, diskID)
 		}
-		return obstacle{description: fmt.Sprintf("no store has reported disk %d at %q as working; it must be running, and its log names a refusal", diskID, path)}, nil
+		return blocker{description: fmt.Sprintf("no store has reported disk %d at %q as working; it must be running, and its log names a refusal", diskID, path)}, nil
 	})
 	return disk, err
 }
@@ -232,15 +232,15 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 	if err := s.changeDisk(ctx, diskID, pb.DiskAction_DISK_ACTION_EVACUATE); err != nil {
 		return err
 	}
-	err = s.waitUntilDone(ctx, func() (obstacle, error) {
+	err = s.waitUntilDone(ctx, func() (blocker, error) {
 		disk, err := s.findDisk(ctx, diskID)
 		if err != nil || disk.State == "removed" {
-			return obstacle{}, err
+			return blocker{}, err
 		}
 		if disk.State != "evacuating" {
-			return obstacle{}, errcode.New(errcode.Conflict, "the removal of disk %d was cancelled", diskID)
+			return blocker{}, errcode.New(errcode.Conflict, "the removal of disk %d was cancelled", diskID)
 		}
-		return obstacle{fmt.Sprintf("disk %d holds %s of fragments", diskID, humanize.IBytes(disk.UsedBytes)), disk.UsedBytes}, nil
+		return blocker{fmt.Sprintf("disk %d holds %s of fragments", diskID, humanize.IBytes(disk.UsedBytes)), disk.UsedBytes}, nil
 	})
 	if err != nil || configPath == "" {
 		return err

@@ -104,19 +104,19 @@ func receiveAll[T any](ctx context.Context, timeout time.Duration, open func(con
 	}
 }
 
-// obstacle is what a command is waiting for. Progress is any change of its fields.
-type obstacle struct {
+// blocker is what a command is waiting for. Progress is any change of its fields.
+type blocker struct {
 	description string
 	byteCount   uint64
 }
 
-// waitUntilDone polls getObstacle until it returns the zero value, and fails after --timeout without progress.
-func (s session) waitUntilDone(ctx context.Context, getObstacle func() (obstacle, error)) error {
-	var previous obstacle
+// waitUntilDone polls getBlocker until it returns the zero value, and fails after --timeout without progress.
+func (s session) waitUntilDone(ctx context.Context, getBlocker func() (blocker, error)) error {
+	var previous blocker
 	lastProgress, messages := time.Now(), rate.Sometimes{Interval: messageInterval}
 	for {
-		current, err := getObstacle()
-		if err != nil || current == (obstacle{}) {
+		current, err := getBlocker()
+		if err != nil || current == (blocker{}) {
 			return err
 		}
 		if current != previous {

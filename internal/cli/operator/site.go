@@ -42,17 +42,17 @@ func newSiteLeaveCommand(environment *command.Environment) *cobra.Command {
 			return err
 		}
 		var site *pb.SiteStatus
-		err := s.waitUntilDone(ctx, func() (obstacle, error) {
+		err := s.waitUntilDone(ctx, func() (blocker, error) {
 			status, err := s.getStatus(ctx)
 			if err != nil {
-				return obstacle{}, err
+				return blocker{}, err
 			}
 			position := slices.IndexFunc(status.Sites, func(site *pb.SiteStatus) bool { return site.Name == name })
 			if position < 0 || !status.Current {
-				return obstacle{description: "no core with a current state has answered"}, nil
+				return blocker{description: "no core with a current state has answered"}, nil
 			}
 			site = status.Sites[position]
-			return getLeaveObstacle(status, site)
+			return getLeaveBlocker(status, site)
 		})
 		if err != nil {
 			return err
@@ -61,19 +61,19 @@ func newSiteLeaveCommand(environment *command.Environment) *cobra.Command {
 	})
 }
 
-func getLeaveObstacle(status *pb.FederationStatus, site *pb.SiteStatus) (obstacle, error) {
+func getLeaveBlocker(status *pb.FederationStatus, site *pb.SiteStatus) (blocker, error) {
 	switch {
 	case site.State == pb.SiteState_SITE_STATE_UP:
-		return obstacle{}, errcode.New(errcode.Conflict, "site %s was resumed, so it is not leaving", site.Name)
+		return blocker{}, errcode.New(errcode.Conflict, "site %s was resumed, so it is not leaving", site.Name)
 	case site.UsedBytes > 0:
-		return obstacle{fmt.Sprintf("%s holds %s of fragments", site.Name, humanize.IBytes(site.UsedBytes)), site.UsedBytes}, nil
+		return blocker{fmt.Sprintf("%s holds %s of fragments", site.Name, humanize.IBytes(site.UsedBytes)), site.UsedBytes}, nil
 	case slices.Contains(status.Voters, site.Name):
-		return obstacle{description: site.Name + " is handing over its vote"}, nil
+		return blocker{description: site.Name + " is handing over its vote"}, nil
 	case slices.Contains(status.KeyHolders, site.Name):
-		return obstacle{description: fmt.Sprintf("%s is handing over its key share, which needs all other holders, and at least %d of them", site.Name, status.KeyThreshold+2)}, nil
+		return blocker{description: fmt.Sprintf("%s is handing over its key share, which needs all other holders, and at least %d of them", site.Name, status.KeyThreshold+2)}, nil
 	case site.State != pb.SiteState_SITE_STATE_LOST:
-		return obstacle{description: site.Name + " is " + membership.FormatState(site.State)}, nil
+		return blocker{description: site.Name + " is " + membership.FormatState(site.State)}, nil
 	default:
-		return obstacle{}, nil
+		return blocker{}, nil
 	}
 }

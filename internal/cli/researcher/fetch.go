@@ -24,11 +24,11 @@ func (c commands) newFetchCommand() *cobra.Command {
 			options.ReportFailure = progress.messages.printFailure
 			options.ReportFallback = func(err error) { progress.messages.PrintMessage("Reading durable copies instead of %v", err) }
 			options.ReportProgress = func(result client.FetchResult) {
-				progress.update(result.OriginBytes+result.DurableBytes+result.PresentBytes, result.PlannedBytes,
+				progress.updateProgress(result.OriginBytes+result.DurableBytes+result.PresentBytes, result.PlannedBytes,
 					fmt.Sprintf("%s / %s", humanize.Comma(int64(result.FileCount)), formatCount(result.PlannedFileCount, "file")))
 			}
 			result, err := user.Fetch(ctx, target, rest[0], options)
-			progress.stop()
+			progress.removeBar()
 			return c.printOutcome(err, result.PlannedFileCount+result.FailedCount > 0, map[string]any{
 				"file_count": result.FileCount, "total_bytes": result.TotalBytes, "failed_count": result.FailedCount,
 				"skipped_count": result.SkippedCount, "origin_bytes": result.OriginBytes, "durable_bytes": result.DurableBytes,

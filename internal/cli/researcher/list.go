@@ -170,7 +170,7 @@ type filter struct {
 	newerThan         time.Time
 }
 
-func (f *filter) validate() error {
+func (f *filter) validateConditions() error {
 	if _, err := path.Match(f.namePattern, ""); errors.Is(err, path.ErrBadPattern) {
 		return errcode.New(errcode.Invalid, "--name %q is not a valid pattern", f.namePattern)
 	}
@@ -180,7 +180,7 @@ func (f *filter) validate() error {
 	return nil
 }
 
-func (f *filter) matches(entry client.Entry) bool {
+func (f *filter) matchesEntry(entry client.Entry) bool {
 	if f.namePattern != "" {
 		subject := entry.Path
 		if !strings.Contains(f.namePattern, "/") {
@@ -196,10 +196,10 @@ func (f *filter) matches(entry client.Entry) bool {
 
 func (c commands) newFindCommand() *cobra.Command {
 	conditions := &filter{}
-	selected := listing{options: client.ListOptions{Recursive: true}, matches: conditions.matches}
+	selected := listing{options: client.ListOptions{Recursive: true}, matches: conditions.matchesEntry}
 	find := c.newTargetCommand("find NAME:[PATH]", "List the files that meet all conditions", 1,
 		func(ctx context.Context, user *client.Client, target client.Target, _ []string) error {
-			if err := conditions.validate(); err != nil {
+			if err := conditions.validateConditions(); err != nil {
 				return err
 			}
 			return c.printListing(ctx, user, target, selected)

@@ -45,7 +45,7 @@ func (c commands) startProgress(label string) *progressBar {
 	return p
 }
 
-func (p *progressBar) update(doneBytes, totalBytes uint64, detail string) {
+func (p *progressBar) updateProgress(doneBytes, totalBytes uint64, detail string) {
 	if p.bar != nil {
 		p.detail.Store(detail)
 		p.bar.SetTotal(int64(max(doneBytes, totalBytes)), false)
@@ -61,8 +61,8 @@ func (c commands) printWarning(warning client.FileFailure) {
 	c.PrintMessage("fedstore: warning: %q: %v", warning.Path, warning.Err)
 }
 
-// stop removes the bar.
-func (p *progressBar) stop() {
+// removeBar removes the bar.
+func (p *progressBar) removeBar() {
 	if p.bar != nil {
 		p.bar.Abort(true)
 		p.container.Wait()

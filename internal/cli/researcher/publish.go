@@ -18,10 +18,10 @@ func (c commands) newPublishCommand() *cobra.Command {
 			progress := c.startProgress("publish")
 			options.ReportFailure, options.ReportWarning = progress.messages.printFailure, progress.messages.printWarning
 			options.ReportProgress = func(result client.PublishResult) {
-				progress.update(result.HashedBytes, result.TotalBytes, formatCount(result.FileCount, "file"))
+				progress.updateProgress(result.HashedBytes, result.TotalBytes, formatCount(result.FileCount, "file"))
 			}
 			result, err := user.Publish(ctx, arguments[0], name, options)
-			progress.stop()
+			progress.removeBar()
 			verb := "Published"
 			if options.DryRun {
 				verb = "Would publish"
@@ -61,10 +61,10 @@ func (c commands) newProtectCommand() *cobra.Command {
 			progress := c.startProgress("protect")
 			options.ReportFailure = progress.messages.printFailure
 			options.ReportProgress = func(result client.ProtectResult) {
-				progress.update(min(result.SentBytes, result.PlannedBytes), result.PlannedBytes, formatCount(result.FileCount, "file")+" saved")
+				progress.updateProgress(min(result.SentBytes, result.PlannedBytes), result.PlannedBytes, formatCount(result.FileCount, "file")+" saved")
 			}
 			result, err := user.Protect(ctx, target, options)
-			progress.stop()
+			progress.removeBar()
 			return c.printOutcome(err, result.FileCount+result.FailedCount > 0, map[string]any{
 				"file_count": result.FileCount, "total_bytes": result.TotalBytes, "stripe_count": result.StripeCount,
 				"stored_bytes": result.StoredBytes, "failed_count": result.FailedCount,

@@ -48,7 +48,7 @@ func newIndexCommand(environment *command.Environment) *cobra.Command {
 	subcommand := &cobra.Command{
 		Use: "index", Short: "Load a running federation with lookups and changes", Long: indexHelp, Args: cobra.NoArgs,
 		RunE: func(subcommand *cobra.Command, _ []string) error {
-			if err := options.validate(subcommand.Flag("profile").Changed); err != nil {
+			if err := options.validateFlags(subcommand.Flag("profile").Changed); err != nil {
 				return err
 			}
 			load, err := options.prepareLoad(subcommand.Context(), environment)
@@ -76,7 +76,7 @@ func newIndexCommand(environment *command.Environment) *cobra.Command {
 	return subcommand
 }
 
-func (o *indexOptions) validate(hasProfileFlag bool) error {
+func (o *indexOptions) validateFlags(hasProfileFlag bool) error {
 	switch load := o.load; {
 	case min(load.LookupRate, load.ChangeRate, load.AgentCount, load.FileCount) < 0 || o.measured.Duration <= 0:
 		return errcode.New(errcode.Invalid, "rates and counts must not be negative, and --duration must be positive")

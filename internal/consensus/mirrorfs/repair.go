@@ -182,7 +182,7 @@ func (f *FS) scrubDirectory(ctx context.Context, directory string, pace func() e
 			return err
 		}
 	}
-	return nil
+	return nil //nolint:nilerr // A cancelled scrub has not failed.
 }
 
 // dropCorruptMember drops the member whose copy of a table is corrupt while the other's is intact.

@@ -73,8 +73,8 @@ func (r *request) authorizeRead(ctx context.Context, message *pb.AuthorizeReques
 	// Entitlement depends only on access and on the items that it names. A refusal that rests on the
 	// current entries or on the manifests is confirmed, because this replica may lack recent ones.
 	result, err := r.evaluateRead(ctx, resolved, message)
-	if err == nil && len(result.doubtedGroups) > 0 {
-		if err = r.confirmGroups(ctx, result.doubtedGroups...); err == nil {
+	if err == nil && len(result.unconfirmedGroups) > 0 {
+		if err = r.confirmGroups(ctx, result.unconfirmedGroups...); err == nil {
 			result, err = r.evaluateRead(ctx, resolved, message)
 		}
 	}
@@ -107,8 +107,8 @@ type evaluation struct {
 
 	response *pb.AuthorizeResponse
 	record   *pb.AuditRecord
-	// doubtedGroups could, if they are stale, be the cause of a refusal.
-	doubtedGroups []consensus.GroupID
+	// unconfirmedGroups could, if they are stale, be the cause of a refusal.
+	unconfirmedGroups []consensus.GroupID
 }
 
 func (r *request) evaluateRead(ctx context.Context, resolved *resolution, message *pb.AuthorizeRequest) (_ *evaluation, err error) {
@@ -154,9 +154,9 @@ func newRefusal(code errcode.Code, format string, arguments ...any) *pb.Failure 
 	return errcode.ToFailure(errcode.New(code, format, arguments...))
 }
 
-func (e *evaluation) doubtGroup(group consensus.GroupID) {
-	if !slices.Contains(e.confirmedGroups, group) && !slices.Contains(e.doubtedGroups, group) {
-		e.doubtedGroups = append(e.doubtedGroups, group)
+func (e *evaluation) markUnconfirmed(group consensus.GroupID) {
+	if !slices.Contains(e.confirmedGroups, group) && !slices.Contains(e.unconfirmedGroups, group) {
+		e.unconfirmedGroups = append(e.unconfirmedGroups, group)
 	}
 }
 
@@ -197,7 +197,7 @@ func (e *evaluation) checkFile(ctx context.Context, collection *pb.Collection, f
 		return newRefusal(errcode.Denied, "%.200q of collection %d is not shared through %q", file.Path, file.CollectionId, name), nil
 	case hash == nil || !bytes.Equal(hash, file.Hash):
 		if !isProject {
-			e.doubtGroup(consensus.GetIndexGroup(collection.Shard))
+			e.markUnconfirmed(consensus.GetIndexGroup(collection.Shard))
 		}
 		return newRefusal(errcode.Corrupt, "content changed: %q no longer has version %.32x of %.200q", name, file.Hash, file.Path), nil
 	case isOrigin && collection.Unpublished:
@@ -210,7 +210,7 @@ func (e *evaluation) checkFile(ctx context.Context, collection *pb.Collection, f
 func (e *evaluation) getCommittedStripe(stripeID uint64) (*pb.Stripe, error) {
 	stripe, err := durability.GetStripeWithoutHashes(e.replica.GetReader(consensus.DurabilityGroup), stripeID)
 	if stripe.GetState() != pb.StripeState_STRIPE_STATE_COMMITTED {
-		e.doubtGroup(consensus.DurabilityGroup)
+		e.markUnconfirmed(consensus.DurabilityGroup)
 		return nil, err
 	}
 	return stripe, err
@@ -229,7 +229,7 @@ func (e *evaluation) checkExtent(file *pb.FileVersion, stripeID uint64) (*pb.Fai
 		}
 	}
 	if stripe == nil {
-		e.doubtGroup(consensus.DurabilityGroup)
+		e.markUnconfirmed(consensus.DurabilityGroup)
 		return newRefusal(errcode.Denied, "stripe %d holds no part of version %.32x of %.200q", stripeID, file.Hash, file.Path), nil
 	}
 	e.permitStripe(stripe)

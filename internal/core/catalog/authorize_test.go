@@ -69,10 +69,10 @@ func TestGrantOpensOnlyThePinnedVersionUntilRevoked(t *testing.T) {
 	require.Equal(t, errcode.Denied, f.getFileCode(bob, "study", fragments, shared, changedStripeID))
 	require.Equal(t, errcode.Corrupt, f.getFileCode(alice, "data", origin, shared, 0))
 	require.Equal(t, errcode.OK, f.getFileCode(alice, "data", fragments, shared, stripeID))
-	_, err := f.connect(carolAgent).Authorize(f.ctx, &pb.AuthorizeRequest{Subject: transport.ToSubject(bob), Name: "study", Files: []*pb.FileVersion{shared}})
+	_, err := f.connectClients(carolAgent).Authorize(f.ctx, &pb.AuthorizeRequest{Subject: transport.ToSubject(bob), Name: "study", Files: []*pb.FileVersion{shared}})
 	requireCode(t, errcode.NotFound, err)
 
-	_, err = f.connect(alice).RevokeGrant(f.ctx, f.newProjectRequest("study"))
+	_, err = f.connectClients(alice).RevokeGrant(f.ctx, f.newProjectRequest("study"))
 	require.NoError(t, err)
 	for _, purpose := range []pb.ReadPurpose{origin, fragments, keys} {
 		require.Equal(t, errcode.NotFound, f.getFileCode(bob, "study", purpose, shared, stripeID))
@@ -103,7 +103,7 @@ func TestPackSeedNeedsEveryRecord(t *testing.T) {
 	require.Equal(t, all[:1], f.getPackSeeds(bob, "study", all...))
 	f.shareFiles("study", "data/e")
 	require.Equal(t, all[:2], f.getPackSeeds(bob, "study", all...))
-	_, err = f.connect(alice).RemoveItems(f.ctx, f.newProjectRequest("study", "data/d/a"))
+	_, err = f.connectClients(alice).RemoveItems(f.ctx, f.newProjectRequest("study", "data/d/a"))
 	require.NoError(t, err)
 	require.Equal(t, all[1:2], f.getPackSeeds(bob, "study", all...))
 	f.publishFiles(newFile(id, "e", 5))
@@ -112,7 +112,7 @@ func TestPackSeedNeedsEveryRecord(t *testing.T) {
 }
 
 func (f *fixture) readAudit(user identity.Principal, name string) (lines []string, err error) {
-	pages, err := f.connect(user).ReadAudit(f.ctx, &pb.ReadAuditRequest{Name: name})
+	pages, err := f.connectClients(user).ReadAudit(f.ctx, &pb.ReadAuditRequest{Name: name})
 	require.NoError(f.t, err)
 	err = receivePages(pages, func(page *pb.AuditPage) error {
 		for _, record := range page.Records {

@@ -38,7 +38,7 @@ func BenchmarkCatalog(b *testing.B) {
 	f.shareFiles("study", "data")
 
 	b.Run("Stat", func(b *testing.B) {
-		client := f.connect(alice)
+		client := f.connectClients(alice)
 		b.ReportAllocs()
 		b.SetParallelism(8)
 		b.RunParallel(func(iterations *testing.PB) {
@@ -61,7 +61,7 @@ func BenchmarkCatalog(b *testing.B) {
 	}
 	b.Run("ResolveFetch", func(b *testing.B) {
 		for b.Loop() {
-			pages, err := f.connect(bob).ResolveFetch(f.ctx, &pb.ResolveFetchRequest{Name: "study"})
+			pages, err := f.connectClients(bob).ResolveFetch(f.ctx, &pb.ResolveFetchRequest{Name: "study"})
 			require.NoError(b, err)
 			require.NoError(b, receivePages(pages, func(*pb.FetchPage) error { return nil }))
 		}

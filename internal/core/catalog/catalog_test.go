@@ -28,7 +28,7 @@ func TestDurableVersionOutlivesItsSource(t *testing.T) {
 	first := []*pb.FileVersion{newFile(id, "d/changed", 1), newFile(id, "d/deleted", 2), newFile(id, "d/kept", 3)}
 	f.publishFiles(first...)
 	f.saveFiles(first...)
-	stat, err := f.connect(alice).Stat(f.ctx, &pb.StatRequest{Name: "data", Path: []byte("d/kept")})
+	stat, err := f.connectClients(alice).Stat(f.ctx, &pb.StatRequest{Name: "data", Path: []byte("d/kept")})
 	require.NoError(t, err)
 	require.Equal(t, "d/kept=3 durable", describeEntry(stat.Entry))
 	protectedNanos := stat.Entry.ProtectedNs
@@ -57,10 +57,10 @@ func TestDurableVersionOutlivesItsSource(t *testing.T) {
 	require.EqualValues(t, 3, f.shareFiles("study", "data/d", "data/d/deleted").FileCount)
 	message := f.newProjectRequest("study", "data/d/changed")
 	message.AtNs = protectedNanos
-	_, err = f.connect(alice).AddItems(f.ctx, message)
+	_, err = f.connectClients(alice).AddItems(f.ctx, message)
 	require.NoError(t, err)
 
-	_, err = f.connect(alice).UnpublishCollection(f.ctx, &pb.ChangeNameRequest{Name: "data"})
+	_, err = f.connectClients(alice).UnpublishCollection(f.ctx, &pb.ChangeNameRequest{Name: "data"})
 	require.NoError(t, err)
 	shared, err := f.resolveFetch(bob, &pb.ResolveFetchRequest{Name: "study"})
 	require.NoError(t, err)
@@ -106,19 +106,19 @@ func TestRetriesTakeEffectOnce(t *testing.T) {
 	removal := f.newProjectRequest("study", "data/a", "data/mistyped")
 	removal.RequestId = []byte("request")
 	for range 2 {
-		response, err := f.connect(alice).RemoveItems(f.ctx, removal)
+		response, err := f.connectClients(alice).RemoveItems(f.ctx, removal)
 		require.NoError(t, err)
 		require.EqualValues(t, 1, response.FileCount)
 		require.Len(t, response.Failures, 1)
 		require.Equal(t, "data/mistyped", string(response.Failures[0].Path))
 		f.shareFiles("study", "data/a")
 	}
-	_, err := f.connect(alice).RemoveItems(f.ctx, removal)
+	_, err := f.connectClients(alice).RemoveItems(f.ctx, removal)
 	require.NoError(t, err)
 	f.requireListing(bob, &pb.ListRequest{Name: "study", Recursive: true}, "data/a=1", "data/b=1")
 
 	// Another user cannot obtain the result by repeating the request ID.
-	_, err = f.connect(carol).RemoveItems(f.ctx, removal)
+	_, err = f.connectClients(carol).RemoveItems(f.ctx, removal)
 	requireCode(t, errcode.NotFound, err)
 }
 
@@ -127,11 +127,11 @@ func TestOutsiderCannotTellHiddenFromAbsent(t *testing.T) {
 	id := f.registerCollection("data")
 	f.publishFiles(newFile(id, "a", 1))
 	f.shareFiles("study", "data")
-	_, err := f.connect(carol).CreateProject(f.ctx, &pb.ProjectRequest{Project: "own"})
+	_, err := f.connectClients(carol).CreateProject(f.ctx, &pb.ProjectRequest{Project: "own"})
 	require.NoError(t, err)
 	getError := func(_ any, err error) error { return errcode.FromRPC(err) }
 	for _, name := range []string{"data", "study", "absent"} {
-		client, paths := f.connect(carol), []*pb.ProjectPath{{Collection: name}}
+		client, paths := f.connectClients(carol), []*pb.ProjectPath{{Collection: name}}
 		for i, err := range []error{
 			getError(client.GetName(f.ctx, &pb.GetNameRequest{Name: name})),
 			getError(client.Stat(f.ctx, &pb.StatRequest{Name: name, Path: []byte("a")})),
@@ -148,11 +148,11 @@ func TestOutsiderCannotTellHiddenFromAbsent(t *testing.T) {
 			require.EqualError(t, err, fmt.Sprintf("%q does not exist or is not shared with carol@site01", name), "call %d", i)
 		}
 	}
-	visible, err := f.connect(bob).ListNames(f.ctx, &pb.Consistency{})
+	visible, err := f.connectClients(bob).ListNames(f.ctx, &pb.Consistency{})
 	require.NoError(t, err)
 	require.Empty(t, visible.Collections)
 	require.Len(t, visible.Projects, 1)
-	info, err := f.connect(bob).GetName(f.ctx, &pb.GetNameRequest{Name: "study"})
+	info, err := f.connectClients(bob).GetName(f.ctx, &pb.GetNameRequest{Name: "study"})
 	require.NoError(t, err)
 	require.Empty(t, info.Collections[0].Root)
 	require.Len(t, info.Project.Grants, 1)
@@ -164,25 +164,25 @@ func TestEveryCallChecksThePeerRole(t *testing.T) {
 	stat := &pb.StatRequest{Name: "data"}
 	asAlice := metadata.AppendToOutgoingContext(f.ctx, callerHeader, alice.Site, callerHeader, string(alice.Role), callerHeader, alice.Name)
 	for _, principal := range []identity.Principal{newPrincipal(identity.RoleAdmin, "alice"), storeNode, gatewayNode} {
-		_, err := f.connect(principal).Stat(asAlice, stat)
+		_, err := f.connectClients(principal).Stat(asAlice, stat)
 		requireCode(t, errcode.Denied, err)
 	}
-	_, err := f.connect(carol).Stat(asAlice, stat)
+	_, err := f.connectClients(carol).Stat(asAlice, stat)
 	requireCode(t, errcode.NotFound, err)
-	_, err = f.connect(newPrincipal(identity.RoleCore, "core")).Stat(asAlice, stat)
+	_, err = f.connectClients(newPrincipal(identity.RoleCore, "core")).Stat(asAlice, stat)
 	require.NoError(t, err)
-	_, err = f.connect(aliceAgent).Stat(f.ctx, stat)
+	_, err = f.connectClients(aliceAgent).Stat(f.ctx, stat)
 	require.NoError(t, err)
 
-	_, err = f.connect(aliceAgent).CreateProject(f.ctx, &pb.ProjectRequest{Project: "study"})
+	_, err = f.connectClients(aliceAgent).CreateProject(f.ctx, &pb.ProjectRequest{Project: "study"})
 	requireCode(t, errcode.Denied, err)
-	_, err = f.connect(alice).BeginEpoch(f.ctx, &pb.BeginEpochRequest{})
+	_, err = f.connectClients(alice).BeginEpoch(f.ctx, &pb.BeginEpochRequest{})
 	requireCode(t, errcode.Denied, err)
 	for _, principal := range []identity.Principal{alice, aliceAgent, storeNode} {
-		_, err = f.connect(principal).Authorize(f.ctx, &pb.AuthorizeRequest{Name: "data", Purpose: pb.ReadPurpose_READ_PURPOSE_KEYS})
+		_, err = f.connectClients(principal).Authorize(f.ctx, &pb.AuthorizeRequest{Name: "data", Purpose: pb.ReadPurpose_READ_PURPOSE_KEYS})
 		requireCode(t, errcode.Denied, err)
 	}
-	pages, err := f.connect(alice).ReadSiteAudit(f.ctx, &pb.ReadAuditRequest{Name: "data"})
+	pages, err := f.connectClients(alice).ReadSiteAudit(f.ctx, &pb.ReadAuditRequest{Name: "data"})
 	require.NoError(t, err)
 	_, err = pages.Recv()
 	requireCode(t, errcode.Denied, err)
@@ -223,7 +223,7 @@ func TestGrantExpiresWithoutACommand(t *testing.T) {
 	require.Eventually(t, func() bool {
 		message := f.newProjectRequest("study")
 		message.Grant.ExpiresNs = time.Now().Add(time.Second).UnixNano()
-		_, err := f.connect(alice).AddGrant(f.ctx, message)
+		_, err := f.connectClients(alice).AddGrant(f.ctx, message)
 		return err == nil
 	}, time.Minute, 10*time.Millisecond)
 	require.Eventually(t, func() bool {

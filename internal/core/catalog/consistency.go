@@ -48,15 +48,6 @@ type request struct {
 	confirmedGroups []consensus.GroupID
 }
 
-// isRefusal reports whether err may be due to access state that this replica has not applied yet.
-func isRefusal(err error) bool {
-	if err == nil {
-		return false
-	}
-	code := errcode.Get(err)
-	return code == errcode.Denied || code == errcode.NotFound
-}
-
 // confirmGroups makes the local replica of groups linearizable for this request.
 func (r *request) confirmGroups(ctx context.Context, groups ...consensus.GroupID) error {
 	var pending []consensus.GroupID
@@ -175,7 +166,7 @@ func (r *request) applyConsistency(ctx context.Context, consistency *pb.Consiste
 // checkAccess runs check on the local access state, and again on linearizable state if it refuses.
 func (r *request) checkAccess(ctx context.Context, check func() error) error {
 	err := check()
-	if !isRefusal(err) || slices.Contains(r.confirmedGroups, consensus.AccessGroup) {
+	if !errcode.IsRefusal(err) || slices.Contains(r.confirmedGroups, consensus.AccessGroup) {
 		return err
 	}
 	if err := r.confirmGroups(ctx, consensus.AccessGroup); err != nil {

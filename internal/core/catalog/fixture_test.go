@@ -102,7 +102,7 @@ type clients struct {
 	pb.PublishingClient
 }
 
-func (f *fixture) connect(principal identity.Principal) clients {
+func (f *fixture) connectClients(principal identity.Principal) clients {
 	if f.dialers[principal] == nil {
 		f.dialers[principal] = f.federation.NewDialer(principal)
 	}
@@ -112,14 +112,14 @@ func (f *fixture) connect(principal identity.Principal) clients {
 }
 
 func (f *fixture) beginEpoch() *pb.BeginEpochResponse {
-	response, err := f.connect(aliceAgent).BeginEpoch(f.ctx, &pb.BeginEpochRequest{})
+	response, err := f.connectClients(aliceAgent).BeginEpoch(f.ctx, &pb.BeginEpochRequest{})
 	require.NoError(f.t, err)
 	f.epoch, f.sequence = response.Epoch, 0
 	return response
 }
 
 func (f *fixture) registerCollection(name string) uint64 {
-	response, err := f.connect(aliceAgent).RegisterCollection(f.ctx, &pb.RegisterCollectionRequest{Name: name, Root: []byte("/" + name)})
+	response, err := f.connectClients(aliceAgent).RegisterCollection(f.ctx, &pb.RegisterCollectionRequest{Name: name, Root: []byte("/" + name)})
 	require.NoError(f.t, err)
 	return response.Collection.Id
 }
@@ -132,7 +132,7 @@ func newFile(collectionID uint64, path string, size uint64) *pb.FileVersion {
 
 // sendBatches sends batches on one stream and returns the acknowledgements up to the first error.
 func (f *fixture) sendBatches(agent identity.Principal, batches ...*pb.ChangeBatch) ([]*pb.ChangeAcknowledgement, error) {
-	stream, err := f.connect(agent).PublishChanges(f.ctx)
+	stream, err := f.connectClients(agent).PublishChanges(f.ctx)
 	require.NoError(f.t, err)
 	go func() {
 		for _, batch := range batches {
@@ -187,7 +187,7 @@ func (f *fixture) saveFiles(files ...*pb.FileVersion) uint64 {
 
 // newProjectRequest returns a request of alice that has read the current version of project.
 func (f *fixture) newProjectRequest(project string, paths ...string) *pb.ProjectRequest {
-	info, err := f.connect(alice).GetName(f.ctx, &pb.GetNameRequest{Name: project, Consistency: &pb.Consistency{Linearizable: true}})
+	info, err := f.connectClients(alice).GetName(f.ctx, &pb.GetNameRequest{Name: project, Consistency: &pb.Consistency{Linearizable: true}})
 	require.NoError(f.t, err)
 	message := &pb.ProjectRequest{Project: project, ReadVersion: info.Project.Version, Grant: &pb.Grant{User: bob.GetAddress()}}
 	for _, projectPath := range paths {
@@ -199,14 +199,14 @@ func (f *fixture) newProjectRequest(project string, paths ...string) *pb.Project
 
 // shareFiles creates project if necessary, adds paths and grants it to bob.
 func (f *fixture) shareFiles(project string, paths ...string) *pb.ProjectResponse {
-	_, err := f.connect(alice).CreateProject(f.ctx, &pb.ProjectRequest{Project: project})
+	_, err := f.connectClients(alice).CreateProject(f.ctx, &pb.ProjectRequest{Project: project})
 	require.NoError(f.t, err)
-	_, err = f.connect(alice).AddGrant(f.ctx, f.newProjectRequest(project))
+	_, err = f.connectClients(alice).AddGrant(f.ctx, f.newProjectRequest(project))
 	require.NoError(f.t, err)
 	if len(paths) == 0 {
 		return nil
 	}
-	response, err := f.connect(alice).AddItems(f.ctx, f.newProjectRequest(project, paths...))
+	response, err := f.connectClients(alice).AddItems(f.ctx, f.newProjectRequest(project, paths...))
 	require.NoError(f.t, err)
 	return response
 }
@@ -227,7 +227,7 @@ func describeEntry(entry *pb.Entry) string {
 }
 
 func (f *fixture) listEntries(user identity.Principal, message *pb.ListRequest) (entries []string, err error) {
-	pages, err := f.connect(user).List(f.ctx, message)
+	pages, err := f.connectClients(user).List(f.ctx, message)
 	require.NoError(f.t, err)
 	err = receivePages(pages, func(page *pb.ListPage) error {
 		for _, entry := range page.Entries {
@@ -246,7 +246,7 @@ func (f *fixture) requireListing(user identity.Principal, message *pb.ListReques
 
 // resolveFetch also checks that every page is self-contained.
 func (f *fixture) resolveFetch(user identity.Principal, message *pb.ResolveFetchRequest) (entries []string, err error) {
-	pages, err := f.connect(user).ResolveFetch(f.ctx, message)
+	pages, err := f.connectClients(user).ResolveFetch(f.ctx, message)
 	require.NoError(f.t, err)
 	err = receivePages(pages, func(page *pb.FetchPage) error {
 		for _, entry := range page.Entries {
@@ -265,7 +265,7 @@ func (f *fixture) resolveFetch(user identity.Principal, message *pb.ResolveFetch
 // authorizeRead asks as the node that serves purpose.
 func (f *fixture) authorizeRead(subject identity.Principal, name string, purpose pb.ReadPurpose, files []*pb.FileVersion, stripeIDs ...uint64) (*pb.AuthorizeResponse, error) {
 	caller := []identity.Principal{aliceAgent, storeNode, gatewayNode}[purpose]
-	response, err := f.connect(caller).Authorize(f.ctx, &pb.AuthorizeRequest{Subject: transport.ToSubject(subject), Name: name, Purpose: purpose, Files: files, StripeIds: stripeIDs})
+	response, err := f.connectClients(caller).Authorize(f.ctx, &pb.AuthorizeRequest{Subject: transport.ToSubject(subject), Name: name, Purpose: purpose, Files: files, StripeIds: stripeIDs})
 	return response, errcode.FromRPC(err)
 }
 

@@ -111,7 +111,7 @@ func serveUnary[Request, Response any](ctx context.Context, s *server, message R
 	}
 	forwardCtx, stopTimer := r.beginForwarding(ctx, lagging)
 	defer stopTimer()
-	if response, err = forward(client, forwardCtx, message); lagging.isOptional && err != nil && !isRefusal(err) {
+	if response, err = forward(client, forwardCtx, message); lagging.isOptional && err != nil && !errcode.IsRefusal(err) {
 		return serve(r, ctx, message)
 	}
 	return response, errcode.FromRPC(err)
@@ -149,7 +149,7 @@ func serveStream[Request, Page any](s *server, message Request, stream grpc.Serv
 			return stream.Send(page)
 		})
 	}
-	if lagging.isOptional && !isAnswered && err != nil && !isRefusal(err) {
+	if lagging.isOptional && !isAnswered && err != nil && !errcode.IsRefusal(err) {
 		return serve(r, ctx, message, stream.Send)
 	}
 	return errcode.FromRPC(err)

@@ -28,7 +28,7 @@ func (c *copyCursor) isBehind(target []byte) bool {
 	return c.valid && bytes.Compare(c.getPath(), target) < 0
 }
 
-func (c *copyCursor) seek(target []byte) ([]byte, bool) {
+func (c *copyCursor) seekPath(target []byte) ([]byte, bool) {
 	if c.isBehind(target) {
 		c.valid = c.cursor.Next()
 	}
@@ -43,7 +43,7 @@ func (c *copyCursor) seek(target []byte) ([]byte, bool) {
 
 // appendCopies consumes the copies of path, and appends those with hash, or all if hash is nil.
 func (c *copyCursor) appendCopies(copies []*pb.DurableCopy, path, hash []byte) ([]*pb.DurableCopy, error) {
-	for c.seek(path); c.valid; c.valid = c.cursor.Next() {
+	for c.seekPath(path); c.valid; c.valid = c.cursor.Next() {
 		actualPath, actualHash := c.cursor.GetVersion()
 		if !bytes.Equal(actualPath, path) {
 			break
@@ -114,7 +114,7 @@ func (j *joinCursor) Seek(target []byte) (path []byte, found bool) {
 		path, found = j.entries.Seek(target)
 	}
 	if j.items == nil && (j.query.includeVersions || j.query.atNanos != 0) {
-		if copyPath, hasCopy := j.copies.seek(target); hasCopy && (!found || bytes.Compare(copyPath, path) < 0) {
+		if copyPath, hasCopy := j.copies.seekPath(target); hasCopy && (!found || bytes.Compare(copyPath, path) < 0) {
 			path, found = copyPath, true
 		}
 	}

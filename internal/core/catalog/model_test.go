@@ -61,7 +61,7 @@ func (m *projectModel) changeFile(t *rapid.T) {
 func (m *projectModel) addItems(t *rapid.T) {
 	paths := []string{m.drawPath(t, 0), m.drawPath(t, 0)}
 	added := selectWithin(m.current, paths...)
-	response, err := m.connect(alice).AddItems(m.ctx, m.newProjectRequest(m.project, paths...))
+	response, err := m.connectClients(alice).AddItems(m.ctx, m.newProjectRequest(m.project, paths...))
 	if len(added) == 0 {
 		requireCode(t, errcode.NotFound, err)
 		return
@@ -75,7 +75,7 @@ func (m *projectModel) addItems(t *rapid.T) {
 func (m *projectModel) removeItems(t *rapid.T) {
 	path := m.drawPath(t, 0)
 	removed := selectWithin(m.pinned, path)
-	response, err := m.connect(alice).RemoveItems(m.ctx, m.newProjectRequest(m.project, path))
+	response, err := m.connectClients(alice).RemoveItems(m.ctx, m.newProjectRequest(m.project, path))
 	if len(removed) == 0 && errcode.Get(err) == errcode.NotFound {
 		return
 	}
@@ -91,7 +91,7 @@ func (m *projectModel) updateItems(t *rapid.T) {
 			m.pinned[path], changedCount = currentSize, changedCount+1
 		}
 	}
-	response, err := m.connect(alice).UpdateItems(m.ctx, m.newProjectRequest(m.project))
+	response, err := m.connectClients(alice).UpdateItems(m.ctx, m.newProjectRequest(m.project))
 	require.NoError(t, err)
 	require.EqualValues(t, changedCount, response.FileCount)
 }
@@ -123,7 +123,7 @@ func (m *projectModel) checkReads(t *rapid.T) {
 	}
 	expected := m.describeListing(prefix, recursive)
 	actual, err := m.listEntries(bob, &pb.ListRequest{Name: m.project, Path: []byte(prefix), Recursive: recursive})
-	_, statErr := m.connect(bob).Stat(m.ctx, &pb.StatRequest{Name: m.project, Path: []byte(prefix)})
+	_, statErr := m.connectClients(bob).Stat(m.ctx, &pb.StatRequest{Name: m.project, Path: []byte(prefix)})
 	require.Equal(t, expected, actual)
 	require.Equal(t, len(expected) == 0 && prefix != "", errcode.Get(err) == errcode.NotFound)
 	require.Equal(t, errcode.Get(err), errcode.Get(statErr))

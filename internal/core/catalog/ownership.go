@@ -27,7 +27,7 @@ func (s *server) changeName(ctx context.Context, message *pb.ChangeNameRequest, 
 }
 
 func (s *server) TransferName(ctx context.Context, message *pb.ChangeNameRequest) (*pb.ChangeNameResponse, error) {
-	if err := validateAddress(message.NewOwner); err != nil {
+	if _, _, err := identity.ParseAddress(message.NewOwner); err != nil {
 		return nil, err
 	}
 	if administrator, err := transport.RequirePeer(ctx, identity.RoleAdmin); err == nil {

@@ -114,7 +114,7 @@ func (r *request) prepareBatch(ctx context.Context, message *pb.ChangeBatch) (co
 		}
 		collection, err := sharing.GetCollection(reader, message.CollectionId)
 		switch {
-		case err != nil && !isRefusal(err):
+		case err != nil && !errcode.IsRefusal(err):
 			return err
 		case collection.GetPublisherId() != publisher.Id || collection.GetOwner() != publisher.Owner:
 			return errcode.New(errcode.Denied, "agent %q does not publish collection %d for %s", publisher.Name, message.CollectionId, publisher.Owner)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/fedstore/fedstore/internal/access/sharing"
 	"github.com/fedstore/fedstore/internal/consensus"
-	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/index"
 	"github.com/fedstore/fedstore/internal/names"
@@ -45,26 +44,16 @@ func (s *server) FreezeProject(ctx context.Context, message *pb.ProjectRequest) 
 	return s.changeProject(ctx, message, &pb.SharingCommand{Command: &pb.SharingCommand_FreezeProject{FreezeProject: &pb.Empty{}}})
 }
 
-// maxAddressSize is above the size of every NAME@SITE. It keeps junk out of the access log.
-const maxAddressSize = 512
-
-func validateAddress(address string) error {
-	if address == "" || len(address) > maxAddressSize {
-		return errcode.New(errcode.Invalid, "user %.80q has %d bytes, expected NAME@SITE", address, len(address))
-	}
-	return nil
-}
-
 func (s *server) AddGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
 	grant := &pb.Grant{User: message.Grant.GetUser(), Role: message.Grant.GetRole(), ExpiresNs: message.Grant.GetExpiresNs()}
-	if err := validateAddress(grant.User); err != nil {
+	if _, _, err := identity.ParseAddress(grant.User); err != nil {
 		return nil, err
 	}
 	return s.changeProject(ctx, message, &pb.SharingCommand{Command: &pb.SharingCommand_AddGrant{AddGrant: grant}})
 }
 
 func (s *server) RevokeGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
-	if err := validateAddress(message.Grant.GetUser()); err != nil {
+	if _, _, err := identity.ParseAddress(message.Grant.GetUser()); err != nil {
 		return nil, err
 	}
 	return s.changeProject(ctx, message, &pb.SharingCommand{Command: &pb.SharingCommand_RevokeGrant{RevokeGrant: message.Grant.User}})

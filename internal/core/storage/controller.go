@@ -41,7 +41,7 @@ type renewal struct {
 	seenAt   time.Time
 }
 
-func (c *controller) run(ctx context.Context) {
+func (c *controller) runLoop(ctx context.Context) {
 	ticker := time.NewTicker(controlInterval)
 	defer ticker.Stop()
 	for {

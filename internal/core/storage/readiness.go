@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/placement"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 const (
@@ -28,7 +29,7 @@ func (s *service) waitUntilReady(ctx context.Context, check func() error) error 
 	deadline := time.Now().Add(readinessTimeout)
 	for {
 		err := check()
-		if errcode.Get(err) != errcode.Unavailable || time.Now().After(deadline) || !sleep(ctx, readinessPollInterval) {
+		if errcode.Get(err) != errcode.Unavailable || time.Now().After(deadline) || watchdog.Sleep(ctx, readinessPollInterval) != nil {
 			return err
 		}
 	}

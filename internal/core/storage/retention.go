@@ -20,6 +20,7 @@ import (
 	"github.com/fedstore/fedstore/internal/names"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 const (
@@ -205,7 +206,7 @@ func (s *service) findFrozenFiles(ctx context.Context, files []*pb.FileVersion) 
 
 // runRetention deletes released copies while this core leads the durability group.
 func (s *service) runRetention(ctx context.Context) {
-	for sleep(ctx, retentionInterval) {
+	for watchdog.Sleep(ctx, retentionInterval) == nil {
 		for hasMore := true; hasMore && s.replica.IsLeader(consensus.DurabilityGroup); {
 			var err error
 			if hasMore, err = s.deleteExpiredCopies(ctx); err != nil && ctx.Err() == nil {

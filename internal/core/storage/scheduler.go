@@ -10,12 +10,13 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/repair"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 // runScheduler plans repairs while this core leads the durability group.
 func (s *service) runScheduler(ctx context.Context) {
 	scheduler := repair.NewScheduler(newRandom())
-	for delay := time.Duration(0); sleep(ctx, delay); {
+	for delay := time.Duration(0); watchdog.Sleep(ctx, delay) == nil; {
 		if s.replica.IsLeader(consensus.DurabilityGroup) {
 			plan, err := s.runSchedulerPass(ctx, scheduler)
 			if err == nil {
@@ -26,7 +27,7 @@ func (s *service) runScheduler(ctx context.Context) {
 				s.logger.Warn("repair scheduling failed", "error", err)
 			}
 		}
-		scheduler.RestartSweeps()
+		scheduler.RestartScans()
 		delay = repair.IdlePassInterval
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -49,7 +48,7 @@ func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
 	s := registerService(runtime, replica)
 	return func(ctx context.Context) error {
 		var loops sync.WaitGroup
-		loops.Go(func() { (&controller{service: s}).run(ctx) })
+		loops.Go(func() { (&controller{service: s}).runLoop(ctx) })
 		loops.Go(func() { s.runScheduler(ctx) })
 		loops.Go(func() { s.runRetention(ctx) })
 		loops.Wait()
@@ -205,16 +204,6 @@ func (s *service) catchUp(ctx context.Context) error {
 		return err
 	}
 	return s.syncSites(ctx)
-}
-
-// sleep reports false if ctx ended before duration had passed.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }

@@ -61,7 +61,7 @@ func (w *Workload) injectFault() {
 		kind, target.hasFailed = "disk fails or returns", !target.hasFailed
 	case choice == 10 && !slices.ContainsFunc(s.disks, func(d *disk) bool { return d.isWiped }):
 		kind = "disk is wiped"
-		target.wipe()
+		target.wipeFiles()
 	case choice == 11:
 		kind = "disk is replaced"
 		w.addDisk(s)
@@ -70,7 +70,7 @@ func (w *Workload) injectFault() {
 		kind, s.isStopped, s.isDestroyed = "site is destroyed", true, true
 		w.destroyedSiteCount++
 		for _, current := range s.disks {
-			current.wipe()
+			current.wipeFiles()
 		}
 		w.setSiteState(s, pb.SiteState_SITE_STATE_LOST)
 	case choice == 13 && w.destroyedSiteCount < 2:
@@ -85,7 +85,7 @@ func (w *Workload) injectFault() {
 		}
 	case choice == 14 && len(w.savedFiles) > 0:
 		kind = "copy is released"
-		w.propose(newUpdateCommand(pb.CopyAction_COPY_ACTION_RELEASE, w.savedFiles[0]), nil)
+		w.proposeCommand(newUpdateCommand(pb.CopyAction_COPY_ACTION_RELEASE, w.savedFiles[0]), nil)
 		w.savedFiles = w.savedFiles[1:]
 	default:
 		return

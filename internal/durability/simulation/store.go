@@ -135,7 +135,7 @@ func (w *Workload) reportStore(s *store, known *pb.StorageStore) {
 	update, isChanged := &pb.StorageStore{Name: durabilitytest.StoreName, Down: s.isStopped}, known == nil || known.Down != s.isStopped
 	for _, current := range s.disks {
 		if placement.IsDiskRemoved(known, current.id) {
-			current.wipe()
+			current.wipeFiles()
 		}
 		knownDisk := placement.GetDisk(known, current.id)
 		isChanged = isChanged || !s.isStopped && current.hasFailed != (knownDisk == nil || knownDisk.Failed)
@@ -144,11 +144,11 @@ func (w *Workload) reportStore(s *store, known *pb.StorageStore) {
 		}
 	}
 	if isChanged {
-		w.propose(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateStore{UpdateStore: &pb.UpdateStoreCommand{Site: s.site.Name, Store: update}}}, nil)
+		w.proposeCommand(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateStore{UpdateStore: &pb.UpdateStoreCommand{Site: s.site.Name, Store: update}}}, nil)
 	}
 }
 
-func (d *disk) wipe() { d.hasFailed, d.isWiped, d.files = true, true, map[uint64]fragmentFile{} }
+func (d *disk) wipeFiles() { d.hasFailed, d.isWiped, d.files = true, true, map[uint64]fragmentFile{} }
 
 func loadStore(view View, s *store) *pb.StorageStore {
 	return requireValue(durability.LoadSiteTable(view)).GetStore(s.site.Name, durabilitytest.StoreName)
@@ -171,7 +171,7 @@ func (w *Workload) runDeletions(s *store) {
 		command.Deletions = append(command.Deletions, deletion)
 	}
 	if len(command.Deletions) > 0 {
-		w.propose(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ConfirmDeletions{ConfirmDeletions: command}}, nil)
+		w.proposeCommand(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ConfirmDeletions{ConfirmDeletions: command}}, nil)
 	}
 }
 
@@ -202,7 +202,7 @@ func (w *Workload) runScrub(s *store) {
 		}
 	}
 	if len(command.Groups) > 0 {
-		w.propose(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReportDamage{ReportDamage: command}}, nil)
+		w.proposeCommand(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReportDamage{ReportDamage: command}}, nil)
 	}
 }
 
@@ -236,7 +236,7 @@ func (w *Workload) runRepairs(s *store) {
 		w.Counts["repair written: "+strings.ToLower(strings.TrimPrefix(method.String(), "REPAIR_METHOD_"))]++
 	}
 	if len(request.Outcomes) > 0 {
-		w.propose(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_FinishRepairs{FinishRepairs: request}}, w.countAccepted("repair committed"))
+		w.proposeCommand(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_FinishRepairs{FinishRepairs: request}}, w.countAccepted("repair committed"))
 	}
 }
 

@@ -118,8 +118,8 @@ func requireValue[T any](value T, err error) T {
 	return value
 }
 
-// propose submits command. done may be nil.
-func (w *Workload) propose(command *pb.DurabilityCommand, done func(*pb.DurabilityResult, error)) {
+// proposeCommand submits command. done may be nil.
+func (w *Workload) proposeCommand(command *pb.DurabilityCommand, done func(*pb.DurabilityResult, error)) {
 	w.log.Propose(requireValue(durability.EncodeCommand(command)), func(value []byte, _ uint64, err error) {
 		result := &pb.DurabilityResult{}
 		if err == nil {
@@ -142,7 +142,7 @@ func (w *Workload) runScheduler() {
 		GetOwnerSite: func(uint64) (string, bool) { return ownerSite, true },
 	}))
 	for _, command := range plan.Commands {
-		w.propose(command, w.countAccepted("repair reserved"))
+		w.proposeCommand(command, w.countAccepted("repair reserved"))
 	}
 }
 
@@ -151,19 +151,19 @@ func (w *Workload) runScheduler() {
 func (w *Workload) runController() {
 	view := w.log.GetStaleView()
 	if requireValue(durability.GetHeader(view)).DirectoryVersion < w.directory.Version {
-		w.propose(durability.NewSyncSitesCommand(w.directory), nil)
+		w.proposeCommand(durability.NewSyncSitesCommand(w.directory), nil)
 	}
 	_ = durability.ScanSessions(view, func(sessionID uint64, session *pb.ProtectSession) error {
 		if !w.hasFaults || w.random.IntN(12) == 0 {
 			w.Counts["expiry proposed"]++
-			w.propose(&pb.DurabilityCommand{SessionId: sessionID, Command: &pb.DurabilityCommand_EndSession{
+			w.proposeCommand(&pb.DurabilityCommand{SessionId: sessionID, Command: &pb.DurabilityCommand_EndSession{
 				EndSession: &pb.EndSessionCommand{ExpiredRenewalIndex: session.RenewalIndex},
 			}}, nil)
 		}
 		return nil
 	})
 	_ = durability.ScanExpiredCopies(view, 1<<62, func(file *pb.FileVersion) error {
-		w.propose(newUpdateCommand(pb.CopyAction_COPY_ACTION_DELETE, file), w.countAccepted("copy deleted"))
+		w.proposeCommand(newUpdateCommand(pb.CopyAction_COPY_ACTION_DELETE, file), w.countAccepted("copy deleted"))
 		return nil
 	})
 	for _, site := range requireValue(durability.LoadSiteTable(view)).Sites {
@@ -184,5 +184,5 @@ func newUpdateCommand(action pb.CopyAction, file *pb.FileVersion) *pb.Durability
 }
 
 func (w *Workload) changeDisk(site string, diskID uint64, action pb.DiskAction) {
-	w.propose(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeDisk{ChangeDisk: &pb.ChangeDiskCommand{Site: site, DiskId: diskID, Action: action}}}, nil)
+	w.proposeCommand(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeDisk{ChangeDisk: &pb.ChangeDiskCommand{Site: site, DiskId: diskID, Action: action}}}, nil)
 }

@@ -51,13 +51,13 @@ func (w *Workload) stepWriter(current *writer) {
 	}
 }
 
-// call proposes command for the writer's session, and passes a successful result to done if the
+// callCore proposes command for the writer's session, and passes a successful result to done if the
 // writer still waits for it. After a conflict the writer gives up its session.
-func (w *Workload) call(current *writer, command *pb.DurabilityCommand, done func(*pb.DurabilityResult)) {
+func (w *Workload) callCore(current *writer, command *pb.DurabilityCommand, done func(*pb.DurabilityResult)) {
 	callID := w.newID()
 	command.SessionId, command.PublisherId = current.sessionID, durabilitytest.PublisherID
 	current.callID, current.waitUntilStep = callID, w.stepCount+callTimeoutSteps
-	w.propose(command, func(result *pb.DurabilityResult, err error) {
+	w.proposeCommand(command, func(result *pb.DurabilityResult, err error) {
 		if current.callID != callID {
 			return
 		}
@@ -88,7 +88,7 @@ func (w *Workload) reserveStripe(current *writer) {
 		return
 	}
 	command := &pb.ReserveStripesCommand{RequestId: fmt.Append(nil, current.nextBlock), Stripes: []*pb.Stripe{stripe}}
-	w.call(current, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReserveStripes{ReserveStripes: command}}, func(result *pb.DurabilityResult) {
+	w.callCore(current, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReserveStripes{ReserveStripes: command}}, func(result *pb.DurabilityResult) {
 		current.stripe = result.Stripes[0]
 		current.acknowledgements = make([]*pb.GroupAcknowledgement, len(current.stripe.Groups))
 	})
@@ -123,7 +123,7 @@ func (w *Workload) uploadGroups(current *writer) {
 	}
 	if replacement == nil || w.random.IntN(10) == 0 {
 		abort := &pb.DurabilityCommand{Command: &pb.DurabilityCommand_AbortStripe{AbortStripe: &pb.AbortStripeCommand{StripeId: stripe.Id}}}
-		w.call(current, abort, func(*pb.DurabilityResult) {
+		w.callCore(current, abort, func(*pb.DurabilityResult) {
 			w.Counts["stripe aborted"]++
 			*current = writer{}
 		})
@@ -131,7 +131,7 @@ func (w *Workload) uploadGroups(current *writer) {
 	}
 	replacement.Generation = stripe.Groups[failedIndex].Generation
 	command := &pb.ReassignGroupsCommand{StripeId: stripe.Id, Placements: []*pb.GroupPlacement{{GroupIndex: uint32(failedIndex), Group: replacement}}}
-	w.call(current, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReassignGroups{ReassignGroups: command}}, func(result *pb.DurabilityResult) {
+	w.callCore(current, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReassignGroups{ReassignGroups: command}}, func(result *pb.DurabilityResult) {
 		w.Counts["group reassigned"]++
 		current.stripe = result.Stripes[0]
 	})
@@ -140,7 +140,7 @@ func (w *Workload) uploadGroups(current *writer) {
 func (w *Workload) commitStripe(current *writer) {
 	command := durabilitytest.NewCommitCommand(current.stripe, []*pb.PackItem{{File: current.file, Extent: &pb.Extent{FirstBlock: current.nextBlock, BlockCount: 1}}})
 	command.GetCommitStripe().Acknowledgements = current.acknowledgements
-	w.call(current, command, func(result *pb.DurabilityResult) {
+	w.callCore(current, command, func(result *pb.DurabilityResult) {
 		for _, groupIndex := range result.StaleGroupIndexes {
 			w.Counts["stale acknowledgement refused"]++
 			current.acknowledgements[groupIndex] = nil
@@ -154,7 +154,7 @@ func (w *Workload) commitStripe(current *writer) {
 		}
 		w.Counts["file saved"]++
 		w.savedFiles = append(w.savedFiles, current.file)
-		w.call(current, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_EndSession{EndSession: &pb.EndSessionCommand{}}}, nil)
+		w.callCore(current, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_EndSession{EndSession: &pb.EndSessionCommand{}}}, nil)
 		*current = writer{}
 	})
 }
