@@ -24,8 +24,8 @@ const (
 	// loadGeneration is the log index with which the loaded commands are applied.
 	loadGeneration = 1
 	loadFileSize   = 1020 << 20
-	// stripesPerCollection is the length of a run of stripes with one owner.
-	stripesPerCollection = 2000
+	// maxStripesPerCollection bounds a run of stripes with one owner.
+	maxStripesPerCollection = 2000
 )
 
 // loader commits stripes with the state machine's own commands, but keeps those out of the log,
@@ -59,11 +59,14 @@ func (l *loader) loadStripes(ctx context.Context, driver *durabilitytest.Driver,
 		return err
 	}
 	planner, ready := &placement.Planner{Table: table, Random: driver.Random}, make(chan struct{}, cap(l.batches))
+	// An owner gets no group of its own stripes, and then one of every later stripe until its pledge
+	// is as full as the others'. With few owners it would be a legal target for none.
+	stripesPerCollection := min(max(stripeCount/(metadataSiteCount-1), loadBatchSize), maxStripesPerCollection)
 	stages, ctx := errgroup.WithContext(ctx)
 	stages.Go(func() error {
 		defer close(ready)
 		for firstID := 1; firstID <= stripeCount; firstID += loadBatchSize {
-			commands, err := planBatch(planner, uint64(firstID), min(loadBatchSize, stripeCount+1-firstID))
+			commands, err := planBatch(planner, uint64(firstID/stripesPerCollection), uint64(firstID), min(loadBatchSize, stripeCount+1-firstID))
 			if err != nil {
 				return err
 			}
@@ -88,8 +91,8 @@ func (l *loader) loadStripes(ctx context.Context, driver *durabilitytest.Driver,
 }
 
 // planBatch returns the commands that reserve and commit stripeCount stripes from firstID.
-func planBatch(planner *placement.Planner, firstID uint64, stripeCount int) ([][]byte, error) {
-	reservation, collectionID := &pb.ReserveStripesCommand{}, firstID/stripesPerCollection
+func planBatch(planner *placement.Planner, collectionID, firstID uint64, stripeCount int) ([][]byte, error) {
+	reservation := &pb.ReserveStripesCommand{}
 	commands := []*pb.DurabilityCommand{{SessionId: 1, Command: &pb.DurabilityCommand_ReserveStripes{ReserveStripes: reservation}}}
 	planner.OwnerSite = getOwnerSite(collectionID)
 	for stripeID := firstID; stripeID < firstID+uint64(stripeCount); stripeID++ {
