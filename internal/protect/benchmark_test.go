@@ -37,14 +37,14 @@ func BenchmarkEncode(b *testing.B) {
 					for groupIndex := range geometry.GetGroupCount() {
 						streams.Go(func() error {
 							stream := encoder.openStream(b.Context(), groupIndex, shared)
-							defer stream.close() //nolint:errcheck // WriteTo returns the same error
+							defer stream.closeStream() //nolint:errcheck // WriteTo returns the same error
 							_, err := stream.WriteTo(io.Discard)
 							return err
 						})
 					}
 					require.NoError(b, streams.Wait())
 					encoder.running.Wait()
-					payload.close()
+					payload.closeReaders()
 				}
 			}
 		})

@@ -99,11 +99,11 @@ func (e *stripeEncoder) startPass(ctx context.Context, groupIndex, firstBatch in
 		pass.batches[index].ready = make(chan struct{})
 		pass.batches[index].referenceCount.Store(int32(streamCount + 1))
 	}
-	e.running.Go(func() { pass.produce(ctx, firstBatch, events) })
+	e.running.Go(func() { pass.produceBatches(ctx, firstBatch, events) })
 	return pass
 }
 
-func (p *encoderPass) produce(ctx context.Context, firstBatch int, events passEvents) {
+func (p *encoderPass) produceBatches(ctx context.Context, firstBatch int, events passEvents) {
 	if events.ended != nil {
 		defer events.ended()
 	}
@@ -121,7 +121,7 @@ func (p *encoderPass) produce(ctx context.Context, firstBatch int, events passEv
 			defer p.encoder.workers.Release(1)
 			p.batches[index].err = p.encodeBatch(ctx, index)
 			close(p.batches[index].ready)
-			p.release(index)
+			p.releaseBatch(index)
 		})
 		// The first batches only fill the window and the socket buffers, and do not show the rate.
 		sentCount := index - firstBatch - 2*cap(p.window)
@@ -151,7 +151,7 @@ func (p *encoderPass) encodeBatch(ctx context.Context, batchIndex int) error {
 			sliceSize := getSliceSize(firstRow + index)
 			slices[p.groupIndex], data = data[:sliceSize], data[sliceSize:]
 			offset := geometry.GetRow(firstRow+index).PayloadOffset + uint64(p.groupIndex*sliceSize)
-			if err := p.encoder.payload.fill(ctx, slices[p.groupIndex], offset); err != nil {
+			if err := p.encoder.payload.fillRange(ctx, slices[p.groupIndex], offset); err != nil {
 				return err
 			}
 		}
@@ -160,7 +160,7 @@ func (p *encoderPass) encodeBatch(ctx context.Context, batchIndex int) error {
 
 	data, parity := bufferpool.Get(groupSize*dataGroupCount), bufferpool.Get(groupSize*erasure.GlobalParityCount)
 	target.buffers = [2][]byte{data, parity}
-	if err := p.encoder.payload.fill(ctx, data, geometry.GetRow(firstRow).PayloadOffset); err != nil {
+	if err := p.encoder.payload.fillRange(ctx, data, geometry.GetRow(firstRow).PayloadOffset); err != nil {
 		return err
 	}
 	for index, slices := range target.rows {
@@ -179,8 +179,8 @@ func (p *encoderPass) encodeBatch(ctx context.Context, batchIndex int) error {
 	return nil
 }
 
-// release drops one reference to a batch. The last one frees its buffers and its part of the window.
-func (p *encoderPass) release(batchIndex int) {
+// releaseBatch drops one reference to a batch. The last one frees its buffers and its part of the window.
+func (p *encoderPass) releaseBatch(batchIndex int) {
 	if released := &p.batches[batchIndex]; released.referenceCount.Add(-1) == 0 {
 		for _, buffer := range released.buffers {
 			bufferpool.Put(buffer)
@@ -196,6 +196,6 @@ func (p *encoderPass) removeStream(firstBatch int) {
 		p.cancel()
 	}
 	for index := firstBatch; index < len(p.batches); index++ {
-		p.release(index)
+		p.releaseBatch(index)
 	}
 }

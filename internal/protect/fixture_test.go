@@ -92,8 +92,8 @@ func (f *fixture) addFiles(sizes ...int) {
 	}
 }
 
-// run protects the files, and returns the final counts with all failures.
-func (f *fixture) run(ctx context.Context) (*pb.ProtectProgress, error) {
+// runJob protects the files, and returns the final counts with all failures.
+func (f *fixture) runJob(ctx context.Context) (*pb.ProtectProgress, error) {
 	final := &pb.ProtectProgress{}
 	job := Job{
 		Runtime: f.runtime, Source: f.source, Collection: &pb.Collection{Id: 1}, Files: listFiles(f.files, nil),
@@ -102,7 +102,7 @@ func (f *fixture) run(ctx context.Context) (*pb.ProtectProgress, error) {
 			final = report
 		},
 	}
-	err := newPipeline(job, pb.NewDurabilityClient(f.runtime.Core), f.limits).run(ctx)
+	err := newPipeline(job, pb.NewDurabilityClient(f.runtime.Core), f.limits).runJob(ctx)
 	require.Zero(f, f.memory.GetOpenCount(), "open readers")
 	return final, err
 }
@@ -124,7 +124,7 @@ func listFiles(files []*pb.FileVersion, finalError error) func(func(*pb.FileVers
 // and can be restored.
 func (f *fixture) requireSaved(failedPaths ...string) *pb.ProtectProgress {
 	f.Helper()
-	final, err := f.run(f.Context())
+	final, err := f.runJob(f.Context())
 	require.NoError(f, err)
 	var actualFailedPaths []string
 	for _, failure := range final.Failures {

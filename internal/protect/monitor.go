@@ -14,7 +14,7 @@ import (
 const (
 	monitorInterval = 50 * time.Millisecond
 
-	// A stream leaves the shared pass once it has held it back for minDetachDelay, and for one part
+	// A stream leaves the shared pass once it has blocked it for minDetachDelay, and for one part
 	// in detachDelayDivisor of the stripe's time so far.
 	minDetachDelay     = 150 * time.Millisecond
 	detachDelayDivisor = 10
@@ -30,7 +30,7 @@ const (
 	minSlowdown       = 1.5
 	slowdownAllowance = 500 * time.Millisecond
 
-	// On an idle uplink, a straggler's rate is measured for at least rateInterval. It is moved if it
+	// On an idle uplink, a slow group's rate is measured for at least rateInterval. It is moved if it
 	// would need reassignmentCost more than half of the median group's time, which is an estimate
 	// for sending up to half of the groups again.
 	rateInterval     = 300 * time.Millisecond
@@ -91,7 +91,7 @@ type attemptMonitor struct {
 	lastProgress time.Time
 	lastContact  time.Time
 	lastProbe    time.Time
-	// blockingTime is how long the stream has held back the shared pass.
+	// blockingTime is how long the stream has blocked the shared pass.
 	blockingTime time.Duration
 	// idleSince is the time of the first probe on an idle uplink, and idleWrittenBytes its result.
 	idleSince        time.Time
@@ -103,9 +103,9 @@ func newAttemptMonitor(upload *stripeUpload, current *attempt) *attemptMonitor {
 	return &attemptMonitor{upload: upload, attempt: current, lastProgress: current.start, lastContact: current.start}
 }
 
-// run returns when uploadContext ends, with an error if the store has failed, or with the group's new
+// watchAttempt returns when uploadContext ends, with an error if the store has failed, or with the group's new
 // placement if it was too slow. A reassignment runs under ctx, because its outcome must be known.
-func (m *attemptMonitor) run(ctx, uploadContext context.Context) (*pb.GetStripeResponse, error) {
+func (m *attemptMonitor) watchAttempt(ctx, uploadContext context.Context) (*pb.GetStripeResponse, error) {
 	ticker := time.NewTicker(monitorInterval)
 	defer ticker.Stop()
 	for lastCheck := time.Now(); ; lastCheck = time.Now() {
@@ -152,7 +152,7 @@ func (m *attemptMonitor) recordContact() {
 	m.attempt.lastContact = m.lastContact
 }
 
-// compareWithMedian detaches a stream that holds back the others, and has later stripes avoid a slow site.
+// compareWithMedian detaches a stream that blocks the others, and has later stripes avoid a slow site.
 func (m *attemptMonitor) compareWithMedian(summary uploadSummary, interval time.Duration) {
 	if m.attempt.number > 0 {
 		return // it started later than the others
@@ -162,7 +162,7 @@ func (m *attemptMonitor) compareWithMedian(summary uploadSummary, interval time.
 	isWindowBehind := summary.medianPosition-position >= sharedWindowSize-2
 	if isShared && isWindowBehind && summary.medianPosition < m.upload.encoder.getBatchCount() {
 		if m.blockingTime += interval; m.blockingTime > max(minDetachDelay, elapsed/detachDelayDivisor) {
-			m.attempt.stream.detach()
+			m.attempt.stream.detachFromPass()
 		}
 	}
 	slowdown := 0.0
@@ -177,8 +177,8 @@ func (m *attemptMonitor) compareWithMedian(summary uploadSummary, interval time.
 	}
 }
 
-// probe asks the store how much it has written, which socket buffers hide from the sender.
-func (m *attemptMonitor) probe(ctx context.Context) (isAnswered bool) {
+// probeStore asks the store how much it has written, which socket buffers hide from the sender.
+func (m *attemptMonitor) probeStore(ctx context.Context) (isAnswered bool) {
 	ctx, cancel := context.WithTimeout(ctx, silenceTimeout-probeDelay)
 	defer cancel()
 	status, err := storeclient.GetUploadStatus(ctx, m.upload.pipeline.dialer, m.attempt.getGroup(), m.upload.stripeID)
@@ -197,7 +197,7 @@ func (m *attemptMonitor) checkLiveness(ctx context.Context) error {
 	if time.Since(m.lastContact) < probeDelay || time.Since(m.lastProbe) < rateInterval {
 		return nil
 	}
-	m.probe(ctx)
+	m.probeStore(ctx)
 	if m.observeStream(); ctx.Err() != nil {
 		return nil //nolint:nilerr // the upload has ended and has its own result
 	}
@@ -218,7 +218,7 @@ func (m *attemptMonitor) isWorthMoving(ctx context.Context, summary uploadSummar
 		m.idleSince = time.Time{}
 		return false
 	}
-	if time.Since(m.attempt.start) < rateInterval || time.Since(m.lastProbe) < rateInterval || !m.probe(ctx) {
+	if time.Since(m.attempt.start) < rateInterval || time.Since(m.lastProbe) < rateInterval || !m.probeStore(ctx) {
 		return false
 	}
 	if m.idleSince.IsZero() || m.attempt.stream.isStarved.Load() {

@@ -78,9 +78,9 @@ func newPayload(source content.Source, plan *stripePlan, stripeID uint64, public
 	return p, nil
 }
 
-// fill writes the payload bytes from offset into target, with zeros past the payload's end. After an
+// fillRange writes the payload bytes from offset into target, with zeros past the payload's end. After an
 // error, target may hold plaintext and must not be sent.
-func (p *payload) fill(ctx context.Context, target []byte, offset uint64) error {
+func (p *payload) fillRange(ctx context.Context, target []byte, offset uint64) error {
 	end := offset + uint64(len(target))
 	if end > p.size {
 		clear(target[max(p.size, offset)-offset:])
@@ -109,7 +109,7 @@ func (p *payload) fill(ctx context.Context, target []byte, offset uint64) error 
 // fillRecord writes the part of r that lies within target, which starts at targetOffset.
 func (p *payload) fillRecord(ctx context.Context, r *record, target []byte, targetOffset uint64) error {
 	encoder := recordEncoder{payload: p, record: r}
-	defer encoder.close()
+	defer encoder.closeReader()
 	fileSize, targetEnd := r.file.version.GetSize(), targetOffset+uint64(len(target))
 	blockIndex := r.extent.FirstBlock
 	if segmentsOffset, segmentSize := pack.GetSegmentRange(fileSize, r.extent, blockIndex); targetOffset > segmentsOffset {
@@ -141,8 +141,8 @@ func (p *payload) fillRecord(ctx context.Context, r *record, target []byte, targ
 	return nil
 }
 
-// abandon accounts for a record with a zeroed block.
-func (p *payload) abandon(r *record) error {
+// abandonRecord accounts for a record with a zeroed block.
+func (p *payload) abandonRecord(r *record) error {
 	if r.isAbandoned.CompareAndSwap(false, true) && p.abandonedSize.Add(r.size) > p.size/2 {
 		return errStripeObsolete
 	}
@@ -159,8 +159,8 @@ func (p *payload) getItems() []*pb.PackItem {
 	return items
 }
 
-// close releases the shared readers. No fill may be running.
-func (p *payload) close() {
+// closeReaders releases the shared readers. No fill may be running.
+func (p *payload) closeReaders() {
 	for index := range p.records {
 		if reader := p.records[index].sharedReader; reader != nil {
 			_ = reader.Close()
@@ -206,7 +206,7 @@ func (e *recordEncoder) encodeBlock(ctx context.Context, blockIndex uint64, targ
 	}
 	if state.Load() == blockZeroed {
 		clear(target)
-		return e.payload.abandon(e.record)
+		return e.payload.abandonRecord(e.record)
 	}
 	if frameOffset > 0 {
 		e.payload.sealer.AppendCapsule(target[:0], file.version, extent)
@@ -246,7 +246,7 @@ func (e *recordEncoder) openReader(ctx context.Context) (content.BlockReader, er
 	return e.record.sharedReader, nil
 }
 
-func (e *recordEncoder) close() {
+func (e *recordEncoder) closeReader() {
 	if e.reader != nil && e.record.size < minSharedReaderSize {
 		_ = e.reader.Close()
 	}

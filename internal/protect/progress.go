@@ -19,30 +19,30 @@ const (
 	maxFailuresPerReport = 256
 )
 
-// progress accumulates a job's counts. Planned and sent bytes are in payload bytes, and both grow
+// progressTracker accumulates a job's counts. Planned and sent bytes are in payload bytes, and both grow
 // by what is sent again.
-type progress struct {
+type progressTracker struct {
 	mutex      sync.Mutex
 	current    *pb.ProtectProgress
 	hasChanged bool
 }
 
-func (p *progress) update(change func(*pb.ProtectProgress)) {
+func (p *progressTracker) updateCounts(change func(*pb.ProtectProgress)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	change(p.current)
 	p.hasChanged = true
 }
 
-func (p *progress) addFailure(file *pb.FileVersion, err error) {
-	p.update(func(current *pb.ProtectProgress) {
+func (p *progressTracker) addFailure(file *pb.FileVersion, err error) {
+	p.updateCounts(func(current *pb.ProtectProgress) {
 		current.Failures = append(current.Failures, &pb.FileFailure{Path: file.GetPath(), Failure: errcode.ToFailure(err)})
 	})
 }
 
 // addCommit counts a committed stripe, and the files whose last blocks it saved. items is parallel to plan.runs.
-func (p *progress) addCommit(plan *stripePlan, items []*pb.PackItem, storedBytes, logIndex uint64) {
-	p.update(func(current *pb.ProtectProgress) {
+func (p *progressTracker) addCommit(plan *stripePlan, items []*pb.PackItem, storedBytes, logIndex uint64) {
+	p.updateCounts(func(current *pb.ProtectProgress) {
 		current.StripeCount++
 		current.StoredBytes += storedBytes
 		if len(current.Positions) == 0 || current.Positions[0].GetIndex() < logIndex {
@@ -61,7 +61,7 @@ func (p *progress) addCommit(plan *stripePlan, items []*pb.PackItem, storedBytes
 }
 
 // takeReport returns the counts with the failures and positions that are new, or nil if nothing changed.
-func (p *progress) takeReport() *pb.ProtectProgress {
+func (p *progressTracker) takeReport() *pb.ProtectProgress {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.hasChanged {
@@ -77,7 +77,7 @@ func (p *progress) takeReport() *pb.ProtectProgress {
 }
 
 // sendReports passes changes to report until ctx ends, and then the final counts.
-func (p *progress) sendReports(ctx context.Context, report func(*pb.ProtectProgress)) {
+func (p *progressTracker) sendReports(ctx context.Context, report func(*pb.ProtectProgress)) {
 	ticker := time.NewTicker(reportInterval)
 	defer ticker.Stop()
 	for isFinal := false; !isFinal; {

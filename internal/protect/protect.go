@@ -55,17 +55,17 @@ type Job struct {
 // Run saves the job's files. A file that has changed or cannot be read is reported as a failure, and
 // the others are saved. An error means that the job stopped early; the counted files are saved.
 func Run(ctx context.Context, job Job) error {
-	return newPipeline(job, pb.NewDurabilityClient(job.Runtime.Core), defaultLimits).run(ctx)
+	return newPipeline(job, pb.NewDurabilityClient(job.Runtime.Core), defaultLimits).runJob(ctx)
 }
 
-// pipeline runs one job.
-type pipeline struct {
+// jobPipeline runs one job.
+type jobPipeline struct {
 	job      Job
 	limits   stripeLimits
 	dialer   *transport.Dialer
 	logger   *slog.Logger
 	session  *session
-	progress *progress
+	progress *progressTracker
 	workers  *semaphore.Weighted
 	// sendingStripeCount counts the stripes that most stores have yet to acknowledge. At zero, only
 	// slow groups use the uplink.
@@ -74,29 +74,29 @@ type pipeline struct {
 	mayHaveSession atomic.Bool
 }
 
-func newPipeline(job Job, durability pb.DurabilityClient, limits stripeLimits) *pipeline {
-	return &pipeline{
+func newPipeline(job Job, durability pb.DurabilityClient, limits stripeLimits) *jobPipeline {
+	return &jobPipeline{
 		job: job, limits: limits, dialer: job.Runtime.Dialer, logger: job.Runtime.Logger,
 		session:  newSession(durability, job),
-		progress: &progress{current: &pb.ProtectProgress{}},
+		progress: &progressTracker{current: &pb.ProtectProgress{}},
 		workers:  semaphore.NewWeighted(int64(getWorkerCount())),
 	}
 }
 
-// signal is an event that happens once.
-type signal struct {
+// oneTimeSignal is an event that happens once.
+type oneTimeSignal struct {
 	done chan struct{}
 	fire func()
 }
 
-func newSignal() signal {
+func newSignal() oneTimeSignal {
 	done := make(chan struct{})
-	return signal{done, sync.OnceFunc(func() { close(done) })}
+	return oneTimeSignal{done, sync.OnceFunc(func() { close(done) })}
 }
 
 // stripeSignals marks the stages of a stripe that its successors wait for, in order of occurrence.
 type stripeSignals struct {
-	nearEnd, encoded, mostlySent signal
+	nearEnd, encoded, mostlySent oneTimeSignal
 }
 
 func newStripeSignals() *stripeSignals { return &stripeSignals{newSignal(), newSignal(), newSignal()} }
@@ -111,7 +111,7 @@ func (s *stripeSignals) markDone() {
 	s.mostlySent.fire()
 }
 
-func (p *pipeline) run(ctx context.Context) error {
+func (p *jobPipeline) runJob(ctx context.Context) error {
 	var background sync.WaitGroup
 	reportContext, stopReports := context.WithCancel(context.WithoutCancel(ctx))
 	background.Go(func() { p.progress.sendReports(reportContext, p.job.Report) })
@@ -126,7 +126,7 @@ func (p *pipeline) run(ctx context.Context) error {
 	// Saved files do not depend on the end of the session, so the caller does not wait for it.
 	if p.mayHaveSession.Load() {
 		go func() {
-			if err := p.session.end(ctx); err != nil {
+			if err := p.session.endSession(ctx); err != nil {
 				p.logger.Warn("ending a protect session failed, so it will expire", "error", err)
 			}
 		}()
@@ -138,7 +138,7 @@ func (p *pipeline) run(ctx context.Context) error {
 }
 
 // writeStripes writes all planned stripes. After an error it starts no more, but lets the open ones finish.
-func (p *pipeline) writeStripes(ctx context.Context) error {
+func (p *jobPipeline) writeStripes(ctx context.Context) error {
 	startContext, stopStarting := context.WithCancelCause(ctx)
 	defer stopStarting(nil)
 	var running sync.WaitGroup
@@ -180,7 +180,7 @@ func getLaneCount(linkBytesPerSecond uint64, groupCount int) int {
 
 // laneGroup has what the lanes of one job share.
 type laneGroup struct {
-	pipeline *pipeline
+	pipeline *jobPipeline
 	plans    <-chan *stripePlan
 	// startContext ends when no more stripes may start.
 	startContext       context.Context
@@ -229,12 +229,12 @@ func (l *laneGroup) runLane(ctx context.Context) {
 	}
 }
 
-func (p *pipeline) sendPlans(ctx context.Context, plans chan<- *stripePlan) error {
+func (p *jobPipeline) sendPlans(ctx context.Context, plans chan<- *stripePlan) error {
 	for plan, err := range planStripes(p.job.Files, p.limits) {
 		if err != nil {
 			return err
 		}
-		p.progress.update(func(current *pb.ProtectProgress) { current.PlannedBytes += plan.payloadSize })
+		p.progress.updateCounts(func(current *pb.ProtectProgress) { current.PlannedBytes += plan.payloadSize })
 		select {
 		case plans <- plan:
 		case <-ctx.Done():
@@ -251,10 +251,10 @@ type reservedStripe struct {
 }
 
 // reserveStripe reserves the files of plan that have not failed. It returns nil if there are none.
-func (p *pipeline) reserveStripe(ctx context.Context, plan *stripePlan) (*reservedStripe, error) {
+func (p *jobPipeline) reserveStripe(ctx context.Context, plan *stripePlan) (*reservedStripe, error) {
 	remaining := plan.removeFailedFiles()
 	if removedSize := plan.payloadSize - remaining.payloadSize; removedSize > 0 {
-		p.progress.update(func(current *pb.ProtectProgress) { current.PlannedBytes -= removedSize })
+		p.progress.updateCounts(func(current *pb.ProtectProgress) { current.PlannedBytes -= removedSize })
 	}
 	if len(remaining.runs) == 0 {
 		return nil, nil
@@ -269,7 +269,7 @@ func (p *pipeline) reserveStripe(ctx context.Context, plan *stripePlan) (*reserv
 
 // writeStripe uploads and commits a stripe. If a failed file makes it obsolete, the other files get a
 // new reservation and seed. Each repetition has fewer files, so the loop ends.
-func (p *pipeline) writeStripe(ctx context.Context, stripe *reservedStripe, signals *stripeSignals) error {
+func (p *jobPipeline) writeStripe(ctx context.Context, stripe *reservedStripe, signals *stripeSignals) error {
 	for stripe != nil {
 		err := p.uploadAndCommit(ctx, stripe, signals)
 		if !errors.Is(err, errStripeObsolete) {
@@ -279,7 +279,7 @@ func (p *pipeline) writeStripe(ctx context.Context, stripe *reservedStripe, sign
 		if err := p.session.abortStripe(ctx, stripeID); err != nil {
 			return fmt.Errorf("abort stripe %d: %w", stripeID, err)
 		}
-		p.progress.update(func(current *pb.ProtectProgress) { current.PlannedBytes += plan.payloadSize })
+		p.progress.updateCounts(func(current *pb.ProtectProgress) { current.PlannedBytes += plan.payloadSize })
 		if stripe, err = p.reserveStripe(ctx, plan); err != nil {
 			return err
 		}

@@ -53,7 +53,7 @@ func TestLanesFillTheLink(t *testing.T) {
 
 func TestNoFilesOpenNoSession(t *testing.T) {
 	f := newFixture(t, 4, 2, 1)
-	final, err := f.run(t.Context())
+	final, err := f.runJob(t.Context())
 	require.NoError(t, err)
 	require.Zero(t, final.StripeCount)
 	require.Zero(t, storetest.Query(f.core, func(state *storetest.State) uint64 { return state.LogIndex }))
@@ -180,7 +180,7 @@ func TestFileThatChangesBeforeAResendGetsNoSecondCiphertext(t *testing.T) {
 func TestRefusedPlacementStopsTheJob(t *testing.T) {
 	f := newFixture(t, 3, 2, 1)
 	f.addFiles(100)
-	final, err := f.run(t.Context())
+	final, err := f.runJob(t.Context())
 	require.Equal(t, errcode.Placement, errcode.Get(err))
 	require.Zero(t, final.FileCount)
 }
@@ -196,7 +196,7 @@ func TestCancellationEndsTheSession(t *testing.T) {
 		}
 		return ctx.Err()
 	}}
-	final, err := f.run(ctx)
+	final, err := f.runJob(ctx)
 	require.ErrorIs(t, err, context.Canceled)
 	require.Zero(t, final.FileCount)
 	require.Empty(t, final.Failures)
@@ -230,7 +230,7 @@ func TestPlansCoverEveryBlockWithinTheLimits(t *testing.T) {
 }
 
 func TestEveryFailureIsReportedInBoundedMessages(t *testing.T) {
-	counts := &progress{current: &pb.ProtectProgress{}}
+	counts := &progressTracker{current: &pb.ProtectProgress{}}
 	ctx, stop := context.WithCancel(t.Context())
 	var reporting sync.WaitGroup
 	failureCount, largestCount := 0, 0

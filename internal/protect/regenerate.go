@@ -100,7 +100,7 @@ func (r *regenerator) handleRequest(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
-	defer payload.close()
+	defer payload.closeReaders()
 	weight := int64(min(geometry.GetGroupSize()*uint64(geometry.GetGroupCount()), singleWindowSize*2*batchPayloadSize))
 	if err := r.memory.Acquire(ctx, weight); err != nil {
 		return err
@@ -151,7 +151,7 @@ func sendRegeneratedGroup(ctx context.Context, writer http.ResponseWriter, encod
 	encodeGroup := func(writer io.Writer) ([]content.Hash, error) {
 		stream := encoder.openStream(ctx, groupIndex, nil)
 		_, err := stream.WriteTo(writer)
-		hashes, _ := stream.close()
+		hashes, _ := stream.closeStream()
 		return hashes, cmp.Or(context.Cause(ctx), err)
 	}
 	hashes, err := encodeGroup(io.Discard)

@@ -27,7 +27,7 @@ func TestRegenerationSendsTheSameGroupOrNoByte(t *testing.T) {
 	regenerateGroup := func(groupIndex int, seed pack.Seed) ([]byte, error) {
 		payload, err := newPayload(f.source, newPlanFromItems(items), stripe.Id, f.keys.Epoch.GetPublicKey(), seed, func(*pb.FileVersion, error) {})
 		require.NoError(t, err)
-		defer payload.close()
+		defer payload.closeReaders()
 		response, pacedBytes := httptest.NewRecorder(), 0
 		err = sendRegeneratedGroup(t.Context(), response, newStripeEncoder(payload, geometry, semaphore.NewWeighted(2)), stripe, groupIndex,
 			func(_ context.Context, byteCount int) error {

@@ -48,20 +48,16 @@ type siteAvoidance struct {
 }
 
 func newSession(durability pb.DurabilityClient, job Job) *session {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // never fails
 	return &session{
 		durability: durability,
 		template: &pb.ReserveStripesRequest{
-			SessionId:    binary.BigEndian.Uint64(newRequestID()) | 1,
+			SessionId:    binary.BigEndian.Uint64(random[:]) | 1,
 			CollectionId: job.Collection.GetId(), Region: job.Region, RetainUntilNs: job.RetainUntilNanos,
 		},
 		avoidedSites: map[string]siteAvoidance{},
 	}
-}
-
-func newRequestID() []byte {
-	id := make([]byte, 16)
-	_, _ = rand.Read(id) // never fails
-	return id
 }
 
 // callCore makes an idempotent call, which the connection repeats while it is Unavailable.
@@ -73,7 +69,7 @@ func callCore[Request, Response any](ctx context.Context, call func(context.Cont
 
 func (s *session) reserveStripe(ctx context.Context, payloadSize uint64) (*pb.ReserveStripesResponse, error) {
 	response, err := callCore(ctx, s.durability.ReserveStripes, &pb.ReserveStripesRequest{
-		SessionId: s.template.SessionId, RequestId: newRequestID(), CollectionId: s.template.CollectionId,
+		SessionId: s.template.SessionId, RequestId: []byte(rand.Text()), CollectionId: s.template.CollectionId,
 		Region: s.template.Region, RetainUntilNs: s.template.RetainUntilNs,
 		PayloadSizes: []uint64{payloadSize}, AvoidSites: s.listAvoidedSites(),
 	})
@@ -86,7 +82,7 @@ func (s *session) reserveStripe(ctx context.Context, payloadSize uint64) (*pb.Re
 // reassignGroup returns the stripe with a new placement of one group. If the request is optional, it
 // fails with Placement unless a site that is not avoided can take the group.
 func (s *session) reassignGroup(ctx context.Context, request *pb.ReassignGroupsRequest) (*pb.GetStripeResponse, error) {
-	request.SessionId, request.RequestId, request.AvoidSites = s.template.SessionId, newRequestID(), s.listAvoidedSites()
+	request.SessionId, request.RequestId, request.AvoidSites = s.template.SessionId, []byte(rand.Text()), s.listAvoidedSites()
 	return callCore(ctx, s.durability.ReassignGroups, request)
 }
 
@@ -109,9 +105,9 @@ func (s *session) renewUntilDone(ctx context.Context) {
 	}
 }
 
-// end aborts open reservations and releases the stripes that no saved file uses. It also runs after
+// endSession aborts open reservations and releases the stripes that no saved file uses. It also runs after
 // ctx has been cancelled.
-func (s *session) end(ctx context.Context) error {
+func (s *session) endSession(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endTimeout)
 	defer cancel()
 	_, err := callCore(ctx, s.durability.EndSession, &pb.SessionRequest{SessionId: s.template.SessionId})

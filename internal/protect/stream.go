@@ -46,13 +46,13 @@ func (e *stripeEncoder) openStream(ctx context.Context, groupIndex int, shared *
 
 // Read implements io.Reader.
 func (s *groupStream) Read(target []byte) (int, error) {
-	return s.consume(func(data []byte) (int, error) { return copy(target, data), nil })
+	return s.consumeBytes(func(data []byte) (int, error) { return copy(target, data), nil })
 }
 
 // WriteTo implements io.WriterTo, which passes the encoder's buffers to the connection uncopied.
 func (s *groupStream) WriteTo(writer io.Writer) (totalSize int64, err error) {
 	for {
-		size, err := s.consume(writer.Write)
+		size, err := s.consumeBytes(writer.Write)
 		if totalSize += int64(size); errors.Is(err, io.EOF) && s.isComplete() {
 			return totalSize, nil
 		} else if err != nil {
@@ -65,8 +65,8 @@ func (s *groupStream) isComplete() bool {
 	return s.sentBytes.Load() == s.encoder.geometry.GetGroupSize()
 }
 
-// consume passes the next bytes to write, which returns how many it took.
-func (s *groupStream) consume(write func([]byte) (int, error)) (int, error) {
+// consumeBytes passes the next bytes to write, which returns how many it took.
+func (s *groupStream) consumeBytes(write func([]byte) (int, error)) (int, error) {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
 	if s.isComplete() {
@@ -120,14 +120,14 @@ func (s *groupStream) acquireBatch(batchIndex int) error {
 			s.heldPass = pass
 			return nil
 		}
-		pass.release(batchIndex)
+		pass.releaseBatch(batchIndex)
 		if s.ctx.Err() != nil {
 			s.encoderError = nil // the batch may have failed only because the stream was cancelled
 			return context.Cause(s.ctx)
 		}
 		return s.encoderError
 	case <-s.ctx.Done():
-		pass.release(batchIndex)
+		pass.releaseBatch(batchIndex)
 		return context.Cause(s.ctx)
 	}
 }
@@ -135,7 +135,7 @@ func (s *groupStream) acquireBatch(batchIndex int) error {
 // releaseBatch requires readMutex.
 func (s *groupStream) releaseBatch() {
 	if s.heldPass != nil {
-		s.heldPass.release((s.rowIndex - 1) / s.encoder.rowsPerBatch)
+		s.heldPass.releaseBatch((s.rowIndex - 1) / s.encoder.rowsPerBatch)
 		s.heldPass, s.pending = nil, nil
 	}
 }
@@ -147,9 +147,9 @@ func (s *groupStream) getPosition() (batchCount int, isShared bool) {
 	return s.nextBatch, s.pass != nil && s.pass.groupIndex == allGroups
 }
 
-// detach stops the stream from holding back a shared pass. It continues with a pass of its own.
+// detachFromPass stops the stream from blocking a shared pass. It continues with a pass of its own.
 // A stream that waits for a batch stays, because the pass is cancelled when its last stream leaves.
-func (s *groupStream) detach() {
+func (s *groupStream) detachFromPass() {
 	s.passMutex.Lock()
 	defer s.passMutex.Unlock()
 	if s.pass != nil && s.pass.groupIndex == allGroups && !s.isStarved.Load() {
@@ -158,9 +158,9 @@ func (s *groupStream) detach() {
 	}
 }
 
-// close ends the stream. It returns the fragment hashes if the whole group was read, and the error
+// closeStream ends the stream. It returns the fragment hashes if the whole group was read, and the error
 // if the encoder failed.
-func (s *groupStream) close() ([]content.Hash, error) {
+func (s *groupStream) closeStream() ([]content.Hash, error) {
 	s.cancel(nil)
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()

@@ -28,7 +28,7 @@ const (
 
 // stripeUpload sends the groups of one reserved stripe, each from its own goroutine.
 type stripeUpload struct {
-	pipeline *pipeline
+	pipeline *jobPipeline
 	stripeID uint64
 	encoder  *stripeEncoder
 	signals  *stripeSignals
@@ -64,7 +64,7 @@ type attempt struct {
 func (a *attempt) getGroup() *pb.Group { return a.stripe.GetGroups()[a.groupIndex] }
 
 // uploadAndCommit makes one write attempt of a stripe, under a new seed.
-func (p *pipeline) uploadAndCommit(ctx context.Context, reserved *reservedStripe, signals *stripeSignals) error {
+func (p *jobPipeline) uploadAndCommit(ctx context.Context, reserved *reservedStripe, signals *stripeSignals) error {
 	stripe := reserved.reservation.GetStripes()[0]
 	geometry, err := erasure.GetStripeGeometry(stripe)
 	if err != nil {
@@ -74,7 +74,7 @@ func (p *pipeline) uploadAndCommit(ctx context.Context, reserved *reservedStripe
 	if err != nil {
 		return err
 	}
-	defer payload.close()
+	defer payload.closeReaders()
 	p.sendingStripeCount.Add(1)
 	upload := &stripeUpload{
 		pipeline: p, stripeID: stripe.GetId(), encoder: newStripeEncoder(payload, geometry, p.workers), signals: signals,
@@ -160,9 +160,9 @@ func (u *stripeUpload) resendGroups(ctx context.Context, groupIndexes []uint32) 
 // sendGroup runs attempts, starting with current, until one is acknowledged.
 func (u *stripeUpload) sendGroup(ctx context.Context, current *attempt) error {
 	for {
-		acknowledgement, reassignment, uploadError := u.transfer(ctx, current)
+		acknowledgement, reassignment, uploadError := u.transferGroup(ctx, current)
 		var encoderError error
-		current.hashes, encoderError = current.stream.close()
+		current.hashes, encoderError = current.stream.closeStream()
 		u.settleProgress(current)
 		if uploadError == nil {
 			uploadError = verifyAcknowledgement(current, acknowledgement)
@@ -188,9 +188,9 @@ func (u *stripeUpload) sendGroup(ctx context.Context, current *attempt) error {
 	}
 }
 
-// transfer uploads the attempt's stream while a monitor watches it. If the store is slow and the
+// transferGroup uploads the attempt's stream while a monitor watches it. If the store is slow and the
 // group has been moved, it returns the reassignment, which voids any acknowledgement.
-func (u *stripeUpload) transfer(ctx context.Context, current *attempt) (*pb.GroupAcknowledgement, *pb.GetStripeResponse, error) {
+func (u *stripeUpload) transferGroup(ctx context.Context, current *attempt) (*pb.GroupAcknowledgement, *pb.GetStripeResponse, error) {
 	uploadContext, finish := context.WithCancel(ctx)
 	var acknowledgement *pb.GroupAcknowledgement
 	var uploadError error
@@ -199,7 +199,7 @@ func (u *stripeUpload) transfer(ctx context.Context, current *attempt) (*pb.Grou
 		defer finish()
 		acknowledgement, uploadError = storeclient.PutGroup(uploadContext, u.pipeline.dialer, current.stripe, current.groupIndex, current.logIndex, current.stream)
 	})
-	reassignment, monitorError := newAttemptMonitor(u, current).run(ctx, uploadContext)
+	reassignment, monitorError := newAttemptMonitor(u, current).watchAttempt(ctx, uploadContext)
 	finish()
 	current.stream.cancel(nil)
 	uploading.Wait()
@@ -244,7 +244,7 @@ func (u *stripeUpload) startAttempt(ctx context.Context, previous *attempt, reas
 		groupIndex: previous.groupIndex, number: previous.number + 1, stripe: reassignment.GetStripe(), logIndex: reassignment.GetLogIndex(),
 		stream: u.encoder.openStream(ctx, previous.groupIndex, nil), start: now, lastContact: now,
 	}
-	u.pipeline.progress.update(func(current *pb.ProtectProgress) { current.PlannedBytes += u.getPayloadShare(next) })
+	u.pipeline.progress.updateCounts(func(current *pb.ProtectProgress) { current.PlannedBytes += u.getPayloadShare(next) })
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.attempts[next.groupIndex] = next
@@ -272,7 +272,7 @@ func (u *stripeUpload) creditProgress(current *attempt) {
 	credit := current.stream.sentBytes.Load() * u.getPayloadShare(current) / u.encoder.geometry.GetGroupSize()
 	if increase := credit - current.creditedBytes; increase > 0 {
 		current.creditedBytes = credit
-		u.pipeline.progress.update(func(counts *pb.ProtectProgress) { counts.SentBytes += increase })
+		u.pipeline.progress.updateCounts(func(counts *pb.ProtectProgress) { counts.SentBytes += increase })
 	}
 }
 
@@ -280,6 +280,6 @@ func (u *stripeUpload) creditProgress(current *attempt) {
 func (u *stripeUpload) settleProgress(ended *attempt) {
 	u.creditProgress(ended)
 	if unsent := u.getPayloadShare(ended) - ended.creditedBytes; unsent > 0 {
-		u.pipeline.progress.update(func(counts *pb.ProtectProgress) { counts.PlannedBytes -= unsent })
+		u.pipeline.progress.updateCounts(func(counts *pb.ProtectProgress) { counts.PlannedBytes -= unsent })
 	}
 }

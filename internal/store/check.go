@@ -106,7 +106,7 @@ func (s *server) checkSuspectStripe(ctx context.Context, entry *inventoryEntry, 
 	if err != nil {
 		return err
 	}
-	defer s.corrections.add(entry.stripeID)
+	defer s.corrections.addStripe(entry.stripeID)
 	s.checkFileNames(entry, view, result)
 	if view.getCommitted() == nil {
 		return nil

@@ -79,7 +79,7 @@ func (s *server) deleteFragments(ctx context.Context, disks map[uint64]*disk, de
 		// The retiring entry may also have assigned the successor, whose write must continue.
 		lock.logIndex = max(lock.logIndex, max(deletion.GetLogIndex(), 1)-1)
 	}
-	release, err := s.locks.acquire(ctx, stripeID, lock)
+	release, err := s.locks.acquireLock(ctx, stripeID, lock)
 	if errcode.Get(err) == errcode.Conflict {
 		return nil, nil // a later pass follows that write
 	} else if err != nil {

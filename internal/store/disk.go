@@ -75,15 +75,15 @@ type diskSet struct {
 	disks    []*disk
 }
 
-// open checks every path. A missing or unreadable disk starts as failed; a configuration that
+// openDisks checks every path. A missing or unreadable disk starts as failed; a configuration that
 // could break the placement rules is an error.
-func (s *diskSet) open(paths []string) error {
+func (s *diskSet) openDisks(paths []string) error {
 	if len(paths) == 0 {
 		return errcode.New(errcode.Invalid, "the store's configuration lists no disks")
 	}
 	s.changed, s.attached = make(chan struct{}, 1), make(chan struct{}, 1)
 	for _, added := range s.setPaths(paths) {
-		if err := s.check(added); errcode.Get(err) == errcode.Invalid {
+		if err := s.checkDisk(added); errcode.Get(err) == errcode.Invalid {
 			return err
 		}
 	}
@@ -114,8 +114,8 @@ func (s *diskSet) listAll() []*disk {
 	return slices.Clone(s.disks)
 }
 
-// check reads the disk's label and usage, updates its state, and returns why it is unusable.
-func (s *diskSet) check(target *disk) error {
+// checkDisk reads the disk's label and usage, updates its state, and returns why it is unusable.
+func (s *diskSet) checkDisk(target *disk) error {
 	label, err := readLabel(s.files, target.path, s.site)
 	var usage deviceUsage
 	if err == nil {
@@ -178,16 +178,16 @@ func notifyChannel(channel chan<- struct{}) {
 	}
 }
 
-// monitor checks target until ctx ends or the disk leaves the set. Each disk has its own goroutine,
+// monitorDisk checks target until ctx ends or the disk leaves the set. Each disk has its own goroutine,
 // since a check can block.
-func (s *diskSet) monitor(ctx context.Context, target *disk) {
+func (s *diskSet) monitorDisk(ctx context.Context, target *disk) {
 	ticker := time.NewTicker(diskCheckInterval)
 	defer ticker.Stop()
 	for slices.Contains(s.listAll(), target) {
 		s.mutex.Lock()
 		target.checkStart = time.Now()
 		s.mutex.Unlock()
-		_ = s.check(target) // recorded in target
+		_ = s.checkDisk(target) // recorded in target
 		select {
 		case <-ctx.Done():
 			return
@@ -200,7 +200,7 @@ func (s *diskSet) monitor(ctx context.Context, target *disk) {
 // the caller's client.
 func (s *diskSet) recordWriteError(target *disk, err error) error {
 	isPathError := errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist)
-	if s.check(target) == nil && !isPathError && !isResourceError(err) {
+	if s.checkDisk(target) == nil && !isPathError && !isResourceError(err) {
 		s.mutex.Lock()
 		target.writeFailure = err
 		s.announceChange(target)
@@ -260,7 +260,7 @@ func (s *diskSet) listWritable() map[uint64]*disk {
 
 // confirmAttached returns an error unless target is usable and has label id at this moment.
 func (s *diskSet) confirmAttached(target *disk, id uint64) error {
-	if err := s.check(target); err != nil {
+	if err := s.checkDisk(target); err != nil {
 		return errcode.New(errcode.Unavailable, "disk %d has failed: %w", id, err)
 	}
 	if current, err := s.getWritable(id); current != target {

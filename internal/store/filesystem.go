@@ -1,11 +1,11 @@
 package store
 
 import (
-	"errors"
 	"io"
 	"io/fs"
 	"os"
-	"runtime"
+
+	"github.com/fedstore/fedstore/internal/statedir"
 )
 
 const (
@@ -80,13 +80,4 @@ func (osFileSystem) ListNames(path string) ([]string, error) {
 	return directory.Readdirnames(0)
 }
 
-func (osFileSystem) SyncDirectory(path string) error {
-	if runtime.GOOS == "windows" {
-		return nil // NTFS journals directory changes and refuses to sync a directory
-	}
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
+func (osFileSystem) SyncDirectory(path string) error { return statedir.SyncDirectory(path) }

@@ -58,7 +58,7 @@ func newFixture(t *testing.T) *fixture {
 	var err error
 	f.server, err = newServer(node.Runtime, f.files)
 	require.NoError(t, err)
-	node.Start(f.server.run)
+	node.Start(f.server.runLoops)
 	f.dialer = f.federation.NewDialer(testWriter)
 	f.waitUntil(func(*storetest.State) bool { return f.server.isReady() })
 	return f
@@ -69,8 +69,8 @@ func (f *fixture) waitUntil(condition func(*storetest.State) bool) {
 	require.Eventually(f, func() bool { return storetest.Query(f.core, condition) }, waitTimeout, 5*time.Millisecond)
 }
 
-// reserve returns a stripe whose group 0 is at the store, and a stream for that group.
-func (f *fixture) reserve(payloadSize uint64) (*pb.Stripe, []byte) {
+// reserveStripe returns a stripe whose group 0 is at the store, and a stream for that group.
+func (f *fixture) reserveStripe(payloadSize uint64) (*pb.Stripe, []byte) {
 	stripe := storetest.Query(f.core, func(state *storetest.State) *pb.Stripe {
 		group := state.PlaceGroup(testSite)
 		stripe := &pb.Stripe{Id: state.LogIndex, Layout: state.Layout, PayloadSize: payloadSize, Groups: []*pb.Group{group, {}, {}, {}}}
@@ -92,18 +92,18 @@ func (f *fixture) updateStripe(id uint64, change func(*storetest.State, *pb.Stri
 	})
 }
 
-func (f *fixture) upload(stripe *pb.Stripe, groupIndex int, stream []byte) (*pb.GroupAcknowledgement, error) {
+func (f *fixture) uploadGroup(stripe *pb.Stripe, groupIndex int, stream []byte) (*pb.GroupAcknowledgement, error) {
 	return storeclient.PutGroup(f.Context(), f.dialer, stripe, groupIndex, 0, bytes.NewReader(stream))
 }
 
 func (f *fixture) reserveAndUpload(payloadSize uint64) (*pb.Stripe, []byte) {
-	stripe, stream := f.reserve(payloadSize)
-	_, err := f.upload(stripe, 0, stream)
+	stripe, stream := f.reserveStripe(payloadSize)
+	_, err := f.uploadGroup(stripe, 0, stream)
 	require.NoError(f, err)
 	return stripe, stream
 }
 
-func (f *fixture) read(stripe *pb.Stripe, name string, ranges ...*pb.ByteRange) ([]byte, error) {
+func (f *fixture) readRanges(stripe *pb.Stripe, name string, ranges ...*pb.ByteRange) ([]byte, error) {
 	request := &pb.ReadGroupRequest{StripeId: stripe.Id, Ranges: ranges, Name: name, File: &pb.FileVersion{}}
 	response, err := storeclient.ReadGroup(f.Context(), f.dialer, stripe.Groups[0], request)
 	if err != nil {
@@ -115,7 +115,7 @@ func (f *fixture) read(stripe *pb.Stripe, name string, ranges ...*pb.ByteRange) 
 
 func (f *fixture) requireReadable(stripe *pb.Stripe, expected []byte) {
 	f.Helper()
-	actual, err := f.read(stripe, storetest.ReadableName, &pb.ByteRange{Length: uint64(len(expected))})
+	actual, err := f.readRanges(stripe, storetest.ReadableName, &pb.ByteRange{Length: uint64(len(expected))})
 	require.NoError(f, err)
 	require.True(f, bytes.Equal(expected, actual), "group of stripe %d differs", stripe.Id)
 }

@@ -121,8 +121,8 @@ func (r *fragmentReader) readCell(rowIndex int, cell []byte) error {
 	return nil
 }
 
-// verify reads every cell, and compares their hash with the header's.
-func (r *fragmentReader) verify(ctx context.Context) error {
+// verifyCells reads every cell, and compares their hash with the header's.
+func (r *fragmentReader) verifyCells(ctx context.Context) error {
 	geometry, hasher := r.header.Geometry, content.NewHasher()
 	buffer := make([]byte, geometry.GetRow(0).CellSize)
 	for rowIndex := range geometry.GetRowCount() {
@@ -167,7 +167,7 @@ func (w *fragmentWriter) getCreationPath() string {
 	return w.path
 }
 
-func (w *fragmentWriter) create() (err error) {
+func (w *fragmentWriter) createFile() (err error) {
 	w.file, err = w.disks.files.Create(w.getCreationPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = w.disks.makeDirectory(w.disk, filepath.Dir(w.path)); err == nil {
@@ -205,8 +205,8 @@ func (w *fragmentWriter) writeCell(rowIndex int, cell []byte) error {
 	return nil
 }
 
-// finish completes the header, and makes the file and its name durable.
-func (w *fragmentWriter) finish(hash content.Hash) error {
+// finishFragment completes the header, and makes the file and its name durable.
+func (w *fragmentWriter) finishFragment(hash content.Hash) error {
 	if w.isRetained && hash != w.header.Hash {
 		return errcode.New(errcode.Conflict, "fragment %d of generation %d is stored with hash %x, but was uploaded again with hash %x",
 			w.header.FragmentIndex, w.header.Generation, w.header.Hash, hash)
@@ -241,9 +241,9 @@ func (w *fragmentWriter) confirmPresent() error {
 	return w.disks.confirmAttached(w.disk, w.diskID)
 }
 
-// discard removes a file that this writer created. A removal that fails or is undone by a crash
+// discardFile removes a file that this writer created. A removal that fails or is undone by a crash
 // leaves an unacknowledged file, which a deletion or a reconciliation removes later.
-func (w *fragmentWriter) discard() {
+func (w *fragmentWriter) discardFile() {
 	if w.file != nil && !w.isRetained && !w.isRenamed {
 		_ = w.disks.files.Remove(w.getCreationPath())
 	}

@@ -49,9 +49,9 @@ func newGroupReader(disks *diskSet, location groupLocation) *groupReader {
 	}
 }
 
-// read returns the verified bytes from offset up to end or the end of offset's row. They are valid
+// readRange returns the verified bytes from offset up to end or the end of offset's row. They are valid
 // until the next call.
-func (r *groupReader) read(offset, end uint64) ([]byte, error) {
+func (r *groupReader) readRange(offset, end uint64) ([]byte, error) {
 	geometry := r.location.geometry
 	rowIndex := geometry.GetGroupRowIndex(offset)
 	row := geometry.GetRow(rowIndex)
@@ -115,7 +115,7 @@ func (r *groupReader) getFragment(fragmentIndex int) (*fragmentReader, error) {
 		source, err := r.disks.getReadable(r.location.group.GetFragments()[fragmentIndex].GetDiskId())
 		if err == nil {
 			if r.fragments[fragmentIndex], err = openFragment(r.disks.files, source, r.location, fragmentIndex); err != nil {
-				_ = r.disks.check(source) // the whole disk may be gone
+				_ = r.disks.checkDisk(source) // the whole disk may be gone
 			}
 		}
 		r.openErrors[fragmentIndex] = err
@@ -123,7 +123,7 @@ func (r *groupReader) getFragment(fragmentIndex int) (*fragmentReader, error) {
 	return r.fragments[fragmentIndex], r.openErrors[fragmentIndex]
 }
 
-func (r *groupReader) close() {
+func (r *groupReader) closeFiles() {
 	for _, fragment := range r.fragments {
 		if fragment != nil {
 			_ = fragment.file.Close()

@@ -59,11 +59,11 @@ func newGroupWriter(ctx context.Context, disks *diskSet, view *stripeView, locat
 			if fragment.isRetained {
 				return nil
 			}
-			return fragment.create()
+			return fragment.createFile()
 		})
 	}
 	if err != nil {
-		writer.close()
+		writer.closeFiles()
 		return nil, err
 	}
 	return writer, nil
@@ -124,7 +124,7 @@ func (w *groupWriter) resolveExistingFile(ctx context.Context, fragment *fragmen
 	case err != nil:
 		return errcode.New(errcode.Unavailable, "identify %q: %w", fragment.path, err)
 	case existing.header.Generation == fragment.header.Generation:
-		if err = existing.verify(ctx); err == nil {
+		if err = existing.verifyCells(ctx); err == nil {
 			fragment.file, fragment.header, fragment.isRetained = existing.file, existing.header, true
 			return nil
 		}
@@ -153,9 +153,9 @@ func (w *groupWriter) writeRow(rowIndex int, cells []byte) error {
 	return nil
 }
 
-// finish checks the hashes that the location expects, makes the fragments durable, and returns the
+// finishGroup checks the hashes that the location expects, makes the fragments durable, and returns the
 // unsigned acknowledgement of the whole group.
-func (w *groupWriter) finish() (*pb.GroupAcknowledgement, error) {
+func (w *groupWriter) finishGroup() (*pb.GroupAcknowledgement, error) {
 	acknowledgement := &pb.GroupAcknowledgement{
 		StripeId: w.location.stripeID, GroupIndex: uint32(w.location.groupIndex), Generation: w.location.group.GetGeneration(),
 	}
@@ -167,7 +167,9 @@ func (w *groupWriter) finish() (*pb.GroupAcknowledgement, error) {
 		}
 		acknowledgement.Fragments = append(acknowledgement.Fragments, &pb.Fragment{DiskId: fragment.GetDiskId(), Hash: actual})
 	}
-	err := runConcurrently(w.fragments, func(fragment *fragmentWriter) error { return fragment.finish(hashes[fragment.header.FragmentIndex]) })
+	err := runConcurrently(w.fragments, func(fragment *fragmentWriter) error {
+		return fragment.finishFragment(hashes[fragment.header.FragmentIndex])
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -180,14 +182,14 @@ func (w *groupWriter) finish() (*pb.GroupAcknowledgement, error) {
 	return acknowledgement, nil
 }
 
-// close releases the files, and removes the new ones unless finish succeeded.
-func (w *groupWriter) close() {
+// closeFiles releases the files, and removes the new ones unless finishGroup succeeded.
+func (w *groupWriter) closeFiles() {
 	for _, fragment := range w.fragments {
 		if fragment.file != nil {
 			_ = fragment.file.Close() // a durable file has nothing left to write
 		}
 		if !w.isDurable {
-			fragment.discard()
+			fragment.discardFile()
 		}
 	}
 }

@@ -148,7 +148,7 @@ func (s *server) listDirectory(disks map[uint64]*disk, number uint64) (map[uint6
 // listNames treats a directory that is absent, or on a disk that has just failed, as empty.
 func (s *server) listNames(source *disk, directory string) ([]string, error) {
 	names, err := s.disks.files.ListNames(directory)
-	if err == nil || errors.Is(err, fs.ErrNotExist) || s.disks.check(source) != nil && !isResourceError(err) {
+	if err == nil || errors.Is(err, fs.ErrNotExist) || s.disks.checkDisk(source) != nil && !isResourceError(err) {
 		return names, nil
 	}
 	return nil, err
@@ -166,7 +166,7 @@ func (s *server) verifyGroup(ctx context.Context, location groupLocation) []erro
 				reader, err = openFragment(s.disks.files, source, location, fragmentIndex)
 			}
 			if err == nil {
-				err = reader.verify(ctx)
+				err = reader.verifyCells(ctx)
 				_ = reader.file.Close()
 			}
 			failures[fragmentIndex] = err

@@ -45,7 +45,7 @@ func TestInventoryJoinsManifestsAndFiles(t *testing.T) {
 		_, err := LabelDisk(path, testSite)
 		require.NoError(t, err)
 	}
-	require.NoError(t, disks.open(paths))
+	require.NoError(t, disks.openDisks(paths))
 	rapid.Check(t, func(t *rapid.T) {
 		// expected has, by stripe ID, the number of files, plus 10 for a manifest.
 		expected, startAfter := map[uint64]int{}, drawID.Draw(t, "startAfter")-1

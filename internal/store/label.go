@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 
 	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/statedir"
 )
 
 const (
@@ -49,33 +50,24 @@ func LabelDisk(path, site string) (uint64, error) {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // never fails
 	label = diskLabel{labelFormatVersion, max(1, binary.BigEndian.Uint64(random[:])>>(64-diskIDBitCount)), site}
-	if err := writeLabel(files, path, label); err != nil {
+	if err := writeLabel(path, label); err != nil {
 		return 0, fmt.Errorf("label disk %q: %w", path, err)
 	}
 	return label.ID, nil
 }
 
-func writeLabel(files fileSystem, path string, label diskLabel) error {
-	if err := os.MkdirAll(filepath.Join(path, fragmentDirectoryName), directoryMode); err != nil {
-		return err
-	}
+func writeLabel(path string, label diskLabel) error {
 	encoded, err := json.Marshal(label)
+	if err == nil {
+		err = os.MkdirAll(filepath.Join(path, fragmentDirectoryName), directoryMode)
+	}
+	if err == nil {
+		err = statedir.WriteFile(filepath.Join(path, labelFileName), append(encoded, '\n'))
+	}
 	if err != nil {
 		return err
 	}
-	temporary, err := os.CreateTemp(path, labelFileName+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(temporary.Name())
-	_, err = temporary.Write(append(encoded, '\n'))
-	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(temporary.Name(), filepath.Join(path, labelFileName)); err != nil {
-		return err
-	}
-	return errors.Join(files.SyncDirectory(path), files.SyncDirectory(filepath.Dir(filepath.Clean(path))))
+	return statedir.SyncDirectory(filepath.Dir(filepath.Clean(path)))
 }
 
 // readLabel returns the label of the disk at path. The error wraps fs.ErrNotExist if it has none.

@@ -107,13 +107,13 @@ func (s *server) authorizeRead(ctx context.Context, peer identity.Principal, req
 
 func (s *server) sendRanges(ctx context.Context, writer io.Writer, location groupLocation, ranges []*pb.ByteRange, pacer *bandwidth.Pacer) error {
 	reader := newGroupReader(s.disks, location)
-	defer reader.close()
+	defer reader.closeFiles()
 	defer s.queueCorrectionIfDamaged(reader)
 	// Each write is a system call, so short ranges are gathered.
 	output := bufio.NewWriterSize(writer, gatherSize)
 	for _, byteRange := range ranges {
 		for offset, end := byteRange.GetOffset(), byteRange.GetOffset()+byteRange.GetLength(); offset < end; {
-			data, err := reader.read(offset, end)
+			data, err := reader.readRange(offset, end)
 			if err == nil {
 				err = pacer.WaitForBytes(ctx, len(data))
 			}

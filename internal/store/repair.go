@@ -23,7 +23,7 @@ const (
 	// inside the store never wait for those that need the link.
 	maxRemoteRepairCount = 32
 	maxLocalRepairCount  = 8
-	// maxOutcomeCount leaves room in a batch of 1024 for the last task's second outcome.
+	// maxOutcomeCount is one below the core's limit, since the last task may add two.
 	maxOutcomeCount = 1023
 	// outcomeBatchInterval separates small batches. Each is a log entry that every site receives and syncs.
 	outcomeBatchInterval = 300 * time.Millisecond
@@ -130,7 +130,7 @@ func (s *server) executeRepair(ctx context.Context, task *pb.RepairTask, results
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stripeID, logIndex := results[0].StripeId, results[0].LogIndex
-	release, err := s.locks.acquire(ctx, stripeID, &stripeLock{logIndex: logIndex, cancel: cancel})
+	release, err := s.locks.acquireLock(ctx, stripeID, &stripeLock{logIndex: logIndex, cancel: cancel})
 	if err != nil {
 		return err
 	}
@@ -158,7 +158,7 @@ func (s *server) executeRepair(ctx context.Context, task *pb.RepairTask, results
 	if err != nil {
 		return err
 	}
-	defer group.close()
+	defer group.closeFiles()
 	request := rebuild.Request{Stripe: view.stripe, Pending: view.pending, Owner: task.GetOwner(), WriteRow: group.writeRow}
 	if len(results) > 1 {
 		if supplied := placement.GetPendingGroup(view.stripe, results[1].GroupIndex); supplied.GetLogIndex() == results[1].LogIndex {
@@ -167,7 +167,7 @@ func (s *server) executeRepair(ctx context.Context, task *pb.RepairTask, results
 	}
 	waitForSupplied, err := s.fetcher.FetchGroup(ctx, request)
 	if err == nil {
-		results[0].Acknowledgement, err = s.finishGroup(group)
+		results[0].Acknowledgement, err = s.acknowledgeGroup(group)
 	}
 	if request.Supplied == nil {
 		return err
@@ -191,19 +191,19 @@ func (s *server) rebuildLocally(ctx context.Context, view *stripeView, target gr
 	if err != nil {
 		return nil, err
 	}
-	defer group.close()
+	defer group.closeFiles()
 	reader := newGroupReader(s.disks, source)
-	defer reader.close()
+	defer reader.closeFiles()
 	geometry := source.geometry
 	for rowIndex := 0; rowIndex < geometry.GetRowCount() && err == nil; rowIndex++ {
 		var cells []byte
-		if cells, err = reader.read(geometry.GetRow(rowIndex).GroupOffset, geometry.GetGroupSize()); err == nil {
+		if cells, err = reader.readRange(geometry.GetRow(rowIndex).GroupOffset, geometry.GetGroupSize()); err == nil {
 			err = cmp.Or(context.Cause(ctx), group.writeRow(rowIndex, cells))
 		}
 	}
 	var acknowledgement *pb.GroupAcknowledgement
 	if err == nil {
-		acknowledgement, err = s.finishGroup(group)
+		acknowledgement, err = s.acknowledgeGroup(group)
 	}
 	if reader.isBeyondParity || errcode.Get(err) == errcode.Corrupt {
 		ctx, cancel := context.WithTimeout(ctx, coreTimeout)

@@ -36,7 +36,7 @@ type correctionQueue struct {
 	queued    sync.Map
 }
 
-func (q *correctionQueue) add(stripeID uint64) {
+func (q *correctionQueue) addStripe(stripeID uint64) {
 	if _, isQueued := q.queued.LoadOrStore(stripeID, true); !isQueued {
 		select {
 		case q.stripeIDs <- stripeID:
@@ -48,7 +48,7 @@ func (q *correctionQueue) add(stripeID uint64) {
 
 func (s *server) queueCorrectionIfDamaged(reader *groupReader) {
 	if slices.ContainsFunc(reader.damage, isDamage) {
-		s.corrections.add(reader.location.stripeID)
+		s.corrections.addStripe(reader.location.stripeID)
 	}
 }
 
@@ -85,7 +85,7 @@ func (s *server) correctStripe(ctx context.Context, stripeID uint64, scope corre
 	}(ctx)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	release, err := s.locks.acquire(ctx, stripeID, &stripeLock{cancel: cancel})
+	release, err := s.locks.acquireLock(ctx, stripeID, &stripeLock{cancel: cancel})
 	if err != nil {
 		return err
 	}

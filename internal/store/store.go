@@ -70,7 +70,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.run, nil
+	return s.runLoops, nil
 }
 
 func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
@@ -86,7 +86,7 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 	}
 	s.fetcher = rebuild.NewFetcher(runtime.Dialer, runtime.Trust, s.limiter)
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })
-	if err := s.disks.open(runtime.Config.Disks); err != nil {
+	if err := s.disks.openDisks(runtime.Config.Disks); err != nil {
 		return nil, err
 	}
 	runtime.Server.HandleBulk("PUT /v1/groups/{stripe}/{group}/{generation}/{log_index}", s.handleUpload)
@@ -97,11 +97,11 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 	return s, nil
 }
 
-func (s *server) run(ctx context.Context) error {
+func (s *server) runLoops(ctx context.Context) error {
 	var loops sync.WaitGroup
 	for _, target := range s.disks.listAll() {
 		// A check of a hung disk must not block shutdown, so these are not awaited.
-		go s.disks.monitor(ctx, target)
+		go s.disks.monitorDisk(ctx, target)
 	}
 	for _, loop := range []func(context.Context){s.runReports, s.runDeletions, s.runRepairs, s.runCorrections, s.runReconciliations, s.runScrubs} {
 		loops.Go(func() { loop(ctx) })
@@ -145,7 +145,7 @@ func (s *server) reloadDisks(ctx context.Context) {
 	}
 	if configuration.GetPrincipal() == s.principal {
 		for _, added := range s.disks.setPaths(configuration.Disks) {
-			go s.disks.monitor(ctx, added)
+			go s.disks.monitorDisk(ctx, added)
 		}
 	}
 }

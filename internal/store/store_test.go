@@ -32,8 +32,8 @@ func requireCode(t require.TestingT, expected errcode.Code, err error) {
 func TestAcknowledgementCoversSyncedFiles(t *testing.T) {
 	f := newFixture(t)
 	for _, payloadSize := range []uint64{1, 6*erasure.MaxCellSize - 1, 6 * erasure.MaxCellSize, 6*erasure.MaxCellSize + 1, 40 * 6 * erasure.MaxCellSize} {
-		stripe, stream := f.reserve(payloadSize)
-		acknowledgement, err := f.upload(stripe, 0, stream)
+		stripe, stream := f.reserveStripe(payloadSize)
+		acknowledgement, err := f.uploadGroup(stripe, 0, stream)
 		require.NoError(t, err)
 		_, unsyncedCount := f.files.getState()
 		require.Zero(t, unsyncedCount)
@@ -53,17 +53,17 @@ func TestAcknowledgementCoversSyncedFiles(t *testing.T) {
 
 func TestUploadNeedsTheReservation(t *testing.T) {
 	f := newFixture(t)
-	stripe, stream := f.reserve(1000)
-	for _, stranger := range []identity.Principal{
+	stripe, stream := f.reserveStripe(1000)
+	for _, otherPrincipal := range []identity.Principal{
 		{Site: testSite, Role: identity.RoleAgent, Name: "other"}, {Site: testSite, Role: identity.RoleUser, Name: testWriter.Name},
 	} {
-		_, err := storeclient.PutGroup(t.Context(), f.federation.NewDialer(stranger), stripe, 0, 0, bytes.NewReader(stream))
+		_, err := storeclient.PutGroup(t.Context(), f.federation.NewDialer(otherPrincipal), stripe, 0, 0, bytes.NewReader(stream))
 		requireCode(t, errcode.Denied, err)
 	}
 	uploadChanged := func(groupIndex int, change func(*pb.Stripe)) error {
 		changed := proto.CloneOf(stripe)
 		change(changed)
-		_, err := f.upload(changed, groupIndex, stream)
+		_, err := f.uploadGroup(changed, groupIndex, stream)
 		return err
 	}
 	requireCode(t, errcode.Conflict, uploadChanged(0, func(stripe *pb.Stripe) { stripe.Id += 100 }))
@@ -71,15 +71,15 @@ func TestUploadNeedsTheReservation(t *testing.T) {
 	requireCode(t, errcode.Conflict, uploadChanged(1, func(stripe *pb.Stripe) { stripe.Groups[1] = stripe.Groups[0] }))
 	shorter := proto.CloneOf(stripe)
 	shorter.PayloadSize = 6
-	_, err := f.upload(shorter, 0, stream[:3])
+	_, err := f.uploadGroup(shorter, 0, stream[:3])
 	requireCode(t, errcode.Invalid, err)
 
 	// The store enforces the placement rules even if the core does not.
-	_, err = f.upload(f.updateStripe(stripe.Id, func(_ *storetest.State, stripe *pb.Stripe) {
+	_, err = f.uploadGroup(f.updateStripe(stripe.Id, func(_ *storetest.State, stripe *pb.Stripe) {
 		stripe.Groups[0].Fragments[1] = stripe.Groups[0].Fragments[0]
 	}), 0, stream)
 	requireCode(t, errcode.Placement, err)
-	_, err = f.upload(f.updateStripe(stripe.Id, func(state *storetest.State, stripe *pb.Stripe) {
+	_, err = f.uploadGroup(f.updateStripe(stripe.Id, func(state *storetest.State, stripe *pb.Stripe) {
 		stripe.Groups[0], stripe.Groups[1] = state.PlaceGroup(testSite), state.PlaceGroup(testSite)
 	}), 0, stream)
 	requireCode(t, errcode.Placement, err)
@@ -94,12 +94,12 @@ func TestNewGenerationReplacesTheDeadOne(t *testing.T) {
 		stripe.Groups[0], stripe.Groups[1] = &pb.Group{}, state.PlaceGroup(testSite)
 		stripe.Groups[1].Fragments[0].DiskId = state.Reports[testSite].Disks[4].Id
 	})
-	_, err := f.upload(current, 1, stream)
+	_, err := f.uploadGroup(current, 1, stream)
 	require.NoError(t, err)
 
 	// A late write is refused, even when a lagging core still shows its generation as reserved.
 	f.core.Update(func(state *storetest.State) { state.Stripes[old.Id], state.LogIndex = old, oldLogIndex })
-	_, err = f.upload(old, 0, stream)
+	_, err = f.uploadGroup(old, 0, stream)
 	requireCode(t, errcode.Conflict, err)
 	headers := f.listFragments(old)
 	require.Len(t, headers, 4)
@@ -132,14 +132,14 @@ func (f *fixture) startUpload(stripe *pb.Stripe, stream []byte) (finish func() e
 func TestRepeatedUploadNeverHarmsAcknowledgedFragments(t *testing.T) {
 	f := newFixture(t)
 	stripe, stream := f.reserveAndUpload(threeRowSize)
-	_, err := f.upload(stripe, 0, make([]byte, len(stream)))
+	_, err := f.uploadGroup(stripe, 0, make([]byte, len(stream)))
 	requireCode(t, errcode.Conflict, err)
 	f.requireReadable(stripe, stream)
 
 	// A retry takes over from a stalled upload, and rewrites only the damaged fragment.
 	finishStalled := f.startUpload(stripe, stream)
 	require.NoError(t, os.Truncate(f.getFragmentPath(stripe, 2), 1000))
-	_, err = f.upload(stripe, 0, stream)
+	_, err = f.uploadGroup(stripe, 0, stream)
 	require.NoError(t, err)
 	require.Error(t, finishStalled())
 	require.NoError(t, os.Remove(f.getFragmentPath(stripe, 0)))
@@ -149,9 +149,9 @@ func TestRepeatedUploadNeverHarmsAcknowledgedFragments(t *testing.T) {
 func TestFailureOfEveryWriteOperation(t *testing.T) {
 	f := newFixture(t)
 	for number := 1; ; number++ {
-		stripe, stream := f.reserve(threeRowSize)
+		stripe, stream := f.reserveStripe(threeRowSize)
 		f.files.failOperation(number, syscall.ENOSPC)
-		_, err := f.upload(stripe, 0, stream)
+		_, err := f.uploadGroup(stripe, 0, stream)
 		if countdown, _ := f.files.getState(); countdown > 0 {
 			require.NoError(t, err)
 			require.Greater(t, number, 4*7, "create, two headers, three cells and a sync for each fragment")
@@ -162,7 +162,7 @@ func TestFailureOfEveryWriteOperation(t *testing.T) {
 		require.Empty(t, f.listFragments(stripe), "operation %d", number)
 
 		// A full disk refuses the write but has not failed.
-		_, err = f.upload(stripe, 0, stream)
+		_, err = f.uploadGroup(stripe, 0, stream)
 		require.NoError(t, err)
 		_, unsyncedCount := f.files.getState()
 		require.Zero(t, unsyncedCount)
@@ -182,12 +182,12 @@ func countFailedDisks(state *storetest.State) (failedCount int) {
 func TestWriteErrorFailsTheDisk(t *testing.T) {
 	f := newFixture(t)
 	saved, savedStream := f.reserveAndUpload(threeRowSize)
-	stripe, stream := f.reserve(threeRowSize)
+	stripe, stream := f.reserveStripe(threeRowSize)
 	f.files.failOperation(10, syscall.EIO)
-	_, err := f.upload(stripe, 0, stream)
+	_, err := f.uploadGroup(stripe, 0, stream)
 	requireCode(t, errcode.Unavailable, err)
 	f.waitUntil(func(state *storetest.State) bool { return countFailedDisks(state) == 1 })
-	_, err = f.upload(stripe, 0, stream)
+	_, err = f.uploadGroup(stripe, 0, stream)
 	require.ErrorContains(t, err, "has failed")
 	f.reserveAndUpload(threeRowSize)
 	f.requireReadable(saved, savedStream)
@@ -196,7 +196,7 @@ func TestWriteErrorFailsTheDisk(t *testing.T) {
 func TestDiskErasedDuringUploadIsNotAcknowledged(t *testing.T) {
 	f := newFixture(t)
 	saved, savedStream := f.reserveAndUpload(threeRowSize)
-	stripe, stream := f.reserve(threeRowSize)
+	stripe, stream := f.reserveStripe(threeRowSize)
 	finish := f.startUpload(stripe, stream)
 	require.NoError(t, os.RemoveAll(f.diskPaths[1]))
 	require.NoError(t, os.Mkdir(f.diskPaths[1], directoryMode))
@@ -251,7 +251,7 @@ func TestDamagedReadsAreRightOrFail(t *testing.T) {
 			ranges = append(ranges, &pb.ByteRange{Offset: uint64(bounds[index]), Length: uint64(bounds[index+1] - bounds[index])})
 			expected = append(expected, stream[bounds[index]:bounds[index+1]]...)
 		}
-		actual, err := f.read(stripe, storetest.ReadableName, ranges...)
+		actual, err := f.readRanges(stripe, storetest.ReadableName, ranges...)
 		require.True(t, bytes.HasPrefix(expected, actual), "wrong bytes")
 		require.True(t, err != nil || len(actual) == len(expected), "short response without an error")
 		require.True(t, err == nil || len(damagedIndexes) == 2, "one damaged fragment gave: %v", err)
@@ -259,24 +259,24 @@ func TestDamagedReadsAreRightOrFail(t *testing.T) {
 
 	require.NoError(t, os.Remove(f.getFragmentPath(stripe, 0)))
 	require.NoError(t, os.Remove(f.getFragmentPath(stripe, 3)))
-	_, err := f.read(stripe, storetest.ReadableName, &pb.ByteRange{Length: 1})
+	_, err := f.readRanges(stripe, storetest.ReadableName, &pb.ByteRange{Length: 1})
 	requireCode(t, errcode.Unavailable, err)
 }
 
 func TestReadIsAuthorizedAndBounded(t *testing.T) {
 	f := newFixture(t)
 	stripe, stream := f.reserveAndUpload(1000)
-	_, err := f.read(stripe, "private", &pb.ByteRange{Length: 1})
+	_, err := f.readRanges(stripe, "private", &pb.ByteRange{Length: 1})
 	requireCode(t, errcode.Denied, err)
 	for _, ranges := range [][]*pb.ByteRange{
 		{{Length: uint64(len(stream) + 1)}}, {{Offset: 2, Length: 1<<64 - 1}}, {{Offset: 5, Length: 5}, {Offset: 9, Length: 1}},
 		slices.Repeat([]*pb.ByteRange{{}}, storeclient.MaxRangeCount+1),
 	} {
-		_, err := f.read(stripe, storetest.ReadableName, ranges...)
+		_, err := f.readRanges(stripe, storetest.ReadableName, ranges...)
 		requireCode(t, errcode.Invalid, err)
 	}
 	f.core.Update(func(state *storetest.State) { delete(state.Stripes, stripe.Id) })
-	_, err = f.read(stripe, storetest.ReadableName, &pb.ByteRange{Length: 1})
+	_, err = f.readRanges(stripe, storetest.ReadableName, &pb.ByteRange{Length: 1})
 	requireCode(t, errcode.Denied, err)
 }
 
@@ -285,9 +285,9 @@ func TestDeletionRemovesOnlyDeadGenerations(t *testing.T) {
 	retired, _ := f.reserveAndUpload(threeRowSize)
 	replaced, replacedStream := f.reserveAndUpload(threeRowSize)
 	current := f.updateStripe(replaced.Id, func(state *storetest.State, stripe *pb.Stripe) { stripe.Groups[0] = state.PlaceGroup(testSite) })
-	_, err := f.upload(current, 0, replacedStream)
+	_, err := f.uploadGroup(current, 0, replacedStream)
 	require.NoError(t, err)
-	stalled, stalledStream := f.reserve(threeRowSize)
+	stalled, stalledStream := f.reserveStripe(threeRowSize)
 	finishStalled := f.startUpload(stalled, stalledStream)
 
 	f.core.Update(func(state *storetest.State) {
@@ -352,7 +352,7 @@ func TestDiskConfiguration(t *testing.T) {
 		for index := range names {
 			names[index] = getPath(names[index])
 		}
-		return disks.open(names)
+		return disks.openDisks(names)
 	}
 	require.ErrorContains(t, openDisks(&diskSet{}, "first", "second"), "on one device")
 	require.ErrorContains(t, openDisks(&diskSet{allowSharedDevice: true}, "first", "copy"), "same ID")

@@ -28,9 +28,9 @@ type stripeLock struct {
 	released chan struct{}
 }
 
-// acquire installs lock. It cancels and waits for a holder of the same or an older placement, which is
+// acquireLock installs lock. It cancels and waits for a holder of the same or an older placement, which is
 // dead or being retried, and returns Conflict if the holder writes a newer one.
-func (l *stripeLocks) acquire(ctx context.Context, stripeID uint64, lock *stripeLock) (release func(), err error) {
+func (l *stripeLocks) acquireLock(ctx context.Context, stripeID uint64, lock *stripeLock) (release func(), err error) {
 	lock.released = make(chan struct{})
 	for {
 		l.mutex.Lock()

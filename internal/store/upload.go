@@ -51,7 +51,7 @@ func (s *server) handleUpload(writer http.ResponseWriter, httpRequest *http.Requ
 		return errcode.New(errcode.Invalid, "upload has length %d, expected the group's %d bytes", httpRequest.ContentLength, groupSize)
 	}
 	lock := &stripeLock{logIndex: request.generation, uploader: request.peer, cancel: cancel}
-	release, err := s.locks.acquire(ctx, request.stripeID, lock)
+	release, err := s.locks.acquireLock(ctx, request.stripeID, lock)
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (s *server) handleUpload(writer http.ResponseWriter, httpRequest *http.Requ
 	if err != nil {
 		return err
 	}
-	defer group.close()
+	defer group.closeFiles()
 	var pacer *bandwidth.Pacer
 	if peer.Role == identity.RoleStore {
 		pacer = bandwidth.NewPacer(s.limiter.WaitToReceive, groupSize)
@@ -76,16 +76,16 @@ func (s *server) handleUpload(writer http.ResponseWriter, httpRequest *http.Requ
 	if stopInterrupting(); err != nil {
 		return err
 	}
-	acknowledgement, err := s.finishGroup(group)
+	acknowledgement, err := s.acknowledgeGroup(group)
 	if err != nil {
 		return err
 	}
 	return writeMessage(writer, acknowledgement)
 }
 
-// finishGroup makes a group durable and signs its acknowledgement.
-func (s *server) finishGroup(group *groupWriter) (*pb.GroupAcknowledgement, error) {
-	acknowledgement, err := group.finish()
+// acknowledgeGroup makes a group durable and signs its acknowledgement.
+func (s *server) acknowledgeGroup(group *groupWriter) (*pb.GroupAcknowledgement, error) {
+	acknowledgement, err := group.finishGroup()
 	if err == nil {
 		acknowledgement.Signature = s.credentials.Sign(erasure.EncodeAcknowledgement(acknowledgement))
 	}

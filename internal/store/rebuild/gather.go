@@ -83,7 +83,7 @@ func (t *transfer) writeChunk(c *chunk) error {
 		rest = rest[sliceSize:]
 	}
 	if t.supply != nil {
-		t.supply.write(c.slices[t.Supplied.GetGroupIndex()])
+		t.supply.writeBytes(c.slices[t.Supplied.GetGroupIndex()])
 	}
 	return nil
 }

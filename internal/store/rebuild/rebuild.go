@@ -108,7 +108,7 @@ func (f *Fetcher) FetchGroup(ctx context.Context, request Request) (waitForSuppl
 			err = errors.Join(err, preferredError)
 		}
 	}
-	return t.supply.finish(err), err
+	return t.supply.finishUpload(err), err
 }
 
 func (t *transfer) writeRow(cells []byte) error {

@@ -44,8 +44,8 @@ func (t *transfer) startSupply(ctx context.Context) *supplyStream {
 	return supply
 }
 
-// write sends the next bytes, unless the upload has failed.
-func (s *supplyStream) write(data []byte) {
+// writeBytes sends the next bytes, unless the upload has failed.
+func (s *supplyStream) writeBytes(data []byte) {
 	select {
 	case <-s.done:
 		return
@@ -59,9 +59,9 @@ func (s *supplyStream) write(data []byte) {
 	s.clock.ReportProgress()
 }
 
-// finish ends the stream, with the decoder's error if it failed, and returns a function that waits
+// finishUpload ends the stream, with the decoder's error if it failed, and returns a function that waits
 // for the result. s may be nil.
-func (s *supplyStream) finish(decodeError error) func() (*pb.GroupAcknowledgement, error) {
+func (s *supplyStream) finishUpload(decodeError error) func() (*pb.GroupAcknowledgement, error) {
 	return func() (*pb.GroupAcknowledgement, error) {
 		if s == nil {
 			return nil, nil

@@ -71,8 +71,8 @@ func Query[T any](core *Core, get func(*State) T) (result T) {
 	return result
 }
 
-// handle runs one call, and copies its response out of the state.
-func handle[Response proto.Message](ctx context.Context, c *Core, call func(state *State, caller *pb.Subject) (Response, error)) (response Response, err error) {
+// handleCall runs one call, and copies its response out of the state.
+func handleCall[Response proto.Message](ctx context.Context, c *Core, call func(state *State, caller *pb.Subject) (Response, error)) (response Response, err error) {
 	peer, err := transport.RequirePeer(ctx)
 	if err == nil {
 		c.Update(func(state *State) {
@@ -126,7 +126,7 @@ func (s *State) RetireGroup(stripe *pb.Stripe, groupIndex uint32) {
 
 // ReportStore implements pb.DurabilityServer.
 func (c *Core) ReportStore(ctx context.Context, request *pb.ReportStoreRequest) (*pb.ReportStoreResponse, error) {
-	return handle(ctx, c, func(state *State, caller *pb.Subject) (*pb.ReportStoreResponse, error) {
+	return handleCall(ctx, c, func(state *State, caller *pb.Subject) (*pb.ReportStoreResponse, error) {
 		state.Reports[caller.GetSite()] = request
 		return &pb.ReportStoreResponse{HasDeletions: len(state.Deletions[caller.GetSite()]) > 0}, nil
 	})
@@ -134,14 +134,14 @@ func (c *Core) ReportStore(ctx context.Context, request *pb.ReportStoreRequest) 
 
 // ListDeletions implements pb.DurabilityServer.
 func (c *Core) ListDeletions(ctx context.Context, _ *pb.Empty) (*pb.FragmentDeletions, error) {
-	return handle(ctx, c, func(state *State, caller *pb.Subject) (*pb.FragmentDeletions, error) {
+	return handleCall(ctx, c, func(state *State, caller *pb.Subject) (*pb.FragmentDeletions, error) {
 		return &pb.FragmentDeletions{Deletions: state.Deletions[caller.GetSite()], LogIndex: state.LogIndex}, nil
 	})
 }
 
 // ConfirmDeletions implements pb.DurabilityServer.
 func (c *Core) ConfirmDeletions(ctx context.Context, request *pb.FragmentDeletions) (*pb.Empty, error) {
-	return handle(ctx, c, func(state *State, caller *pb.Subject) (*pb.Empty, error) {
+	return handleCall(ctx, c, func(state *State, caller *pb.Subject) (*pb.Empty, error) {
 		for _, confirmed := range request.GetDeletions() {
 			state.Deletions[caller.GetSite()] = slices.DeleteFunc(state.Deletions[caller.GetSite()],
 				func(listed *pb.FragmentDeletion) bool { return proto.Equal(listed, confirmed) })
@@ -152,7 +152,7 @@ func (c *Core) ConfirmDeletions(ctx context.Context, request *pb.FragmentDeletio
 
 // ReserveStripes implements pb.DurabilityServer for one payload size.
 func (c *Core) ReserveStripes(ctx context.Context, request *pb.ReserveStripesRequest) (*pb.ReserveStripesResponse, error) {
-	return handle(ctx, c, func(state *State, caller *pb.Subject) (*pb.ReserveStripesResponse, error) {
+	return handleCall(ctx, c, func(state *State, caller *pb.Subject) (*pb.ReserveStripesResponse, error) {
 		state.LogIndex++
 		stripe := &pb.Stripe{Id: state.LogIndex, FormatVersion: erasure.FormatVersion, Layout: state.Layout, PayloadSize: request.GetPayloadSizes()[0]}
 		for range state.Layout.GetDataGroupCount() + erasure.GlobalParityCount {
@@ -172,7 +172,7 @@ func (c *Core) ReserveStripes(ctx context.Context, request *pb.ReserveStripesReq
 
 // ReassignGroups implements pb.DurabilityServer. Without another site, a group stays as it is.
 func (c *Core) ReassignGroups(ctx context.Context, request *pb.ReassignGroupsRequest) (*pb.GetStripeResponse, error) {
-	return handle(ctx, c, func(state *State, _ *pb.Subject) (*pb.GetStripeResponse, error) {
+	return handleCall(ctx, c, func(state *State, _ *pb.Subject) (*pb.GetStripeResponse, error) {
 		stripe := state.Stripes[request.GetStripeId()]
 		if stripe == nil {
 			return nil, errcode.New(errcode.Conflict, "stripe %d is not reserved", request.GetStripeId())
@@ -192,7 +192,7 @@ func (c *Core) ReassignGroups(ctx context.Context, request *pb.ReassignGroupsReq
 
 // CommitStripe implements pb.DurabilityServer.
 func (c *Core) CommitStripe(ctx context.Context, request *pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
-	return handle(ctx, c, func(state *State, _ *pb.Subject) (*pb.CommitStripeResponse, error) {
+	return handleCall(ctx, c, func(state *State, _ *pb.Subject) (*pb.CommitStripeResponse, error) {
 		stripe := state.Stripes[request.GetStripeId()]
 		if stripe == nil || len(request.GetAcknowledgements()) != len(stripe.Groups) {
 			return nil, errcode.New(errcode.Conflict, "stripe %d is not reserved with %d groups", request.GetStripeId(), len(request.GetAcknowledgements()))
@@ -224,7 +224,7 @@ func (c *Core) CommitStripe(ctx context.Context, request *pb.CommitStripeRequest
 
 // AbortStripe implements pb.DurabilityServer.
 func (c *Core) AbortStripe(ctx context.Context, request *pb.AbortStripeRequest) (*pb.Empty, error) {
-	return handle(ctx, c, func(state *State, _ *pb.Subject) (*pb.Empty, error) {
+	return handleCall(ctx, c, func(state *State, _ *pb.Subject) (*pb.Empty, error) {
 		stripe := state.Stripes[request.GetStripeId()]
 		for groupIndex := range stripe.GetGroups() {
 			state.RetireGroup(stripe, uint32(groupIndex))
@@ -248,7 +248,7 @@ func (c *Core) EndSession(context.Context, *pb.SessionRequest) (*pb.Position, er
 
 // GetStripe implements pb.DurabilityServer.
 func (c *Core) GetStripe(ctx context.Context, request *pb.GetStripeRequest) (*pb.GetStripeResponse, error) {
-	return handle(ctx, c, func(state *State, _ *pb.Subject) (*pb.GetStripeResponse, error) {
+	return handleCall(ctx, c, func(state *State, _ *pb.Subject) (*pb.GetStripeResponse, error) {
 		return &pb.GetStripeResponse{Stripe: state.Stripes[request.GetStripeId()], LogIndex: state.LogIndex, Writer: state.Writer, Restores: state.Restores}, nil
 	})
 }
@@ -259,7 +259,7 @@ type catalog struct {
 }
 
 func (c catalog) Authorize(ctx context.Context, request *pb.AuthorizeRequest) (*pb.AuthorizeResponse, error) {
-	return handle(ctx, c.core, func(state *State, _ *pb.Subject) (*pb.AuthorizeResponse, error) {
+	return handleCall(ctx, c.core, func(state *State, _ *pb.Subject) (*pb.AuthorizeResponse, error) {
 		if request.GetName() != ReadableName {
 			return nil, errcode.New(errcode.Denied, "%q is not readable", request.GetName())
 		}
