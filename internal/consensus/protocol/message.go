@@ -105,6 +105,7 @@ func (g *group) receiveMessage(p *peer, encoded *pb.RaftMessage) {
 		g.recordLeaderContact(encoded.GetTerm())
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if !g.recovery.canVote(encoded.GetTerm(), position{encoded.GetLogTerm(), encoded.GetIndex()}) {
+			g.rejectCandidate(message)
 			return
 		}
 		message.Context = encoded.GetContext()
@@ -127,6 +128,16 @@ func (g *group) receiveMessage(p *peer, encoded *pb.RaftMessage) {
 		return
 	}
 	g.step(message)
+}
+
+// rejectCandidate refuses a vote or pre-vote and reports this replica's term. A candidate whose term
+// is below the recovery's floor may be the only voter that can campaign, and has no other source for it.
+func (g *group) rejectCandidate(request *raftpb.Message) {
+	responseType := raftpb.MsgVoteResp
+	if request.GetType() == raftpb.MsgPreVote {
+		responseType = raftpb.MsgPreVoteResp
+	}
+	g.sendMessage(&raftpb.Message{Type: &responseType, To: request.From, Term: new(g.raft.BasicStatus().GetTerm()), Reject: new(true)})
 }
 
 // hasLostEntries reports whether response rejects the index that its sender had acknowledged.

@@ -110,7 +110,7 @@ func (g *group) evaluateReads() {
 
 func (g *group) findReadIndex(answers survey) (uint64, bool) {
 	getCount := func(voters []uint64) int { return getMajority(len(voters)) }
-	base, electorates := answers.getElectorates(g.getVoterSet(), nil)
+	base, electorates := answers.getElectorates(g.getVoterSet(), nil, maxPosition)
 	indexBound, isSufficient := answers.findBound(electorates, getCount, getIndexKey)
 	if !isSufficient {
 		return 0, false

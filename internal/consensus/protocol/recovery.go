@@ -35,7 +35,7 @@ func (r *recovery) canVote(term uint64, candidate position) bool {
 }
 
 func (g *group) startRecovery() {
-	g.recovery = recovery{isActive: true, answers: survey{}, termFloor: math.MaxUint64, logFloor: position{term: math.MaxUint64}}
+	g.recovery = recovery{isActive: true, answers: survey{}, termFloor: math.MaxUint64, logFloor: maxPosition}
 	g.updateRecoveryFloors()
 }
 
@@ -81,12 +81,28 @@ func (g *group) updateRecoveryFloors() {
 		}
 		return len(voters) - getMajority(len(voters)) + 1
 	}
-	base, electorates := state.answers.getElectorates(g.getVoterSet(), g.log.voterSets)
-	termBound, isSufficient := state.answers.findBound(electorates, getCount, getTermKey)
-	if !isSufficient {
-		return
+	// A pending voter set decides nothing before its predecessor has committed it, so it counts only
+	// if it is within the bound that its predecessors give. Otherwise entries that reached only
+	// learners would set a floor that no voter can meet.
+	var base *pb.RaftVoterSet
+	var electorates [][]uint64
+	var logBound position
+	for {
+		base, electorates = state.answers.getElectorates(g.getVoterSet(), g.log.voterSets, logBound)
+		nextBound, isSufficient := state.answers.findBound(electorates, getCount, getLastKey)
+		if !isSufficient {
+			return
+		}
+		if slices.ContainsFunc(electorates, func(voters []uint64) bool { return getCount(voters) == 0 }) {
+			// As the only voter, this replica may have committed its whole log.
+			nextBound = slices.MaxFunc([]position{nextBound, g.log.getLastPosition()}, comparePositions)
+		}
+		if nextBound == logBound {
+			break
+		}
+		logBound = nextBound
 	}
-	logBound, _ := state.answers.findBound(electorates, getCount, getLastKey)
+	termBound, _ := state.answers.findBound(electorates, getCount, getTermKey)
 	// Decisions of earlier voter sets precede base.
 	logBound = slices.MaxFunc([]position{logBound, {base.GetTerm(), base.GetIndex()}}, comparePositions)
 	state.termFloor = min(state.termFloor, max(termBound.term, base.GetTerm()))

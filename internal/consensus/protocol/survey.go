@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -10,6 +11,9 @@ import (
 
 // recoveryRound marks the queries of a restarted replica. Read rounds count from 1.
 const recoveryRound = 0
+
+// maxPosition follows every log position.
+var maxPosition = position{term: math.MaxUint64}
 
 // survey holds the answers to one query, by Raft ID. Reads and the restart rule both draw
 // conclusions from enough answers to intersect every majority.
@@ -90,8 +94,9 @@ func (g *group) makeAnswer(round, knownVoterSetIndex uint64) *pb.RaftAnswer {
 
 // getElectorates returns the newest voter set that is known to be committed, and every list of
 // voters whose majority can have decided something since. A later voter set takes a majority of
-// its predecessor to commit, so enough answers from each list reveal the next one.
-func (s survey) getElectorates(own *pb.RaftVoterSet, ownPending []*pb.RaftVoterSet) (base *pb.RaftVoterSet, electorates [][]uint64) {
+// its predecessor to commit, so enough answers from each list reveal the next one. It omits
+// pending sets that follow limit in the log.
+func (s survey) getElectorates(own *pb.RaftVoterSet, ownPending []*pb.RaftVoterSet, limit position) (base *pb.RaftVoterSet, electorates [][]uint64) {
 	base = own
 	for _, answer := range s {
 		if answer.GetAppliedVoterSet().GetIndex() > base.GetIndex() {
@@ -109,7 +114,7 @@ func (s survey) getElectorates(own *pb.RaftVoterSet, ownPending []*pb.RaftVoterS
 	}
 	addPending := func(sets []*pb.RaftVoterSet) {
 		for _, set := range sets {
-			if set.GetIndex() > base.GetIndex() {
+			if set.GetIndex() > base.GetIndex() && comparePositions(position{set.GetTerm(), set.GetIndex()}, limit) <= 0 {
 				addSet(set)
 			}
 		}

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -32,8 +34,10 @@ func (g *group) processStorage(ready *raft.Ready) {
 	if state := ready.HardState; !raft.IsEmptyHardState(state) {
 		g.log.term, g.log.vote, g.log.commit = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
-	// A change of only the commit index is saved with the next write.
-	if ready.MustSync || hasSnapshot {
+	// A change of only the commit index is saved with the next write, unless it commits a voter set:
+	// a replica that forgot that would wait for voters that have been released.
+	commitsVoterSet := slices.ContainsFunc(ready.CommittedEntries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 })
+	if ready.MustSync || hasSnapshot || commitsVoterSet {
 		g.saveLog(LogWrite{Entries: ready.Entries, Compacts: hasSnapshot, SkipsSync: g.pulling.sourceID != 0})
 	}
 	if len(ready.CommittedEntries) > 0 {
