@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -141,20 +142,20 @@ func (f *Federation) joinSite(ctx context.Context, current *state, site string, 
 	if err := f.startSiteServers(site); err != nil {
 		return err
 	}
-	for approverIndex := 1; !request.Admitted; approverIndex++ {
-		var approvers []string
-		err := RetryUntilSuccess(ctx, func() error {
-			if approvers = members.getSites(); approverIndex >= len(approvers) {
-				return fmt.Errorf("site %s is not admitted after the approval of %v", site, approvers)
+	// A member that is cut off or has been declared lost cannot approve, so the others are asked.
+	err = RetryUntilSuccess(ctx, func() (failure error) {
+		for _, approver := range members.getSites() {
+			if !request.Admitted && approver != inviter {
+				failure = errors.Join(failure, f.RunJSON(ctx, f.GetAdminProfile(approver), &request, "site", "approve", request.RequestID))
 			}
+		}
+		if request.Admitted {
 			return nil
-		})
-		if err == nil {
-			err = f.RunJSON(ctx, f.GetAdminProfile(approvers[approverIndex]), &request, "site", "approve", request.RequestID)
 		}
-		if err != nil {
-			return err
-		}
+		return errors.Join(fmt.Errorf("site %s is not admitted", site), failure)
+	})
+	if err != nil {
+		return err
 	}
 	members.addSite(site)
 	return f.enrollUserAndAgent(ctx, current, site)
