@@ -1,0 +1,37 @@
+# Violations found in the consensus layer
+
+## One flipped bit stopped a core for good
+
+- **Symptom.** In the process campaign, a core exited with a Pebble checksum error and never started
+  again, although its other metadata disk was intact (4 of 28 seeds).
+- **Cause.** Reads came from one mirror, and nothing fell back to the other on corruption.
+- **Fix.** `c4a780d` repairs corrupt files from the other disk.
+
+## A recovering majority waited forever
+
+The default 100 schedules of `TestRandomFaults` passed; 5 of 20,000 did not converge. None lost an
+entry. There were three causes, fixed in `94c7aa8` and kept in `TestRecoveringMajorityElectsALeader`.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 9044 | Recovering voters dropped pre-votes at or below their term floor without an answer, so the only voter that could campaign never learned their term | Reject with the current term |
+| 13277 | A leader sent an uncommitted voter set to learners and crashed before its own fsync. The learners' logs then set a floor that no voter could meet | A pending set counts only if it lies within the bound that its predecessors give |
+| 16431 | Followers applied the end of a joint configuration, crashed before the commit index was saved, and waited for an outgoing voter whose disk was gone | Save the commit index when it commits a voter set |
+
+The first fix alone left 16 failures in 100,800 schedules.
+
+**The first version of the second fix was unsafe.** A sole voter needs no answers, so its bound was
+empty and it ignored the voter sets in its own log. A founder that was rolled back to its first
+seconds then answered reads, and seed 40499 returned a stale read index. That seed stopped failing
+when the third fix shifted its schedule, which proved nothing: replaying it without the third fix
+showed the cause, and a full run failed about 1% of all schedules. The bound now includes the sole
+voter's own log. That version was never committed.
+
+## Open: seed 32758
+
+On `94c7aa8`, 100,799 of 100,800 schedules pass. In seed 32758 one group has no leader a minute
+after the faults end. Its voters had just been replaced by three other sites, and at least two of
+those are recovering with logs that end before the change. The safety checks pass. The cause has not
+been established.
+
+    go test ./internal/consensus/protocol -run 'TestRandomFaults$' -first-seed 32758 -seed-count 1
