@@ -13,6 +13,12 @@ tolerance. No other code was built. Measured: 1.408 stored bytes per byte for 1 
 9% of the encoder's CPU for both parities. A test covers every site pair of all 240 layouts, and
 another fixes the output with a known hash, so that a new library default cannot change the format.
 
+| Alternative | Overhead (calculated) | Why not |
+|---|---|---|
+| A locally repairable code with two global parity fragments | 1.33 | Two fragments cannot replace a whole site's group |
+| Three replicas, each with local parity | 3.38 | 2.4 times the storage for the same tolerance |
+| The product code with 12+2 | 1.31 | Leaves none of 14 sites to repair onto |
+
 **A fragment's name is only its stripe ID.** Names with the generation and position would need an
 index or a directory scan to find a stripe's other files. With one name, `O_EXCL` enforces one fragment
 per disk, and one `open` per disk finds every file of a stripe.

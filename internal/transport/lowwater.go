@@ -8,7 +8,7 @@ import (
 
 // A link delivers a stream in small bursts, and waking a thread for each costs more than
 // decrypting it. When the reader says how much it needs, the kernel wakes it only once that has
-// arrived (SO_RCVLOWAT). See journal/fetch-cpu.md.
+// arrived (SO_RCVLOWAT).
 const (
 	// minLowWaterSize and maxLowWaterSize bound the bytes that one wait asks for.
 	minLowWaterSize = 32 << 10
