@@ -16,4 +16,6 @@ core at once instead of trying every site, and a connection with an expired cert
 a minute, so that a renewed one is presented.
 
 **Tests.** `TestRefusalOfLostSiteIsNotPassedToReader` (real processes), `TestRefusalOfNodeIsUnavailable`
-and `TestNodeOfLostSiteFailsWithoutRetrying`. `TestRolesAndLostSites` had asserted the wrong code.
+and `TestNodeOfLostSiteFailsWithoutRetrying`. `TestRolesAndLostSites` and
+`TestOnlyCoresOfSitesThatAreNotLostMaySpeak` had asserted the old code; they now assert the new one and
+the message.

@@ -164,15 +164,21 @@ func TestOnlyCoresOfSitesThatAreNotLostMaySpeak(t *testing.T) {
 		{Site: "site03", Role: identity.RoleCore, Name: "core"},
 		{Site: "site01", Role: identity.RoleCore, Name: "core"},
 	} {
+		expectedCode, expectedText := errcode.Denied, ""
+		if caller.Site == "site03" {
+			expectedCode, expectedText = errcode.Unavailable, "refused because its site is lost"
+		}
 		connection, err := c.federation.NewDialer(caller).GetConnection(transport.GetCoreTarget(c.federation.GetSite("site01")), "")
 		require.NoError(t, err)
 		envelopes, err := pb.NewRaftClient(connection).SendEnvelopes(makeContext(t))
 		require.NoError(t, err)
 		_, err = envelopes.CloseAndRecv()
-		require.Equal(t, errcode.Denied, errcode.Get(err), caller)
+		require.Equal(t, expectedCode, errcode.Get(err), caller)
+		require.ErrorContains(t, err, expectedText, caller)
 		chunks, err := pb.NewRaftClient(connection).SendSnapshot(makeContext(t))
 		require.NoError(t, err)
 		_, err = chunks.CloseAndRecv()
-		require.Equal(t, errcode.Denied, errcode.Get(err), caller)
+		require.Equal(t, expectedCode, errcode.Get(err), caller)
+		require.ErrorContains(t, err, expectedText, caller)
 	}
 }
