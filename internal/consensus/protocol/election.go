@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fedstore/fedstore/internal/pb"
 )
 
 // The replica times elections itself and ticks raft only on a leader. Raft's own timeouts are
@@ -118,6 +120,20 @@ func (g *group) raiseTerm(term uint64) {
 	if term > g.raft.BasicStatus().GetTerm() {
 		g.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
 	}
+}
+
+// commitVoterSet commits the log up to a voter set that a peer has applied, if this replica holds
+// that entry and has no leader to tell it. New voters otherwise never learn that they must campaign.
+func (g *group) commitVoterSet(set *pb.RaftVoterSet) {
+	if set.GetIndex() <= g.log.commit || g.snapshots.installingIndex != 0 {
+		return
+	}
+	status := g.raft.BasicStatus()
+	if term, err := g.log.Term(set.GetIndex()); err != nil || term != set.GetTerm() || status.Lead != raft.None || status.RaftState != raft.StateFollower {
+		return
+	}
+	g.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(raft.LocalAppendThread), Term: new(status.GetTerm()), Commit: new(set.GetIndex())})
+	g.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 }
 
 // restartTerm makes a leader or candidate forget all votes and acknowledgements, and campaign at

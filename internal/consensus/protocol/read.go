@@ -83,6 +83,7 @@ func (g *group) startReadRound(set *pb.RaftVoterSet) {
 
 func (g *group) receiveReadAnswer(p *peer, answer *pb.RaftAnswer) {
 	g.recordSourceCommit(p, answer.GetCommit())
+	g.commitVoterSet(answer.GetAppliedVoterSet())
 	if len(g.reads.rounds) == 0 {
 		return
 	}

@@ -57,6 +57,7 @@ func (g *group) receiveRecoveryAnswer(p *peer, answer *pb.RaftAnswer) {
 	if !g.recovery.isActive {
 		return
 	}
+	g.commitVoterSet(answer.GetAppliedVoterSet())
 	// Every answer since the start is a valid bound, so the lowest counts.
 	if earlier := g.recovery.answers[p.boot.GetRaftId()]; earlier != nil {
 		answer = proto.CloneOf(answer)
