@@ -41,6 +41,8 @@ type Federation struct {
 	Executable string
 	// Attached ends the nodes that this handle starts when the calling process ends.
 	Attached bool
+	// Subnet, such as "127.255.1", replaces the random one of a new federation.
+	Subnet string
 }
 
 // Open returns a handle on directory that runs the calling executable.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,7 +106,7 @@ func (f *Federation) createState(topology Topology, publishRoot string) (*state,
 	current := &state{FormatVersion: stateFormatVersion, PublishRoot: publishRoot, Topology: topology, DiskIDs: map[string]string{}}
 	// A subnet is free if its control address is.
 	for attempt := 0; ; attempt++ {
-		current.Subnet = fmt.Sprintf("127.%d.%d", 1+rand.IntN(254), rand.IntN(256))
+		current.Subnet = cmp.Or(f.Subnet, fmt.Sprintf("127.%d.%d", 1+rand.IntN(254), rand.IntN(256)))
 		listener, err := net.Listen("tcp", current.getControlAddress())
 		if err == nil {
 			return current, errors.Join(listener.Close(), f.saveState(current))
