@@ -27,11 +27,15 @@ when the third fix shifted its schedule, which proved nothing: replaying it with
 showed the cause, and a full run failed about 1% of all schedules. The bound now includes the sole
 voter's own log. That version was never committed.
 
-## Open: seed 32758
+## New voters did not know that they were voters
 
-On `94c7aa8`, 100,799 of 100,800 schedules pass. In seed 32758 one group has no leader a minute
-after the faults end. Its voters had just been replaced by three other sites, and at least two of
-those are recovering with logs that end before the change. The safety checks pass. The cause has not
-been established.
+- **Symptom.** After those fixes, 1 of 100,800 schedules (seed 32758) had a group without a leader.
+- **Cause.** The voters had just been replaced by three other sites. Two of them held the entry but
+  had crashed before learning that it was committed, so they took themselves for learners. The old
+  voters had applied the change and no longer campaigned.
+- **Fix.** `14728d8`: a replica without a leader commits up to a voter set that a peer has applied,
+  if its own log has that entry. Enabling the fix only 30 s into the failing schedule ends the stall,
+  which shows that it is the fix and not a shifted schedule.
 
-    go test ./internal/consensus/protocol -run 'TestRandomFaults$' -first-seed 32758 -seed-count 1
+A regression seed pins a schedule only until the protocol's messages change, so these seeds are weaker
+than a scripted test. The run of 100,800 schedules is the real check.
