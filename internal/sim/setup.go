@@ -146,7 +146,7 @@ func (f *Federation) joinSite(ctx context.Context, current *state, site string, 
 	err = RetryUntilSuccess(ctx, func() (failure error) {
 		for _, approver := range members.getSites() {
 			if !request.Admitted && approver != inviter {
-				failure = errors.Join(failure, f.RunJSON(ctx, f.GetAdminProfile(approver), &request, "site", "approve", request.RequestID))
+				failure = errors.Join(failure, f.RunJSON(ctx, f.GetAdminProfile(approver), &request, "site", "approve", request.RequestID, "--timeout", "3s"))
 			}
 		}
 		if request.Admitted {
@@ -199,17 +199,21 @@ func (f *Federation) enrollUserAndAgent(ctx context.Context, current *state, sit
 	return f.startNode(site, "agent")
 }
 
-// AddSite joins a new site to the running federation, with the approval of the sites whose cores
-// are running.
+// AddSite joins a new site to the running federation, with the approval of the other sites.
 func (f *Federation) AddSite(ctx context.Context, site SiteTopology) error {
 	var current *state
 	members := &memberList{}
 	err := f.updateNetwork(func(stored *state) error {
+		// Running sites come first, because the first one invites. The others may be restarting.
+		var stopped []string
 		for _, name := range stored.getLiveSites() {
 			if pid, _ := f.findProcess(getProcessName(name, "core")); pid != 0 {
 				members.addSite(name)
+			} else {
+				stopped = append(stopped, name)
 			}
 		}
+		members.sites = append(members.sites, stopped...)
 		if len(members.sites) == 0 {
 			return errcode.New(errcode.Unavailable, "no site of the simulation is running")
 		}

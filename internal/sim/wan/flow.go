@@ -18,6 +18,7 @@ const (
 	queueDuration = 4 * time.Millisecond
 	// maxSegmentsInFlight is a flow's window: at 1 Gbit/s, 16 MB or 128 ms of one-way delay.
 	maxSegmentsInFlight = 256
+	flushPollInterval   = 100 * time.Millisecond
 )
 
 var bufferPool = sync.Pool{New: func() any { return new([maxSegmentSize]byte) }}
@@ -28,6 +29,7 @@ type segment struct {
 	buffer      *[maxSegmentSize]byte // to return to bufferPool, or nil
 	err         error
 	arrivalTime time.Time
+	flushCount  uint64 // of both links, when the segment was queued
 }
 
 // forwardFlow carries one direction of a connection. reader reads from input.
@@ -72,6 +74,7 @@ func (n *Network) transmitSegments(ctx context.Context, from, to *endpoint, read
 			return
 		}
 		sentTime := time.Now()
+		next.flushCount = getFlushCount(from, to)
 		if from != to {
 			sentTime = getLaterTime(from.uplink.reserveBytes(sentTime, size), to.downlink.reserveBytes(sentTime, size))
 			from.uplink.byteCount.Add(uint64(size))
@@ -81,12 +84,12 @@ func (n *Network) transmitSegments(ctx context.Context, from, to *endpoint, read
 		if readErr != nil {
 			return
 		}
-		time.Sleep(time.Until(sentTime) - queueDuration)
+		next.sleepUntil(sentTime.Add(-queueDuration), from, to)
 	}
 }
 
 func (n *Network) deliverSegment(ctx context.Context, from, to *endpoint, next segment, output *net.TCPConn) error {
-	time.Sleep(time.Until(next.arrivalTime))
+	next.sleepUntil(next.arrivalTime, from, to)
 	if _, err := n.waitUntilConnected(ctx, Path{from.name, to.name}); err != nil {
 		return err
 	}
@@ -101,6 +104,17 @@ func (n *Network) deliverSegment(ctx context.Context, from, to *endpoint, next s
 		return output.CloseWrite()
 	default:
 		return output.Close()
+	}
+}
+
+func getFlushCount(from, to *endpoint) uint64 {
+	return from.uplink.flushCount.Load() + to.downlink.flushCount.Load()
+}
+
+// sleepUntil returns at deadline, or within flushPollInterval of a flush of the segment's links.
+func (s segment) sleepUntil(deadline time.Time, from, to *endpoint) {
+	for time.Now().Before(deadline) && s.flushCount == getFlushCount(from, to) {
+		time.Sleep(min(time.Until(deadline), flushPollInterval))
 	}
 }
 

@@ -41,6 +41,8 @@ type Traffic struct {
 type link struct {
 	bytesPerSecond atomic.Int64
 	byteCount      atomic.Uint64
+	// flushCount grows when the rate rises, which releases what was queued at the old rate.
+	flushCount atomic.Uint64
 
 	mutex    sync.Mutex
 	idleTime time.Time // when the last reserved byte has been transmitted
@@ -59,6 +61,17 @@ func (l *link) reserveBytes(now time.Time, size int) time.Time {
 	}
 	l.idleTime = l.idleTime.Add(time.Duration(int64(size) * int64(time.Second) / rate))
 	return l.idleTime
+}
+
+// setRate changes the rate. Transmission times that a lower rate fixed would outlast it, so a rise
+// flushes the queue.
+func (l *link) setRate(bytesPerSecond int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if previous := l.bytesPerSecond.Swap(bytesPerSecond); previous != 0 && (bytesPerSecond == 0 || bytesPerSecond > previous) {
+		l.idleTime = time.Time{}
+		l.flushCount.Add(1)
+	}
 }
 
 type endpoint struct {
@@ -97,8 +110,8 @@ func (n *Network) SetConditions(ctx context.Context, conditions Conditions) erro
 				return err
 			}
 		}
-		siteEndpoint.uplink.bytesPerSecond.Store(site.BytesPerSecond)
-		siteEndpoint.downlink.bytesPerSecond.Store(site.BytesPerSecond)
+		siteEndpoint.uplink.setRate(site.BytesPerSecond)
+		siteEndpoint.downlink.setRate(site.BytesPerSecond)
 		next.endpointsByHost[site.Host] = siteEndpoint
 	}
 	n.current.Store(next)

@@ -107,6 +107,24 @@ func TestCutHoldsBytesSilentlyUntilHealed(t *testing.T) {
 	require.Equal(t, "x", string(actual))
 }
 
+func TestHigherRateReleasesQueuedBytes(t *testing.T) {
+	network, conditions, address := startNetwork(t, 1, 0)
+	tunnel, _ := openTunnel(t, conditions, address)
+	expected := bytes.Repeat([]byte("x"), 3600) // an hour at the first rate
+	_, err := tunnel.Write(expected)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return network.GetTraffic()["a"].SentBytes > 0 }, time.Minute, time.Millisecond)
+
+	faster := conditions
+	faster.Sites = []Site{{"a", conditions.Sites[0].Host, 1 << 20}, conditions.Sites[1]}
+	require.NoError(t, network.SetConditions(t.Context(), faster))
+	require.NoError(t, tunnel.SetReadDeadline(time.Now().Add(time.Minute)))
+	actual := make([]byte, len(expected))
+	_, err = io.ReadFull(tunnel, actual)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
 func TestProxyRefusesHostOutsideNetwork(t *testing.T) {
 	_, conditions, _ := startNetwork(t, 0, 0)
 	outside, err := net.Listen("tcp", "127.0.0.1:0")
