@@ -134,7 +134,11 @@ func newFile(collectionID uint64, path string, size uint64) *pb.FileVersion {
 func (f *fixture) sendBatches(agent identity.Principal, batches ...*pb.ChangeBatch) ([]*pb.ChangeAcknowledgement, error) {
 	stream, err := f.connectClients(agent).PublishChanges(f.ctx)
 	require.NoError(f.t, err)
+	// The caller may change the batches as soon as this returns.
+	sent := make(chan struct{})
+	defer func() { <-sent }()
 	go func() {
+		defer close(sent)
 		for _, batch := range batches {
 			if stream.Send(batch) != nil {
 				return // Recv reports the cause.
