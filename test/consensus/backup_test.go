@@ -104,5 +104,16 @@ func TestRestoreRevokesGrantsAndKeepsLaterFragments(t *testing.T) {
 	waitForEqualReplicas(t, federation)
 
 	saveCollection(t, federation, "again", 3)
+	simtest.WaitUntil(t, func() error {
+		var check struct {
+			PreservedCount int `json:"preserved_count"`
+		}
+		if err := federation.RunJSON(t.Context(), federation.GetAdminProfile(restorer), &check, "fsck"); err != nil {
+			return err
+		} else if expected := len(fragments) - savedCount; check.PreservedCount != expected {
+			return fmt.Errorf("fsck reports %d preserved fragments, expected %d", check.PreservedCount, expected)
+		}
+		return nil
+	})
 	require.Subset(t, listFragments(t, federation), fragments)
 }
