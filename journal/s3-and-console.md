@@ -22,14 +22,27 @@ grants nothing else.
 
 ## Ranges from clients that send no If-Match
 
-| Option | Outcome (reasoned, not measured) |
-|---|---|
-| Rely on `If-Match` | Mixes versions for any client that does not send it |
-| Refuse ranges for some time after a change | Breaks a download right after `project update` |
-| Keep serving the first version seen | The origin usually no longer has it |
-| **Remember the version last shown to the access key, and refuse others** | Chosen. HEAD or a listing starts a new download, unless a range of the old version is in flight |
+s3transfer 0.17 (the AWS CLI) sends `If-Match` with every range. rclone 1.60 and 1.73 send none, which
+`TestRclone` shows by being refused. The server cannot tell which download a request belongs to.
 
-What remains open is two programs that share one key, and a gateway that restarts in mid-download.
+| Option | Outcome (reasoned, unless a test is named) |
+|---|---|
+| Rely on `If-Match` | Mixes versions for rclone |
+| Keep serving the first version seen | The origin usually no longer has it |
+| Remember in memory the version last shown to the key; HEAD or a listing moves it | The first design. It mixed versions after a restart, after an hour's pause, when its table was full, and when a second program with the same key sent HEAD |
+| Refuse ranges for some time after a change | Stateless, but the index has no time of change (an mtime is not one) and no trace of deleted entries, so it would also refuse new files, right after `project add`. A long pause would still mix versions |
+| Refuse keys that are older than the gateway's process | Sound, but every restart would break every user's keys |
+| Release the version when its ranges have covered the object | Unsound: two partial readers look like one complete download |
+| **Record durably every version sent to a key, and refuse ranges once there are two** | Chosen. It needs no clock and no guess about where a download starts |
+
+Whole replies are recorded too, because rclone resumes a broken one with a range, and the gateway breaks
+a reply exactly when the origin changes. The record is a set of append-only files that are searched on
+each request, so there is no table in memory to bound, evict or reload.
+
+It has two costs. Each GET and HEAD syncs a file and its directory on both metadata disks: 2.5 ms for a
+new object (`BenchmarkRecordNewObject`, three runs, at a load average of 83 on 32 cores), beside the
+audit log's sync. And rclone with long-lived keys cannot download a large file that has changed, until
+it gets new keys or uses one stream. Any rule that lets it do so also lets a paused download continue.
 
 ## Pages without script
 

@@ -52,7 +52,8 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority) (node.S
 	clients := web.NewClients(authority, func(credentials *identity.Credentials) *profile.Profile {
 		return profile.New(credentials, runtime.Trust, runtime.Dialer.GetProxy())
 	})
-	access.buckets, access.console = s3.NewHandler(access.site, access.issuer, clients), console.New(clients)
+	access.buckets = s3.NewHandler(access.site, access.issuer, clients, s3.NewVersionLog(runtime.Config.StateDirectories))
+	access.console = console.New(clients)
 	pb.RegisterWebAccessServer(runtime.Server, access)
 	connections := transport.NewConnectionQueue(&net.TCPAddr{})
 	runtime.Server.SetWeb(&transport.Web{Config: tlsConfig, AddConnection: connections.Add})

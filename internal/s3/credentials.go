@@ -52,14 +52,20 @@ func (i *Issuer) deriveSecretKey(accessKeyID string) string {
 	return hex.EncodeToString(computeHMAC(i.signingKey, accessKeyID))
 }
 
+// accessKey is an access key ID with the fields that it encodes.
+type accessKey struct {
+	id, userName string
+	expiry       time.Time
+}
+
 // decodeAccessKeyID does not authenticate anything; only a valid signature does.
-func decodeAccessKeyID(accessKeyID string) (userName string, expiry time.Time, isValid bool) {
+func decodeAccessKeyID(accessKeyID string) (_ accessKey, isValid bool) {
 	encoded, hasPrefix := strings.CutPrefix(accessKeyID, accessKeyPrefix)
 	fields, err := accessKeyEncoding.DecodeString(encoded)
 	if !hasPrefix || err != nil || len(fields) <= 8+nonceSize {
-		return "", time.Time{}, false
+		return accessKey{}, false
 	}
-	return string(fields[8+nonceSize:]), time.Unix(int64(binary.BigEndian.Uint64(fields)), 0), true
+	return accessKey{id: accessKeyID, userName: string(fields[8+nonceSize:]), expiry: time.Unix(int64(binary.BigEndian.Uint64(fields)), 0)}, true
 }
 
 func computeHMAC(key []byte, message string) []byte {

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -13,8 +14,12 @@ import (
 	"github.com/fedstore/fedstore/internal/web"
 )
 
-// maxKeyCount is the largest page of a listing, as in Amazon S3.
-const maxKeyCount = 1000
+const (
+	// maxKeyCount is the largest page of a listing, as in Amazon S3.
+	maxKeyCount = 1000
+	// minSplitSize is in bytes. No common client splits a smaller download into ranges.
+	minSplitSize = 4 << 20
+)
 
 // listQuery selects a page. Keys and common prefixes up to and including after are omitted.
 type listQuery struct {
@@ -68,6 +73,11 @@ func (c *call) listObjects() error {
 	if err != nil {
 		return err
 	}
+	// A client may plan its ranges from a listed size.
+	largeFiles := slices.DeleteFunc(slices.Clone(page.files), func(file client.Entry) bool { return file.Size < minSplitSize })
+	if _, err := c.versions.recordVersions(c.key, c.target.Name, largeFiles...); err != nil {
+		return err
+	}
 	result := listResult{
 		Name: c.target.Name, Prefix: c.encodeKey(query.prefix), Delimiter: c.encodeOptionalKey(query.delimiter),
 		EncodingType: c.query.Get("encoding-type"), MaxKeys: query.maxKeyCount, IsTruncated: page.isTruncated,
@@ -85,9 +95,6 @@ func (c *call) listObjects() error {
 	}
 	for _, file := range page.files {
 		result.Contents = append(result.Contents, listedObject{c.encodeKey(file.Path), formatTime(file.ModificationTime), web.GetETag(&file), file.Size, "STANDARD"})
-		if file.Size >= minListedPinSize {
-			c.pins.announceVersion(c.getPinKey(&file), file.Hash)
-		}
 	}
 	for _, prefix := range page.commonPrefixes {
 		result.CommonPrefixes = append(result.CommonPrefixes, struct{ Prefix keyText }{c.encodeKey(prefix)})

@@ -18,7 +18,6 @@ func (c *call) headObject() error {
 	if entry == nil {
 		return cmp.Or(err, c.newNoSuchKeyError())
 	}
-	c.pins.announceVersion(c.getPinKey(entry), entry.Hash)
 	reply, err := c.planReply(entry)
 	if err == nil {
 		reply.WriteHeader(c.response)
@@ -39,27 +38,27 @@ func (c *call) getObject() error {
 	if err != nil {
 		return err
 	}
-	hasValidator := c.request.Header.Get("If-Range") != "" || cmp.Or(c.request.Header.Get("If-Match"), "*") != "*"
-	if reply.IsPartial && !hasValidator {
-		endRead, isPinned := c.pins.beginRead(c.getPinKey(&file.Entry), file.Hash)
-		if !isPinned {
-			return fmt.Errorf("%w: it has changed since these credentials last saw it; start the download again", web.ErrPreconditionFailed)
-		}
-		defer endRead()
-	} else if !reply.IsPartial {
-		c.pins.announceVersion(c.getPinKey(&file.Entry), file.Hash)
-	}
 	return c.user.SendFile(ctx, c.response, file, reply)
 }
 
+// planReply records the version of every reply, because a client may resume a whole download with a
+// range, or plan its ranges from the size in a HEAD reply.
 func (c *call) planReply(entry *client.Entry) (web.Reply, error) {
 	// rclone reads the exact mtime from this header.
 	if nanos := entry.ModificationTime.UnixNano(); nanos >= 0 {
 		c.response.Header()["x-amz-meta-mtime"] = []string{fmt.Sprintf("%d.%09d", nanos/1e9, nanos%1e9)}
 	}
-	return web.PlanReply(c.response.Header(), c.request, entry)
-}
-
-func (c *call) getPinKey(entry *client.Entry) string {
-	return c.accessKeyID + "/" + c.target.Name + "/" + entry.Path
+	reply, err := web.PlanReply(c.response.Header(), c.request, entry)
+	if err != nil {
+		return web.Reply{}, err
+	}
+	hasOtherVersion, err := c.versions.recordVersions(c.key, c.target.Name, *entry)
+	if err != nil {
+		return web.Reply{}, err
+	}
+	if hasOtherVersion && reply.IsPartial && !reply.IsValidated {
+		return web.Reply{}, newError(http.StatusPreconditionFailed, "PreconditionFailed",
+			"%q has changed since these keys first read it, so a range needs If-Match; download it in one request, or run `fedstore s3 credentials` for new keys", entry.Path)
+	}
+	return reply, nil
 }

@@ -38,26 +38,26 @@ var knownParameters = []string{
 
 // Handler serves the endpoint for the users of one site.
 type Handler struct {
-	site    string
-	issuer  *Issuer
-	clients *web.Clients
-	pins    versionPins
+	site     string
+	issuer   *Issuer
+	clients  *web.Clients
+	versions *VersionLog
 }
 
 // NewHandler returns a handler that accepts the credentials of issuer.
-func NewHandler(site string, issuer *Issuer, clients *web.Clients) *Handler {
-	return &Handler{site: site, issuer: issuer, clients: clients}
+func NewHandler(site string, issuer *Issuer, clients *web.Clients, versions *VersionLog) *Handler {
+	return &Handler{site: site, issuer: issuer, clients: clients, versions: versions}
 }
 
 // call is one authenticated request.
 type call struct {
 	*Handler
-	response    http.ResponseWriter
-	request     *http.Request
-	query       url.Values
-	accessKeyID string
-	user        *web.Client
-	target      client.Target
+	response http.ResponseWriter
+	request  *http.Request
+	query    url.Values
+	key      accessKey
+	user     *web.Client
+	target   client.Target
 }
 
 func (h *Handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -78,7 +78,7 @@ func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return newError(http.StatusBadRequest, "InvalidURI", "the query is malformed: %v", err)
 	}
-	accessKeyID, userName, err := h.issuer.authenticateRequest(request, query, time.Now())
+	key, err := h.issuer.authenticateRequest(request, query, time.Now())
 	if err != nil {
 		return err
 	}
@@ -90,8 +90,8 @@ func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Reque
 			return newError(http.StatusNotImplemented, "NotImplemented", "the parameter %q is not supported", name)
 		}
 	}
-	c := &call{Handler: h, response: response, request: request, query: query, accessKeyID: accessKeyID}
-	if c.user, err = h.clients.Acquire(identity.Principal{Site: h.site, Role: identity.RoleUser, Name: userName}); err != nil {
+	c := &call{Handler: h, response: response, request: request, query: query, key: key}
+	if c.user, err = h.clients.Acquire(identity.Principal{Site: h.site, Role: identity.RoleUser, Name: key.userName}); err != nil {
 		return err
 	}
 	defer c.user.Release()

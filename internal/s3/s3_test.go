@@ -1,12 +1,10 @@
 package s3
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -28,10 +26,10 @@ func newPresignedRequest(issuer *Issuer, signingTime time.Time) (*http.Request, 
 func TestSignatureCoversTheRequestAndExpires(t *testing.T) {
 	issuer, now := &Issuer{[]byte("key")}, time.Now().UTC()
 	request, query := newPresignedRequest(issuer, now)
-	_, userName, err := issuer.authenticateRequest(request, query, now)
+	key, err := issuer.authenticateRequest(request, query, now)
 	require.NoError(t, err)
-	require.Equal(t, "alice", userName)
-	_, _, err = issuer.authenticateRequest(request, query, now.Add(2*time.Minute))
+	require.Equal(t, "alice", key.userName)
+	_, err = issuer.authenticateRequest(request, query, now.Add(2*time.Minute))
 	require.ErrorContains(t, err, "has expired")
 
 	otherKeyID, _ := issuer.IssueKeys("bob", now.Add(time.Hour))
@@ -42,7 +40,7 @@ func TestSignatureCoversTheRequestAndExpires(t *testing.T) {
 	} {
 		request, query = newPresignedRequest(issuer, now)
 		change()
-		_, _, err := issuer.authenticateRequest(request, query, now)
+		_, err := issuer.authenticateRequest(request, query, now)
 		require.ErrorContains(t, err, "SignatureDoesNotMatch")
 	}
 }
@@ -54,41 +52,7 @@ func FuzzAuthorizationHeader(f *testing.F) {
 	f.Fuzz(func(t *testing.T, header string) {
 		request := httptest.NewRequest(http.MethodGet, "/", nil)
 		request.Header.Set("Authorization", header)
-		_, _, err := (&Issuer{[]byte("key")}).authenticateRequest(request, nil, time.Now())
+		_, err := (&Issuer{[]byte("key")}).authenticateRequest(request, nil, time.Now())
 		require.Error(t, err)
 	})
-}
-
-func TestPinMovesOnlyBetweenDownloads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var pins versionPins
-		isReadable := func(hash string) bool {
-			end, isPinned := pins.beginRead("key", hash)
-			if isPinned {
-				end()
-			}
-			return isPinned
-		}
-		endRead, _ := pins.beginRead("key", "old")
-		time.Sleep(2 * pinLifetime)
-		pins.announceVersion("key", "new")
-		endRead()
-		require.False(t, isReadable("new"))
-		pins.announceVersion("key", "new")
-		require.True(t, isReadable("new"))
-		require.False(t, isReadable("newer"))
-		time.Sleep(pinLifetime)
-		require.True(t, isReadable("newer"))
-	})
-}
-
-func TestFullTableKeepsActivePins(t *testing.T) {
-	var pins versionPins
-	pins.beginRead("active", "old")
-	for i := range maxPinCount + 1 {
-		pins.announceVersion(fmt.Sprint(i), "")
-	}
-	require.Less(t, len(pins.pins), maxPinCount)
-	_, isPinned := pins.beginRead("active", "new")
-	require.False(t, isPinned)
 }

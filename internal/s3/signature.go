@@ -32,31 +32,31 @@ type signature struct {
 	lifetime time.Duration
 }
 
-// authenticateRequest returns the access key that signed request, and its user.
-func (i *Issuer) authenticateRequest(request *http.Request, query url.Values, now time.Time) (accessKeyID, userName string, err error) {
+// authenticateRequest returns the access key that signed request.
+func (i *Issuer) authenticateRequest(request *http.Request, query url.Values, now time.Time) (accessKey, error) {
 	signed, err := parseSignature(request, query)
 	if err != nil {
-		return "", "", err
+		return accessKey{}, err
 	}
-	userName, expiry, isValid := decodeAccessKeyID(signed.accessKeyID)
+	key, isValid := decodeAccessKeyID(signed.accessKeyID)
 	if !isValid {
-		return "", "", newError(http.StatusForbidden, "InvalidAccessKeyId", "the access key was not issued by `fedstore s3 credentials`")
+		return accessKey{}, newError(http.StatusForbidden, "InvalidAccessKeyId", "the access key was not issued by `fedstore s3 credentials`")
 	}
 	if !hmac.Equal([]byte(signed.value), []byte(signed.computeValue(request, query, i.deriveSecretKey(signed.accessKeyID)))) {
-		return "", "", newError(http.StatusForbidden, "SignatureDoesNotMatch", "the signature is wrong, or another gateway issued the credentials")
+		return accessKey{}, newError(http.StatusForbidden, "SignatureDoesNotMatch", "the signature is wrong, or another gateway issued the credentials")
 	}
 	signingTime, err := time.Parse(timestampLayout, signed.timestamp)
 	switch {
 	case err != nil || !strings.HasPrefix(signed.scope, signingTime.Format("20060102/")):
-		return "", "", newMalformedError("the date %q is not that of the credential scope %q", signed.timestamp, signed.scope)
+		return accessKey{}, newMalformedError("the date %q is not that of the credential scope %q", signed.timestamp, signed.scope)
 	case query.Has("X-Amz-Signature") && now.After(signingTime.Add(signed.lifetime)):
-		return "", "", newError(http.StatusForbidden, "AccessDenied", "the presigned URL has expired")
+		return accessKey{}, newError(http.StatusForbidden, "AccessDenied", "the presigned URL has expired")
 	case now.After(signingTime.Add(signed.lifetime)) || now.Before(signingTime.Add(-maxClockSkew)):
-		return "", "", newError(http.StatusForbidden, "RequestTimeTooSkewed", "the request is dated %s, but the time is %s", signed.timestamp, now.UTC().Format(timestampLayout))
-	case now.After(expiry):
-		return "", "", newError(http.StatusBadRequest, "ExpiredToken", "the credentials expired at %s; run `fedstore s3 credentials` again", expiry.UTC().Format(time.RFC3339))
+		return accessKey{}, newError(http.StatusForbidden, "RequestTimeTooSkewed", "the request is dated %s, but the time is %s", signed.timestamp, now.UTC().Format(timestampLayout))
+	case now.After(key.expiry):
+		return accessKey{}, newError(http.StatusBadRequest, "ExpiredToken", "the credentials expired at %s; run `fedstore s3 credentials` again", key.expiry.UTC().Format(time.RFC3339))
 	}
-	return signed.accessKeyID, userName, nil
+	return key, nil
 }
 
 func newMalformedError(format string, arguments ...any) error {

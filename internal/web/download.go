@@ -32,7 +32,9 @@ var (
 type Reply struct {
 	Offset, Length uint64
 	IsPartial      bool
-	entry          *client.Entry
+	// IsValidated says that the request for a range named this version, by If-Match or If-Range.
+	IsValidated bool
+	entry       *client.Entry
 }
 
 // GetETag returns the entity tag of a file. It cannot be mistaken for an MD5 hash, of one part or many.
@@ -67,13 +69,16 @@ func PlanReply(header http.Header, request *http.Request, entry *client.Entry) (
 		header.Set("Content-Range", fmt.Sprintf("bytes */%d", entry.Size))
 		return Reply{}, ErrInvalidRange
 	}
-	return Reply{Offset: offset, Length: length, IsPartial: true, entry: entry}, nil
+	isValidated := request.Header.Get("If-Range") == etag || isSameETag(request.Header.Get("If-Match"), etag)
+	return Reply{Offset: offset, Length: length, IsPartial: true, IsValidated: isValidated, entry: entry}, nil
 }
 
-// containsETag also accepts a tag without quotes, as S3 does.
+// isSameETag also accepts a tag without quotes, as S3 does.
+func isSameETag(tag, etag string) bool { return tag == etag || `"`+tag+`"` == etag }
+
 func containsETag(list, etag string) bool {
 	for tag := range strings.SplitSeq(list, ",") {
-		if tag = strings.TrimSpace(tag); tag == "*" || tag == etag || `"`+tag+`"` == etag {
+		if tag = strings.TrimSpace(tag); tag == "*" || isSameETag(tag, etag) {
 			return true
 		}
 	}

@@ -78,8 +78,23 @@ func TestRclone(t *testing.T) {
 		require.NoError(t, err, output)
 		require.Contains(t, output, step.expectedOutput)
 	}
+	// rclone's ranges have no If-Match, so a changed file needs a single stream or new keys.
+	files["large.bin"] = simtest.GenerateBytes(2, 20<<20+2)
+	federation.RunAsUser(t, ownerSite, "publish", federation.WriteFiles(t, "data", map[string][]byte{"large.bin": files["large.bin"]}), "--name", "data")
+	federation.RunAsUser(t, ownerSite, "project", "update", "study")
+	output, err := runRclone("copy", "site:study/data/large.bin", t.TempDir())
+	require.Error(t, err, output)
+	require.Contains(t, output, "fedstore s3 credentials")
+	singleStreamDirectory := t.TempDir()
+	output, err = runRclone("copy", "site:study/data/large.bin", singleStreamDirectory, "--multi-thread-streams=0")
+	require.NoError(t, err, output)
+	requireFiles(t, singleStreamDirectory, map[string][]byte{"large.bin": files["large.bin"]})
+	client = newS3Client(t, federation, readerSite)
+	output, err = runRclone("copy", "site:study/data/large.bin", directory)
+	require.NoError(t, err, output)
+
 	federation.RunAsUser(t, ownerSite, "revoke", "study", sim.GetUser(readerSite))
-	output, err := runRclone("sync", "site:study/data", directory)
+	output, err = runRclone("sync", "site:study/data", directory)
 	require.Error(t, err, output)
 	requireFiles(t, directory, files)
 }

@@ -167,8 +167,42 @@ func TestS3NeverMixesVersions(t *testing.T) {
 	requireError(t, client.sendRequest(t, http.MethodGet, target, "Range", "bytes=10-19", "If-Match", etag), http.StatusPreconditionFailed, "PreconditionFailed")
 	requireError(t, client.sendRequest(t, http.MethodGet, target, "Range", "bytes=10-19"), http.StatusPreconditionFailed, "PreconditionFailed")
 	require.NotEqual(t, etag, client.sendRequest(t, http.MethodHead, target).header.Get("ETag"))
-	require.Equal(t, second[10:20], client.sendRequest(t, http.MethodGet, target, "Range", "bytes=10-19").body)
 	require.True(t, bytes.Equal(second, client.sendRequest(t, http.MethodGet, target, "Range", "bytes=10-19", "If-Range", etag).body))
+	require.Equal(t, second[10:20], newS3Client(t, federation, readerSite).sendRequest(t, http.MethodGet, target, "Range", "bytes=10-19").body)
+}
+
+func TestS3RangesSurviveSharedKeysAndRestart(t *testing.T) {
+	t.Parallel()
+	const target = "/study/data/file"
+	first, second := simtest.GenerateBytes(1, 4<<20), simtest.GenerateBytes(2, 4<<20+1)
+	federation := startFederation(t, 2, map[string][]byte{"file": first})
+	// Each client starts a download of the first version in a different way.
+	var clients []*s3Client
+	for _, start := range [][]string{{http.MethodGet, target, "Range", "bytes=0-9"}, {http.MethodGet, target}, {http.MethodHead, target}, {http.MethodGet, "/study"}} {
+		client := newS3Client(t, federation, readerSite)
+		require.Less(t, client.sendRequest(t, start[0], start[1], start[2:]...).status, http.StatusMultipleChoices)
+		clients = append(clients, client)
+	}
+	require.NoError(t, federation.KillTarget(t.Context(), readerSite+"-gateway"))
+	require.NoError(t, federation.StartTarget(t.Context(), readerSite+"-gateway"))
+	unused := newS3Client(t, federation, readerSite)
+	require.Equal(t, first[10:20], clients[0].sendRequest(t, http.MethodGet, target, "Range", "bytes=10-19").body)
+
+	federation.RunAsUser(t, ownerSite, "publish", federation.WriteFiles(t, "data", map[string][]byte{"file": second}), "--name", "data")
+	federation.RunAsUser(t, ownerSite, "project", "update", "study")
+	for _, client := range clients {
+		// A second program with the same keys reads the new version.
+		etag := client.sendRequest(t, http.MethodHead, target).header.Get("ETag")
+		require.True(t, bytes.Equal(second, client.sendRequest(t, http.MethodGet, target).body))
+		for _, validator := range []string{"If-Match", "If-Range"} {
+			require.Equal(t, second[10:20], client.sendRequest(t, http.MethodGet, target, "Range", "bytes=10-19", validator, etag).body)
+		}
+		for _, condition := range [][]string{nil, {"If-Match", "*"}, {"If-Match", etag + ", *"}} {
+			actual := client.sendRequest(t, http.MethodGet, target, append(condition, "Range", "bytes=10-19")...)
+			requireError(t, actual, http.StatusPreconditionFailed, "PreconditionFailed")
+		}
+	}
+	require.Equal(t, second[10:20], unused.sendRequest(t, http.MethodGet, target, "Range", "bytes=10-19").body)
 }
 
 func TestS3Refusals(t *testing.T) {
