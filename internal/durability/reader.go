@@ -12,7 +12,7 @@ import (
 )
 
 // FormatVersion is the version of the key space and of the commands.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // SiteTable is the view of sites, stores and disks that LoadSiteTable returns.
 type SiteTable = placement.Table

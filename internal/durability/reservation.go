@@ -81,7 +81,11 @@ func (t *transaction) reserveStripes(caller sessionCaller, command *pb.ReserveSt
 			CollectionId: proposal.CollectionId, Region: proposal.Region, CollectionRegion: proposal.CollectionRegion,
 			Layout: proposal.Layout, PayloadSize: proposal.PayloadSize, PublisherId: caller.publisherID, SessionId: caller.sessionID,
 		}
-		for _, group := range proposal.Groups {
+		groups := proposal.Groups
+		if i < len(command.Alternatives) {
+			groups = placement.SelectEmptiestGroups(t.table, proposal, command.Alternatives[i].Groups)
+		}
+		for _, group := range groups {
 			stripes[i].Groups = append(stripes[i].Groups, newPlacement(group, t.entry.Index))
 			t.changedSites[group.Site] = true
 		}

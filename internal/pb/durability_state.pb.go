@@ -266,7 +266,12 @@ type StorageDisk struct {
 	Full          bool  `protobuf:"varint,6,opt,name=full,proto3" json:"full,omitempty"`
 	FailedSinceNs int64 `protobuf:"varint,7,opt,name=failed_since_ns,json=failedSinceNs,proto3" json:"failed_since_ns,omitempty"`
 	// An administrator is removing the disk. It takes no new fragments.
-	Evacuating    bool `protobuf:"varint,8,opt,name=evacuating,proto3" json:"evacuating,omitempty"`
+	Evacuating bool `protobuf:"varint,8,opt,name=evacuating,proto3" json:"evacuating,omitempty"`
+	// Repair stopped waiting for deletions on this failed disk, and its site may hold other groups of
+	// those stripes. The disk stays failed until it has confirmed all its deletions.
+	Quarantined bool `protobuf:"varint,9,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// A quarantined disk works again, and its store is given its deletions.
+	Purging       bool `protobuf:"varint,10,opt,name=purging,proto3" json:"purging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +358,20 @@ func (x *StorageDisk) GetFailedSinceNs() int64 {
 func (x *StorageDisk) GetEvacuating() bool {
 	if x != nil {
 		return x.Evacuating
+	}
+	return false
+}
+
+func (x *StorageDisk) GetQuarantined() bool {
+	if x != nil {
+		return x.Quarantined
+	}
+	return false
+}
+
+func (x *StorageDisk) GetPurging() bool {
+	if x != nil {
+		return x.Purging
 	}
 	return false
 }
@@ -997,7 +1016,9 @@ type ReserveStripesCommand struct {
 	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	RetainUntilNs int64                  `protobuf:"varint,2,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	// Proposed placements, without IDs and generations.
-	Stripes       []*Stripe `protobuf:"bytes,3,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	Stripes []*Stripe `protobuf:"bytes,3,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	// By index in stripes; may be shorter.
+	Alternatives  []*GroupAlternatives `protobuf:"bytes,4,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1053,6 +1074,58 @@ func (x *ReserveStripesCommand) GetStripes() []*Stripe {
 	return nil
 }
 
+func (x *ReserveStripesCommand) GetAlternatives() []*GroupAlternatives {
+	if x != nil {
+		return x.Alternatives
+	}
+	return nil
+}
+
+// GroupAlternatives are placements at other sites, each of which may replace any group of a stripe.
+type GroupAlternatives struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Groups        []*Group               `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupAlternatives) Reset() {
+	*x = GroupAlternatives{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupAlternatives) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupAlternatives) ProtoMessage() {}
+
+func (x *GroupAlternatives) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupAlternatives.ProtoReflect.Descriptor instead.
+func (*GroupAlternatives) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GroupAlternatives) GetGroups() []*Group {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 type ReassignGroupsCommand struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1065,7 +1138,7 @@ type ReassignGroupsCommand struct {
 
 func (x *ReassignGroupsCommand) Reset() {
 	*x = ReassignGroupsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1150,7 @@ func (x *ReassignGroupsCommand) String() string {
 func (*ReassignGroupsCommand) ProtoMessage() {}
 
 func (x *ReassignGroupsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1163,7 @@ func (x *ReassignGroupsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassignGroupsCommand.ProtoReflect.Descriptor instead.
 func (*ReassignGroupsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReassignGroupsCommand) GetRequestId() []byte {
@@ -1129,7 +1202,7 @@ type CommitStripeCommand struct {
 
 func (x *CommitStripeCommand) Reset() {
 	*x = CommitStripeCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1214,7 @@ func (x *CommitStripeCommand) String() string {
 func (*CommitStripeCommand) ProtoMessage() {}
 
 func (x *CommitStripeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1227,7 @@ func (x *CommitStripeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitStripeCommand.ProtoReflect.Descriptor instead.
 func (*CommitStripeCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitStripeCommand) GetStripeId() uint64 {
@@ -1201,7 +1274,7 @@ type AbortStripeCommand struct {
 
 func (x *AbortStripeCommand) Reset() {
 	*x = AbortStripeCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1286,7 @@ func (x *AbortStripeCommand) String() string {
 func (*AbortStripeCommand) ProtoMessage() {}
 
 func (x *AbortStripeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1299,7 @@ func (x *AbortStripeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortStripeCommand.ProtoReflect.Descriptor instead.
 func (*AbortStripeCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AbortStripeCommand) GetStripeId() uint64 {
@@ -1244,7 +1317,7 @@ type RenewSessionCommand struct {
 
 func (x *RenewSessionCommand) Reset() {
 	*x = RenewSessionCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1329,7 @@ func (x *RenewSessionCommand) String() string {
 func (*RenewSessionCommand) ProtoMessage() {}
 
 func (x *RenewSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1342,7 @@ func (x *RenewSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessionCommand.ProtoReflect.Descriptor instead.
 func (*RenewSessionCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{15}
 }
 
 type EndSessionCommand struct {
@@ -1282,7 +1355,7 @@ type EndSessionCommand struct {
 
 func (x *EndSessionCommand) Reset() {
 	*x = EndSessionCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1367,7 @@ func (x *EndSessionCommand) String() string {
 func (*EndSessionCommand) ProtoMessage() {}
 
 func (x *EndSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1380,7 @@ func (x *EndSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionCommand.ProtoReflect.Descriptor instead.
 func (*EndSessionCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EndSessionCommand) GetExpiredRenewalIndex() uint64 {
@@ -1322,14 +1395,16 @@ type RepairProposal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StripeId uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
 	// group.generation is that of the placement to replace.
-	Placements    []*GroupPlacement `protobuf:"bytes,2,rep,name=placements,proto3" json:"placements,omitempty"`
+	Placements []*GroupPlacement `protobuf:"bytes,2,rep,name=placements,proto3" json:"placements,omitempty"`
+	// Allows targets whose only unconfirmed deletions are on failed disks, and quarantines those disks.
+	MayQuarantine bool `protobuf:"varint,3,opt,name=may_quarantine,json=mayQuarantine,proto3" json:"may_quarantine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RepairProposal) Reset() {
 	*x = RepairProposal{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1416,7 @@ func (x *RepairProposal) String() string {
 func (*RepairProposal) ProtoMessage() {}
 
 func (x *RepairProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1429,7 @@ func (x *RepairProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairProposal.ProtoReflect.Descriptor instead.
 func (*RepairProposal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RepairProposal) GetStripeId() uint64 {
@@ -1371,6 +1446,13 @@ func (x *RepairProposal) GetPlacements() []*GroupPlacement {
 	return nil
 }
 
+func (x *RepairProposal) GetMayQuarantine() bool {
+	if x != nil {
+		return x.MayQuarantine
+	}
+	return false
+}
+
 // ReserveRepairsCommand skips the proposals that are outdated or illegal.
 type ReserveRepairsCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1381,7 +1463,7 @@ type ReserveRepairsCommand struct {
 
 func (x *ReserveRepairsCommand) Reset() {
 	*x = ReserveRepairsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1475,7 @@ func (x *ReserveRepairsCommand) String() string {
 func (*ReserveRepairsCommand) ProtoMessage() {}
 
 func (x *ReserveRepairsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1488,7 @@ func (x *ReserveRepairsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRepairsCommand.ProtoReflect.Descriptor instead.
 func (*ReserveRepairsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReserveRepairsCommand) GetProposals() []*RepairProposal {
@@ -1424,13 +1506,14 @@ type RepairResult struct {
 	LogIndex   uint64                 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	// Output of durability.DigestAcknowledgement; empty if the repair failed.
 	AcknowledgementDigest []byte `protobuf:"bytes,4,opt,name=acknowledgement_digest,json=acknowledgementDigest,proto3" json:"acknowledgement_digest,omitempty"`
+	RequestsSharedDecode  bool   `protobuf:"varint,5,opt,name=requests_shared_decode,json=requestsSharedDecode,proto3" json:"requests_shared_decode,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RepairResult) Reset() {
 	*x = RepairResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1525,7 @@ func (x *RepairResult) String() string {
 func (*RepairResult) ProtoMessage() {}
 
 func (x *RepairResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1538,7 @@ func (x *RepairResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairResult.ProtoReflect.Descriptor instead.
 func (*RepairResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RepairResult) GetStripeId() uint64 {
@@ -1486,6 +1569,13 @@ func (x *RepairResult) GetAcknowledgementDigest() []byte {
 	return nil
 }
 
+func (x *RepairResult) GetRequestsSharedDecode() bool {
+	if x != nil {
+		return x.RequestsSharedDecode
+	}
+	return false
+}
+
 type FinishRepairsCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those of one stripe are adjacent.
@@ -1496,7 +1586,7 @@ type FinishRepairsCommand struct {
 
 func (x *FinishRepairsCommand) Reset() {
 	*x = FinishRepairsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1598,7 @@ func (x *FinishRepairsCommand) String() string {
 func (*FinishRepairsCommand) ProtoMessage() {}
 
 func (x *FinishRepairsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1611,7 @@ func (x *FinishRepairsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRepairsCommand.ProtoReflect.Descriptor instead.
 func (*FinishRepairsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FinishRepairsCommand) GetOutcomes() []*RepairResult {
@@ -1542,7 +1632,7 @@ type ReportDamageCommand struct {
 
 func (x *ReportDamageCommand) Reset() {
 	*x = ReportDamageCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1644,7 @@ func (x *ReportDamageCommand) String() string {
 func (*ReportDamageCommand) ProtoMessage() {}
 
 func (x *ReportDamageCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1657,7 @@ func (x *ReportDamageCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageCommand.ProtoReflect.Descriptor instead.
 func (*ReportDamageCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportDamageCommand) GetSite() string {
@@ -1602,7 +1692,7 @@ type ChangeDiskCommand struct {
 
 func (x *ChangeDiskCommand) Reset() {
 	*x = ChangeDiskCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1704,7 @@ func (x *ChangeDiskCommand) String() string {
 func (*ChangeDiskCommand) ProtoMessage() {}
 
 func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1717,7 @@ func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDiskCommand.ProtoReflect.Descriptor instead.
 func (*ChangeDiskCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeDiskCommand) GetSite() string {
@@ -1664,7 +1754,7 @@ type UpdateCopiesCommand struct {
 
 func (x *UpdateCopiesCommand) Reset() {
 	*x = UpdateCopiesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1766,7 @@ func (x *UpdateCopiesCommand) String() string {
 func (*UpdateCopiesCommand) ProtoMessage() {}
 
 func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1779,7 @@ func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopiesCommand.ProtoReflect.Descriptor instead.
 func (*UpdateCopiesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UpdateCopiesCommand) GetAction() CopyAction {
@@ -1750,7 +1840,7 @@ type DurabilityCommand struct {
 
 func (x *DurabilityCommand) Reset() {
 	*x = DurabilityCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1852,7 @@ func (x *DurabilityCommand) String() string {
 func (*DurabilityCommand) ProtoMessage() {}
 
 func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1865,7 @@ func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityCommand.ProtoReflect.Descriptor instead.
 func (*DurabilityCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{23}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DurabilityCommand) GetFormatVersion() uint32 {
@@ -2038,7 +2128,7 @@ type DurabilityResult struct {
 
 func (x *DurabilityResult) Reset() {
 	*x = DurabilityResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2140,7 @@ func (x *DurabilityResult) String() string {
 func (*DurabilityResult) ProtoMessage() {}
 
 func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2153,7 @@ func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityResult.ProtoReflect.Descriptor instead.
 func (*DurabilityResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{24}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DurabilityResult) GetStripes() []*Stripe {
@@ -2118,7 +2208,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x14repaired_group_count\x18\t \x01(\x04R\x12repairedGroupCount\x12%\n" +
 	"\x0erepaired_bytes\x18\n" +
 	" \x01(\x04R\rrepairedBytes\x128\n" +
-	"\brestores\x18\v \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\"\xeb\x01\n" +
+	"\brestores\x18\v \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\"\xa7\x02\n" +
 	"\vStorageDisk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -2130,7 +2220,10 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0ffailed_since_ns\x18\a \x01(\x03R\rfailedSinceNs\x12\x1e\n" +
 	"\n" +
 	"evacuating\x18\b \x01(\bR\n" +
-	"evacuating\"\x9c\x04\n" +
+	"evacuating\x12 \n" +
+	"\vquarantined\x18\t \x01(\bR\vquarantined\x12\x18\n" +
+	"\apurging\x18\n" +
+	" \x01(\bR\apurging\"\x9c\x04\n" +
 	"\fStorageStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2185,12 +2278,15 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x17ConfirmDeletionsCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\tR\x05store\x12;\n" +
-	"\tdeletions\x18\x03 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\"\x8d\x01\n" +
+	"\tdeletions\x18\x03 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\"\xd1\x01\n" +
 	"\x15ReserveStripesCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12&\n" +
 	"\x0fretain_until_ns\x18\x02 \x01(\x03R\rretainUntilNs\x12-\n" +
-	"\astripes\x18\x03 \x03(\v2\x13.fedstore.v1.StripeR\astripes\"\x90\x01\n" +
+	"\astripes\x18\x03 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12B\n" +
+	"\falternatives\x18\x04 \x03(\v2\x1e.fedstore.v1.GroupAlternativesR\falternatives\"?\n" +
+	"\x11GroupAlternatives\x12*\n" +
+	"\x06groups\x18\x01 \x03(\v2\x12.fedstore.v1.GroupR\x06groups\"\x90\x01\n" +
 	"\x15ReassignGroupsCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1b\n" +
@@ -2208,20 +2304,22 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\"\x15\n" +
 	"\x13RenewSessionCommand\"G\n" +
 	"\x11EndSessionCommand\x122\n" +
-	"\x15expired_renewal_index\x18\x01 \x01(\x04R\x13expiredRenewalIndex\"j\n" +
+	"\x15expired_renewal_index\x18\x01 \x01(\x04R\x13expiredRenewalIndex\"\x91\x01\n" +
 	"\x0eRepairProposal\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12;\n" +
 	"\n" +
 	"placements\x18\x02 \x03(\v2\x1b.fedstore.v1.GroupPlacementR\n" +
-	"placements\"R\n" +
+	"placements\x12%\n" +
+	"\x0emay_quarantine\x18\x03 \x01(\bR\rmayQuarantine\"R\n" +
 	"\x15ReserveRepairsCommand\x129\n" +
-	"\tproposals\x18\x01 \x03(\v2\x1b.fedstore.v1.RepairProposalR\tproposals\"\xa0\x01\n" +
+	"\tproposals\x18\x01 \x03(\v2\x1b.fedstore.v1.RepairProposalR\tproposals\"\xd6\x01\n" +
 	"\fRepairResult\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +
 	"groupIndex\x12\x1b\n" +
 	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x125\n" +
-	"\x16acknowledgement_digest\x18\x04 \x01(\fR\x15acknowledgementDigest\"M\n" +
+	"\x16acknowledgement_digest\x18\x04 \x01(\fR\x15acknowledgementDigest\x124\n" +
+	"\x16requests_shared_decode\x18\x05 \x01(\bR\x14requestsSharedDecode\"M\n" +
 	"\x14FinishRepairsCommand\x125\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x19.fedstore.v1.RepairResultR\boutcomes\"r\n" +
 	"\x13ReportDamageCommand\x12\x12\n" +
@@ -2295,7 +2393,7 @@ func file_fedstore_v1_durability_state_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(DiskAction)(0),                 // 0: fedstore.v1.DiskAction
 	(CopyAction)(0),                 // 1: fedstore.v1.CopyAction
@@ -2310,73 +2408,77 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*UpdateStoreCommand)(nil),      // 10: fedstore.v1.UpdateStoreCommand
 	(*ConfirmDeletionsCommand)(nil), // 11: fedstore.v1.ConfirmDeletionsCommand
 	(*ReserveStripesCommand)(nil),   // 12: fedstore.v1.ReserveStripesCommand
-	(*ReassignGroupsCommand)(nil),   // 13: fedstore.v1.ReassignGroupsCommand
-	(*CommitStripeCommand)(nil),     // 14: fedstore.v1.CommitStripeCommand
-	(*AbortStripeCommand)(nil),      // 15: fedstore.v1.AbortStripeCommand
-	(*RenewSessionCommand)(nil),     // 16: fedstore.v1.RenewSessionCommand
-	(*EndSessionCommand)(nil),       // 17: fedstore.v1.EndSessionCommand
-	(*RepairProposal)(nil),          // 18: fedstore.v1.RepairProposal
-	(*ReserveRepairsCommand)(nil),   // 19: fedstore.v1.ReserveRepairsCommand
-	(*RepairResult)(nil),            // 20: fedstore.v1.RepairResult
-	(*FinishRepairsCommand)(nil),    // 21: fedstore.v1.FinishRepairsCommand
-	(*ReportDamageCommand)(nil),     // 22: fedstore.v1.ReportDamageCommand
-	(*ChangeDiskCommand)(nil),       // 23: fedstore.v1.ChangeDiskCommand
-	(*UpdateCopiesCommand)(nil),     // 24: fedstore.v1.UpdateCopiesCommand
-	(*DurabilityCommand)(nil),       // 25: fedstore.v1.DurabilityCommand
-	(*DurabilityResult)(nil),        // 26: fedstore.v1.DurabilityResult
-	nil,                             // 27: fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	(*MetadataRestore)(nil),         // 28: fedstore.v1.MetadataRestore
-	(SiteState)(0),                  // 29: fedstore.v1.SiteState
-	(*Stripe)(nil),                  // 30: fedstore.v1.Stripe
-	(*FragmentDeletion)(nil),        // 31: fedstore.v1.FragmentDeletion
-	(*GroupPlacement)(nil),          // 32: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),    // 33: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),            // 34: fedstore.v1.DamagedGroup
-	(*FileVersion)(nil),             // 35: fedstore.v1.FileVersion
+	(*GroupAlternatives)(nil),       // 13: fedstore.v1.GroupAlternatives
+	(*ReassignGroupsCommand)(nil),   // 14: fedstore.v1.ReassignGroupsCommand
+	(*CommitStripeCommand)(nil),     // 15: fedstore.v1.CommitStripeCommand
+	(*AbortStripeCommand)(nil),      // 16: fedstore.v1.AbortStripeCommand
+	(*RenewSessionCommand)(nil),     // 17: fedstore.v1.RenewSessionCommand
+	(*EndSessionCommand)(nil),       // 18: fedstore.v1.EndSessionCommand
+	(*RepairProposal)(nil),          // 19: fedstore.v1.RepairProposal
+	(*ReserveRepairsCommand)(nil),   // 20: fedstore.v1.ReserveRepairsCommand
+	(*RepairResult)(nil),            // 21: fedstore.v1.RepairResult
+	(*FinishRepairsCommand)(nil),    // 22: fedstore.v1.FinishRepairsCommand
+	(*ReportDamageCommand)(nil),     // 23: fedstore.v1.ReportDamageCommand
+	(*ChangeDiskCommand)(nil),       // 24: fedstore.v1.ChangeDiskCommand
+	(*UpdateCopiesCommand)(nil),     // 25: fedstore.v1.UpdateCopiesCommand
+	(*DurabilityCommand)(nil),       // 26: fedstore.v1.DurabilityCommand
+	(*DurabilityResult)(nil),        // 27: fedstore.v1.DurabilityResult
+	nil,                             // 28: fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	(*MetadataRestore)(nil),         // 29: fedstore.v1.MetadataRestore
+	(SiteState)(0),                  // 30: fedstore.v1.SiteState
+	(*Stripe)(nil),                  // 31: fedstore.v1.Stripe
+	(*FragmentDeletion)(nil),        // 32: fedstore.v1.FragmentDeletion
+	(*Group)(nil),                   // 33: fedstore.v1.Group
+	(*GroupPlacement)(nil),          // 34: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),    // 35: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),            // 36: fedstore.v1.DamagedGroup
+	(*FileVersion)(nil),             // 37: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
-	28, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
+	29, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
 	3,  // 1: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
 	3,  // 2: fedstore.v1.StorageStore.removed_disks:type_name -> fedstore.v1.StorageDisk
 	5,  // 3: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
 	5,  // 4: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	29, // 5: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	30, // 5: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
 	4,  // 6: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
-	30, // 7: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
+	31, // 7: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
 	6,  // 8: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
 	4,  // 9: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	31, // 10: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	30, // 11: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
-	32, // 12: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	33, // 13: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	32, // 14: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
-	18, // 15: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
-	20, // 16: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	34, // 17: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	0,  // 18: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	1,  // 19: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	35, // 20: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	9,  // 21: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	10, // 22: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	11, // 23: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	12, // 24: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	13, // 25: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	14, // 26: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	15, // 27: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	16, // 28: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	17, // 29: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	19, // 30: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	21, // 31: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	22, // 32: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	23, // 33: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	24, // 34: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	30, // 35: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	27, // 36: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	32, // 10: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	31, // 11: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	13, // 12: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
+	33, // 13: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
+	34, // 14: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	35, // 15: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	34, // 16: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	19, // 17: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
+	21, // 18: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
+	36, // 19: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	0,  // 20: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	1,  // 21: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	37, // 22: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	9,  // 23: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	10, // 24: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	11, // 25: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	12, // 26: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	14, // 27: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	15, // 28: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	16, // 29: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	17, // 30: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	18, // 31: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	20, // 32: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	22, // 33: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	23, // 34: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	24, // 35: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	25, // 36: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	31, // 37: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	28, // 38: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -2389,7 +2491,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_durability_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_repair_proto_init()
-	file_fedstore_v1_durability_state_proto_msgTypes[23].OneofWrappers = []any{
+	file_fedstore_v1_durability_state_proto_msgTypes[24].OneofWrappers = []any{
 		(*DurabilityCommand_SyncSites)(nil),
 		(*DurabilityCommand_UpdateStore)(nil),
 		(*DurabilityCommand_ConfirmDeletions)(nil),
@@ -2411,7 +2513,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_state_proto_rawDesc), len(file_fedstore_v1_durability_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -200,8 +200,11 @@ type RepairOutcome struct {
 	LogIndex uint64 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	// Signed by the target store, for the whole group. Absent if the repair failed.
 	Acknowledgement *GroupAcknowledgement `protobuf:"bytes,4,opt,name=acknowledgement,proto3" json:"acknowledgement,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Regeneration failed, and another group of the stripe awaits it too. Both keep their targets, and
+	// are queued again as one decode.
+	RequestsSharedDecode bool `protobuf:"varint,5,opt,name=requests_shared_decode,json=requestsSharedDecode,proto3" json:"requests_shared_decode,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RepairOutcome) Reset() {
@@ -260,6 +263,13 @@ func (x *RepairOutcome) GetAcknowledgement() *GroupAcknowledgement {
 		return x.Acknowledgement
 	}
 	return nil
+}
+
+func (x *RepairOutcome) GetRequestsSharedDecode() bool {
+	if x != nil {
+		return x.RequestsSharedDecode
+	}
+	return false
 }
 
 type FinishRepairsRequest struct {
@@ -822,13 +832,14 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\x13ListRepairsResponse\x12-\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x17.fedstore.v1.RepairTaskR\x05tasks\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1b\n" +
-	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\"\xb7\x01\n" +
+	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\"\xed\x01\n" +
 	"\rRepairOutcome\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +
 	"groupIndex\x12\x1b\n" +
 	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x12K\n" +
-	"\x0facknowledgement\x18\x04 \x01(\v2!.fedstore.v1.GroupAcknowledgementR\x0facknowledgement\"N\n" +
+	"\x0facknowledgement\x18\x04 \x01(\v2!.fedstore.v1.GroupAcknowledgementR\x0facknowledgement\x124\n" +
+	"\x16requests_shared_decode\x18\x05 \x01(\bR\x14requestsSharedDecode\"N\n" +
 	"\x14FinishRepairsRequest\x126\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x1a.fedstore.v1.RepairOutcomeR\boutcomes\"l\n" +
 	"\fDamagedGroup\x12\x1b\n" +

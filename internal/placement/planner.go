@@ -52,14 +52,19 @@ func compareCandidates(a, b candidate) int {
 // and charges them to the table. It chooses the layout with the least overhead that the partners
 // can hold. After an error the table must be discarded.
 func (p *Planner) PlanStripe(stripe *pb.Stripe) error {
+	_, err := p.planStripe(stripe)
+	return err
+}
+
+func (p *Planner) planStripe(stripe *pb.Stripe) (layoutChoice, error) {
 	if err := checkRegion(p.Table, stripe); err != nil {
-		return err
+		return layoutChoice{}, err
 	}
 	var best layoutChoice
 	for dataFragmentCount := maxDataFragmentCount; dataFragmentCount >= 1; dataFragmentCount-- {
 		choice, err := p.selectWidestLayout(stripe, dataFragmentCount)
 		if err != nil {
-			return err
+			return layoutChoice{}, err
 		}
 		if choice.layout != nil && (best.layout == nil || compareLayouts(choice, best) < 0) {
 			best = choice
@@ -69,17 +74,21 @@ func (p *Planner) PlanStripe(stripe *pb.Stripe) error {
 		}
 	}
 	if best.layout == nil {
-		return p.explainRefusal(stripe)
+		return best, p.explainRefusal(stripe)
 	}
 	// Data groups serve the reads, so every site gets its share of each position.
 	p.Random.Shuffle(len(best.candidates), func(i, j int) { best.candidates[i], best.candidates[j] = best.candidates[j], best.candidates[i] })
 	stripe.Layout, stripe.Groups = best.layout, nil
 	for _, candidate := range best.candidates {
-		diskIDs := make([]uint64, best.layout.DataFragmentCount+1)
-		p.assignDisks(candidate.store, diskIDs, nil, best.fragmentBytes)
-		stripe.Groups = append(stripe.Groups, newGroup(candidate, diskIDs))
+		stripe.Groups = append(stripe.Groups, p.planGroup(candidate, best))
 	}
-	return ReserveStripe(p.Table, stripe)
+	return best, ReserveStripe(p.Table, stripe)
+}
+
+func (p *Planner) planGroup(target candidate, choice layoutChoice) *pb.Group {
+	diskIDs := make([]uint64, choice.layout.DataFragmentCount+1)
+	p.assignDisks(target.store, diskIDs, nil, choice.fragmentBytes)
+	return newGroup(target, diskIDs)
 }
 
 // layoutChoice is a layout with one candidate per group.
@@ -87,6 +96,8 @@ type layoutChoice struct {
 	layout        *pb.Layout
 	fragmentBytes uint64
 	candidates    []candidate
+	// unselected are the other candidates, best first.
+	unselected []candidate
 }
 
 func compareLayouts(a, b layoutChoice) int {
@@ -134,7 +145,7 @@ func (p *Planner) selectWidestLayout(stripe *pb.Stripe, dataFragmentCount int) (
 		slices.SortFunc(candidates, compareCandidates)
 		hasSpares := len(candidates) >= groupCount+spareSiteCount && candidates[groupCount-1].penalty == 0
 		if hasSpares || groupCount == minGroupCount && len(candidates) >= groupCount {
-			choice := layoutChoice{layout: layout, fragmentBytes: fragmentBytes, candidates: candidates[:groupCount]}
+			choice := layoutChoice{layout: layout, fragmentBytes: fragmentBytes, candidates: candidates[:groupCount], unselected: candidates[groupCount:]}
 			if candidates[groupCount-1].delaySeconds == 0 {
 				return choice, nil
 			}

@@ -142,6 +142,14 @@ func validateSharedSite(stripe *pb.Stripe, live, other groupPlacement) error {
 // ReserveGroup charges a new placement of a validated stripe to table. It returns an
 // errcode.Placement error, and changes nothing, unless the site, store and disks can take it.
 func ReserveGroup(table *Table, group *pb.Group, fragmentBytes uint64) error {
+	err := checkGroupCapacity(table, group, fragmentBytes)
+	if err == nil {
+		table.AddUsage(group, int64(fragmentBytes))
+	}
+	return err
+}
+
+func checkGroupCapacity(table *Table, group *pb.Group, fragmentBytes uint64) error {
 	site, groupBytes := table.GetSite(group.Site), GetGroupBytes(group, fragmentBytes)
 	if site.State != pb.SiteState_SITE_STATE_UP {
 		return newRefusal("site %q does not accept new fragments", group.Site)
@@ -149,12 +157,20 @@ func ReserveGroup(table *Table, group *pb.Group, fragmentBytes uint64) error {
 	if groupBytes > getFreeBytes(site) {
 		return newRefusal("site %q has %d pledged bytes free, and the group needs %d", group.Site, getFreeBytes(site), groupBytes)
 	}
-	return ReserveDisks(table, group, fragmentBytes)
+	return checkDiskCapacity(table, group, fragmentBytes)
 }
 
 // ReserveDisks is ReserveGroup for fragments that move inside their site, which needs no pledge. It
 // skips fragments with disk ID 0.
 func ReserveDisks(table *Table, group *pb.Group, fragmentBytes uint64) error {
+	err := checkDiskCapacity(table, group, fragmentBytes)
+	if err == nil {
+		table.AddUsage(group, int64(fragmentBytes))
+	}
+	return err
+}
+
+func checkDiskCapacity(table *Table, group *pb.Group, fragmentBytes uint64) error {
 	store := table.GetStore(group.Site, group.Store)
 	if !IsStoreOnline(table.GetSite(group.Site), store) {
 		return newRefusal("store %q of site %q does not accept new fragments", group.Store, group.Site)
@@ -164,7 +180,6 @@ func ReserveDisks(table *Table, group *pb.Group, fragmentBytes uint64) error {
 			return newRefusal("disk %d of site %q has failed, is being removed or has no space for %d bytes", fragment.DiskId, group.Site, fragmentBytes)
 		}
 	}
-	table.AddUsage(group, int64(fragmentBytes))
 	return nil
 }
 

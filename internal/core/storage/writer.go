@@ -97,12 +97,9 @@ func planReservation(state snapshot, publisher *pb.Publisher, collection *pb.Col
 		if stripe.Region != collectionRegion {
 			stripe.CollectionRegion = collectionRegion
 		}
-		if err := planner.PlanStripe(stripe); err != nil {
-			return nil, err
-		}
 		reservation.Stripes = append(reservation.Stripes, stripe)
 	}
-	return command, nil
+	return command, planner.PlanReservation(reservation)
 }
 
 func getDefaultRegion(table *durability.SiteTable, site string) string {

@@ -108,10 +108,10 @@ func (d *Driver) PlanReservation(reader kv.Reader, sessionID, collectionID uint6
 	planner, command := placement.Planner{Table: table, Random: d.Random}, &pb.ReserveStripesCommand{}
 	for _, payloadSize := range payloadSizes {
 		stripe := &pb.Stripe{FormatVersion: erasure.FormatVersion, CollectionId: collectionID, Region: Region, PayloadSize: payloadSize}
-		if err := planner.PlanStripe(stripe); err != nil {
-			return nil, err
-		}
 		command.Stripes = append(command.Stripes, stripe)
+	}
+	if err := planner.PlanReservation(command); err != nil {
+		return nil, err
 	}
 	return &pb.DurabilityCommand{SessionId: sessionID, Command: &pb.DurabilityCommand_ReserveStripes{ReserveStripes: command}}, nil
 }

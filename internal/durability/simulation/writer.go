@@ -84,10 +84,10 @@ func (w *Workload) reserveStripe(current *writer) {
 		FormatVersion: erasure.FormatVersion, CollectionId: collectionID, Region: region,
 		PayloadSize: pack.GetRecordSize(current.file.Size, current.nextBlock, 1),
 	}
-	if w.newPlanner().PlanStripe(stripe) != nil {
+	command := &pb.ReserveStripesCommand{RequestId: fmt.Append(nil, current.nextBlock), Stripes: []*pb.Stripe{stripe}}
+	if w.newPlanner().PlanReservation(command) != nil {
 		return
 	}
-	command := &pb.ReserveStripesCommand{RequestId: fmt.Append(nil, current.nextBlock), Stripes: []*pb.Stripe{stripe}}
 	w.callCore(current, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReserveStripes{ReserveStripes: command}}, func(result *pb.DurabilityResult) {
 		current.stripe = result.Stripes[0]
 		current.acknowledgements = make([]*pb.GroupAcknowledgement, len(current.stripe.Groups))
