@@ -215,7 +215,8 @@ func (b *bulkBody) Read(p []byte) (int, error) {
 	if b.hasFullReads {
 		b.connection.socket.expectBytes(len(p))
 	}
-	n, err := b.body.Read(p)
+	// net/http fills the whole buffer from a chunk, which would make a slow stream appear silent.
+	n, err := b.body.Read(p[:min(len(p), maxPlaintextSize)])
 	b.connection.socket.expectBytes(0)
 	if errors.Is(err, io.EOF) {
 		b.err = io.EOF

@@ -12,8 +12,10 @@ const (
 	// batchSize is the most plaintext that one system call carries, in bytes. crypto/tls by itself
 	// makes one call for each 16 KiB record.
 	batchSize = 256 << 10
-	// maxRecordSize is the size of a full TLS 1.3 record on the wire, in bytes.
-	maxRecordSize = 16<<10 + 22
+	// maxPlaintextSize and maxRecordSize are the payload and the wire size of a full TLS 1.3 record,
+	// in bytes.
+	maxPlaintextSize = 16 << 10
+	maxRecordSize    = maxPlaintextSize + 22
 	// bufferSize holds a batch, its record overhead and the HTTP framing around it.
 	bufferSize = batchSize + 3*maxRecordSize
 )

@@ -107,6 +107,31 @@ func TestBulkRoundTrip(t *testing.T) {
 	}
 }
 
+// A caller detects a silent server by the duration of Read.
+func TestBulkReadReturnsBeforeItsChunkEnds(t *testing.T) {
+	const chunkSize = 512 << 10
+	federation := transporttest.NewFederation(t, "site01", "site02")
+	target := startEchoServer(federation, storeNode, func(server *transporttest.Server) {
+		server.HandleBulk("GET /half", func(response http.ResponseWriter, _ *http.Request) error {
+			connection, _, err := http.NewResponseController(response).Hijack()
+			if err == nil {
+				t.Cleanup(func() { _ = connection.Close() })
+				_, err = fmt.Fprintf(connection, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s", chunkSize, generateBytes(chunkSize/2))
+			}
+			return err
+		})
+	}).Target
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	response, err := federation.NewDialer(alice).DoBulk(ctx, target, "GET", "/half", nil, 0)
+	require.NoError(t, err)
+	defer response.Close()
+	transport.PromiseFullReads(response)
+	size, err := response.Read(make([]byte, chunkSize))
+	require.NoError(t, err)
+	require.Positive(t, size)
+}
+
 func TestBulkBurstThroughRelay(t *testing.T) {
 	federation := transporttest.NewFederation(t, "site01", "site02")
 	target, dialer, expected := startEchoServer(federation, agentNode, nil).Target, federation.NewDialer(alice), generateBytes(300<<10)
