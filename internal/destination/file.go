@@ -15,6 +15,10 @@ import (
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
+// regionSize is the unit of preallocation in bytes. An interrupted fetch of a huge file then holds
+// little more space than it has written.
+const regionSize = 64 << 20
+
 // ErrResumeMismatch is returned by Commit when a resumed file fails verification. The partial file
 // has been removed, and the File accepts all blocks again.
 var ErrResumeMismatch = errors.New("the partial file does not match the indexed hash")
@@ -36,6 +40,8 @@ type File struct {
 	partial *os.File
 	// isResumed is set if the partial file may hold bytes that were not written through partial.
 	isResumed bool
+	// preallocatedRegions holds the indexes of the regions that have been written to.
+	preallocatedRegions map[uint64]bool
 }
 
 func (f *File) getName() string     { return path.Base(f.path) }
@@ -69,12 +75,30 @@ func (f *File) WriteBlock(blockIndex uint64, data []byte) error {
 			return err
 		}
 	}
+	// The kernel serializes the writes of a file too, but its waiters spin.
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	partial, err := f.getPartial()
 	if err != nil {
 		return err
 	}
+	f.preallocateRegion(blockIndex)
 	_, err = partial.WriteAt(data, int64(blockIndex)*content.BlockSize)
 	return err
+}
+
+// preallocateRegion reserves disk space for the region of blockIndex at its first write.
+func (f *File) preallocateRegion(blockIndex uint64) {
+	regionIndex := blockIndex * content.BlockSize / regionSize
+	if !f.hasManyBlocks() || f.preallocatedRegions[regionIndex] {
+		return
+	}
+	if f.preallocatedRegions == nil {
+		f.preallocatedRegions = map[uint64]bool{}
+	}
+	f.preallocatedRegions[regionIndex] = true
+	offset := regionIndex * regionSize
+	preallocateSpace(f.partial, int64(offset), int64(min(regionSize, f.version.GetSize()-offset)))
 }
 
 // createWhole creates an entry of one block. It returns errors.ErrUnsupported for a file that must
@@ -125,8 +149,6 @@ func (f *File) createSymlink(parent *directory, target string) error {
 
 // getPartial opens and locks the partial file on first use.
 func (f *File) getPartial() (*os.File, error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
 	if f.partial != nil {
 		return f.partial, nil
 	}

@@ -125,6 +125,16 @@ func (d *directory) renameExclusive(oldName, newName string) error {
 	return os.NewSyscallError("rename", err)
 }
 
+// preallocateSpace spares ext4 a delayed allocation for each page, which is 40% of the cost of a
+// write. Other file systems are left alone: Btrfs would stop compressing the file. The write that
+// follows reports a full disk.
+func preallocateSpace(file *os.File, offset, size int64) {
+	var status unix.Statfs_t
+	if descriptor := int(file.Fd()); unix.Fstatfs(descriptor, &status) == nil && status.Type == unix.EXT4_SUPER_MAGIC {
+		_ = unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, offset, size)
+	}
+}
+
 // tryLock reports false if another process has locked file. It reports true where locks are not
 // supported.
 func tryLock(file *os.File) bool {

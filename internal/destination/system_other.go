@@ -38,6 +38,8 @@ func (d *directory) renameExclusive(oldName, newName string) error {
 	return d.renameIfAbsent(oldName, newName)
 }
 
+func preallocateSpace(*os.File, int64, int64) {}
+
 func tryLock(*os.File) bool { return true }
 
 func isHardLinked(fs.FileInfo) bool { return false }
