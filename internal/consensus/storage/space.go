@@ -13,7 +13,10 @@ import (
 )
 
 // IsWorthRetrying reports whether err is a corruption, after which reads use another disk.
-func IsWorthRetrying(err error) bool { return err != nil && pebble.IsCorruptionError(err) }
+func IsWorthRetrying(err error) bool {
+	// IsCorruptionError formats its argument, which costs more than the read of an absent key.
+	return err != nil && !errors.Is(err, pebble.ErrNotFound) && pebble.IsCorruptionError(err)
+}
 
 func getValue(source pebble.Reader, key []byte) ([]byte, bool, error) {
 	value, closer, err := source.Get(key)
