@@ -69,7 +69,7 @@ func NewFromProfile(user *profile.Profile, options Options) *Client {
 	catalog := pb.NewCatalogClient(user.Core)
 	remote := &federation{Client: keyclient.New(user.Dialer, user.Trust), profile: user, catalog: catalog}
 	return &Client{
-		profile: user, options: options, catalog: catalog, lookups: statclient.New(catalog),
+		profile: user, options: options, catalog: catalog, lookups: statclient.New(user.Core),
 		engine: fetch.NewEngine(remote, options.Timeout), positions: newPositionStore(user.Directory),
 	}
 }

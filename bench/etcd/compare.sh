@@ -10,7 +10,7 @@ cd "$(dirname "$0")"
 work=$(mktemp -d)
 trap '"$work/fedstore" sim down --dir "$work/sim" >/dev/null 2>&1; rm -rf "$work"' EXIT
 go build -o "$work/etcd" .
-go build -C ../.. -o "$work/fedstore" ./cmd/fedstore
+CGO_ENABLED=0 go build -C ../.. -o "$work/fedstore" ./cmd/fedstore
 
 topology=()
 if [ "$case_name" = peak ]; then

@@ -181,3 +181,13 @@ func (c *Connection) Invoke(ctx context.Context, method string, request, reply a
 		}
 	}
 }
+
+// DialLookups opens a lookup connection to the best core. It is closed when that core stops
+// answering health checks, or when ctx ends, which it must.
+func (c *Connection) DialLookups(ctx context.Context) (*transport.LookupConnection, error) {
+	attempt, err := (&failover{connection: c}).beginAttempt(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	return c.dialer.DialLookups(attempt.ctx, attempt.endpoint.target)
+}

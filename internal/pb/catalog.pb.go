@@ -507,6 +507,8 @@ func (x *StatResponse) GetStalenessNs() int64 {
 }
 
 // StatReply has one of its fields set.
+// StatReply answers one StatRequest on a lookup connection, in order and without waiting: a lookup
+// that the local replica cannot answer at once fails as unavailable, and the client repeats it with Stat.
 type StatReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Response      *StatResponse          `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
@@ -1414,13 +1416,11 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vReadPurpose\x12\x17\n" +
 	"\x13READ_PURPOSE_ORIGIN\x10\x00\x12\x1a\n" +
 	"\x16READ_PURPOSE_FRAGMENTS\x10\x01\x12\x15\n" +
-	"\x11READ_PURPOSE_KEYS\x10\x022\xa1\n" +
-	"\n" +
+	"\x11READ_PURPOSE_KEYS\x10\x022\xdc\t\n" +
 	"\aCatalog\x12=\n" +
 	"\aGetName\x12\x1b.fedstore.v1.GetNameRequest\x1a\x15.fedstore.v1.NameInfo\x12E\n" +
 	"\tListNames\x12\x18.fedstore.v1.Consistency\x1a\x1e.fedstore.v1.ListNamesResponse\x12;\n" +
-	"\x04Stat\x12\x18.fedstore.v1.StatRequest\x1a\x19.fedstore.v1.StatResponse\x12C\n" +
-	"\vStreamStats\x12\x18.fedstore.v1.StatRequest\x1a\x16.fedstore.v1.StatReply(\x010\x01\x129\n" +
+	"\x04Stat\x12\x18.fedstore.v1.StatRequest\x1a\x19.fedstore.v1.StatResponse\x129\n" +
 	"\x04List\x12\x18.fedstore.v1.ListRequest\x1a\x15.fedstore.v1.ListPage0\x01\x12J\n" +
 	"\fResolveFetch\x12 .fedstore.v1.ResolveFetchRequest\x1a\x16.fedstore.v1.FetchPage0\x01\x12J\n" +
 	"\tAuthorize\x12\x1d.fedstore.v1.AuthorizeRequest\x1a\x1e.fedstore.v1.AuthorizeResponse\x12J\n" +
@@ -1520,41 +1520,39 @@ var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	3,  // 30: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
 	1,  // 31: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
 	6,  // 32: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	6,  // 33: fedstore.v1.Catalog.StreamStats:input_type -> fedstore.v1.StatRequest
-	9,  // 34: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	11, // 35: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	14, // 36: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	16, // 37: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	16, // 38: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 39: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 40: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 41: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 42: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 43: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	18, // 44: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	18, // 45: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	32, // 46: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	32, // 47: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 48: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 49: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	7,  // 50: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	8,  // 51: fedstore.v1.Catalog.StreamStats:output_type -> fedstore.v1.StatReply
-	10, // 52: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	12, // 53: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	15, // 54: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	17, // 55: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	17, // 56: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 57: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 58: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 59: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 60: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 61: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	19, // 62: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	19, // 63: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	33, // 64: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	33, // 65: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	48, // [48:66] is the sub-list for method output_type
-	30, // [30:48] is the sub-list for method input_type
+	9,  // 33: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	11, // 34: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	14, // 35: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	16, // 36: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	16, // 37: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 38: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 39: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 40: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	16, // 41: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	16, // 42: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	18, // 43: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	18, // 44: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	32, // 45: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	32, // 46: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 47: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 48: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	7,  // 49: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	10, // 50: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	12, // 51: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	15, // 52: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	17, // 53: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	17, // 54: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 55: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 56: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 57: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	17, // 58: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	17, // 59: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	19, // 60: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	19, // 61: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	33, // 62: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	33, // 63: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	47, // [47:64] is the sub-list for method output_type
+	30, // [30:47] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
 	30, // [30:30] is the sub-list for extension extendee
 	0,  // [0:30] is the sub-list for field type_name

@@ -22,7 +22,6 @@ const (
 	Catalog_GetName_FullMethodName             = "/fedstore.v1.Catalog/GetName"
 	Catalog_ListNames_FullMethodName           = "/fedstore.v1.Catalog/ListNames"
 	Catalog_Stat_FullMethodName                = "/fedstore.v1.Catalog/Stat"
-	Catalog_StreamStats_FullMethodName         = "/fedstore.v1.Catalog/StreamStats"
 	Catalog_List_FullMethodName                = "/fedstore.v1.Catalog/List"
 	Catalog_ResolveFetch_FullMethodName        = "/fedstore.v1.Catalog/ResolveFetch"
 	Catalog_Authorize_FullMethodName           = "/fedstore.v1.Catalog/Authorize"
@@ -48,9 +47,6 @@ type CatalogClient interface {
 	GetName(ctx context.Context, in *GetNameRequest, opts ...grpc.CallOption) (*NameInfo, error)
 	ListNames(ctx context.Context, in *Consistency, opts ...grpc.CallOption) (*ListNamesResponse, error)
 	Stat(ctx context.Context, in *StatRequest, opts ...grpc.CallOption) (*StatResponse, error)
-	// StreamStats answers each request in order and never waits: a lookup that the local replica
-	// cannot answer at once fails as unavailable, and the client repeats it with Stat.
-	StreamStats(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StatRequest, StatReply], error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListPage], error)
 	// ResolveFetch is linearizable, recursive and audited.
 	ResolveFetch(ctx context.Context, in *ResolveFetchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FetchPage], error)
@@ -110,22 +106,9 @@ func (c *catalogClient) Stat(ctx context.Context, in *StatRequest, opts ...grpc.
 	return out, nil
 }
 
-func (c *catalogClient) StreamStats(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StatRequest, StatReply], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[0], Catalog_StreamStats_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[StatRequest, StatReply]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Catalog_StreamStatsClient = grpc.BidiStreamingClient[StatRequest, StatReply]
-
 func (c *catalogClient) List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListPage], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[1], Catalog_List_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[0], Catalog_List_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +127,7 @@ type Catalog_ListClient = grpc.ServerStreamingClient[ListPage]
 
 func (c *catalogClient) ResolveFetch(ctx context.Context, in *ResolveFetchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FetchPage], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[2], Catalog_ResolveFetch_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[1], Catalog_ResolveFetch_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -263,7 +246,7 @@ func (c *catalogClient) TransferName(ctx context.Context, in *ChangeNameRequest,
 
 func (c *catalogClient) ReadAudit(ctx context.Context, in *ReadAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AuditPage], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[3], Catalog_ReadAudit_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[2], Catalog_ReadAudit_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -282,7 +265,7 @@ type Catalog_ReadAuditClient = grpc.ServerStreamingClient[AuditPage]
 
 func (c *catalogClient) ReadSiteAudit(ctx context.Context, in *ReadAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AuditPage], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[4], Catalog_ReadSiteAudit_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[3], Catalog_ReadSiteAudit_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -308,9 +291,6 @@ type CatalogServer interface {
 	GetName(context.Context, *GetNameRequest) (*NameInfo, error)
 	ListNames(context.Context, *Consistency) (*ListNamesResponse, error)
 	Stat(context.Context, *StatRequest) (*StatResponse, error)
-	// StreamStats answers each request in order and never waits: a lookup that the local replica
-	// cannot answer at once fails as unavailable, and the client repeats it with Stat.
-	StreamStats(grpc.BidiStreamingServer[StatRequest, StatReply]) error
 	List(*ListRequest, grpc.ServerStreamingServer[ListPage]) error
 	// ResolveFetch is linearizable, recursive and audited.
 	ResolveFetch(*ResolveFetchRequest, grpc.ServerStreamingServer[FetchPage]) error
@@ -348,9 +328,6 @@ func (UnimplementedCatalogServer) ListNames(context.Context, *Consistency) (*Lis
 }
 func (UnimplementedCatalogServer) Stat(context.Context, *StatRequest) (*StatResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Stat not implemented")
-}
-func (UnimplementedCatalogServer) StreamStats(grpc.BidiStreamingServer[StatRequest, StatReply]) error {
-	return status.Error(codes.Unimplemented, "method StreamStats not implemented")
 }
 func (UnimplementedCatalogServer) List(*ListRequest, grpc.ServerStreamingServer[ListPage]) error {
 	return status.Error(codes.Unimplemented, "method List not implemented")
@@ -468,13 +445,6 @@ func _Catalog_Stat_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	return interceptor(ctx, in, info, handler)
 }
-
-func _Catalog_StreamStats_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(CatalogServer).StreamStats(&grpc.GenericServerStream[StatRequest, StatReply]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Catalog_StreamStatsServer = grpc.BidiStreamingServer[StatRequest, StatReply]
 
 func _Catalog_List_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ListRequest)
@@ -761,12 +731,6 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "StreamStats",
-			Handler:       _Catalog_StreamStats_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
 		{
 			StreamName:    "List",
 			Handler:       _Catalog_List_Handler,

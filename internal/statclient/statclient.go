@@ -1,7 +1,7 @@
-// Package statclient makes Catalog.Stat cheap for a busy client. Most of a unary call's cost is its
-// HTTP/2 stream, so frequent lookups share one stream, one lookup per message. Whatever that stream
-// cannot answer is repeated as a unary call, which waits, is forwarded and fails over. The answers
-// are therefore those of Catalog.Stat.
+// Package statclient makes Catalog.Stat cheap for a busy client. Most of a gRPC call's cost is in
+// its HTTP/2 stream and in the goroutines that it passes through, so frequent lookups share one
+// lookup connection, one lookup per message. Whatever that cannot answer is repeated as a gRPC call,
+// which waits, is forwarded and fails over. The answers are therefore those of Catalog.Stat.
 package statclient
 
 import (
@@ -10,41 +10,51 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/coreclient"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport"
 )
 
 const (
-	// openingCallCount unary calls open a stream, so a single lookup never pays for one.
+	// openingCallCount gRPC calls open a connection, so a single lookup never pays for one.
 	openingCallCount = 8
-	// streamLifetime ends a stream, which frees an idle one and returns a client to its own site
-	// after a failover.
-	streamLifetime = 10 * time.Second
-	// maxPendingCount bounds the lookups on the stream, which a core answers one after another.
-	// Further ones are unary calls, so that slow disk reads run in parallel.
+	// connectionLifetime ends a connection, which frees an idle one and returns a client to its own
+	// site after a failover.
+	connectionLifetime = 10 * time.Second
+	// redialDelay follows a connection that answered nothing.
+	redialDelay = time.Second
+	// maxPendingCount bounds the lookups on the connection, which a core answers one after another.
+	// Further ones are gRPC calls, so that slow disk reads run in parallel.
 	maxPendingCount = 256
 )
 
 // Client is safe for concurrent use. It needs no closing.
 type Client struct {
+	core    *coreclient.Connection
 	catalog pb.CatalogClient
-	// current is nil while no stream is open.
-	current atomic.Pointer[stream]
-	// unaryCallCount counts from the end of the last stream.
+	// current is nil while no connection is open.
+	current atomic.Pointer[pipeline]
+	// unaryCallCount counts from the end of the last connection.
 	unaryCallCount atomic.Uint64
 }
 
-// New returns a client that calls catalog.
-func New(catalog pb.CatalogClient) *Client { return &Client{catalog: catalog} }
+// New returns a client that calls core.
+func New(core *coreclient.Connection) *Client {
+	return &Client{core: core, catalog: pb.NewCatalogClient(core)}
+}
 
-type stream struct {
-	rpc pb.Catalog_StreamStatsClient
+// pipeline is a connection whose replies arrive in the order of the requests.
+type pipeline struct {
+	connection *transport.LookupConnection
 	// pending has the reply channel of each unanswered request, in order.
 	pending chan chan *pb.StatReply
 
-	// sendMutex guards isClosed and the sending side of rpc and pending.
-	sendMutex sync.Mutex
-	isClosed  bool
+	// mutex guards the fields below and the sending side of pending.
+	mutex sync.Mutex
+	// queued holds the requests that no write has taken, and spare is the buffer of the last write.
+	queued, spare       []byte
+	isWriting, isClosed bool
 }
 
 // Stat is Catalog.Stat.
@@ -55,22 +65,29 @@ func (c *Client) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatRes
 			return reply.Response, err
 		}
 	} else if c.unaryCallCount.Add(1) == openingCallCount {
-		go c.runStream()
+		go c.runPipeline()
 	}
 	return c.catalog.Stat(ctx, request)
 }
 
-// exchangeRequest returns nil if the stream is full or has ended, or if ctx ends.
-func (s *stream) exchangeRequest(ctx context.Context, request *pb.StatRequest) *pb.StatReply {
-	s.sendMutex.Lock()
-	if s.isClosed || len(s.pending) == maxPendingCount {
-		s.sendMutex.Unlock()
+// exchangeRequest returns nil if the pipeline is full or has ended, or if ctx ends.
+func (p *pipeline) exchangeRequest(ctx context.Context, request *pb.StatRequest) *pb.StatReply {
+	p.mutex.Lock()
+	queued, err := transport.AppendMessage(p.queued, request)
+	if err != nil || p.isClosed || len(p.pending) == maxPendingCount {
+		p.mutex.Unlock()
 		return nil
 	}
-	replies := make(chan *pb.StatReply, 1)
-	s.pending <- replies
-	_ = s.rpc.Send(request) // A failure also ends Recv, which releases the pending requests.
-	s.sendMutex.Unlock()
+	replies, isWriter := make(chan *pb.StatReply, 1), !p.isWriting
+	p.pending <- replies
+	p.queued, p.isWriting = queued, true
+	p.mutex.Unlock()
+	if isWriter && p.writeQueued() {
+		go func() {
+			for p.writeQueued() {
+			}
+		}()
+	}
 	select {
 	case reply := <-replies:
 		return reply
@@ -79,39 +96,54 @@ func (s *stream) exchangeRequest(ctx context.Context, request *pb.StatRequest) *
 	}
 }
 
-func (s *stream) closeSending() {
-	s.sendMutex.Lock()
-	defer s.sendMutex.Unlock()
-	if !s.isClosed {
-		s.isClosed = true
-		close(s.pending)
-		_ = s.rpc.CloseSend() // It never fails.
+// writeQueued writes the queued requests, and reports whether more were queued meanwhile. The
+// caller must be the one that set p.isWriting.
+func (p *pipeline) writeQueued() bool {
+	p.mutex.Lock()
+	requests := p.queued
+	p.queued = p.spare[:0]
+	p.mutex.Unlock()
+	if _, err := p.connection.Write(requests); err != nil {
+		_ = p.connection.Close() // The reader then releases the pending requests.
 	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.spare, p.isWriting = requests, len(p.queued) > 0
+	return p.isWriting
 }
 
-func (c *Client) runStream() {
-	defer c.unaryCallCount.Store(0)
-	// The core ends the stream after its last reply. The timeout is for one that never does.
-	ctx, cancel := context.WithTimeout(context.Background(), 2*streamLifetime)
-	defer cancel()
-	rpc, err := c.catalog.StreamStats(ctx)
-	if err != nil {
-		return
+func (c *Client) runPipeline() {
+	if c.receiveReplies() == 0 {
+		time.Sleep(redialDelay)
 	}
-	s := &stream{rpc: rpc, pending: make(chan chan *pb.StatReply, maxPendingCount)}
-	defer time.AfterFunc(streamLifetime, s.closeSending).Stop()
-	c.current.Store(s)
-	for {
-		reply, err := rpc.Recv()
-		if err != nil || len(s.pending) == 0 {
+	c.unaryCallCount.Store(0)
+}
+
+// receiveReplies opens a connection and serves it until it ends. Requests that are pending then are
+// repeated by their callers.
+func (c *Client) receiveReplies() (replyCount int) {
+	ctx, cancel := context.WithTimeout(context.Background(), connectionLifetime)
+	defer cancel()
+	connection, err := c.core.DialLookups(ctx)
+	if err != nil {
+		return 0
+	}
+	p := &pipeline{connection: connection, pending: make(chan chan *pb.StatReply, maxPendingCount)}
+	c.current.Store(p)
+	for ; ; replyCount++ {
+		reply := &pb.StatReply{}
+		if connection.ReadMessage(reply) != nil || len(p.pending) == 0 {
 			break
 		}
-		<-s.pending <- reply
+		<-p.pending <- reply
 	}
 	c.current.Store(nil)
-	cancel()
-	s.closeSending()
-	for replies := range s.pending {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isClosed = true
+	close(p.pending)
+	for replies := range p.pending {
 		close(replies)
 	}
+	return replyCount
 }

@@ -13,10 +13,11 @@ import (
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport"
 	"github.com/fedstore/fedstore/internal/transport/transporttest"
 )
 
-// echoCatalog answers with the requested path. Its streams defer paths that end in 1, and break
+// echoCatalog answers with the requested path. Its lookup connections defer paths that end in 1, and break
 // after breakCount replies.
 type echoCatalog struct {
 	pb.UnimplementedCatalogServer
@@ -31,33 +32,46 @@ func (*echoCatalog) Stat(_ context.Context, request *pb.StatRequest) (*pb.StatRe
 	return &pb.StatResponse{Entry: &pb.Entry{Path: request.Path}}, nil
 }
 
-func (c *echoCatalog) StreamStats(stream pb.Catalog_StreamStatsServer) error {
+func (c *echoCatalog) serveLookups(ctx context.Context, connection *transport.LookupConnection) {
 	for range c.breakCount {
-		request, err := stream.Recv()
+		request, reply := &pb.StatRequest{}, &pb.StatReply{}
+		err := connection.ReadMessage(request)
 		if err != nil {
-			return err
+			return
 		}
-		reply := &pb.StatReply{}
-		if reply.Response, err = c.Stat(stream.Context(), request); err != nil {
+		if reply.Response, err = c.Stat(ctx, request); err != nil {
 			reply.Failure = errcode.ToFailure(err)
 		} else if strings.HasSuffix(string(request.Path), "1") {
 			reply = &pb.StatReply{Failure: &pb.Failure{Code: uint32(errcode.Unavailable)}}
 		}
 		c.streamedCount.Add(1)
-		if err := stream.Send(reply); err != nil {
-			return err
-		}
+		encoded, _ := transport.AppendMessage(nil, reply)
+		_, _ = connection.Write(encoded) // The next read fails too.
 	}
-	return errcode.New(errcode.Unavailable, "the stream broke")
+}
+
+// startClient starts a core with catalog and handler, which may be nil.
+func startClient(t *testing.T, catalog *echoCatalog, handler func(context.Context, *transport.LookupConnection)) *Client {
+	federation := transporttest.NewFederation(t, "site01")
+	core := federation.NewServer(identity.Principal{Site: "site01", Role: identity.RoleCore, Name: "core"})
+	pb.RegisterCatalogServer(core, catalog)
+	core.SetLookupHandler(handler)
+	core.Start()
+	return New(federation.NewProfile(identity.Principal{Site: "site01", Role: identity.RoleUser, Name: "alice"}).Core)
+}
+
+func TestCoreWithoutLookupConnectionsStillAnswers(t *testing.T) {
+	client := startClient(t, &echoCatalog{}, nil)
+	for range 20 * openingCallCount {
+		response, err := client.Stat(t.Context(), &pb.StatRequest{Path: []byte("a")})
+		require.NoError(t, err)
+		require.Equal(t, "a", string(response.Entry.Path))
+	}
 }
 
 func TestEveryCallerGetsItsOwnAnswer(t *testing.T) {
-	federation := transporttest.NewFederation(t, "site01")
-	core := federation.NewServer(identity.Principal{Site: "site01", Role: identity.RoleCore, Name: "core"})
 	catalog := &echoCatalog{breakCount: 1000}
-	pb.RegisterCatalogServer(core, catalog)
-	core.Start()
-	client := New(pb.NewCatalogClient(federation.NewProfile(identity.Principal{Site: "site01", Role: identity.RoleUser, Name: "alice"}).Core))
+	client := startClient(t, catalog, catalog.serveLookups)
 	var callers errgroup.Group
 	for caller := range maxPendingCount + 50 {
 		callers.Go(func() error {

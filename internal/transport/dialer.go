@@ -212,6 +212,9 @@ func (d *Dialer) dialTLS(ctx context.Context, target Target, protocol string) (*
 		}
 		return nil, errcode.New(errcode.Unavailable, "connect to %s: %w", target, err)
 	}
+	if protocol == protocolRPC || protocol == protocolLookup {
+		socket.Conn = newRawConnection(raw)
+	}
 	return &secureConnection{Conn: secure, socket: socket}, nil
 }
 

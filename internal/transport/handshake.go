@@ -32,6 +32,9 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueue,
 		config.NextProtos = append(config.NextProtos, protocolRelay)
 		config.GetConfigForClient = recorder.inspectHello
 	}
+	if s.lookupHandler != nil {
+		config.NextProtos = append(config.NextProtos, protocolLookup)
+	}
 	secure := tls.Server(socket, config)
 	handshakeContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	err := secure.HandshakeContext(handshakeContext)
@@ -51,7 +54,12 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueue,
 		}
 		switch secure.ConnectionState().NegotiatedProtocol {
 		case protocolRPC:
+			socket.Conn = newRawConnection(raw)
 			rpcQueue.Add(connection)
+			return
+		case protocolLookup:
+			socket.Conn = newRawConnection(raw)
+			s.serveLookups(ctx, connection)
 			return
 		case protocolRelay:
 			var agent identity.Principal

@@ -57,6 +57,7 @@ type Server struct {
 	relay         Relay
 	observer      Observer
 	web           *Web
+	lookupHandler func(context.Context, *LookupConnection)
 }
 
 // NewServer returns a server that presents credentials and verifies callers against trust. It

@@ -1,9 +1,11 @@
 // Package transport connects users and nodes with mutual TLS 1.3.
 //
 // A node has one port. ALPN selects gRPC ("h2"), for control calls, or HTTP/1.1, for bulk bytes,
-// so the two never share a connection. A client verifies the server before it sends anything. A
-// server verifies the caller before every handler runs, and the handler checks its role with
-// RequirePeer. Errors keep their errcode code in both protocols.
+// so the two never share a connection. A core has a third protocol, for frequent lookups.
+//
+// A client verifies the server before it sends anything. A server verifies the caller before every
+// gRPC and bulk handler runs, and the handler checks its role with RequirePeer. Errors keep their
+// errcode code in every protocol.
 package transport
 
 import (
@@ -13,9 +15,10 @@ import (
 
 // The ALPN protocols of a node's port.
 const (
-	protocolRPC   = "h2"
-	protocolBulk  = "http/1.1"
-	protocolRelay = "fedstore-relay/1"
+	protocolRPC    = "h2"
+	protocolBulk   = "http/1.1"
+	protocolRelay  = "fedstore-relay/1"
+	protocolLookup = "fedstore-lookup/1"
 )
 
 // A gateway routes on the TLS server name. Any other than these is from a browser or an S3 client.

@@ -114,7 +114,7 @@ func (l *Load) measureStorage(ctx context.Context, rescanFileCount int, result *
 }
 
 // waitForLocalLookup returns once site's own replica answers for the last file of the rescan. A
-// stream of lookups is neither forwarded nor failed over.
+// lookup connection is neither forwarded nor failed over.
 func (l *Load) waitForLocalLookup(ctx context.Context, site *siteLoad, rescanFileCount int) error {
 	ctx, cancel := context.WithTimeout(ctx, setUpTimeout)
 	defer cancel()
@@ -122,19 +122,20 @@ func (l *Load) waitForLocalLookup(ctx context.Context, site *siteLoad, rescanFil
 	if err != nil {
 		return err
 	}
-	connection, err := site.profile.Dialer.GetConnection(transport.GetCoreTarget(own), "restart")
+	request, err := transport.AppendMessage(nil, &pb.StatRequest{Name: l.namePrefix + "rescan", Path: traffic.GetFilePath(rescanFileCount - 1)})
 	if err != nil {
 		return err
 	}
 	return sim.RetryUntilSuccess(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
-		stream, err := pb.NewCatalogClient(connection).StreamStats(ctx)
+		connection, err := site.profile.Dialer.DialLookups(ctx, transport.GetCoreTarget(own))
 		if err != nil {
 			return err
 		}
-		_ = stream.Send(&pb.StatRequest{Name: l.namePrefix + "rescan", Path: traffic.GetFilePath(rescanFileCount - 1)}) // Recv reports a failure.
-		reply, err := stream.Recv()
+		_, _ = connection.Write(request) // ReadMessage reports a failure.
+		var reply pb.StatReply
+		err = connection.ReadMessage(&reply)
 		return cmp.Or(err, errcode.FromFailure(reply.GetFailure()))
 	})
 }

@@ -51,6 +51,7 @@ func registerServer(runtime *node.Runtime, replica *consensus.Node) *server {
 	}
 	pb.RegisterCatalogServer(runtime.Server, s)
 	pb.RegisterPublishingServer(runtime.Server, s)
+	runtime.Server.SetLookupHandler(s.serveLookups)
 	return s
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport"
 )
 
 func newTree(collectionID uint64, fileCount int) []*pb.FileVersion {
@@ -230,4 +231,42 @@ func TestGrantExpiresWithoutACommand(t *testing.T) {
 		_, err := f.resolveFetch(bob, &pb.ResolveFetchRequest{Name: "study"})
 		return errcode.Get(err) == errcode.NotFound
 	}, time.Minute, 100*time.Millisecond)
+}
+
+func TestLookupConnectionChecksItsCallerAndEveryRequest(t *testing.T) {
+	f := newFixture(t)
+	f.publishFiles(newFile(f.registerCollection("data"), "a", 1))
+	_, err := f.connectClients(alice).Stat(f.ctx, &pb.StatRequest{Name: "data", Path: []byte("a"), Consistency: &pb.Consistency{Linearizable: true}})
+	require.NoError(t, err)
+	// exchangeRequests sends the requests for paths in one write.
+	exchangeRequests := func(dialer *transport.Dialer, paths ...string) (replies []*pb.StatReply) {
+		connection, err := dialer.DialLookups(f.ctx, f.target)
+		require.NoError(t, err)
+		var requests []byte
+		for _, path := range paths {
+			requests, err = transport.AppendMessage(requests, &pb.StatRequest{Name: "data", Path: []byte(path)})
+			require.NoError(t, err)
+		}
+		_, _ = connection.Write(requests) // The core may have closed the connection.
+		for reply := new(pb.StatReply); len(replies) < len(paths) && connection.ReadMessage(reply) == nil; reply = new(pb.StatReply) {
+			replies = append(replies, reply)
+		}
+		return replies
+	}
+	replies := exchangeRequests(f.federation.NewDialer(alice), "absent", "a", "../a")
+	require.Len(t, replies, 3)
+	requireCode(t, errcode.NotFound, errcode.FromFailure(replies[0].Failure))
+	require.Nil(t, replies[1].Failure)
+	require.Equal(t, "a=1", describeEntry(replies[1].Response.Entry))
+	requireCode(t, errcode.Invalid, errcode.FromFailure(replies[2].Failure))
+	require.Nil(t, replies[2].Response)
+
+	// A refusal needs a linearizable read, which this connection does not wait for.
+	replies = exchangeRequests(f.federation.NewDialer(bob), "a")
+	requireCode(t, errcode.Unavailable, errcode.FromFailure(replies[0].Failure))
+	require.Nil(t, replies[0].Response)
+
+	require.Empty(t, exchangeRequests(f.federation.NewDialer(newPrincipal(identity.RoleStore, "store")), "a"))
+	require.Empty(t, exchangeRequests(transport.NewDialer(nil, f.federation.Trust, transport.Proxy{}), "a"))
+	require.Empty(t, exchangeRequests(f.federation.NewDialer(alice), strings.Repeat("a", transport.MaxLookupMessageSize)))
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/consensus/consensustest"
+	"github.com/fedstore/fedstore/internal/coreclient"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/kv"
@@ -172,7 +173,7 @@ func TestLookupPrefersTheLeaderOfAShardThatFellBehind(t *testing.T) {
 	l.waitUntilCurrent()
 	l.pauseGroups(t, consensus.GetIndexGroup(0), consensus.GetIndexGroup(1))
 	l.voter.publishFiles(newFile(id, "a", 2))
-	lookups := statclient.New(l.connectClients(alice))
+	lookups := statclient.New(coreclient.New(l.federation.NewDialer(alice), l.federation.Trust, l.target.Peer.Site))
 	waitForEntry := func(expected string) {
 		require.Eventually(t, func() bool {
 			stat, statErr := lookups.Stat(l.ctx, &pb.StatRequest{Name: "data", Path: []byte("a")})

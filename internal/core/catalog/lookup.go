@@ -2,8 +2,6 @@ package catalog
 
 import (
 	"context"
-	"errors"
-	"io"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -14,7 +12,11 @@ import (
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/index"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport"
 )
+
+// maxReplyBatchBytes bounds the replies that a lookup connection holds back for one write.
+const maxReplyBatchBytes = 16 << 10
 
 func (s *server) GetName(ctx context.Context, message *pb.GetNameRequest) (*pb.NameInfo, error) {
 	return serveUnary(ctx, s, message, (*request).getName, pb.CatalogClient.GetName, readerRoles...)
@@ -84,25 +86,22 @@ func (s *server) Stat(ctx context.Context, message *pb.StatRequest) (*pb.StatRes
 	return serveUnary(ctx, s, message, (*request).statPath, pb.CatalogClient.Stat, readerRoles...)
 }
 
-func (s *server) StreamStats(stream grpc.BidiStreamingServer[pb.StatRequest, pb.StatReply]) error {
-	ctx, message := stream.Context(), &pb.StatRequest{}
-	for {
-		if err := stream.RecvMsg(message); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		r, err := s.beginRequest(ctx, readerRoles...)
-		if err != nil {
-			return err
-		}
-		r.mustNotWait = true
-		reply := &pb.StatReply{}
+// serveLookups answers the StatRequests of a lookup connection in order. The replies to requests that
+// arrived together leave in one write.
+func (s *server) serveLookups(ctx context.Context, connection *transport.LookupConnection) {
+	r, err := s.beginRequest(ctx, readerRoles...)
+	if err != nil {
+		return // The client's gRPC call reports the cause.
+	}
+	r.mustNotWait = true
+	var replies []byte
+	for message, reply := new(pb.StatRequest), new(pb.StatReply); err == nil && connection.ReadMessage(message) == nil; reply.Reset() {
 		if reply.Response, err = r.statPath(ctx, message); err != nil {
 			reply.Failure = errcode.ToFailure(err)
 		}
-		if err := stream.Send(reply); err != nil {
-			return err
+		if replies, err = transport.AppendMessage(replies, reply); err == nil && (!connection.HasBufferedInput() || len(replies) > maxReplyBatchBytes) {
+			_, err = connection.Write(replies)
+			replies = replies[:0]
 		}
 	}
 }
