@@ -95,17 +95,18 @@ func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []durabili
 	if err != nil {
 		return false, err
 	}
+	job.margin = margin
 	groupIndexes = slices.DeleteFunc(groupIndexes, func(groupIndex int) bool { return placement.GetPendingGroup(job.stripe, uint32(groupIndex)) != nil })
 	switch level {
 	case priorityNoMargin, priorityOneMargin:
-		isBlocked = p.scheduleRebuilds(job, groupIndexes, margin)
+		isBlocked = p.scheduleRebuilds(job, groupIndexes)
 	case priorityMove:
 		isBlocked = p.scheduleMoves(job, groupIndexes)
 	default:
 		isBlocked = p.scheduleLocalMoves(job, groupIndexes)
 	}
 	if len(job.placements) > 0 {
-		p.proposals = append(p.proposals, &pb.RepairProposal{StripeId: stripeID, Placements: job.placements})
+		p.proposals = append(p.proposals, &pb.RepairProposal{StripeId: stripeID, Placements: job.placements, MayQuarantine: job.mayQuarantine})
 	}
 	return isBlocked, nil
 }
@@ -131,6 +132,9 @@ type job struct {
 	// ownerSite is nil if the owner cannot regenerate.
 	ownerSite  *pb.StorageSite
 	placements []*pb.GroupPlacement
+	margin     int
+	// mayQuarantine is set once a target needs deletions on failed disks to be abandoned.
+	mayQuarantine bool
 }
 
 func (p *pass) loadJob(stripeID uint64) (*job, error) {
@@ -160,6 +164,9 @@ func (p *pass) reservePlacement(job *job, pending *pb.GroupPlacement) bool {
 	if pending.Group.Generation = math.MaxUint64; pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL {
 		pending.Group.Generation = generation
 	}
+	if job.mayQuarantine {
+		placement.AbandonDeletions(p.table, job.stripe, pending)
+	}
 	if placement.ReserveRepair(p.table, job.stripe, pending, job.fragmentBytes) != nil {
 		return false
 	}
@@ -172,17 +179,17 @@ func (p *pass) reservePlacement(job *job, pending *pb.GroupPlacement) bool {
 
 // scheduleRebuilds prefers regeneration by the owner. Otherwise the first target decodes, and
 // supplies the second group of a double loss from the same read.
-func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlocked bool) {
+func (p *pass) scheduleRebuilds(job *job, groupIndexes []int) (isBlocked bool) {
 	method, maxLoad := pb.RepairMethod_REPAIR_METHOD_DECODE, 1.0
 	switch {
-	case len(groupIndexes) == 0 || job.ownerSite == nil && margin < 0:
+	case len(groupIndexes) == 0 || job.ownerSite == nil && job.margin < 0:
 		return false
 	case job.ownerSite == nil:
 	case canSend(job.ownerSite):
 		method = pb.RepairMethod_REPAIR_METHOD_REGENERATE
-	case !p.mayDecodeInstead || margin < 0:
+	case !p.mayDecodeInstead || job.margin < 0:
 		return true
-	case margin > 0:
+	case job.margin > 0:
 		maxLoad = 0.25
 	}
 	var supplierGroupIndex uint32
@@ -239,12 +246,30 @@ func (p *pass) scheduleLocalMoves(job *job, groupIndexes []int) (isBlocked bool)
 
 // selectTarget returns the legal target whose window is least full, and that fraction, or nil.
 func (p *pass) selectTarget(job *job, groupIndex int) (best *pb.Group, bestLoad float64) {
-	for _, target := range p.planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes) {
+	for _, target := range p.listTargets(job, groupIndex) {
 		if load := getReceiveLoad(p.table.GetSite(target.Site), p.table.GetStore(target.Site, target.Store)); best == nil || load < bestLoad {
 			best, bestLoad = target, load
 		}
 	}
 	return best, bestLoad
+}
+
+// listTargets returns the legal targets. If there is none, it returns those that only a deletion on
+// a disk that has failed for too long keeps ineligible.
+func (p *pass) listTargets(job *job, groupIndex int) []*pb.Group {
+	targets := p.planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes)
+	if len(targets) > 0 || len(job.stripe.RetiredGroups) == 0 {
+		return targets
+	}
+	mayReturn := func(disk *pb.StorageDisk) bool { return !p.hasElapsed(disk.FailedSinceNs, p.getDelay(job.margin)) }
+	stripe := proto.CloneOf(job.stripe)
+	stripe.RetiredGroups = slices.DeleteFunc(stripe.RetiredGroups, func(retired *pb.GroupPlacement) bool {
+		disks := placement.ListBlockingDisks(p.table, retired)
+		return int(retired.GroupIndex) != groupIndex && len(disks) > 0 && !slices.ContainsFunc(disks, mayReturn)
+	})
+	targets = p.planner.ListReplacements(stripe, groupIndex, job.fragmentBytes)
+	job.mayQuarantine = job.mayQuarantine || len(targets) > 0
+	return targets
 }
 
 // getReceiveLoad returns the used fraction of the window of store, whose site's link it shares.
