@@ -11,7 +11,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -30,9 +29,7 @@ type server struct {
 	auditLog    *audit.Log
 	resolutions *resolutionCache
 	windows     publisherWindows
-	// missedIndexes holds, by group, the last log index that a request waited for in vain. The
-	// group counts as lagging until it has applied that index.
-	missedIndexes []atomic.Uint64
+	lagStates   []lagState // by group
 }
 
 // New registers the services on runtime.Server. The returned service expires grants and prunes
@@ -43,11 +40,11 @@ func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
 
 func registerServer(runtime *node.Runtime, replica *consensus.Node) *server {
 	s := &server{
-		runtime:       runtime,
-		replica:       replica,
-		auditLog:      audit.Open(runtime.Config.StateDirectories, runtime.Logger),
-		resolutions:   newResolutionCache(replica),
-		missedIndexes: make([]atomic.Uint64, replica.GetGroupCount()),
+		runtime:     runtime,
+		replica:     replica,
+		auditLog:    audit.Open(runtime.Config.StateDirectories, runtime.Logger),
+		resolutions: newResolutionCache(replica),
+		lagStates:   make([]lagState, replica.GetGroupCount()),
 	}
 	pb.RegisterCatalogServer(runtime.Server, s)
 	pb.RegisterPublishingServer(runtime.Server, s)

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,6 +35,16 @@ const (
 )
 
 var errWouldWait = errcode.New(errcode.Unavailable, "the local replica cannot answer without waiting")
+
+// lagState is what requests have learned about the local replica of one group.
+type lagState struct {
+	// missedIndex is the last log index that a request waited for in vain. The group counts as
+	// lagging until it has applied that index.
+	missedIndex atomic.Uint64
+	// leaderReplyCount counts the replies that came from the group's leader. The local replica is
+	// known to be as new as the first coveredReplyCount of them.
+	leaderReplyCount, coveredReplyCount atomic.Uint64
+}
 
 // request is the state of one call. It is not safe for concurrent use.
 type request struct {
@@ -92,7 +103,7 @@ func (r *request) waitApplied(ctx context.Context, group consensus.GroupID, logI
 	}
 	if leader := r.findRemoteLeader(group); leader != "" && ctx.Err() == nil {
 		if !r.isLagging(group) {
-			r.missedIndexes[group].Store(logIndex)
+			r.lagStates[group].missedIndex.Store(logIndex)
 		}
 		return &laggingError{group: group, leader: leader}
 	}
@@ -113,21 +124,32 @@ func (r *request) findRemoteLeader(group consensus.GroupID) string {
 }
 
 // preferLeader returns an optional *laggingError if one of shards has fallen behind while this site
-// is connected, as it does during a rescan that a thin link cannot carry.
-func (r *request) preferLeader(shards []consensus.GroupID) error {
+// is connected, as it does during a rescan that a thin link cannot carry. The shard serves lookups
+// again once it is as new as the leader's replies, so that a file that was shown does not vanish.
+func (r *request) preferLeader(ctx context.Context, shards []consensus.GroupID) error {
 	for _, group := range shards {
-		if r.replica.GetLag(group) <= maxShardLag || slices.Contains(r.confirmedGroups, group) {
+		state, isBehind := &r.lagStates[group], r.replica.GetLag(group) > maxShardLag
+		replyCount := state.leaderReplyCount.Load()
+		if !isBehind && state.coveredReplyCount.Load() == replyCount || slices.Contains(r.confirmedGroups, group) {
 			continue
 		}
-		if leader := r.findRemoteLeader(group); leader != "" && time.Since(r.replica.GetPeers()[leader].LastHeard) < maxLeaderSilence {
+		leader := r.findRemoteLeader(group)
+		if leader == "" || time.Since(r.replica.GetPeers()[leader].LastHeard) >= maxLeaderSilence {
+			continue
+		}
+		confirmCtx, cancel := context.WithTimeout(ctx, maxLeaderSilence)
+		isBehind = isBehind || r.confirmGroups(confirmCtx, group) != nil
+		cancel()
+		if isBehind {
 			return &laggingError{group: group, leader: leader, isOptional: true}
 		}
+		state.coveredReplyCount.Store(replyCount)
 	}
 	return nil
 }
 
 func (s *server) isLagging(group consensus.GroupID) bool {
-	return s.replica.GetAppliedIndex(group) < s.missedIndexes[group].Load()
+	return s.replica.GetAppliedIndex(group) < s.lagStates[group].missedIndex.Load()
 }
 
 // waitBriefly reports whether logIndex is applied within maxCatchUpWait. It does not wait for a
@@ -208,7 +230,7 @@ func (r *request) prepareRead(ctx context.Context, name string, path []byte, con
 	if err := r.applyConsistency(ctx, consistency, groups...); err != nil {
 		return nil, nil, err
 	}
-	if err := r.preferLeader(groups[2:]); err != nil {
+	if err := r.preferLeader(ctx, groups[2:]); err != nil {
 		return nil, nil, err
 	}
 	return resolved, groups, r.waitForItems(ctx, resolved.Project, groups)

@@ -114,6 +114,7 @@ func serveUnary[Request, Response any](ctx context.Context, s *server, message R
 	if response, err = forward(client, forwardCtx, message); lagging.isOptional && err != nil && !errcode.IsRefusal(err) {
 		return serve(r, ctx, message)
 	}
+	s.lagStates[lagging.group].leaderReplyCount.Add(1)
 	return response, errcode.FromRPC(err)
 }
 
@@ -146,6 +147,7 @@ func serveStream[Request, Page any](s *server, message Request, stream grpc.Serv
 			if isAnswered = isAnswered || stopTimer(); !isAnswered {
 				return context.Canceled
 			}
+			s.lagStates[lagging.group].leaderReplyCount.Add(1)
 			return stream.Send(page)
 		})
 	}

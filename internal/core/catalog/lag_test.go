@@ -186,3 +186,16 @@ func TestLookupPrefersTheLeaderOfAShardThatFellBehind(t *testing.T) {
 	l.voterCore.Stop()
 	waitForEntry("a=1")
 }
+
+func TestFileShownByTheLeaderDoesNotVanish(t *testing.T) {
+	l := newLearnerFixture(t)
+	id := l.voter.registerCollection("data")
+	l.waitUntilCurrent()
+	l.pauseGroups(t, consensus.GetIndexGroup(0), consensus.GetIndexGroup(1))
+	l.voter.publishFiles(newFile(id, "a", 1))
+	// The first lookup is forwarded after maxCatchUpWait, so the second comes before maxShardLag.
+	for _, isLinearizable := range []bool{true, false} {
+		_, err := l.connectClients(alice).Stat(l.ctx, &pb.StatRequest{Name: "data", Path: []byte("a"), Consistency: &pb.Consistency{Linearizable: isLinearizable}})
+		require.NoError(t, err, "linearizable=%t", isLinearizable)
+	}
+}
