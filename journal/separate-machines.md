@@ -21,3 +21,23 @@ and `d8d4806`, all before the last changes to the restart rule.
 Mistakes in the measurement: one grant at 7 sites ran before its user existed, so that fetch figure
 is from six sites. The logs of the 28-site run were erased before its 1,669 lookup errors were read.
 The first power loss of the final run was staggered over 13 s; the second was simultaneous.
+
+## Growth, measured again
+
+The run at 7, 14 and 28 sites was repeated on `62e583c`, with VMs of 4 vCPUs, larger TCP buffers,
+declared link rates, and a record of each site's CPU use and stored bytes.
+
+- **The fall at 28 sites did not recur**: 12.75 s for 1 GB at both 14 and 28 sites, with 7 to 13 groups
+  per site. So the first run's 21.5 s remains without a proven cause. A simulation of the planner
+  did show that concurrent writers with one view choose the same emptiest sites, up to 27 groups
+  at one site against a mean of 10; see placement.md.
+- **The lookup errors did recur, and were a fault.** With 56 publishers at each of 28 sites, seven
+  generators got "does not exist" for files that the same client had just been shown. A replica
+  forwarded lookups to the shard's leader while it lagged by over 400 ms, and answered from its own
+  older state as soon as the lag fell below that. Stale lookups are allowed, but a file that
+  vanishes on a healthy federation is not what a user expects. The replica now confirms that it is
+  as new as the leader's replies before it takes over (`TestFileShownByTheLeaderDoesNotVanish`, which
+  fails without the change). One machine had never shown it.
+- A second federation of seven sites filled its 8 GiB volumes during the 3 GB writes, which was a
+  mistake in sizing. Six of its writers ended with exit code 6 and named the cause or the site, and
+  its figures are not used.
