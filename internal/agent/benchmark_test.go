@@ -67,7 +67,7 @@ func benchmarkServing(b *testing.B, fileCount, fileSize int) {
 	publishDuration := time.Since(start)
 	var requests []*pb.ReadOriginRequest
 	runCount := 0
-	for entry, err := range (&agent{bulkCatalog: pb.NewCatalogClient(f.alice.Core)}).listEntries(b.Context(), collectionName, nil) {
+	for entry, err := range (&agent{bulkCatalog: pb.NewCatalogClient(f.alice.Core)}).listEntries(b.Context(), &pb.ListRequest{Name: collectionName}) {
 		require.NoError(b, err)
 		if runCount%min(1024, (16<<20)/fileSize) == 0 {
 			requests = append(requests, &pb.ReadOriginRequest{Name: collectionName})

@@ -163,7 +163,7 @@ func (f *fixture) requirePublish() *pb.PublishProgress {
 
 func (f *fixture) listFiles() map[string]*pb.FileVersion {
 	files := map[string]*pb.FileVersion{}
-	for entry, err := range (&agent{bulkCatalog: pb.NewCatalogClient(f.alice.Core)}).listEntries(f.t.Context(), collectionName, nil) {
+	for entry, err := range (&agent{bulkCatalog: pb.NewCatalogClient(f.alice.Core)}).listEntries(f.t.Context(), &pb.ListRequest{Name: collectionName}) {
 		require.NoError(f.t, err)
 		files[string(entry.Path)] = entry.File
 	}

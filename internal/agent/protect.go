@@ -105,10 +105,10 @@ func (a *agent) findProtectTargets(ctx context.Context, request *pb.ProtectReque
 	return targets, nil
 }
 
-// listUnsavedFiles iterates over the versions in target that have no durable copy.
+// listUnsavedFiles iterates over the versions in target that have no durable copy, or must be saved again.
 func (a *agent) listUnsavedFiles(ctx context.Context, request *pb.ProtectRequest, target *protectTarget) iter.Seq2[*pb.FileVersion, error] {
 	return func(yield func(*pb.FileVersion, error) bool) {
-		for entry, err := range a.listEntries(ctx, request.Name, target.path) {
+		for entry, err := range a.listEntries(ctx, &pb.ListRequest{Name: request.Name, Path: target.path, IsForProtect: true}) {
 			// A project still names a collection after all its items have been removed.
 			if errcode.Get(err) == errcode.NotFound && len(request.Path) == 0 && len(target.path) > 0 {
 				return
@@ -135,7 +135,7 @@ func (a *agent) extendRetention(ctx context.Context, request *pb.ProtectRequest,
 		reportProgress()
 		return err
 	}
-	for entry, err := range a.listEntries(ctx, request.Name, target.path) {
+	for entry, err := range a.listEntries(ctx, &pb.ListRequest{Name: request.Name, Path: target.path}) {
 		if entry.GetDurable() && entry.RetainUntilNs < request.RetainUntilNs {
 			if batch.Files = append(batch.Files, entry.File); len(batch.Files) == retentionBatchSize {
 				err = sendBatch()

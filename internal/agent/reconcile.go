@@ -23,7 +23,7 @@ func (u *updater) reconcileCache(ctx context.Context, update indexUpdate, cache 
 	}
 	entries := func(func(*pb.Entry, error) bool) {}
 	if !update.isIndexEmpty {
-		entries = u.agent.listEntries(ctx, update.collection.Name, nil)
+		entries = u.agent.listEntries(ctx, &pb.ListRequest{Name: update.collection.Name})
 	}
 	if err := u.copyEntries(entries, cache); err != nil {
 		return err
@@ -80,16 +80,17 @@ func (u *updater) copyEntries(entries iter.Seq2[*pb.Entry, error], cache statcac
 	return cache.ApplyChanges(changes, nil)
 }
 
-// listEntries iterates linearizably over the entries at and beneath name:path, in path order. It
+// listEntries iterates linearizably over the entries at and beneath the name and path of query, in path order. It
 // resumes an interrupted listing until ctx ends. An error ends the sequence.
-func (a *agent) listEntries(ctx context.Context, name string, path []byte) iter.Seq2[*pb.Entry, error] {
+func (a *agent) listEntries(ctx context.Context, query *pb.ListRequest) iter.Seq2[*pb.Entry, error] {
 	return func(yield func(*pb.Entry, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var lastPath []byte
 		for failureCount := 0; ; failureCount++ {
 			stream, err := a.bulkCatalog.List(ctx, &pb.ListRequest{
-				Name: name, Path: path, Recursive: true, StartAfter: lastPath, Consistency: &pb.Consistency{Linearizable: true},
+				Name: query.Name, Path: query.Path, IsForProtect: query.IsForProtect,
+				Recursive: true, StartAfter: lastPath, Consistency: &pb.Consistency{Linearizable: true},
 			})
 			for err == nil {
 				var page *pb.ListPage

@@ -47,7 +47,7 @@ func (t *transaction) applyReferenceChanges(references referenceChanges) error {
 // saveItems records the extents of a stripe that has just committed, saves the files that they
 // complete, and stores the stripe.
 func (t *transaction) saveItems(session *pb.ProtectSession, stripe *pb.Stripe, items []*pb.PackItem) error {
-	references := referenceChanges{}
+	references, losses := referenceChanges{}, &LossDetector{Reader: t.tx, Table: t.table}
 	for _, item := range items {
 		if item.Abandoned {
 			continue
@@ -61,7 +61,7 @@ func (t *transaction) saveItems(session *pb.ProtectSession, stripe *pb.Stripe, i
 		}
 		if extents != nil {
 			durableCopy := &pb.DurableCopy{File: item.File, Extents: extents, ProtectedNs: t.entry.TimeNanos, Region: stripe.Region, RetainUntilNs: session.RetainUntilNs}
-			if err := t.addCopy(durableCopy, references); err != nil {
+			if err := t.addCopy(durableCopy, references, losses); err != nil {
 				return err
 			}
 		}
@@ -153,8 +153,8 @@ func selectCoveringExtents(extents []*pb.Extent, blockCount uint64) []*pb.Extent
 }
 
 // addCopy saves a file version and cancels its release. An existing copy in the same region keeps its extents, so that
-// concurrent readers are not disturbed; one in another region is replaced.
-func (t *transaction) addCopy(durableCopy *pb.DurableCopy, references referenceChanges) error {
+// concurrent readers are not disturbed; one that is lost or in another region is replaced.
+func (t *transaction) addCopy(durableCopy *pb.DurableCopy, references referenceChanges, losses *LossDetector) error {
 	file := durableCopy.File
 	existing, err := GetCopy(t.tx, file.CollectionId, file.Path, file.Hash)
 	if err != nil {
@@ -165,9 +165,13 @@ func (t *transaction) addCopy(durableCopy *pb.DurableCopy, references referenceC
 			return err
 		}
 		references.addExtents(existing.Extents, -1)
-		durableCopy.ProtectedNs = existing.ProtectedNs
+		durableCopy.ProtectedNs, durableCopy.ReprotectedNs = existing.ProtectedNs, append(existing.ReprotectedNs, t.entry.TimeNanos)
 		durableCopy.RetainUntilNs = max(durableCopy.RetainUntilNs, existing.RetainUntilNs)
-		if existing.Region == durableCopy.Region && existing.File.Size == file.Size {
+		isLost, err := losses.IsCopyLost(existing)
+		if err != nil {
+			return err
+		}
+		if !isLost && existing.Region == durableCopy.Region && existing.File.Size == file.Size {
 			durableCopy.Extents = existing.Extents
 		}
 	}

@@ -572,7 +572,10 @@ type ListRequest struct {
 	// Adds durable copies of changed and deleted files.
 	IncludeVersions bool `protobuf:"varint,5,opt,name=include_versions,json=includeVersions,proto3" json:"include_versions,omitempty"`
 	// Resumes after this entry path. The versions of one path are never split between pages.
-	StartAfter    []byte `protobuf:"bytes,6,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	StartAfter []byte `protobuf:"bytes,6,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	// Clears durable where protect must save the current version again: its copy is lost, or another
+	// version of the path was saved after it.
+	IsForProtect  bool `protobuf:"varint,7,opt,name=is_for_protect,json=isForProtect,proto3" json:"is_for_protect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,6 +650,13 @@ func (x *ListRequest) GetStartAfter() []byte {
 		return x.StartAfter
 	}
 	return nil
+}
+
+func (x *ListRequest) GetIsForProtect() bool {
+	if x != nil {
+		return x.IsForProtect
+	}
+	return false
 }
 
 type ListPage struct {
@@ -1351,7 +1361,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\"r\n" +
 	"\tStatReply\x125\n" +
 	"\bresponse\x18\x01 \x01(\v2\x19.fedstore.v1.StatResponseR\bresponse\x12.\n" +
-	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\xdb\x01\n" +
+	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\x81\x02\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12:\n" +
@@ -1359,7 +1369,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\trecursive\x18\x04 \x01(\bR\trecursive\x12)\n" +
 	"\x10include_versions\x18\x05 \x01(\bR\x0fincludeVersions\x12\x1f\n" +
 	"\vstart_after\x18\x06 \x01(\fR\n" +
-	"startAfter\"~\n" +
+	"startAfter\x12$\n" +
+	"\x0eis_for_protect\x18\a \x01(\bR\fisForProtect\"~\n" +
 	"\bListPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12!\n" +

@@ -724,12 +724,15 @@ type DurableCopy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *FileVersion           `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	// In block order; together they cover the file.
-	Extents       []*Extent `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`
-	ProtectedNs   int64     `protobuf:"varint,3,opt,name=protected_ns,json=protectedNs,proto3" json:"protected_ns,omitempty"`
-	Region        string    `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
-	RetainUntilNs int64     `protobuf:"varint,5,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
+	Extents []*Extent `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`
+	// The first time at which the version was saved.
+	ProtectedNs   int64  `protobuf:"varint,3,opt,name=protected_ns,json=protectedNs,proto3" json:"protected_ns,omitempty"`
+	Region        string `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
+	RetainUntilNs int64  `protobuf:"varint,5,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	// Set once the copy has been released.
 	DeleteAfterNs int64 `protobuf:"varint,6,opt,name=delete_after_ns,json=deleteAfterNs,proto3" json:"delete_after_ns,omitempty"`
+	// The later times at which it was saved again, such as after a file returned to this content.
+	ReprotectedNs []int64 `protobuf:"varint,7,rep,packed,name=reprotected_ns,json=reprotectedNs,proto3" json:"reprotected_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,6 +807,13 @@ func (x *DurableCopy) GetDeleteAfterNs() int64 {
 		return x.DeleteAfterNs
 	}
 	return 0
+}
+
+func (x *DurableCopy) GetReprotectedNs() []int64 {
+	if x != nil {
+		return x.ReprotectedNs
+	}
+	return nil
 }
 
 // GroupAcknowledgement is a store's statement that a group's fragments are synced.
@@ -942,14 +952,15 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\bPackItem\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12+\n" +
 	"\x06extent\x18\x02 \x01(\v2\x13.fedstore.v1.ExtentR\x06extent\x12\x1c\n" +
-	"\tabandoned\x18\x03 \x01(\bR\tabandoned\"\xf5\x01\n" +
+	"\tabandoned\x18\x03 \x01(\bR\tabandoned\"\x9c\x02\n" +
 	"\vDurableCopy\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12-\n" +
 	"\aextents\x18\x02 \x03(\v2\x13.fedstore.v1.ExtentR\aextents\x12!\n" +
 	"\fprotected_ns\x18\x03 \x01(\x03R\vprotectedNs\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12&\n" +
 	"\x0fretain_until_ns\x18\x05 \x01(\x03R\rretainUntilNs\x12&\n" +
-	"\x0fdelete_after_ns\x18\x06 \x01(\x03R\rdeleteAfterNs\"\xc7\x01\n" +
+	"\x0fdelete_after_ns\x18\x06 \x01(\x03R\rdeleteAfterNs\x12%\n" +
+	"\x0ereprotected_ns\x18\a \x03(\x03R\rreprotectedNs\"\xc7\x01\n" +
 	"\x14GroupAcknowledgement\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +

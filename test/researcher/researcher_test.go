@@ -81,7 +81,7 @@ func TestCommands(t *testing.T) {
 	federation := simtest.Start(t, sim.NewTopology(5))
 	for name, run := range map[string]func(*testing.T, *simtest.Federation){
 		"round trip": testRoundTrip, "changed content": testChangedContent, "grants": testGrants,
-		"restore at a time": testRestoreAtTime, "usage": testUsage, "library": testLibrary,
+		"restore at a time": testRestoreAtTime, "reverted file": testRevertedFile, "usage": testUsage, "library": testLibrary,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -195,6 +195,21 @@ func testRestoreAtTime(t *testing.T, federation *simtest.Federation) {
 		require.NoError(t, err, "%s", report)
 		require.Equal(t, 3, strings.Count(string(report), ": OK"))
 	})
+}
+
+func testRevertedFile(t *testing.T, federation *simtest.Federation) {
+	s := shareFiles(t, federation, "reverted", map[string][]byte{"file": nil})
+	versions := []string{"first", "second", "first", "second", "first"}
+	var protectTimes []string
+	for _, version := range versions {
+		s.runAsOwner("publish", s.WriteFiles(t, "reverted", map[string][]byte{"file": []byte(version)}), "--name", "reverted")
+		s.runAsOwner("protect", "reverted:")
+		protectTimes = append(protectTimes, time.Now().Format(time.RFC3339Nano))
+		require.Zero(t, s.getCounts(0, s.owner, "protect", "reverted:").FileCount)
+	}
+	for i, expected := range versions {
+		require.Equal(t, expected, string(s.runAsOwner("cat", "reverted:file", "--at", protectTimes[i], "--source", "durable").Stdout), i)
+	}
 }
 
 func testUsage(t *testing.T, federation *simtest.Federation) {

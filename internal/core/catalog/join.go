@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/consensus"
@@ -68,6 +69,7 @@ type joinCursor struct {
 	// entries is nil for an unpublished collection.
 	entries *index.EntryCursor
 	copies  copyCursor
+	losses  durability.LossDetector
 	// path and copyBuffer are reused from one path to the next.
 	path       []byte
 	copyBuffer []*pb.DurableCopy
@@ -79,11 +81,12 @@ func (s *server) getShardReader(collection *pb.Collection) kv.Reader {
 
 // openJoin returns a cursor over the part of query that is in collection.
 func (s *server) openJoin(resolved *resolution, collection *pb.Collection, query *query) (*joinCursor, error) {
-	copies, err := durability.NewCopyCursor(s.replica.GetReader(consensus.DurabilityGroup), collection.Id)
+	reader := s.replica.GetReader(consensus.DurabilityGroup)
+	copies, err := durability.NewCopyCursor(reader, collection.Id)
 	if err != nil {
 		return nil, err
 	}
-	join := &joinCursor{query: query, copies: copyCursor{cursor: copies}}
+	join := &joinCursor{query: query, copies: copyCursor{cursor: copies}, losses: durability.LossDetector{Reader: reader}}
 	if resolved.Project != nil {
 		join.items, err = index.NewItemCursor(s.getShardReader(collection), resolved.Project.Id, collection.Id, resolved.toCollectionPath(query.path), resolved.visibility)
 	}
@@ -141,33 +144,58 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 	if err != nil {
 		return nil, err
 	}
-	if j.items != nil || !j.query.includeVersions {
+	if !j.query.isForProtect && (j.items != nil || !j.query.includeVersions) {
 		copyHash = file.GetHash()
 	}
 	if j.copyBuffer, err = j.copies.appendCopies(j.copyBuffer[:0], j.path, copyHash); err != nil {
 		return nil, err
 	}
 	copies := j.copyBuffer
-	slices.SortStableFunc(copies, func(a, b *pb.DurableCopy) int { return cmp.Compare(b.ProtectedNs, a.ProtectedNs) })
+	atNanos := cmp.Or(j.query.atNanos, math.MaxInt64)
+	slices.SortStableFunc(copies, func(a, b *pb.DurableCopy) int {
+		return cmp.Compare(getProtectTime(b, atNanos), getProtectTime(a, atNanos))
+	})
 	if j.query.atNanos != 0 {
-		i := slices.IndexFunc(copies, func(durableCopy *pb.DurableCopy) bool { return durableCopy.ProtectedNs <= j.query.atNanos })
-		if i < 0 {
+		if len(copies) == 0 || copies[0].ProtectedNs > atNanos {
 			return entries, nil
 		}
-		return append(entries, newEntry(cmp.Or(file, copies[i].File), currentHash, copies[i], j.query.includeExtents)), nil
+		return append(entries, newEntry(cmp.Or(file, copies[0].File), currentHash, copies[0], j.query.includeExtents)), nil
 	}
 	if file != nil {
 		var fileCopy *pb.DurableCopy
-		if i := slices.IndexFunc(copies, func(durableCopy *pb.DurableCopy) bool { return bytes.Equal(durableCopy.File.Hash, file.Hash) }); i >= 0 {
-			fileCopy = copies[i]
-			copies = slices.Delete(copies, i, i+1)
+		copyIndex := slices.IndexFunc(copies, func(durableCopy *pb.DurableCopy) bool { return bytes.Equal(durableCopy.File.Hash, file.Hash) })
+		if copyIndex >= 0 {
+			fileCopy = copies[copyIndex]
+			copies = slices.Delete(copies, copyIndex, copyIndex+1)
 		}
-		entries = append(entries, newEntry(file, currentHash, fileCopy, j.query.includeExtents))
+		entry := newEntry(file, currentHash, fileCopy, j.query.includeExtents)
+		if entries = append(entries, entry); j.query.isForProtect {
+			if entry.Durable {
+				var isLost bool
+				isLost, err = j.losses.IsCopyLost(fileCopy)
+				entry.Durable = !isLost && (copyIndex == 0 || entry.Superseded)
+			}
+			return entries, err
+		}
 	}
 	for _, durableCopy := range copies {
 		entries = append(entries, newEntry(durableCopy.File, currentHash, durableCopy, j.query.includeExtents))
 	}
 	return entries, nil
+}
+
+// getProtectTime returns the last time up to atNanos at which durableCopy was saved, or math.MinInt64.
+func getProtectTime(durableCopy *pb.DurableCopy, atNanos int64) int64 {
+	if durableCopy.ProtectedNs > atNanos {
+		return math.MinInt64
+	}
+	latestNanos := durableCopy.ProtectedNs
+	for _, nanos := range durableCopy.ReprotectedNs {
+		if nanos <= atNanos {
+			latestNanos = max(latestNanos, nanos)
+		}
+	}
+	return latestNanos
 }
 
 // newEntry describes file. currentHash is the indexed hash of its path, and durableCopy its copy;

@@ -154,7 +154,7 @@ func (s *server) List(message *pb.ListRequest, stream grpc.ServerStreamingServer
 }
 
 func (r *request) listEntries(ctx context.Context, message *pb.ListRequest, send func(*pb.ListPage) error) error {
-	listing := &query{path: message.Path, startAfter: message.StartAfter, recursive: message.Recursive, includeVersions: message.IncludeVersions}
+	listing := &query{path: message.Path, startAfter: message.StartAfter, recursive: message.Recursive, includeVersions: message.IncludeVersions, isForProtect: message.IsForProtect}
 	return r.scanPages(ctx, message.Name, message.Consistency, listing, func(_ *resolution, groups []consensus.GroupID, result *page) error {
 		message.StartAfter = result.resumeAfter
 		return send(&pb.ListPage{Entries: result.entries, StalenessNs: r.getStalenessNanos(groups), ResumeAfter: result.resumeAfter})

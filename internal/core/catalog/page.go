@@ -31,6 +31,8 @@ type query struct {
 	// includeVersions adds a collection's durable copies of changed and deleted files.
 	includeVersions bool
 	includeExtents  bool
+	// isForProtect is pb.ListRequest.is_for_protect.
+	isForProtect bool
 	// atNanos, if not 0, selects the latest version of each path that was protected by then.
 	atNanos int64
 	// maxPathCount is maxPagePathCount if it is 0.
