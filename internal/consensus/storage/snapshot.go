@@ -125,7 +125,8 @@ func (in *IncomingSnapshot) Finish() error {
 
 // Install durably replaces the group's state. It follows Finish.
 func (in *IncomingSnapshot) Install() error {
-	if err := in.store.getState(in.group).Ingest(context.Background(), in.paths); err != nil {
+	ingestTables := func() error { return in.store.getState(in.group).Ingest(context.Background(), in.paths) }
+	if err := in.store.getReadCache(in.group).runWrite(nil, ingestTables); err != nil {
 		return fmt.Errorf("install a snapshot of group %d at index %d: %w", in.group, in.State.GetIndex(), err)
 	}
 	in.paths = nil // Pebble has moved them

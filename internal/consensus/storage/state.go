@@ -29,7 +29,7 @@ func (s *Store) UpdateState(group uint32, update func(protocol.Spaces) (*pb.Raft
 		err = setMessage(batch, makePrefix(group, kindApplied), state)
 	}
 	if err == nil {
-		err = batch.Commit(pebble.NoSync)
+		err = s.getReadCache(group).runWrite(batch, func() error { return batch.Commit(pebble.NoSync) })
 	}
 	if err != nil {
 		return fmt.Errorf("update the state of group %d: %w", group, err)

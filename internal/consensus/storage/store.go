@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -88,6 +89,7 @@ type Store struct {
 	states        [len(stateDatabases)]*pebble.DB
 	stateOptions  *pebble.Options
 	incomingCount atomic.Uint64
+	readCaches    sync.Map // group -> *readCache
 }
 
 func addSubdirectory(directories []string) (roots []string) {

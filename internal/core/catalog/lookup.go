@@ -127,12 +127,12 @@ func (s *server) findEntry(resolved *resolution, path []byte) (*pb.Entry, error)
 		return newDirectoryEntry(nil), nil
 	}
 	if collection := resolved.Collection; collection != nil && !collection.Unpublished {
-		file, err := index.GetEntry(s.getShardReader(collection), collection.Id, path)
+		file, err := index.GetEntry(s.replica.GetCachedReader(consensus.GetIndexGroup(collection.Shard)), collection.Id, path)
 		if err != nil {
 			return nil, err
 		}
 		if file != nil {
-			durableCopy, err := durability.GetCopy(s.replica.GetReader(consensus.DurabilityGroup), collection.Id, path, file.Hash)
+			durableCopy, err := durability.GetCopy(s.replica.GetCachedReader(consensus.DurabilityGroup), collection.Id, path, file.Hash)
 			entry := newEntry(file, file.Hash, durableCopy, false)
 			entry.Path = path
 			return entry, err

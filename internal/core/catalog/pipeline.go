@@ -107,7 +107,7 @@ func (r *request) prepareBatch(ctx context.Context, message *pb.ChangeBatch) (co
 	changes := &pb.IndexChanges{Epoch: message.Epoch, Sequence: message.Sequence, CollectionId: message.CollectionId, PackedChanges: packed}
 	var shard uint32
 	err = r.checkAccess(ctx, func() error {
-		reader := r.replica.GetReader(consensus.AccessGroup)
+		reader := r.replica.GetCachedReader(consensus.AccessGroup)
 		publisher, err := getPublisher(reader, r.caller)
 		if err != nil {
 			return err
