@@ -145,7 +145,7 @@ func (s *Store) openDatabases() (err error) {
 	defer cache.Unref()
 	logOptions := s.makeDatabaseOptions(cache, logMemtableBytes, 1)
 	logOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	if s.log, err = pebble.Open(logDirectory, logOptions); err != nil {
+	if s.log, err = openDatabase(logDirectory, logOptions); err != nil {
 		return err
 	}
 	if err := s.loadIdentity(); err != nil {
@@ -159,7 +159,7 @@ func (s *Store) openDatabases() (err error) {
 		options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 		options.EnsureDefaults()
 		s.stateOptions = options
-		if s.states[i], err = pebble.Open(database.name, options); err != nil {
+		if s.states[i], err = openDatabase(database.name, options); err != nil {
 			return err
 		}
 	}
@@ -185,9 +185,6 @@ func (s *Store) makeDatabaseOptions(cache *pebble.Cache, memtableBytes uint64, m
 			},
 		},
 	}
-	// The default scheduler differs only by a timer that wakes the process ten times a second per
-	// database, to raise the concurrency before the running compaction ends.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.TargetFileSizes[0] = 8 << 20
 	return options
 }
