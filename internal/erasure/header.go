@@ -37,10 +37,13 @@ type Header struct {
 	Checksums []uint32
 }
 
+// HasAlignedCells reports whether the cells of a fragment file start on a page boundary.
+func (g Geometry) HasAlignedCells() bool { return g.rowCount >= minAlignedRowCount }
+
 // GetHeaderSize returns the offset of the first cell in a fragment file.
 func (g Geometry) GetHeaderSize() int {
 	size := HeaderPrefixSize + (g.rowCount+1)*checksumSize
-	if g.rowCount >= minAlignedRowCount {
+	if g.HasAlignedCells() {
 		size = (size + pageSize - 1) / pageSize * pageSize
 	}
 	return size

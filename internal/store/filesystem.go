@@ -36,8 +36,9 @@ type file interface {
 	io.Closer
 	// Preallocate reserves space if it can, which makes writes cheaper and the file contiguous.
 	Preallocate(size int64)
-	// StartWriteback starts writing a range to the device, so that Sync has little left to do.
-	StartWriteback(offset, size int64)
+	// WriteCells writes the concatenation of cells. Page-aligned cells bypass the page cache where the
+	// file system allows it, which takes a fraction of the CPU time. They still need Sync.
+	WriteCells(cells [][]byte, offset int64) error
 	Sync() error
 }
 
@@ -51,6 +52,17 @@ type deviceUsage struct {
 type osFileSystem struct{}
 
 type osFile struct{ *os.File }
+
+func (f osFile) WriteCells(cells [][]byte, offset int64) error {
+	directCount, err := f.writeDirectly(cells, offset)
+	for index := 0; index < len(cells) && err == nil; index++ {
+		if index >= directCount {
+			_, err = f.WriteAt(cells[index], offset)
+		}
+		offset += int64(len(cells[index]))
+	}
+	return err
+}
 
 func openFile(path string, flags int) (file, error) {
 	opened, err := os.OpenFile(path, flags, fileMode)

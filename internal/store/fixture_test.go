@@ -217,6 +217,16 @@ func (f *faultFile) WriteAt(data []byte, offset int64) (size int, err error) {
 	return size, err
 }
 
+// WriteCells fails like one write for each cell.
+func (f *faultFile) WriteCells(cells [][]byte, offset int64) error {
+	for range cells {
+		if err := f.system.runOperation(func() error { return nil }, func() { f.system.unsynced[f.path] = true }); err != nil {
+			return err
+		}
+	}
+	return f.file.WriteCells(cells, offset)
+}
+
 func (f *faultFile) Sync() error {
 	return f.system.runOperation(func() error { return nil }, func() { delete(f.system.unsynced, f.path) })
 }

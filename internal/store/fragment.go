@@ -15,14 +15,6 @@ import (
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
-const (
-	// Writeback starts every 1 MiB of a fragment, and every 256 KiB of its last 2 MiB, so the final
-	// sync waits for at most 256 KiB of each fragment.
-	writebackRowCount      = 16
-	finalWritebackRowCount = 4
-	finalRowCount          = 32
-)
-
 // groupLocation is one placement of one group at this store.
 type groupLocation struct {
 	stripeID   uint64
@@ -155,9 +147,8 @@ type fragmentWriter struct {
 	isRetained bool
 	// isReplacing means that path has a complete copy of the fragment, parts of which may be needed
 	// until the new file has been verified and synced under a temporary name.
-	isReplacing     bool
-	isRenamed       bool
-	writebackOffset int64
+	isReplacing bool
+	isRenamed   bool
 }
 
 func (w *fragmentWriter) getCreationPath() string {
@@ -175,7 +166,7 @@ func (w *fragmentWriter) createFile() (err error) {
 		}
 	}
 	if err == nil {
-		if geometry := w.header.Geometry; geometry.GetRowCount() >= writebackRowCount {
+		if geometry := w.header.Geometry; geometry.HasAlignedCells() {
 			w.file.Preallocate(int64(geometry.GetFragmentFileSize()))
 		}
 		_, err = w.file.WriteAt(w.header.Encode(), 0)
@@ -183,26 +174,13 @@ func (w *fragmentWriter) createFile() (err error) {
 	return w.recordError(err)
 }
 
-func (w *fragmentWriter) writeCell(rowIndex int, cell []byte) error {
+// writeCells writes the cells of consecutive rows.
+func (w *fragmentWriter) writeCells(firstRow int, cells [][]byte) error {
 	if w.isRetained {
 		return nil
 	}
 	geometry := w.header.Geometry
-	offset := int64(geometry.GetHeaderSize()) + int64(geometry.GetRow(rowIndex).FragmentOffset)
-	if _, err := w.file.WriteAt(cell, offset); err != nil {
-		return w.recordError(err)
-	}
-	w.header.Checksums = append(w.header.Checksums, erasure.GetChecksum(cell))
-	interval, remainingRowCount := writebackRowCount, geometry.GetRowCount()-rowIndex-1
-	if remainingRowCount < finalRowCount {
-		interval = finalWritebackRowCount
-	}
-	if end := offset + int64(len(cell)); (rowIndex+1)%interval == 0 && remainingRowCount > 0 {
-		start := max(w.writebackOffset, int64(geometry.GetHeaderSize()))
-		w.file.StartWriteback(start, end-start)
-		w.writebackOffset = end
-	}
-	return nil
+	return w.recordError(w.file.WriteCells(cells, int64(geometry.GetHeaderSize())+int64(geometry.GetRow(firstRow).FragmentOffset)))
 }
 
 // finishFragment completes the header, and makes the file and its name durable.

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fedstore/fedstore/internal/bufferpool"
 	"github.com/fedstore/fedstore/internal/erasure"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
@@ -22,6 +23,9 @@ type groupWriter struct {
 	encoder  *erasure.LocalEncoder
 	// fragments are those being written, which need not be all.
 	fragments []*fragmentWriter
+	// batch collects rows while writing has its predecessor. It is nil between two batches.
+	batch     *rowBatch
+	writing   errgroup.Group
 	isDurable bool
 }
 
@@ -138,24 +142,41 @@ func (w *groupWriter) resolveExistingFile(ctx context.Context, fragment *fragmen
 	return nil
 }
 
-// writeRow takes the r cells of each row in order.
+// getRowTarget returns the memory for the r cells of the next row, which writeRow need not copy.
+func (w *groupWriter) getRowTarget(rowIndex int) []byte {
+	if w.batch == nil {
+		w.batch = newRowBatch(w.location.geometry, rowIndex)
+	}
+	return w.batch.getCells(rowIndex, 0, w.location.geometry.GetDataFragmentCount())
+}
+
+// writeRow takes the r cells of each row in order. The error may be that of an earlier row.
 func (w *groupWriter) writeRow(rowIndex int, cells []byte) error {
-	parity := w.encoder.AddRow(cells)
+	copy(w.getRowTarget(rowIndex), cells)
+	batch := w.batch
+	copy(batch.getCells(rowIndex, w.location.geometry.GetDataFragmentCount(), 1), w.encoder.AddRow(cells))
 	for _, fragment := range w.fragments {
-		cell := parity
-		if offset := fragment.header.FragmentIndex * len(parity); offset < len(cells) {
-			cell = cells[offset:][:len(parity)]
-		}
-		if err := fragment.writeCell(rowIndex, cell); err != nil {
-			return err
+		if header := fragment.header; !fragment.isRetained {
+			header.Checksums = append(header.Checksums, erasure.GetChecksum(batch.getCells(rowIndex, header.FragmentIndex, 1)))
 		}
 	}
+	if rowIndex+1 < batch.endRow {
+		return nil
+	}
+	if err := w.writing.Wait(); err != nil {
+		return err
+	}
+	w.batch = nil
+	w.writing.Go(func() error { return batch.writeFragments(w.fragments) })
 	return nil
 }
 
 // finishGroup checks the hashes that the location expects, makes the fragments durable, and returns the
 // unsigned acknowledgement of the whole group.
 func (w *groupWriter) finishGroup() (*pb.GroupAcknowledgement, error) {
+	if err := w.writing.Wait(); err != nil {
+		return nil, err
+	}
 	acknowledgement := &pb.GroupAcknowledgement{
 		StripeId: w.location.stripeID, GroupIndex: uint32(w.location.groupIndex), Generation: w.location.group.GetGeneration(),
 	}
@@ -184,6 +205,11 @@ func (w *groupWriter) finishGroup() (*pb.GroupAcknowledgement, error) {
 
 // closeFiles releases the files, and removes the new ones unless finishGroup succeeded.
 func (w *groupWriter) closeFiles() {
+	_ = w.writing.Wait() // finishGroup reports the error
+	if w.batch != nil {
+		bufferpool.Put(w.batch.buffer)
+		w.batch = nil
+	}
 	for _, fragment := range w.fragments {
 		if fragment.file != nil {
 			_ = fragment.file.Close() // a durable file has nothing left to write

@@ -31,7 +31,9 @@ func requireCode(t require.TestingT, expected errcode.Code, err error) {
 
 func TestAcknowledgementCoversSyncedFiles(t *testing.T) {
 	f := newFixture(t)
-	for _, payloadSize := range []uint64{1, 6*erasure.MaxCellSize - 1, 6 * erasure.MaxCellSize, 6*erasure.MaxCellSize + 1, 40 * 6 * erasure.MaxCellSize} {
+	const rowSize = 6 * erasure.MaxCellSize
+	// From 16 rows on, the cells are page-aligned. Those of the last row have 1, 4096 or 65536 bytes.
+	for _, payloadSize := range []uint64{1, rowSize - 1, rowSize, rowSize + 1, 15 * rowSize, 15*rowSize + 1, 17*rowSize + 6*4096, 40 * rowSize} {
 		stripe, stream := f.reserveStripe(payloadSize)
 		acknowledgement, err := f.uploadGroup(stripe, 0, stream)
 		require.NoError(t, err)
@@ -167,6 +169,20 @@ func TestFailureOfEveryWriteOperation(t *testing.T) {
 		_, unsyncedCount := f.files.getState()
 		require.Zero(t, unsyncedCount)
 		f.requireReadable(stripe, stream)
+	}
+}
+
+func TestFailureOfEveryBatchIsReported(t *testing.T) {
+	f := newFixture(t)
+	f.reserveAndUpload(1) // creates the directories
+	// The 4 fragments take 8 operations to create, and then 64, 8 and 8 in their three batches.
+	for _, number := range []int{9, 72, 73, 80, 81, 88} {
+		stripe, stream := f.reserveStripe(20 * 6 * erasure.MaxCellSize)
+		f.files.failOperation(number, syscall.ENOSPC)
+		_, err := f.uploadGroup(stripe, 0, stream)
+		requireCode(t, errcode.Unavailable, err)
+		f.waitUntil(func(*storetest.State) bool { return f.server.locks.getHolder(stripe.Id) == nil })
+		require.Empty(t, f.listFragments(stripe), "operation %d", number)
 	}
 }
 

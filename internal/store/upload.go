@@ -121,11 +121,8 @@ func (s *server) getReservation(ctx context.Context, request uploadRequest) (*st
 
 // receiveRows passes the whole group stream in body to group.
 func receiveRows(ctx context.Context, body io.Reader, group *groupWriter, lock *stripeLock, pacer *bandwidth.Pacer) error {
-	geometry := group.location.geometry
-	buffer := getRowBuffer(geometry)
-	defer putRowBuffer(geometry, buffer)
-	for rowIndex := range geometry.GetRowCount() {
-		cells := (*buffer)[:geometry.GetRow(rowIndex).CellSize*geometry.GetDataFragmentCount()]
+	for rowIndex := range group.location.geometry.GetRowCount() {
+		cells := group.getRowTarget(rowIndex)
 		if err := pacer.WaitForBytes(ctx, len(cells)); err != nil {
 			return err
 		}
