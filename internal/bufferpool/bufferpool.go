@@ -17,7 +17,7 @@ func Get(size int) []byte {
 	if buffer, ok := pools[class].Get().(*[]byte); ok {
 		return (*buffer)[:size]
 	}
-	return make([]byte, size, 1<<class)
+	return allocateBuffer(1 << class)[:size]
 }
 
 // Put recycles a slice returned by Get, which the caller no longer uses. It ignores nil.

@@ -1,0 +1,22 @@
+package bufferpool
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const hugePageSize = 2 << 20
+
+// allocateBuffer asks for transparent huge pages for a large buffer. One fault then maps 2 MiB, and
+// direct I/O pins and transfers a cell as one segment instead of sixteen.
+func allocateBuffer(capacity int) []byte {
+	if capacity < 2*hugePageSize {
+		return make([]byte, capacity)
+	}
+	padded := make([]byte, capacity+hugePageSize)
+	offset := int(-uintptr(unsafe.Pointer(&padded[0])) % hugePageSize)
+	buffer := padded[offset:][:capacity:capacity]
+	_ = unix.Madvise(buffer, unix.MADV_HUGEPAGE) // without it, the buffer has ordinary pages
+	return buffer
+}

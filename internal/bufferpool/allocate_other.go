@@ -1,0 +1,5 @@
+//go:build !linux
+
+package bufferpool
+
+func allocateBuffer(capacity int) []byte { return make([]byte, capacity) }
