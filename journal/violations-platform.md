@@ -19,3 +19,18 @@ a minute, so that a renewed one is presented.
 and `TestNodeOfLostSiteFailsWithoutRetrying`. `TestRolesAndLostSites` and
 `TestOnlyCoresOfSitesThatAreNotLostMaySpeak` had asserted the old code; they now assert the new one and
 the message.
+
+## A full disk made the agent panic
+
+**Symptom.** Fault campaign, seeds 7010 and 7012, with every disk of a site full: `panic: stat cache:
+MANIFEST flush failed: ... no space left on device`.
+
+**Cause.** The stat cache replaces a database that fails, but Pebble reports no error when a write of
+its manifest fails: it calls `Fatalf`, in `Open` or in a background flush, where nothing can recover.
+An agent that started on a full disk also exited.
+
+**Fix.** A file system wrapper marks the database as failed and hides those errors from Pebble. It
+writes nothing more to the manifest, which therefore stays a prefix of a valid one. An agent without a
+stat cache starts, answers Unavailable, and tries again at each use.
+
+**Test.** `TestFullDiskAtAnyOperationFailsOnlyTheDatabase`.

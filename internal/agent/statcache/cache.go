@@ -36,6 +36,7 @@ const (
 
 // Cache owns the current Database. It is safe for concurrent use.
 type Cache struct {
+	fileSystem       vfs.FS
 	stateDirectories []string
 	logger           *slog.Logger
 
@@ -66,16 +67,21 @@ var ErrFailed = errcode.New(errcode.Unavailable, "the agent's stat cache failed 
 // errLocked means that another process uses the database.
 var errLocked = errors.New("another agent is using it")
 
-// Open opens the newest database in stateDirectories, or creates one, and removes all others.
+// Open opens the newest database in stateDirectories, or creates one, and removes all others. If no
+// disk accepts a database, each Acquire tries again.
 func Open(stateDirectories []string, logger *slog.Logger) (*Cache, error) {
+	return openCache(vfs.Default, stateDirectories, logger)
+}
+
+func openCache(fileSystem vfs.FS, stateDirectories []string, logger *slog.Logger) (*Cache, error) {
 	directories, err := listDatabases(stateDirectories)
 	if err != nil {
 		return nil, err
 	}
-	cache := &Cache{stateDirectories: stateDirectories, logger: logger}
+	cache := &Cache{fileSystem: fileSystem, stateDirectories: stateDirectories, logger: logger}
 	for _, directory := range directories {
 		if cache.current == nil {
-			if cache.current, err = openDatabase(directory, logger); err == nil {
+			if cache.current, err = cache.openDatabase(directory); err == nil {
 				continue
 			} else if errors.Is(err, errLocked) {
 				return nil, err
@@ -86,7 +92,7 @@ func Open(stateDirectories []string, logger *slog.Logger) (*Cache, error) {
 	}
 	if cache.current == nil {
 		if cache.current, err = cache.createDatabase(""); err != nil {
-			return nil, err
+			logger.Error("starting without a stat cache", "error", err)
 		}
 	}
 	return cache, nil
@@ -123,26 +129,27 @@ func (c *Cache) createDatabase(failedDirectory string) (*Database, error) {
 		err := os.Mkdir(directory, 0o700)
 		if err == nil {
 			var database *Database
-			if database, err = openDatabase(directory, c.logger); err == nil {
+			if database, err = c.openDatabase(directory); err == nil {
 				return database, nil
 			}
 			_ = os.RemoveAll(directory)
 		}
 		failures = append(failures, err)
 	}
-	return nil, fmt.Errorf("create a stat cache in one of %q: %w", c.stateDirectories, errors.Join(failures...))
+	return nil, errcode.New(errcode.Unavailable, "create a stat cache in one of %q: %w", c.stateDirectories, errors.Join(failures...))
 }
 
-func openDatabase(directory string, logger *slog.Logger) (*Database, error) {
+func (c *Cache) openDatabase(directory string) (*Database, error) {
 	lock, err := pebble.LockDirectory(directory, vfs.Default)
 	if pathErr := (*fs.PathError)(nil); errors.As(err, &pathErr) {
 		return nil, fmt.Errorf("open stat cache: %w", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("lock stat cache %q: %w: %w", directory, errLocked, err)
 	}
-	database := &Database{lock: lock, directory: directory, logger: logger, failed: make(chan struct{})}
+	database := &Database{lock: lock, directory: directory, logger: c.logger, failed: make(chan struct{})}
 	options := &pebble.Options{
-		FS: vfs.Default, Lock: lock, DisableWAL: true, Logger: pebbleLogger{logger},
+		FS:   &manifestFS{FS: c.fileSystem, recordError: database.recordError},
+		Lock: lock, DisableWAL: true, Logger: pebbleLogger{c.logger},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          blockCacheSize, MemTableSize: memTableSize, MemTableStopWritesThreshold: maxMemTableCount,
 		L0StopWritesThreshold: 1000, MaxOpenFiles: 256,
@@ -152,7 +159,10 @@ func openDatabase(directory string, logger *slog.Logger) (*Database, error) {
 		},
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	if database.db, err = pebble.Open(directory, options); err != nil {
+	if database.db, err = pebble.Open(directory, options); err == nil && database.GetFailure() != nil {
+		err = errors.Join(ErrFailed, database.db.Close())
+	}
+	if err != nil {
 		_ = lock.Close()
 		return nil, fmt.Errorf("open stat cache %q: %w", directory, err)
 	}
@@ -249,7 +259,7 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.logger.Warn(fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf must not return.
+// Fatalf must not return. With manifestFS, only a violated invariant of Pebble reaches it.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	panic("stat cache: " + fmt.Sprintf(format, arguments...))
 }

@@ -4,13 +4,18 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/agent/dataset"
 	"github.com/fedstore/fedstore/internal/content"
+	"github.com/fedstore/fedstore/internal/errcode"
 )
 
 var logger = slog.New(slog.DiscardHandler)
@@ -105,4 +110,48 @@ func TestOpenRefusesALockedOrNewerDatabase(t *testing.T) {
 	require.NoError(t, os.Mkdir(filepath.Join(directories[0], "cache-v2-1"), 0o700))
 	_, err := Open(directories, logger)
 	require.ErrorContains(t, err, "format version 2")
+}
+
+// Each run fills the disk at a later operation of two starts that write and flush.
+func TestFullDiskAtAnyOperationFailsOnlyTheDatabase(t *testing.T) {
+	for failingOperation, hasFailed := int64(1), true; hasFailed; failingOperation++ {
+		var operationCount atomic.Int64
+		var isFreed atomic.Bool
+		directories := []string{t.TempDir()}
+		fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && !isFreed.Load() && operationCount.Add(1) >= failingOperation {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		writeRecord := func(cache *Cache) error {
+			database, err := cache.Acquire()
+			if err != nil {
+				return err
+			}
+			defer database.Release()
+			if err := database.GetCollection(1).MarkReconciled(0); err != nil {
+				return err
+			}
+			select {
+			case <-database.StartFlush():
+			case <-database.failed:
+			}
+			return database.GetFailure()
+		}
+		for start := range 2 {
+			cache, err := openCache(fileSystem, directories, logger)
+			require.NoError(t, err)
+			if err := writeRecord(cache); err != nil {
+				require.Equal(t, errcode.Unavailable, errcode.Get(err), "operation %d: %v", failingOperation, err)
+			}
+			if start == 1 {
+				isFreed.Store(true)
+				_ = writeRecord(cache) // It may report a failure in the background from before.
+				require.NoError(t, writeRecord(cache), "operation %d", failingOperation)
+			}
+			cache.Close()
+		}
+		hasFailed = operationCount.Load() >= failingOperation
+	}
 }
