@@ -21,9 +21,6 @@ const (
 	maxCapacity = 20 * MaxRequestSize
 	// minShareSize is the least that a request takes, in bytes. It bounds the number of connections.
 	minShareSize = 2 << 20
-	// heldFactor bounds the total size of the unreleased shares as a multiple of the capacity. In a
-	// steady state they are half received on average.
-	heldFactor = 2.5
 	// rateInterval is the least duration over which the rate is measured.
 	rateInterval = 100 * time.Millisecond
 	// latencyLifetime is how long the least latency stays valid.
@@ -35,6 +32,7 @@ type Window struct {
 	// turn is held by the first waiter, which changed wakes.
 	turn, changed chan struct{}
 	minShareCount int
+	heldFactor    float64
 
 	mutex                     sync.Mutex
 	shareCount                int
@@ -47,9 +45,10 @@ type Window struct {
 	latencyTime time.Time
 }
 
-// New returns an empty Window that admits minShareCount requests whatever their size.
-func New(minShareCount int) *Window {
-	return &Window{minShareCount: minShareCount, turn: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
+// New returns an empty Window that admits minShareCount requests whatever their size. Beyond those,
+// heldFactor bounds the total size of the unreleased shares as a multiple of the capacity.
+func New(minShareCount int, heldFactor float64) *Window {
+	return &Window{minShareCount: minShareCount, heldFactor: heldFactor, turn: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
 }
 
 // Share is the part of a Window that one request holds. The methods of a nil Share do nothing.
@@ -96,7 +95,7 @@ func (w *Window) tryAcquire(size int64) bool {
 func (w *Window) hasCapacity(size int64) bool {
 	// While the window limits the rate, the factor 2 doubles it.
 	capacity := min(max(2*w.bytesPerSecond*w.latency.Seconds()+MaxRequestSize, minCapacity), maxCapacity)
-	return float64(w.outstandingSize+size) <= capacity && float64(w.heldSize+size) <= heldFactor*capacity
+	return float64(w.outstandingSize+size) <= capacity && float64(w.heldSize+size) <= w.heldFactor*capacity
 }
 
 // updateWindow runs change under the window's mutex, and wakes the first waiter if it may now fit.

@@ -6,16 +6,21 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/fedstore/fedstore/internal/bufferpool"
 	"github.com/fedstore/fedstore/internal/flowwindow"
 )
 
 const (
-	// maxChunkSize bounds the bytes that a chunk reads even if it must be decoded. With the default
-	// layout it gives each store a 2 MiB request, which amortizes the authorization.
-	maxChunkSize = flowwindow.MaxRequestSize
+	// maxChunkSize bounds the bytes that a chunk of several rows reads even if it must be decoded. It
+	// is one row of the default layout.
+	maxChunkSize = 4 << 20
 	// maxChunkRangeCount ends a chunk at the next row, so that small files are visited in parallel
 	// and a request has few spans.
 	maxChunkRangeCount = 1024
+	// A run is consecutive chunks that share one stream from each store. It ends at maxRunChunkCount
+	// chunks or a weight of maxRunWeight, which gives each stream of the default layout 16 MiB.
+	maxRunChunkCount = 32
+	maxRunWeight     = 8 * flowwindow.MaxRequestSize
 )
 
 // chunk is the unit of reading: the requested bytes of consecutive whole rows. No row is in two
@@ -26,6 +31,8 @@ type chunk struct {
 	parts  []part
 	// weight is the number of bytes read if every row must be decoded.
 	weight int
+	// sections holds the chunk's section of each group's stream, or nil.
+	sections []*section
 }
 
 // part is the share of one range that lies in one chunk.
@@ -73,7 +80,7 @@ func (s *stripeRead) splitChunks() iter.Seq[*chunk] {
 					rowEnd = row.PayloadOffset + uint64(unweightedSize)
 					if len(current.parts) >= maxChunkRangeCount || current.weight > 0 && current.weight+unweightedSize > maxChunkSize {
 						if offset > whole.Offset && shared == nil {
-							shared = &assembly{data: make([]byte, whole.Size)}
+							shared = &assembly{data: bufferpool.Get(whole.Size)}
 							shared.missingSize.Store(int64(whole.Size))
 							current.parts[len(current.parts)-1].assembly = shared
 						}
@@ -96,6 +103,24 @@ func (s *stripeRead) splitChunks() iter.Seq[*chunk] {
 	}
 }
 
+// splitRuns returns each run with the sum of its weights.
+func (s *stripeRead) splitRuns() iter.Seq2[[]*chunk, int] {
+	return func(yield func([]*chunk, int) bool) {
+		var run []*chunk
+		weight := 0
+		for next := range s.splitChunks() {
+			if len(run) == maxRunChunkCount || weight >= maxRunWeight {
+				if !yield(run, weight) {
+					return
+				}
+				run, weight = nil, 0
+			}
+			run, weight = append(run, next), weight+next.weight
+		}
+		yield(run, weight)
+	}
+}
+
 func (s *stripeRead) addPart(target *chunk, next part) {
 	for groupIndex, located := range s.locateRange(next.Range) {
 		target.needed[groupIndex] = target.needed[groupIndex].addSpan(located)
@@ -110,6 +135,7 @@ func (s *stripeRead) addPart(target *chunk, next part) {
 // readChunk reads, decodes and visits one chunk.
 func (s *stripeRead) readChunk(ctx context.Context, current *chunk, share *flowwindow.Share) error {
 	g := s.newGather(ctx, share)
+	g.sections = current.sections
 	complete, err := g.collectSpans(current.needed)
 	g.stopReads()
 	defer g.held.releaseBuffers()
@@ -133,6 +159,7 @@ func (s *stripeRead) readChunk(ctx context.Context, current *chunk, share *floww
 				continue
 			}
 			batch.assembled[next.rangeIndex] = next.assembly.data
+			g.held.buffers = append(g.held.buffers, next.assembly.data)
 		}
 		batch.Indexes = append(batch.Indexes, next.rangeIndex)
 	}
@@ -174,6 +201,9 @@ func (b *Batch) getBytes(target Range) []byte {
 	for groupIndex, located := range b.read.locateRange(target) {
 		if prefix := b.held.groups[groupIndex].getPrefix(located); len(prefix) == target.Size {
 			return prefix
+		}
+		if cap(b.scratch) < target.Size {
+			b.scratch = b.held.allocateBuffer(target.Size)[:0]
 		}
 		b.scratch = b.held.groups[groupIndex].appendSpan(b.scratch, located)
 	}

@@ -81,7 +81,7 @@ func (s *stripeRead) recoverRanges(ctx context.Context, rejected []int) error {
 	defer g.stopReads()
 	for groupIndex := range g.held.groups {
 		if !s.hasFailed(groupIndex) {
-			g.startRead(groupIndex, spans)
+			g.startRequest(groupIndex, spans)
 		}
 	}
 

@@ -2,7 +2,7 @@ package stripereader
 
 import (
 	"context"
-	"io"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,7 +10,6 @@ import (
 	"github.com/fedstore/fedstore/internal/bufferpool"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/flowwindow"
-	"github.com/fedstore/fedstore/internal/pb"
 )
 
 const (
@@ -22,18 +21,18 @@ const (
 	slowMargin = 150 * time.Millisecond
 )
 
-// groupRead is one request to a store.
+// groupRead receives one section from a store.
 type groupRead struct {
+	*section
 	groupIndex int
-	spans      spanSet
 	data       []byte
-	start      time.Time
-	cancel     context.CancelCauseFunc
-	// firstByteDelay and lastByteDelay are durations since start, and 0 until a byte has arrived.
-	firstByteDelay, lastByteDelay, receivedSize atomic.Int64
-	// late is set once the read has been found silent or slow.
-	late bool
-	err  error
+	abort      context.CancelCauseFunc
+	// progressTime is when the stream reached the section or last delivered a byte of it, as a
+	// duration since stream.start. It is 0 while the read waits for an earlier section.
+	progressTime atomic.Int64
+	// isHedged is set once the chunk has reacted to stream.isLate.
+	isHedged bool
+	err      error
 }
 
 // gather runs the reads of one chunk. Only its groupRead counters are shared between goroutines.
@@ -44,12 +43,15 @@ type gather struct {
 	share  *flowwindow.Share
 	ticker *time.Ticker
 	// order lists the groups from most to least preferred.
-	order     []int
-	held      *stripeData
-	pending   []*groupRead
-	finished  chan *groupRead
+	order []int
+	// sections holds, by group, the planned sections that have not been started.
+	sections []*section
+	held     *stripeData
+	pending  []*groupRead
+	finished chan *groupRead
+	// durations has, for each finished read, the time since the start of its stream.
 	durations []time.Duration
-	// latency is the longest time to the first byte among the finished reads.
+	// latency is the longest time to the first byte among the finished reads that made a request.
 	latency time.Duration
 }
 
@@ -67,6 +69,7 @@ func (s *stripeRead) newGather(ctx context.Context, share *flowwindow.Share) *ga
 func (g *gather) stopReads() {
 	g.cancel()
 	g.ticker.Stop()
+	skipSections(g.sections)
 }
 
 // collectSpans puts needed into g.held. If too many groups have failed, it collects what the others
@@ -103,20 +106,37 @@ func (g *gather) collectSpans(needed []spanSet) (complete bool, err error) {
 	}
 }
 
+// selectSources returns the first k groups of order that have not failed.
+func (s *stripeRead) selectSources(order []int) []int {
+	sources := slices.DeleteFunc(slices.Clone(order), s.hasFailed)
+	return sources[:min(len(sources), s.dataGroupCount)]
+}
+
+// getDecodedSpans returns the offsets at which sources must be read to decode the other groups' share
+// of missing. It is empty if there are too few sources.
+func (s *stripeRead) getDecodedSpans(missing []spanSet, sources []int) (decoded spanSet) {
+	for groupIndex, spans := range missing {
+		if len(sources) == s.dataGroupCount && !slices.Contains(sources, groupIndex) {
+			decoded = decoded.uniteSpans(spans)
+		}
+	}
+	return decoded
+}
+
 // startMissingReads asks the k most preferred groups for their own needed spans, and for the
 // offsets of the spans that the other groups would have had to deliver.
 func (g *gather) startMissingReads(needed []spanSet) {
-	g.order = slices.DeleteFunc(g.order, g.hasFailed)
-	sources := g.order[:min(len(g.order), g.dataGroupCount)]
-	var decoded spanSet
-	if len(sources) == g.dataGroupCount {
-		for groupIndex, group := range g.held.groups {
-			if !slices.Contains(sources, groupIndex) {
-				decoded = decoded.uniteSpans(group.getMissing(needed[groupIndex]))
-			}
-		}
+	missing := make([]spanSet, len(needed))
+	for groupIndex, group := range g.held.groups {
+		missing[groupIndex] = group.getMissing(needed[groupIndex])
 	}
+	sources := g.selectSources(g.order)
+	decoded := g.getDecodedSpans(missing, sources)
 	for _, groupIndex := range sources {
+		if g.sections != nil && g.sections[groupIndex] != nil {
+			g.startRead(groupIndex, g.sections[groupIndex])
+			g.sections[groupIndex] = nil
+		}
 		spans := g.held.groups[groupIndex].getMissing(needed[groupIndex].uniteSpans(decoded))
 		for _, read := range g.pending {
 			if read.groupIndex == groupIndex {
@@ -124,21 +144,29 @@ func (g *gather) startMissingReads(needed []spanSet) {
 			}
 		}
 		if len(spans) > 0 {
-			g.startRead(groupIndex, spans)
+			g.startRequest(groupIndex, spans)
 		}
 	}
 }
 
-func (g *gather) startRead(groupIndex int, spans spanSet) {
+// startRequest reads spans from a stream of their own.
+func (g *gather) startRequest(groupIndex int, spans spanSet) {
+	g.startRead(groupIndex, newSections(g.ctx, spans)[0])
+}
+
+func (g *gather) startRead(groupIndex int, source *section) {
 	ctx, cancel := context.WithCancelCause(g.ctx)
-	read := &groupRead{groupIndex: groupIndex, spans: spans, data: bufferpool.Get(spans.getSize()), start: time.Now(), cancel: cancel}
+	read := &groupRead{section: source, groupIndex: groupIndex, data: bufferpool.Get(source.spans.getSize()), abort: cancel}
 	g.pending = append(g.pending, read)
 	group := g.Stripe.GetGroups()[groupIndex]
 	g.reader.health.addPendingSize(group, len(read.data))
 	go func() {
-		if read.err = g.receiveData(ctx, read); read.err != nil && ctx.Err() != nil {
+		<-read.previousEnded
+		stop := context.AfterFunc(ctx, read.cancel)
+		if read.err = g.receiveData(read); read.err != nil && ctx.Err() != nil {
 			read.err = context.Cause(ctx)
 		}
+		read.endSection(stop() && read.err == nil)
 		cancel(nil)
 		g.reader.health.addPendingSize(group, -len(read.data))
 		select {
@@ -150,27 +178,33 @@ func (g *gather) startRead(groupIndex int, spans spanSet) {
 }
 
 // receiveData fills read.data.
-func (g *gather) receiveData(ctx context.Context, read *groupRead) error {
-	ranges := make([]*pb.ByteRange, len(read.spans))
-	for i, next := range read.spans {
-		ranges[i] = &pb.ByteRange{Offset: next.start, Length: next.end - next.start}
+func (g *gather) receiveData(read *groupRead) error {
+	if read.ctx.Err() != nil {
+		return errStreamClosed
 	}
-	body, err := g.Open(ctx, read.groupIndex, ranges)
-	if err != nil {
-		return err
+	if read.isFirst {
+		read.start.Store(new(time.Now()))
 	}
-	defer body.Close()
+	start := *read.start.Load()
+	read.progressTime.Store(int64(max(time.Since(start), 1)))
+	if read.isFirst {
+		body, err := g.Open(read.ctx, read.groupIndex, read.ranges)
+		if err != nil {
+			return err
+		}
+		read.body = body
+	}
 	for offset, reportedOffset := 0, 0; offset < len(read.data); {
-		size, err := body.Read(read.data[offset:])
+		size, err := read.body.Read(read.data[offset:])
 		if size > 0 {
-			delay := max(time.Since(read.start), 1)
-			if offset == 0 {
+			delay := max(time.Since(start), 1)
+			if offset == 0 && read.isFirst {
 				read.firstByteDelay.Store(int64(delay))
 				g.reader.health.recordLatency(delay)
 			}
 			offset += size
-			read.lastByteDelay.Store(int64(delay))
-			read.receivedSize.Store(int64(offset))
+			read.progressTime.Store(int64(delay))
+			read.receivedSize.Add(int64(size))
 			if g.ReportProgress != nil {
 				g.ReportProgress()
 			}
@@ -183,8 +217,6 @@ func (g *gather) receiveData(ctx context.Context, read *groupRead) error {
 			return errcode.New(errcode.Unavailable, "response ended after %d of %d bytes: %w", offset, len(read.data), err)
 		}
 	}
-	// A connection is reused only if its response was read to the end.
-	_, _ = io.CopyN(io.Discard, body, 1)
 	return nil
 }
 
@@ -199,21 +231,37 @@ func (g *gather) waitForRead() error {
 				return nil
 			}
 		case read := <-g.finished:
-			g.pending = slices.DeleteFunc(g.pending, func(other *groupRead) bool { return other == read })
-			g.held.buffers = append(g.held.buffers, read.data)
-			if read.err == nil {
-				g.held.groups[read.groupIndex] = append(g.held.groups[read.groupIndex], newPiece(read.spans, read.data))
-				g.latency = max(g.latency, time.Duration(read.firstByteDelay.Load()))
-				g.durations = append(g.durations, time.Since(read.start))
-			} else if g.ctx.Err() == nil {
-				g.recordGroupError(read.groupIndex, read.err)
-				if errcode.Get(read.err) == errcode.Unavailable {
-					g.reader.health.setPenalty(g.Stripe.GetGroups()[read.groupIndex], penaltyDown)
-				}
-			}
+			g.recordFinishedRead(read)
 			return context.Cause(g.ctx)
 		}
 	}
+}
+
+func (g *gather) recordFinishedRead(read *groupRead) {
+	g.pending = slices.DeleteFunc(g.pending, func(other *groupRead) bool { return other == read })
+	g.held.buffers = append(g.held.buffers, read.data)
+	switch group := g.Stripe.GetGroups()[read.groupIndex]; {
+	case read.err == nil:
+		g.held.groups[read.groupIndex] = append(g.held.groups[read.groupIndex], newPiece(read.spans, read.data))
+		g.durations = append(g.durations, time.Since(*read.start.Load()))
+		if read.isFirst {
+			g.latency = max(g.latency, time.Duration(read.firstByteDelay.Load()))
+		}
+	case errors.Is(read.err, errStreamClosed):
+		if read.isLate.Load() || g.reader.health.hasPenalty(group) {
+			g.demoteGroup(read.groupIndex)
+		}
+	case g.ctx.Err() == nil:
+		g.recordGroupError(read.groupIndex, read.err)
+		if errcode.Get(read.err) == errcode.Unavailable {
+			g.reader.health.setPenalty(group, penaltyDown)
+		}
+	}
+}
+
+// demoteGroup makes a group the least preferred.
+func (g *gather) demoteGroup(groupIndex int) {
+	g.order = append(slices.DeleteFunc(g.order, func(other int) bool { return other == groupIndex }), groupIndex)
 }
 
 // checkPendingReads fails reads that have timed out. It makes the groups of silent and slow reads
@@ -221,13 +269,22 @@ func (g *gather) waitForRead() error {
 func (g *gather) checkPendingReads() bool {
 	hedgeDelay, changed := g.reader.health.getHedgeDelay(), false
 	for _, read := range g.pending {
-		silence := time.Since(read.start) - time.Duration(read.lastByteDelay.Load())
-		if silence > g.SilenceTimeout {
-			read.cancel(errcode.New(errcode.Unavailable, "store at %s sent nothing for %s", g.Stripe.GetGroups()[read.groupIndex].GetSite(), g.SilenceTimeout))
+		start := read.start.Load()
+		if start == nil {
+			continue
 		}
-		if position := slices.Index(g.order, read.groupIndex); position >= 0 && !read.late && (silence > hedgeDelay || g.isSlow(read)) {
-			g.order = append(slices.Delete(g.order, position, position+1), read.groupIndex)
-			read.late, changed = true, true
+		var silence time.Duration
+		progressTime, elapsed := time.Duration(read.progressTime.Load()), time.Since(*start)
+		if progressTime > 0 {
+			silence = elapsed - progressTime
+		}
+		if silence > g.SilenceTimeout {
+			read.abort(errcode.New(errcode.Unavailable, "store at %s sent nothing for %s", g.Stripe.GetGroups()[read.groupIndex].GetSite(), g.SilenceTimeout))
+		}
+		if !read.isHedged && (read.isLate.Load() || silence > hedgeDelay || g.isSlow(read, elapsed)) {
+			g.demoteGroup(read.groupIndex)
+			read.isLate.Store(true)
+			read.isHedged, changed = true, true
 		}
 	}
 	return changed
@@ -235,22 +292,22 @@ func (g *gather) checkPendingReads() bool {
 
 // isSlow reports whether a new request elsewhere should end well before read does. It compares
 // with the chunk's finished reads, so that a full downlink, which slows all reads, causes no hedging.
-func (g *gather) isSlow(read *groupRead) bool {
+func (g *gather) isSlow(read *groupRead, elapsed time.Duration) bool {
 	receivedSize := read.receivedSize.Load()
 	if receivedSize == 0 || len(g.durations) < len(g.pending) {
 		return false
 	}
 	slices.Sort(g.durations)
-	typical, elapsed := g.durations[len(g.durations)/2], time.Since(read.start)
+	typical := g.durations[len(g.durations)/2]
 	transferTime := elapsed - time.Duration(read.firstByteDelay.Load())
-	remaining := time.Duration(float64(transferTime) * float64(int64(len(read.data))-receivedSize) / float64(receivedSize))
+	remaining := time.Duration(float64(transferTime) * float64(read.endOffset-receivedSize) / float64(receivedSize))
 	return elapsed > typical+slowMargin && remaining > typical+slowMargin
 }
 
 // recordLateReads makes later chunks avoid the stores whose reads lost to their hedges.
 func (g *gather) recordLateReads() {
 	for _, read := range g.pending {
-		if read.late {
+		if read.isHedged {
 			level := penaltySlow
 			if read.receivedSize.Load() == 0 {
 				level = penaltyDown

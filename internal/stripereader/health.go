@@ -86,6 +86,12 @@ func (h *healthTable) setPenalty(group *pb.Group, level penalty) {
 	store.penalty, store.penaltyEnd = level, time.Now().Add(penaltyDuration)
 }
 
+func (h *healthTable) hasPenalty(group *pb.Group) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return group.GetUnavailable() || time.Now().Before(h.getStore(group).penaltyEnd)
+}
+
 func (h *healthTable) addPendingSize(group *pb.Group, size int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -12,11 +12,24 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fedstore/fedstore/internal/erasure"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/flowwindow"
 	"github.com/fedstore/fedstore/internal/pb"
 )
+
+// Stores send a run's bytes before the window has admitted them, until the sockets' buffers are
+// full. At most maxLongRunCount runs that are heavier than maxShortRunWeight do so at once.
+const (
+	maxLongRunCount   = 2
+	maxShortRunWeight = 2 * flowwindow.MaxRequestSize
+)
+
+// heldFactor bounds the memory of the chunks as a multiple of the window's capacity. The excess is for
+// those that are being visited.
+const heldFactor = 1.5
 
 // OpenFunc requests ascending, disjoint ranges of a group stream and returns their bytes.
 type OpenFunc func(ctx context.Context, groupIndex int, ranges []*pb.ByteRange) (io.ReadCloser, error)
@@ -51,12 +64,14 @@ type Request struct {
 // stores are slow or down.
 type Reader struct {
 	window *flowwindow.Window
-	health healthTable
+	// longRuns has one unit for each long run with chunks that the window has not admitted.
+	longRuns *semaphore.Weighted
+	health   healthTable
 }
 
 // New returns a Reader.
 func New() *Reader {
-	return &Reader{window: flowwindow.New(0)}
+	return &Reader{window: flowwindow.New(0, heldFactor), longRuns: semaphore.NewWeighted(maxLongRunCount)}
 }
 
 // stripeRead is the state of one call of Read.
@@ -66,6 +81,8 @@ type stripeRead struct {
 	geometry erasure.Geometry
 	// dataGroupCount is k.
 	dataGroupCount int
+	running        sync.WaitGroup
+	abort          context.CancelCauseFunc
 
 	mutex sync.Mutex
 	// groupErrors holds the first error of each group. A failed group is not asked again.
@@ -84,26 +101,46 @@ func (r *Reader) Read(ctx context.Context, request Request) error {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	var running sync.WaitGroup
-	for next := range s.splitChunks() {
-		var share *flowwindow.Share
-		if !request.Nested {
-			if share, err = r.window.Acquire(ctx, int64(next.weight)); err != nil {
-				break
-			}
+	s.abort = cancel
+	for run, weight := range s.splitRuns() {
+		if s.startRun(ctx, run, weight); ctx.Err() != nil {
+			break
 		}
-		running.Go(func() {
-			defer share.Release()
-			if err := s.readChunk(ctx, next, share); err != nil {
-				cancel(err)
-			}
-		})
 	}
-	running.Wait()
+	s.running.Wait()
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return s.rangeError
+}
+
+// startRun starts each chunk as soon as the window admits it, until ctx ends.
+func (s *stripeRead) startRun(ctx context.Context, chunks []*chunk, weight int) {
+	if weight > maxShortRunWeight && !s.Nested {
+		if s.reader.longRuns.Acquire(ctx, 1) != nil {
+			return
+		}
+		defer s.reader.longRuns.Release(1)
+	}
+	for i, next := range chunks {
+		var share *flowwindow.Share
+		if !s.Nested {
+			var err error
+			if share, err = s.reader.window.Acquire(ctx, int64(next.weight)); err != nil {
+				skipSections(next.sections)
+				continue
+			}
+		}
+		if i == 0 {
+			s.planStreams(ctx, chunks)
+		}
+		s.running.Go(func() {
+			defer share.Release()
+			if err := s.readChunk(ctx, next, share); err != nil {
+				s.abort(err)
+			}
+		})
+	}
 }
 
 func newStripeRead(reader *Reader, request Request) (*stripeRead, error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/fedstore/fedstore/internal/erasure"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/stripereader/stripetest"
@@ -138,6 +140,85 @@ func TestManySmallRangesSpanChunks(t *testing.T) {
 		ranges = append(ranges, Range{Offset: uint64(offset), Size: 331})
 	}
 	synctest.Test(t, func(t *testing.T) { requireAllRead(t, New(), stripe, payload, ranges) })
+}
+
+// newRunStripe returns a stripe and ranges that form 36 chunks, which are two runs.
+func newRunStripe() (*stripetest.Stripe, []byte, []Range) {
+	const rangeSize = 255
+	payload := newPayload(36 * (256 << 10))
+	var ranges []Range
+	for offset := 0; offset < len(payload); offset += rangeSize {
+		ranges = append(ranges, Range{Offset: uint64(offset), Size: min(rangeSize, len(payload)-offset)})
+	}
+	return stripetest.Encode(1, &pb.Layout{DataGroupCount: 4, DataFragmentCount: 1}, payload), payload, ranges
+}
+
+func TestRunMakesOneRequestToEachStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stripe, payload, ranges := newRunStripe()
+		for _, unavailableCount := range []int{0, 1, 2} {
+			for _, group := range stripe.Manifest.Groups[:unavailableCount] {
+				group.Unavailable = true
+			}
+			requireAllRead(t, New(), stripe, payload, ranges)
+			require.EqualValues(t, 2*4, stripe.RequestCount.Swap(0))
+			require.EqualValues(t, len(payload), stripe.RequestedSize.Swap(0))
+		}
+	})
+}
+
+func TestRunSurvivesAnyTwoFaults(t *testing.T) {
+	for first := stripetest.Dead; first <= stripetest.Corrupt; first++ {
+		for second := stripetest.Healthy; second <= first; second++ {
+			synctest.Test(t, func(t *testing.T) {
+				stripe, payload, ranges := newRunStripe()
+				stripe.SetFault(first, 1)
+				stripe.SetFault(second, 3)
+				start := time.Now()
+				requireAllRead(t, New(), stripe, payload, ranges)
+				if first != stripetest.Corrupt {
+					require.Less(t, time.Since(start), 2*initialHedgeDelay, "faults %d and %d", first, second)
+				}
+			})
+		}
+	}
+}
+
+// pacedBody delivers one cell for each cellDuration.
+type pacedBody struct {
+	io.ReadCloser
+	cellDuration time.Duration
+}
+
+func (b pacedBody) Read(buffer []byte) (int, error) {
+	time.Sleep(b.cellDuration)
+	return b.ReadCloser.Read(buffer[:min(len(buffer), erasure.MaxCellSize)])
+}
+
+// No single section of the slow store takes slowMargin longer than the others.
+func TestStreamThatFallsBehindIsReplaced(t *testing.T) {
+	const rowCount, fastDuration, slowDuration = maxRunChunkCount, 5 * time.Millisecond, 100 * time.Millisecond
+	payload := newPayload(rowCount * 4 * erasure.MaxCellSize)
+	stripe := stripetest.Encode(1, &pb.Layout{DataGroupCount: 4, DataFragmentCount: 1}, payload)
+	var ranges []Range
+	for offset := 0; offset < len(payload); offset += 256 {
+		ranges = append(ranges, Range{Offset: uint64(offset), Size: 256})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		require.NoError(t, New().Read(t.Context(), Request{
+			Stripe: stripe.Manifest, Ranges: ranges, SilenceTimeout: time.Minute, Visit: func(*Batch) error { return nil },
+			Open: func(ctx context.Context, groupIndex int, ranges []*pb.ByteRange) (io.ReadCloser, error) {
+				body, err := stripe.Open(ctx, groupIndex, ranges)
+				if groupIndex == 2 {
+					return pacedBody{body, slowDuration}, err
+				}
+				return pacedBody{body, fastDuration}, err
+			},
+		}))
+		require.Less(t, time.Since(start), rowCount*slowDuration/4)
+		time.Sleep(slowDuration) // The abandoned read ends.
+	})
 }
 
 func TestSmallRangeReadsOnlyItself(t *testing.T) {
