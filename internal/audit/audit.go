@@ -135,7 +135,7 @@ func (l *Log) restoreMirrors(segments []segmentCopies) {
 			if info, err := os.Stat(target); err == nil && info.Size() >= source.size {
 				continue
 			}
-			if err := copySegment(source.path, target); err != nil {
+			if err := extendSegment(source.path, target); err != nil {
 				l.logger.Warn("cannot restore the mirror of the audit log", "error", err)
 				break
 			}

@@ -111,6 +111,20 @@ func TestDamageIsReadAroundOrReported(t *testing.T) {
 	require.Equal(t, []string{"first"}, users)
 }
 
+func TestShorterCopyNeitherHidesDamageNorIsOverwritten(t *testing.T) {
+	directories := []string{t.TempDir(), t.TempDir()}
+	log := openLog(t, directories)
+	appendUsers(t, log, "first", "second")
+	size := log.segment.size + len(segmentMagic) + 1
+	appendUsers(t, log, "third")
+	changeSegment(t, directories[0], func(data []byte) []byte { return bytes.Replace(data, []byte("second"), []byte("secund"), 1) })
+	changeSegment(t, directories[1], func(data []byte) []byte { return data[:size] })
+	users, err := scanUsers(log, 0)
+	require.Equal(t, errcode.Corrupt, errcode.Get(err))
+	require.Equal(t, []string{"first", "second"}, users)
+	requireUsers(t, openLog(t, directories), "first", "second", "third")
+}
+
 func TestNewerFormatIsRefused(t *testing.T) {
 	directories := []string{t.TempDir()}
 	log := openLog(t, directories)

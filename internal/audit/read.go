@@ -72,13 +72,17 @@ func (l *Log) Scan(sinceNanos int64, visit func(*pb.AuditRecord) error) error {
 			}
 			return visitErr == nil
 		}
+		// Only a copy of the greatest size is complete: a shorter one was on a disk that failed.
 		var readErr error
 		for _, segmentCopy := range segment.copies {
-			if readErr = readSegmentFile(segmentCopy.path, visitNew); visitErr != nil {
+			err := readSegmentFile(segmentCopy.path, visitNew)
+			if visitErr != nil {
 				return visitErr
 			}
-			if readErr == nil {
-				break
+			if segmentCopy.size == segment.copies[0].size {
+				if readErr = err; err == nil {
+					break
+				}
 			}
 		}
 		if readErr != nil && !errors.Is(readErr, io.ErrUnexpectedEOF) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -112,8 +113,9 @@ func (s *segmentWriter) closeFiles() {
 	s.files = nil
 }
 
-// copySegment replaces target. A crash leaves a shorter copy, which the next start replaces.
-func copySegment(sourcePath, targetPath string) error {
+// extendSegment appends to targetPath what it lacks of sourcePath. It keeps the existing bytes, which
+// may be the only intact ones.
+func extendSegment(sourcePath, targetPath string) error {
 	if err := statedir.CreateDirectory(filepath.Dir(targetPath)); err != nil {
 		return err
 	}
@@ -122,10 +124,13 @@ func copySegment(sourcePath, targetPath string) error {
 		return err
 	}
 	defer source.Close()
-	target, err := os.OpenFile(targetPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	target, err := os.OpenFile(targetPath, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(target, source)
+	size, err := target.Seek(0, io.SeekEnd)
+	if err == nil {
+		_, err = io.Copy(target, io.NewSectionReader(source, size, math.MaxInt64))
+	}
 	return errors.Join(err, target.Sync(), target.Close(), statedir.SyncDirectory(filepath.Dir(targetPath)))
 }
