@@ -197,6 +197,8 @@ type UpdateCopiesProgress struct {
 	// The latest time at which a released copy will be deleted.
 	DeleteAfterNs int64          `protobuf:"varint,3,opt,name=delete_after_ns,json=deleteAfterNs,proto3" json:"delete_after_ns,omitempty"`
 	Failures      []*FileFailure `protobuf:"bytes,4,rep,name=failures,proto3" json:"failures,omitempty"`
+	// Includes the changes so far.
+	Position      *Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +261,13 @@ func (x *UpdateCopiesProgress) GetFailures() []*FileFailure {
 	return nil
 }
 
+func (x *UpdateCopiesProgress) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 var File_fedstore_v1_maintenance_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_maintenance_proto_rawDesc = "" +
@@ -275,14 +284,15 @@ const file_fedstore_v1_maintenance_proto_rawDesc = "" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12/\n" +
-	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\"\xb4\x01\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\"\xe7\x01\n" +
 	"\x14UpdateCopiesProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
 	"\vtotal_bytes\x18\x02 \x01(\x04R\n" +
 	"totalBytes\x12&\n" +
 	"\x0fdelete_after_ns\x18\x03 \x01(\x03R\rdeleteAfterNs\x124\n" +
-	"\bfailures\x18\x04 \x03(\v2\x18.fedstore.v1.FileFailureR\bfailures2\xbc\x02\n" +
+	"\bfailures\x18\x04 \x03(\v2\x18.fedstore.v1.FileFailureR\bfailures\x121\n" +
+	"\bposition\x18\x05 \x01(\v2\x15.fedstore.v1.PositionR\bposition2\xbc\x02\n" +
 	"\x12StorageMaintenance\x12@\n" +
 	"\x0fGetStorageSites\x12\x12.fedstore.v1.Empty\x1a\x19.fedstore.v1.StorageSites\x12K\n" +
 	"\x0eCheckManifests\x12\x12.fedstore.v1.Empty\x1a#.fedstore.v1.CheckManifestsProgress0\x01\x12@\n" +
@@ -311,26 +321,28 @@ var file_fedstore_v1_maintenance_proto_goTypes = []any{
 	(*StorageSite)(nil),            // 4: fedstore.v1.StorageSite
 	(CopyAction)(0),                // 5: fedstore.v1.CopyAction
 	(*FileFailure)(nil),            // 6: fedstore.v1.FileFailure
-	(*Empty)(nil),                  // 7: fedstore.v1.Empty
-	(*ChangeDiskCommand)(nil),      // 8: fedstore.v1.ChangeDiskCommand
+	(*Position)(nil),               // 7: fedstore.v1.Position
+	(*Empty)(nil),                  // 8: fedstore.v1.Empty
+	(*ChangeDiskCommand)(nil),      // 9: fedstore.v1.ChangeDiskCommand
 }
 var file_fedstore_v1_maintenance_proto_depIdxs = []int32{
 	4, // 0: fedstore.v1.StorageSites.sites:type_name -> fedstore.v1.StorageSite
 	5, // 1: fedstore.v1.UpdateCopiesRequest.action:type_name -> fedstore.v1.CopyAction
 	6, // 2: fedstore.v1.UpdateCopiesProgress.failures:type_name -> fedstore.v1.FileFailure
-	7, // 3: fedstore.v1.StorageMaintenance.GetStorageSites:input_type -> fedstore.v1.Empty
-	7, // 4: fedstore.v1.StorageMaintenance.CheckManifests:input_type -> fedstore.v1.Empty
-	8, // 5: fedstore.v1.StorageMaintenance.ChangeDisk:input_type -> fedstore.v1.ChangeDiskCommand
-	2, // 6: fedstore.v1.StorageMaintenance.UpdateCopies:input_type -> fedstore.v1.UpdateCopiesRequest
-	0, // 7: fedstore.v1.StorageMaintenance.GetStorageSites:output_type -> fedstore.v1.StorageSites
-	1, // 8: fedstore.v1.StorageMaintenance.CheckManifests:output_type -> fedstore.v1.CheckManifestsProgress
-	7, // 9: fedstore.v1.StorageMaintenance.ChangeDisk:output_type -> fedstore.v1.Empty
-	3, // 10: fedstore.v1.StorageMaintenance.UpdateCopies:output_type -> fedstore.v1.UpdateCopiesProgress
-	7, // [7:11] is the sub-list for method output_type
-	3, // [3:7] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 3: fedstore.v1.UpdateCopiesProgress.position:type_name -> fedstore.v1.Position
+	8, // 4: fedstore.v1.StorageMaintenance.GetStorageSites:input_type -> fedstore.v1.Empty
+	8, // 5: fedstore.v1.StorageMaintenance.CheckManifests:input_type -> fedstore.v1.Empty
+	9, // 6: fedstore.v1.StorageMaintenance.ChangeDisk:input_type -> fedstore.v1.ChangeDiskCommand
+	2, // 7: fedstore.v1.StorageMaintenance.UpdateCopies:input_type -> fedstore.v1.UpdateCopiesRequest
+	0, // 8: fedstore.v1.StorageMaintenance.GetStorageSites:output_type -> fedstore.v1.StorageSites
+	1, // 9: fedstore.v1.StorageMaintenance.CheckManifests:output_type -> fedstore.v1.CheckManifestsProgress
+	8, // 10: fedstore.v1.StorageMaintenance.ChangeDisk:output_type -> fedstore.v1.Empty
+	3, // 11: fedstore.v1.StorageMaintenance.UpdateCopies:output_type -> fedstore.v1.UpdateCopiesProgress
+	8, // [8:12] is the sub-list for method output_type
+	4, // [4:8] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_maintenance_proto_init() }

@@ -210,6 +210,10 @@ func testRevertedFile(t *testing.T, federation *simtest.Federation) {
 	for i, expected := range versions {
 		require.Equal(t, expected, string(s.runAsOwner("cat", "reverted:file", "--at", protectTimes[i], "--source", "durable").Stdout), i)
 	}
+	require.Equal(t, 2, s.getCounts(0, s.owner, "unprotect", "reverted:").FileCount)
+	require.False(t, s.listEntries("ls", "reverted:")[0].Durable)
+	s.runAsOwner("unprotect", "reverted:", "--undo")
+	require.True(t, s.listEntries("ls", "reverted:")[0].Durable)
 }
 
 func testUsage(t *testing.T, federation *simtest.Federation) {

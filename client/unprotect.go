@@ -1,0 +1,55 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/watchdog"
+)
+
+// UnprotectOptions configure Unprotect.
+type UnprotectOptions struct {
+	// Undo keeps the copies that were released and have not been deleted yet.
+	Undo bool
+	// ReportFailure, if set, is called for each version that is retained or in a frozen project.
+	ReportFailure func(FileFailure)
+}
+
+// UnprotectResult counts file versions.
+type UnprotectResult struct {
+	FileCount, TotalBytes, FailedCount uint64
+	// DeleteAfter is when the last released copy stops being recoverable. It is zero if none was released.
+	DeleteAfter time.Time
+}
+
+// Unprotect releases the durable copies of every version within target, which names a collection of
+// the user. They are deleted after the federation's retention period. Failures of single versions are
+// handled as by Fetch.
+func (c *Client) Unprotect(ctx context.Context, target Target, options UnprotectOptions) (UnprotectResult, error) {
+	if err := target.validateFields(); err != nil {
+		return UnprotectResult{}, err
+	}
+	request := &pb.UpdateCopiesRequest{Collection: target.Name, Path: []byte(target.Path), Action: pb.CopyAction_COPY_ACTION_RELEASE}
+	if options.Undo {
+		request.Action = pb.CopyAction_COPY_ACTION_RESTORE
+	}
+	var result UnprotectResult
+	var failures *failureSummary
+	open := func(ctx context.Context) (pb.StorageMaintenance_UpdateCopiesClient, error) {
+		// Each attempt covers every version, so its failures replace the earlier ones.
+		failures = &failureSummary{report: options.ReportFailure}
+		return pb.NewStorageMaintenanceClient(c.profile.Core).UpdateCopies(ctx, request)
+	}
+	err := watchdog.ReadStream(ctx, c.options.Timeout, open, func(progress *pb.UpdateCopiesProgress) error {
+		for _, failure := range progress.GetFailures() {
+			failures.addFailure(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
+		}
+		result = UnprotectResult{
+			FileCount: progress.GetFileCount(), TotalBytes: progress.GetTotalBytes(), FailedCount: failures.count, DeleteAfter: fromNanos(progress.GetDeleteAfterNs()),
+		}
+		return c.positions.recordPositions([]*pb.Position{progress.GetPosition()})
+	})
+	return result, failures.getError(err)
+}
