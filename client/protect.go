@@ -4,8 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/names"
@@ -45,28 +46,17 @@ func (c *Client) Protect(ctx context.Context, target Target, options ProtectOpti
 	if err != nil {
 		return ProtectResult{}, err
 	}
-	collections := info.GetCollections()
-	if info.GetProject() != nil && target.Path != "" {
-		selected, _ := names.SplitProjectPath([]byte(target.Path))
-		collections = slices.DeleteFunc(collections, func(collection *pb.Collection) bool { return collection.GetName() != selected })
-		if len(collections) == 0 {
-			return ProtectResult{}, errcode.New(errcode.NotFound, "%q does not exist in %q", target.Path, target.Name)
-		}
+	run := &protectRun{
+		client: c, target: target, options: options, failures: failureSummary{report: options.ReportFailure},
+		visitedCollections: map[uint64]bool{}, visitedAgents: map[[2]string]bool{},
 	}
-	run := &protectRun{client: c, target: target, options: options, failures: failureSummary{report: options.ReportFailure}}
-	visitedAgents := map[[2]string]bool{}
-	var firstErr error
-	for _, collection := range collections {
-		agent := [2]string{collection.GetAgentSite(), collection.GetAgentName()}
-		if collection.GetOwner() != c.GetUser() {
-			firstErr = cmp.Or(firstErr, run.checkForeignCollection(ctx, collection))
-		} else if !visitedAgents[agent] {
-			visitedAgents[agent] = true
-			firstErr = cmp.Or(firstErr, run.callAgent(ctx, collection))
-		}
+	if info.GetProject() == nil {
+		err = run.visitCollections(ctx, info)
+	} else {
+		err = run.visitProject(ctx, info)
 	}
 	run.result.FailedCount = run.failures.count
-	return run.result, run.failures.getError(firstErr)
+	return run.result, run.failures.getError(err)
 }
 
 // protectRun is the state of one call of Protect.
@@ -76,6 +66,52 @@ type protectRun struct {
 	options  ProtectOptions
 	result   ProtectResult
 	failures failureSummary
+
+	visitedCollections map[uint64]bool
+	// visitedAgents is by site and name.
+	visitedAgents map[[2]string]bool
+}
+
+// visitProject starts from localInfo, which may lack a collection that another profile has just
+// added. A linearizable read runs meanwhile, and so costs no time.
+func (r *protectRun) visitProject(ctx context.Context, localInfo *pb.NameInfo) error {
+	var currentInfo *pb.NameInfo
+	var confirmation errgroup.Group
+	confirmation.Go(func() (err error) {
+		ctx, cancel := context.WithTimeout(ctx, r.client.options.Timeout)
+		defer cancel()
+		currentInfo, err = r.client.catalog.GetName(ctx, &pb.GetNameRequest{Name: r.target.Name, Consistency: &pb.Consistency{Linearizable: true}})
+		return err
+	})
+	localErr := r.visitCollections(ctx, localInfo)
+	if err := confirmation.Wait(); err != nil {
+		return cmp.Or(localErr, err)
+	}
+	if err := cmp.Or(localErr, r.visitCollections(ctx, currentInfo)); err != nil || len(r.visitedCollections) > 0 || r.target.Path == "" {
+		return err
+	}
+	return errcode.New(errcode.NotFound, "%q does not exist in %q", r.target.Path, r.target.Name)
+}
+
+// visitCollections handles the collections of info that the target selects, unless they have been
+// handled. It returns the first error.
+func (r *protectRun) visitCollections(ctx context.Context, info *pb.NameInfo) (firstErr error) {
+	selectedName, _ := names.SplitProjectPath([]byte(r.target.Path))
+	for _, collection := range info.GetCollections() {
+		isSelected := info.GetProject() == nil || selectedName == "" || collection.GetName() == selectedName
+		if !isSelected || r.visitedCollections[collection.GetId()] {
+			continue
+		}
+		r.visitedCollections[collection.GetId()] = true
+		agent := [2]string{collection.GetAgentSite(), collection.GetAgentName()}
+		if collection.GetOwner() != r.client.GetUser() {
+			firstErr = cmp.Or(firstErr, r.checkForeignCollection(ctx, collection))
+		} else if !r.visitedAgents[agent] {
+			r.visitedAgents[agent] = true
+			firstErr = cmp.Or(firstErr, r.callAgent(ctx, collection))
+		}
+	}
+	return firstErr
 }
 
 // checkForeignCollection fails the selected files of another owner that have no durable copy, so
@@ -86,7 +122,7 @@ func (r *protectRun) checkForeignCollection(ctx context.Context, collection *pb.
 		return refusal
 	}
 	selected := Target{Name: r.target.Name, Path: cmp.Or(r.target.Path, collection.GetName())}
-	for entry, err := range r.client.List(ctx, selected, ListOptions{Recursive: true}) {
+	for entry, err := range r.client.List(ctx, selected, ListOptions{Recursive: true, Linearizable: true}) {
 		if r.target.Path == "" && errcode.Get(err) == errcode.NotFound {
 			break // Every file of the collection has been removed from the project.
 		} else if err != nil {
