@@ -4,12 +4,12 @@ import (
 	"context"
 	"io"
 	"math"
-	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/fetch"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 // progressInterval is the period of FetchOptions.ReportProgress.
@@ -95,7 +95,7 @@ func (c *Client) Fetch(ctx context.Context, target Target, outputDirectory strin
 	}
 	counters, failures := &fetch.Counters{}, &failureSummary{report: options.ReportFailure}
 	if options.ReportProgress != nil {
-		defer startTicker(func() { options.ReportProgress(toFetchResult(counters)) })()
+		defer watchdog.RepeatUntilStopped(progressInterval, func() { options.ReportProgress(toFetchResult(counters)) })()
 	}
 	err = c.engine.FetchDirectory(ctx, fetch.DirectoryRequest{
 		Query:  &pb.ResolveFetchRequest{Name: target.Name, Path: []byte(target.Path), AtNs: toNanos(options.At)},
@@ -103,27 +103,6 @@ func (c *Client) Fetch(ctx context.Context, target Target, outputDirectory strin
 		ReportFailure: failures.addFailure, ReportFallback: options.ReportFallback,
 	})
 	return toFetchResult(counters), failures.getError(err)
-}
-
-// startTicker calls report every progressInterval until stop returns.
-func startTicker(report func()) (stop func()) {
-	ticker, stopped := time.NewTicker(progressInterval), make(chan struct{})
-	var running sync.WaitGroup
-	running.Go(func() {
-		for {
-			select {
-			case <-ticker.C:
-				report()
-			case <-stopped:
-				return
-			}
-		}
-	})
-	return func() {
-		ticker.Stop()
-		close(stopped)
-		running.Wait()
-	}
 }
 
 // File is one version of a file. Every read of it returns that version or an error, whatever has

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/agent/dataset"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 func requireNotifications(t *testing.T) {
@@ -84,7 +85,7 @@ func TestGrowingFileIsSkippedAndRetried(t *testing.T) {
 	growing, err := os.Create(filepath.Join(f.root, "growing"))
 	require.NoError(t, err)
 	defer growing.Close()
-	stopWriting := repeatUntilStopped(time.Millisecond, func() { _, _ = growing.WriteString("line\n") })
+	stopWriting := watchdog.RepeatUntilStopped(time.Millisecond, func() { _, _ = growing.WriteString("line\n") })
 	// On a loaded machine the writer may pause for long enough to be indexed.
 	var result *pb.PublishProgress
 	require.Eventually(t, func() bool { result = f.requirePublish(); return len(result.Warnings) > 0 }, time.Minute, time.Millisecond)

@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/names"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 const (
@@ -45,7 +46,7 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	}
 	updater := a.getUpdater(request.Name)
 	reporter := &publishReporter{stream: stream, updater: updater}
-	stopReports := repeatUntilStopped(progressInterval, reporter.sendProgress)
+	stopReports := watchdog.RepeatUntilStopped(progressInterval, reporter.sendProgress)
 	if monitor := a.getMonitor(request.Name); monitor != nil {
 		monitor.interruptRound()
 	}
@@ -157,27 +158,5 @@ func (r *publishReporter) sendLocked() {
 	if !proto.Equal(message, r.lastMessage) {
 		r.lastMessage, r.failures, r.warnings, r.positions = totals, nil, nil, nil
 		_ = r.stream.Send(message) // A broken stream cancels the scan's context.
-	}
-}
-
-// repeatUntilStopped calls work at every interval. stop waits for a running call.
-func repeatUntilStopped(interval time.Duration, work func()) (stop func()) {
-	stopped := make(chan struct{})
-	var goroutine sync.WaitGroup
-	goroutine.Go(func() {
-		ticker := time.NewTicker(interval)
-		defer ticker.Stop()
-		for {
-			select {
-			case <-ticker.C:
-				work()
-			case <-stopped:
-				return
-			}
-		}
-	})
-	return func() {
-		close(stopped)
-		goroutine.Wait()
 	}
 }

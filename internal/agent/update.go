@@ -16,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/agent/statcache"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 const (
@@ -139,7 +140,7 @@ func (u *updater) updateIndex(ctx context.Context, update indexUpdate) (*pb.Posi
 			return nil, err
 		}
 	}
-	stopTimer := repeatUntilStopped(batchDelay, func() { _ = batches.sendPending(ctx) })
+	stopTimer := watchdog.RepeatUntilStopped(batchDelay, func() { _ = batches.sendPending(ctx) })
 	scanErr := scan.ScanPaths(ctx, job, update.targets)
 	stopTimer()
 	if err := batches.sendPending(ctx); err != nil {

@@ -58,12 +58,6 @@ func GetCopy(reader kv.Reader, collectionID uint64, path, hash []byte) (*pb.Dura
 	return decodeCopy(key, value)
 }
 
-// HasCopy reports whether a file version has a durable copy, without decoding it.
-func HasCopy(reader kv.Reader, collectionID uint64, path, hash []byte) (bool, error) {
-	_, found, err := reader.Get(encodeCopyKey(collectionID, path, hash))
-	return found, err
-}
-
 func splitCopyKey(key []byte) (path, hash []byte) {
 	hashOffset := len(key) - hashSize
 	return key[9 : hashOffset-1 : hashOffset-1], key[hashOffset:]

@@ -22,44 +22,44 @@ const retryDelay = 500 * time.Millisecond
 
 // New loads the site's shares, registers the KeyHolder service, and returns the loop that takes
 // part in key generation and resharing.
-func New(rt *node.Runtime) (node.Service, error) {
-	shares, err := loadShares(rt.State, rt.Logger)
+func New(runtime *node.Runtime) (node.Service, error) {
+	shares, err := loadShares(runtime.State, runtime.Logger)
 	if err != nil {
 		return nil, err
 	}
-	pb.RegisterKeyHolderServer(rt.Server, &service{shares: shares, catalog: pb.NewCatalogClient(rt.Core)})
-	rt.AddCollector(func(_ context.Context, samples node.Samples) error {
+	pb.RegisterKeyHolderServer(runtime.Server, &service{shares: shares, catalog: pb.NewCatalogClient(runtime.Core)})
+	runtime.AddCollector(func(_ context.Context, samples node.Samples) error {
 		samples.AddFlag("key_share_held", "1 if the gateway has a share of the current key epoch.", shares.getShare(shares.current.Load().GetEpoch()) != nil)
 		return nil
 	})
-	holder := &participant{site: rt.Principal.Site, shares: shares, keys: pb.NewKeysClient(rt.Core), logger: rt.Logger}
+	holder := &participant{site: runtime.Principal.Site, shares: shares, keys: pb.NewKeysClient(runtime.Core), logger: runtime.Logger}
 	return func(ctx context.Context) error {
 		states := make(chan *pb.KeyState, 1)
-		go watchKeyState(ctx, rt, states)
+		go watchKeyState(ctx, runtime, states)
 		var state *pb.KeyState
 		var retry <-chan time.Time
-		directoryChanged, wasFirst := rt.Trust.GetChangeSignal(), true
+		directoryChanged, wasFirst := runtime.Trust.GetChangeSignal(), true
 		for {
 			select {
 			case <-ctx.Done():
 				return nil
 			case state = <-states:
 			case <-directoryChanged: // This gateway may have become the first.
-				directoryChanged = rt.Trust.GetChangeSignal()
+				directoryChanged = runtime.Trust.GetChangeSignal()
 			case <-retry:
 			}
 			retry = nil
-			if isFirst := isFirstGateway(rt); isFirst != wasFirst {
+			if isFirst := isFirstGateway(runtime); isFirst != wasFirst {
 				wasFirst = isFirst
-				rt.Logger.Warn("only the site's first gateway takes part in key sharing", "is_first", isFirst, "advertise_address", rt.Config.AdvertiseAddress,
-					"gateway_addresses", rt.Trust.GetSite(rt.Principal.Site).GetGatewayAddresses())
+				runtime.Logger.Warn("only the site's first gateway takes part in key sharing", "is_first", isFirst, "advertise_address", runtime.Config.AdvertiseAddress,
+					"gateway_addresses", runtime.Trust.GetSite(runtime.Principal.Site).GetGatewayAddresses())
 			}
 			if state == nil || !wasFirst {
 				continue
 			}
 			// After a conflict, the state that caused it is on its way.
 			if err := holder.reconcileState(ctx, state); err != nil && errcode.Get(err) != errcode.Conflict && ctx.Err() == nil {
-				rt.Logger.Warn("key holder step failed", "error", err)
+				runtime.Logger.Warn("key holder step failed", "error", err)
 				retry = time.After(retryDelay)
 			}
 		}
@@ -68,16 +68,16 @@ func New(rt *node.Runtime) (node.Service, error) {
 
 // isFirstGateway reports whether this gateway is the one that readers ask. A site's other gateways
 // hold no share.
-func isFirstGateway(rt *node.Runtime) bool {
-	addresses := rt.Trust.GetSite(rt.Principal.Site).GetGatewayAddresses()
-	return len(addresses) == 0 || addresses[0] == rt.Config.AdvertiseAddress
+func isFirstGateway(runtime *node.Runtime) bool {
+	addresses := runtime.Trust.GetSite(runtime.Principal.Site).GetGatewayAddresses()
+	return len(addresses) == 0 || addresses[0] == runtime.Config.AdvertiseAddress
 }
 
 // watchKeyState keeps the newest state in states, which has capacity 1, until ctx ends.
-func watchKeyState(ctx context.Context, rt *node.Runtime, states chan *pb.KeyState) {
+func watchKeyState(ctx context.Context, runtime *node.Runtime, states chan *pb.KeyState) {
 	var version uint64
 	for ctx.Err() == nil {
-		stream, err := pb.NewKeysClient(rt.Core).WatchKeyState(ctx, new(pb.Empty), coreclient.LongPoll)
+		stream, err := pb.NewKeysClient(runtime.Core).WatchKeyState(ctx, new(pb.Empty), coreclient.LongPoll)
 		for err == nil {
 			var state *pb.KeyState
 			// A watch that moves to a lagging core sees older states first.
@@ -90,7 +90,7 @@ func watchKeyState(ctx context.Context, rt *node.Runtime, states chan *pb.KeySta
 				states <- state
 			}
 		}
-		rt.Logger.Debug("key state watch ended", "error", err)
+		runtime.Logger.Debug("key state watch ended", "error", err)
 		_ = watchdog.Sleep(ctx, retryDelay)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/statedir"
 )
 
 func newBackupCommand(environment *command.Environment) *cobra.Command {
@@ -55,8 +56,8 @@ func (s session) backUp(ctx context.Context, request *pb.BackUpRequest, path str
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	if parent, err := os.Open(filepath.Dir(path)); err == nil {
-		_, _ = parent.Sync(), parent.Close() // not every system can sync a directory
+	if err := statedir.SyncDirectory(filepath.Dir(path)); err != nil {
+		return err
 	}
 	result := struct {
 		Time time.Time `json:"time"`

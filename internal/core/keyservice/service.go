@@ -32,9 +32,9 @@ type service struct {
 }
 
 // New registers the Keys service and returns the coordinator's loop.
-func New(rt *node.Runtime, replica *consensus.Node) (node.Service, error) {
-	pb.RegisterKeysServer(rt.Server, &service{replica: replica})
-	return (&coordinator{replica: replica, logger: rt.Logger}).runLoop, nil
+func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
+	pb.RegisterKeysServer(runtime.Server, &service{replica: replica})
+	return (&coordinator{replica: replica, logger: runtime.Logger}).runLoop, nil
 }
 
 // GetKeyEpoch answers from the local replica, since the public key never changes. Only the answer

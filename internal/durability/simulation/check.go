@@ -19,7 +19,7 @@ func (w *Workload) CheckSafety() error {
 	checker := durability.Checker{Reader: view, ReportViolation: func(problem string) { errs = append(errs, errors.New(problem)) }}
 	errs = append(errs, checker.Run(), checkCounts(view))
 	for _, file := range w.savedFiles {
-		if !requireValue(durability.HasCopy(view, file.CollectionId, file.Path, file.Hash)) {
+		if requireValue(durability.GetCopy(view, file.CollectionId, file.Path, file.Hash)) == nil {
 			errs = append(errs, fmt.Errorf("saved file %q has no copy", file.Path))
 		}
 	}
