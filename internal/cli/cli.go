@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	flags := root.PersistentFlags()
 	flags.StringVar(&environment.ProfileDirectory, "profile", os.Getenv("FEDSTORE_PROFILE"), "profile directory (or FEDSTORE_PROFILE)")
 	flags.BoolVar(&environment.JSON, "json", false, "print results as JSON")
-	flags.DurationVar(&environment.Timeout, "timeout", time.Minute, "longest time without progress")
+	command.AddDurationFlag(flags, &environment.Timeout, "timeout", time.Minute, "longest time without progress")
 
 	// Every error before a command starts is a usage error.
 	started := false
@@ -35,9 +36,6 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		}
 		if err := subcommand.ValidateFlagGroups(); err != nil {
 			return err
-		}
-		if environment.Timeout <= 0 {
-			return errcode.New(errcode.Invalid, "--timeout must be positive, not %s", environment.Timeout)
 		}
 		started = true
 		return nil
@@ -56,6 +54,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	if !started {
 		err = errcode.New(errcode.Invalid, "%w; see '%s --help'", err, subcommand.CommandPath())
 	}
-	environment.PrintMessage("fedstore: %v", err)
+	// errors.Join separates its errors with line feeds.
+	environment.PrintMessage("fedstore: %s", strings.ReplaceAll(err.Error(), "\n", "; "))
 	return errcode.GetExitCode(err)
 }

@@ -61,7 +61,7 @@ func (c *caller) requireRole(ctx context.Context, roles []identity.Role) (identi
 		err = c.trust.VerifyNotLost(principal)
 	}
 	if err == nil && !slices.Contains(roles, principal.Role) {
-		err = errcode.New(errcode.Denied, "%s is refused: this operation requires one of the roles %v", principal, roles)
+		err = errcode.New(errcode.Denied, "%s is refused: this operation needs a profile or node with one of the roles %q", principal, roles)
 	}
 	if err != nil {
 		return identity.Principal{}, err

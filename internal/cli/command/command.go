@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -41,6 +42,16 @@ func (e *Environment) PrintResult(value any, text string) error {
 	}
 	_, err := fmt.Fprintln(e.Stdout, text)
 	return err
+}
+
+// RestrictOutputFile makes standard output unreadable to other users if it is redirected to a file.
+// A command calls it before it prints a secret.
+func (e *Environment) RestrictOutputFile() {
+	if file, isFile := e.Stdout.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			_ = file.Chmod(0o600) // Under sudo the file belongs to the caller, whose umask then applies.
+		}
+	}
 }
 
 // PrintMessage writes one escaped line on standard error.

@@ -85,8 +85,8 @@ func (s session) findDisk(ctx context.Context, diskID uint64) (found diskJSON, e
 }
 
 func (s session) printDisk(disk diskJSON) error {
-	return s.PrintResult(disk, command.EscapeText(fmt.Sprintf("%16d  %s  %-10s  %9s of %9s  %s",
-		disk.ID, disk.Site, disk.State, humanize.IBytes(disk.UsedBytes), humanize.IBytes(disk.CapacityBytes), disk.Path)))
+	return s.PrintResult(disk, command.EscapeText(fmt.Sprintf("%16d  %s@%s  %-10s  %9s of %9s  %s",
+		disk.ID, disk.Store, disk.Site, disk.State, humanize.IBytes(disk.UsedBytes), humanize.IBytes(disk.CapacityBytes), disk.Path)))
 }
 
 func newDiskListCommand(environment *command.Environment) *cobra.Command {
@@ -172,7 +172,7 @@ func (s session) addDisk(ctx context.Context, path, configPath string) (disk dis
 		if disk.State == "removed" {
 			return blocker{}, errcode.New(errcode.Invalid, "%q is disk %d, which was removed; erase it first", path, diskID)
 		}
-		return blocker{description: fmt.Sprintf("no store has reported disk %d at %q as working; it must be running, and its log names a refusal", diskID, path)}, nil
+		return blocker{description: fmt.Sprintf("the store has not yet reported disk %d at %q; if this lasts, see its log", diskID, path)}, nil
 	})
 	return disk, err
 }

@@ -152,9 +152,12 @@ func formatSites(status *pb.FederationStatus) string {
 	fmt.Fprintln(table, "SITE\tSTATE\tCORE\tKEY SHARE\tDISKS\tUSED\tPLEDGED\tREGIONS")
 	for _, site := range status.Sites {
 		var role string
-		if slices.Contains(status.Voters, site.Name) {
+		switch {
+		case slices.Contains(status.Voters, site.Name):
 			role = "voter"
-		} else if site.State != pb.SiteState_SITE_STATE_LOST {
+		case len(status.Voters) == 0: // The answering core has not yet received every group.
+			role = "unknown"
+		case site.State != pb.SiteState_SITE_STATE_LOST:
 			role = "learner"
 		}
 		if groupCount := status.Leaders[site.Name]; groupCount > 0 {

@@ -8,9 +8,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/cli/command"
 )
 
-func addSourceFlags(subcommand *cobra.Command, source *client.Source, at *timeFlag) {
+func addSourceFlags(subcommand *cobra.Command, source *client.Source, at *command.Time) {
 	subcommand.Flags().StringVar((*string)(source), "source", string(client.SourceAuto), "auto, origin or durable")
 	cobra.CheckErr(subcommand.RegisterFlagCompletionFunc("source", cobra.FixedCompletions([]string{"auto", "origin", "durable"}, cobra.ShellCompDirectiveNoFileComp)))
 	subcommand.Flags().Var(at, "at", "read the versions that were protected at this time")
@@ -36,7 +37,7 @@ func (c commands) newFetchCommand() *cobra.Command {
 				formatCount(result.FileCount, "file"), humanize.IBytes(result.TotalBytes),
 				humanize.IBytes(result.OriginBytes), humanize.IBytes(result.DurableBytes), humanize.IBytes(result.PresentBytes)))
 		})
-	addSourceFlags(fetch, &options.Source, (*timeFlag)(&options.At))
+	addSourceFlags(fetch, &options.Source, (*command.Time)(&options.At))
 	fetch.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace existing files that differ")
 	return fetch
 }
@@ -57,7 +58,7 @@ func (c commands) newCatCommand() *cobra.Command {
 			_, err = file.WriteRange(ctx, c.Stdout, offset, length)
 			return err
 		})
-	addSourceFlags(cat, &options.Source, (*timeFlag)(&options.At))
+	addSourceFlags(cat, &options.Source, (*command.Time)(&options.At))
 	cat.Flags().Uint64Var(&offset, "offset", 0, "first byte")
 	cat.Flags().Uint64Var(&length, "length", 0, "greatest number of bytes (default: to the end)")
 	return cat

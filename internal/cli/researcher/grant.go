@@ -23,33 +23,13 @@ func describeGrant(grant client.Grant) string {
 	return fmt.Sprintf("%s (%s, until %s)", grant.User, grant.Role, grant.Expiry.UTC().Format(time.RFC3339))
 }
 
-// lifetimeFlag is a positive duration, which may also be a number of days such as 30d.
-type lifetimeFlag time.Duration
-
-func (l *lifetimeFlag) Set(text string) error {
-	duration, err := time.ParseDuration(text)
-	if days, found := strings.CutSuffix(text, "d"); found {
-		var dayCount uint64
-		dayCount, err = strconv.ParseUint(days, 10, 16)
-		duration = time.Duration(dayCount) * 24 * time.Hour
-	}
-	if err != nil || duration <= 0 {
-		return fmt.Errorf("expected a positive duration such as 90m, 12h or 30d")
-	}
-	*l = lifetimeFlag(duration)
-	return nil
-}
-
-func (l *lifetimeFlag) String() string { return time.Duration(*l).String() }
-func (*lifetimeFlag) Type() string     { return "duration" }
-
 func (c commands) newGrantCommand() *cobra.Command {
 	var grant client.Grant
-	var lifetime lifetimeFlag
+	var lifetime time.Duration
 	subcommand := c.newCommand("grant PROJECT USER", "Give NAME@SITE access to a project", cobra.ExactArgs(2),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
 			if grant.User = arguments[1]; lifetime > 0 {
-				grant.Expiry = time.Now().Add(time.Duration(lifetime))
+				grant.Expiry = time.Now().Add(lifetime)
 			}
 			if err := user.AddGrant(ctx, arguments[0], grant); err != nil {
 				return err
@@ -57,11 +37,11 @@ func (c commands) newGrantCommand() *cobra.Command {
 			return c.PrintResult(struct {
 				Name string `json:"name"`
 				grantJSON
-			}{arguments[0], grantJSON{User: grant.User, Role: grant.Role, Expires: formatTime(grant.Expiry)}},
+			}{arguments[0], grantJSON{User: grant.User, Role: grant.Role, Expires: command.FormatTime(grant.Expiry)}},
 				command.EscapeText(arguments[0]+": granted to "+describeGrant(grant)))
 		})
 	subcommand.Flags().StringVar((*string)(&grant.Role), "role", string(client.RoleReader), "reader, or manager, who also grants and revokes")
-	subcommand.Flags().Var(&lifetime, "expires", "revoke the grant after this long, such as 12h or 30d")
+	command.AddDurationFlag(subcommand.Flags(), &lifetime, "expires", 0, "revoke the grant after this long, such as 12h or 30d")
 	return subcommand
 }
 
@@ -98,9 +78,17 @@ type auditJSON struct {
 	Site             string   `json:"site,omitempty"`
 }
 
-func (c commands) printAuditRecord(record client.AuditRecord) error {
+// auditPrinter prints audit records. Every node that serves a part of a read records it, so the text
+// form omits a line that it has already printed for the same second.
+type auditPrinter struct {
+	commands
+	second       int64
+	printedLines map[string]bool
+}
+
+func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 	value := auditJSON{
-		Time: formatTime(record.Time), User: record.User, Action: record.Action, Paths: append([]string{}, record.Paths...),
+		Time: command.FormatTime(record.Time), User: record.User, Action: record.Action, Paths: append([]string{}, record.Paths...),
 		OmittedPathCount: record.OmittedPathCount, TargetUser: record.TargetUser, Role: record.Role, Site: record.Site,
 	}
 	if slices.ContainsFunc(record.Paths, func(path string) bool { return getPathHex(path) != "" }) {
@@ -116,19 +104,26 @@ func (c commands) printAuditRecord(record client.AuditRecord) error {
 		}
 	}
 	text := fmt.Sprintf("%s  %-20s  %-14s  %s", record.Time.UTC().Format(time.RFC3339), cmp.Or(record.User, "-"), record.Action, subject)
-	return c.PrintResult(value, command.EscapeText(strings.TrimSpace(text)))
+	if p.printedLines == nil || record.Time.Unix() != p.second {
+		p.second, p.printedLines = record.Time.Unix(), map[string]bool{}
+	}
+	if !p.JSON && strings.HasPrefix(record.Action, "read-") && p.printedLines[text] {
+		return nil
+	}
+	p.printedLines[text] = true
+	return p.PrintResult(value, command.EscapeText(strings.TrimSpace(text)))
 }
 
 func (c commands) newAuditCommand() *cobra.Command {
 	var since time.Time
 	audit := c.newCommand("audit NAME", "Show grants, revocations and authorized reads", cobra.ExactArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
-			unreachableSites, err := user.ReadAudit(ctx, arguments[0], since, c.printAuditRecord)
+			unreachableSites, err := user.ReadAudit(ctx, arguments[0], since, (&auditPrinter{commands: c}).printRecord)
 			if err == nil && len(unreachableSites) > 0 {
 				return errcode.New(errcode.Unavailable, "the reads authorized at these unreachable sites are missing: %s", strings.Join(unreachableSites, ", "))
 			}
 			return err
 		})
-	audit.Flags().Var((*timeFlag)(&since), "since", "omit records before this time")
+	audit.Flags().Var((*command.Time)(&since), "since", "omit records before this time")
 	return audit
 }

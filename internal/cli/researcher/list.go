@@ -39,8 +39,8 @@ type entryJSON struct {
 func toEntryJSON(entry client.Entry) entryJSON {
 	converted := entryJSON{
 		Path: entry.Path, PathHex: getPathHex(entry.Path), Type: entry.Type, Size: entry.Size, Hash: entry.Hash,
-		Durable: entry.Durable, State: "current", Mtime: formatTime(entry.ModificationTime), Region: entry.Region,
-		ProtectedAt: formatTime(entry.ProtectTime), RetainUntil: formatTime(entry.RetainUntil), DeleteAfter: formatTime(entry.DeleteAfter),
+		Durable: entry.Durable, State: "current", Mtime: command.FormatTime(entry.ModificationTime), Region: entry.Region,
+		ProtectedAt: command.FormatTime(entry.ProtectTime), RetainUntil: command.FormatTime(entry.RetainUntil), DeleteAfter: command.FormatTime(entry.DeleteAfter),
 	}
 	if entry.Superseded {
 		converted.State = "superseded"
@@ -59,7 +59,7 @@ func formatPath(entry client.Entry) string {
 }
 
 func formatLongEntry(entry client.Entry) string {
-	mode, modificationTime, flags := "?????????", "", []byte("--")
+	mode, modificationTime, flags := "         ", "", []byte("--")
 	if !entry.ModificationTime.IsZero() {
 		mode, modificationTime = entry.Mode.String()[1:], entry.ModificationTime.Format("2006-01-02 15:04")
 	}
@@ -128,7 +128,13 @@ func (c commands) printNames(ctx context.Context, user *client.Client) error {
 	printName := func(kind, name, owner string, value map[string]any) {
 		value["name"], value["type"], value["owner"] = name, kind, owner
 		if err == nil {
-			err = c.PrintResult(value, fmt.Sprintf("%-10s  %-24s  %s", kind, command.EscapeText(name), command.EscapeText(owner)))
+			text := fmt.Sprintf("%-10s  %-24s  %s", kind, name, owner)
+			for _, property := range []string{"unpublished", "frozen"} {
+				if value[property] == true {
+					text += "  (" + property + ")"
+				}
+			}
+			err = c.PrintResult(value, command.EscapeText(text))
 		}
 	}
 	for _, collection := range collections {
@@ -207,7 +213,7 @@ func (c commands) newFindCommand() *cobra.Command {
 	flags := find.Flags()
 	flags.StringVar(&conditions.namePattern, "name", "", "`GLOB` for the file name, or for the whole path if it has a slash")
 	flags.Var(&conditions.minSize, "min-size", "least size, such as 4096 or 1GiB")
-	flags.Var((*timeFlag)(&conditions.newerThan), "newer", "modified after this date")
+	flags.Var((*command.Time)(&conditions.newerThan), "newer", "modified after this date")
 	flags.StringVar(&conditions.hash, "hash", "", "BLAKE3 hash of the content")
 	flags.BoolVarP(&selected.isLong, "long", "l", false, "show the columns of ls -l")
 	flags.BoolVar(&selected.options.Versions, "versions", false, "include durable copies of changed and deleted files")

@@ -34,7 +34,7 @@ func (c commands) printProject(project client.Project) error {
 		lines = append(lines, "collections: "+strings.Join(project.Collections, ", "))
 	}
 	for _, grant := range project.Grants {
-		grants = append(grants, grantJSON{User: grant.User, Role: grant.Role, Expires: formatTime(grant.Expiry)})
+		grants = append(grants, grantJSON{User: grant.User, Role: grant.Role, Expires: command.FormatTime(grant.Expiry)})
 		lines = append(lines, "grant:       "+describeGrant(grant))
 	}
 	for i, line := range lines {
@@ -113,7 +113,7 @@ func (c commands) printFileCount(verb, project string, fileCount uint64, err err
 }
 
 func (c commands) newProjectAddCommand() *cobra.Command {
-	var listPath string
+	var listPath, collection string
 	options := client.ItemOptions{ReportFailure: c.printFailure}
 	add := c.newCommand("add PROJECT COLLECTION:PATH...", "Pin the current versions of files", cobra.MinimumNArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
@@ -123,6 +123,9 @@ func (c commands) newProjectAddCommand() *cobra.Command {
 			}
 			targets := make([]client.Target, len(operands))
 			for i, operand := range operands {
+				if collection != "" {
+					operand = strings.TrimSuffix(collection, ":") + ":" + operand
+				}
 				if targets[i], err = client.ParseTarget(operand); err != nil {
 					return err
 				}
@@ -130,7 +133,8 @@ func (c commands) newProjectAddCommand() *cobra.Command {
 			fileCount, err := user.AddFiles(ctx, arguments[0], targets, options)
 			return c.printFileCount("added", arguments[0], fileCount, err)
 		})
-	add.Flags().Var((*timeFlag)(&options.At), "at", "pin the versions that were protected at this time")
+	add.Flags().StringVar(&collection, "collection", "", "the collection of all operands, which are then paths as ls and find print them")
+	add.Flags().Var((*command.Time)(&options.At), "at", "pin the versions that were protected at this time")
 	return addFilesFromFlag(add, &listPath)
 }
 

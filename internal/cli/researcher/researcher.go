@@ -5,9 +5,6 @@ package researcher
 import (
 	"context"
 	"encoding/hex"
-	"fmt"
-	"strings"
-	"time"
 	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
@@ -68,30 +65,6 @@ func (c commands) newTargetCommand(
 		func(ctx context.Context, user *client.Client, arguments []string) error {
 			return body(ctx, user, target, arguments[1:])
 		})
-}
-
-// timeFlag is a flag value that holds an ISO 8601 date or time, local unless it has an offset.
-type timeFlag time.Time
-
-func (t *timeFlag) Set(text string) error {
-	for _, layout := range []string{time.RFC3339Nano, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
-		if parsed, err := time.ParseInLocation(layout, strings.Replace(strings.TrimSpace(text), " ", "T", 1), time.Local); err == nil {
-			*t = timeFlag(parsed)
-			return nil
-		}
-	}
-	return fmt.Errorf("expected a date such as 2030-01-31, or a time such as 2030-01-31T12:00:00Z")
-}
-
-func (t *timeFlag) String() string { return formatTime(time.Time(*t)) }
-func (*timeFlag) Type() string     { return "time" }
-
-// formatTime returns RFC 3339 in UTC, or "" for the zero time.
-func formatTime(optional time.Time) string {
-	if optional.IsZero() {
-		return ""
-	}
-	return optional.UTC().Format(time.RFC3339Nano)
 }
 
 // getPathHex returns the path_hex field of path, which is empty if JSON can hold path itself.

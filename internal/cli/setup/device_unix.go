@@ -5,6 +5,8 @@ package setup
 import (
 	"io/fs"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // getDeviceID identifies the file system that holds a file.
@@ -15,3 +17,5 @@ func getDeviceID(info fs.FileInfo) (id uint64, isKnown bool) {
 	}
 	return uint64(status.Dev), true //nolint:unconvert // The type differs between systems.
 }
+
+func checkWriteAccess(path string) error { return unix.Access(path, unix.W_OK) }

@@ -123,6 +123,9 @@ func (f *siteFlags) prepareDisks(flagName string, paths []string) error {
 		if err != nil {
 			return err
 		}
+		if err := checkWriteAccess(path); err != nil {
+			return errcode.New(errcode.Invalid, "%s %q is not writable: %w; give it to the user who runs the nodes, with chown", flagName, path, err)
+		}
 		if device, isKnown := getDeviceID(info); isKnown {
 			if other, found := devices[device]; found {
 				return errcode.New(errcode.Invalid, "%s %q and %q are on one device and would fail together; use separate devices, or --allow-shared-device for a trial", flagName, other, path)

@@ -15,7 +15,6 @@ import (
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/core"
-	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/kv"
 	"github.com/fedstore/fedstore/internal/pb"
@@ -34,9 +33,6 @@ func newInitCommand(environment *command.Environment) *cobra.Command {
 		Long:  "Create a federation with this site as its first member. It labels the disks, writes the configuration of the\nsite's core, gateway and store, and creates the administrator's profile in --profile.",
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			if gracePeriod <= 0 || retentionPeriod <= 0 {
-				return errcode.New(errcode.Invalid, "--repair-grace-period (%s) and --retention-period (%s) must be positive", gracePeriod, retentionPeriod)
-			}
 			plan, err := flags.planInstallation(environment, siteName)
 			if err == nil {
 				err = plan.requireEmptyState()
@@ -57,8 +53,8 @@ func newInitCommand(environment *command.Environment) *cobra.Command {
 	}
 	flags.registerFlags(subcommand)
 	subcommand.Flags().StringVar(&siteName, "site", "", "name of this site")
-	subcommand.Flags().DurationVar(&gracePeriod, "repair-grace-period", defaultRepairGracePeriod, "how long a site may be unreachable before it is lost and its fragments are rebuilt")
-	subcommand.Flags().DurationVar(&retentionPeriod, "retention-period", membership.DefaultRetentionPeriod, "how long a released durable copy stays recoverable")
+	command.AddDurationFlag(subcommand.Flags(), &gracePeriod, "repair-grace-period", defaultRepairGracePeriod, "how long a site may be unreachable before it is lost and its fragments are rebuilt")
+	command.AddDurationFlag(subcommand.Flags(), &retentionPeriod, "retention-period", membership.DefaultRetentionPeriod, "how long a released durable copy stays recoverable")
 	subcommand.Flags().Uint32Var(&shardCount, "index-shards", membership.DefaultShardCount, "number of index shards, which cannot change later")
 	markRequired(subcommand, "site")
 	return subcommand

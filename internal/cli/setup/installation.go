@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/access/membership"
@@ -70,7 +71,13 @@ func (f *siteFlags) planInstallation(environment *command.Environment, siteName 
 			return nil, err
 		}
 	}
-	return plan, errors.Join(f.prepareDisks("--metadata-disk", f.metadataDisks), f.prepareDisks("--disk", f.disks))
+	if err := errors.Join(f.prepareDisks("--metadata-disk", f.metadataDisks), f.prepareDisks("--disk", f.disks)); err != nil {
+		return nil, err
+	}
+	if capacity, err := store.GetCapacity(f.disks); err == nil && uint64(f.pledge) > capacity {
+		environment.PrintMessage("fedstore: warning: --pledge %s exceeds the %s of the disks; add a store, or lower it with 'fedstore site set'", &f.pledge, humanize.IBytes(capacity))
+	}
+	return plan, nil
 }
 
 // requireNewConfig accepts a file that an interrupted run has written with the same content.

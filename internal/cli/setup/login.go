@@ -113,3 +113,17 @@ func newExportCommand(environment *command.Environment) *cobra.Command {
 		}),
 	}
 }
+
+func newWhoamiCommand(environment *command.Environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "whoami",
+		Short: "Print the profile's NAME@SITE",
+		Args:  cobra.NoArgs,
+		RunE: runWithProfile(environment, func(_ context.Context, member *profile.Profile, _ []string) error {
+			address := member.Principal.GetAddress()
+			return environment.PrintResult(map[string]string{
+				"user": address, "role": string(member.Principal.Role), "agent": member.AgentName, "profile": member.Directory,
+			}, address)
+		}),
+	}
+}

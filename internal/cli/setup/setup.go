@@ -25,9 +25,9 @@ import (
 // maxTokenFileSize bounds what is read from a token file, in bytes. A token has about 600.
 const maxTokenFileSize = 64 << 10
 
-// AddCommands adds init, site, user, login, agent, serve and version to root.
+// AddCommands adds init, site, user, login, whoami, agent, serve and version to root.
 func AddCommands(root *cobra.Command, environment *command.Environment) {
-	root.AddCommand(newInitCommand(environment), newLoginCommand(environment), newServeCommand(environment), newVersionCommand(environment))
+	root.AddCommand(newInitCommand(environment), newLoginCommand(environment), newWhoamiCommand(environment), newServeCommand(environment), newVersionCommand(environment))
 	command.GetGroup(root, "site", "Admit and manage sites").AddCommand(
 		newInviteCommand(environment), newJoinCommand(environment), newRequestsCommand(environment), newApproveCommand(environment),
 		newSiteSetCommand(environment), newAwayCommand(environment), newResumeCommand(environment), newDeclareLostCommand(environment), newCreateAdminCommand(environment), newExportCommand(environment), newAddNodeCommand(environment))
@@ -92,7 +92,7 @@ type tokenOutput struct {
 }
 
 func registerLifetimeFlag(subcommand *cobra.Command, lifetime *time.Duration) {
-	subcommand.Flags().DurationVar(lifetime, "expires", membership.DefaultTokenLifetime, "how long the token stays valid")
+	command.AddDurationFlag(subcommand.Flags(), lifetime, "expires", membership.DefaultTokenLifetime, "how long the token stays valid")
 }
 
 // newToken returns a token that the site of client issues to name.
@@ -114,6 +114,7 @@ func printToken(environment *command.Environment, token *enrollment.Token, lifet
 	if err != nil {
 		return err
 	}
+	environment.RestrictOutputFile()
 	output := tokenOutput{Token: text, Expires: time.Now().Add(lifetime).UTC().Truncate(time.Second)}
 	if !environment.JSON {
 		environment.PrintMessage("Send this token to %s privately. It works once, until %s, with: %s", token.Name, output.Expires.Format(time.RFC3339), usage)

@@ -187,6 +187,11 @@ func TestUsersAndAgents(t *testing.T) {
 	h.runCommand(0, "laptop", "publish", h.getPath("data", "run1"), "--name", "run1")
 	require.Equal(t, "content", h.runCommand(0, "alice", "cat", "run1:file"))
 
+	require.Equal(t, "alice@site1\n", h.runCommand(0, "laptop", "whoami"))
+	h.runCommand(0, "alice", "project", "create", "study")
+	require.Contains(t, h.runCommand(0, "alice", "project", "add", "study", "--collection", "run1", "file"), "added 1 file")
+	require.Contains(t, h.runCommand(2, "alice", "protect", "run1:", "--retain-until", "2020-01-01"), "in the past")
+
 	h.runCommand(0, "admin1", "user", "disable", "alice@site1")
 	require.Equal(t, "alice@site1 (disabled)\nbob@site1\n", h.runCommand(0, "admin1", "user", "list"))
 	h.runCommand(3, "alice", "cat", "run1:file")
@@ -241,7 +246,7 @@ func TestInitChecksInputAndKeepsKeys(t *testing.T) {
 		`--host "localhost:7400"`:  {"--host", "localhost:7400"},
 		`--base-port is 65534`:     {"--base-port", "65534"},
 		`index shard count is 0`:   {"--index-shards", "0"},
-		`must be positive`:         {"--repair-grace-period", "0s"},
+		`expected a positive`:      {"--repair-grace-period", "0s"},
 		`proxy "localhost"`:        {"--proxy", "localhost"},
 		`is listed twice`:          {"--disk", h.getPath("disks1", "d1")},
 		`both --disk and`:          {"--disk", h.getPath("disks1", "m1")},

@@ -111,20 +111,19 @@ func newSiteSetCommand(environment *command.Environment) *cobra.Command {
 
 func newAwayCommand(environment *command.Environment) *cobra.Command {
 	var duration time.Duration
-	var startText string
+	var start time.Time
 	subcommand := newSiteCommand(environment, "away SITE", "Announce an absence of your site, during which its fragments are not rebuilt",
 		func(ctx context.Context, core pb.MembershipClient, site string) (*pb.Directory, error) {
 			request := &pb.BookAbsenceRequest{Site: site, DurationNs: int64(duration)}
-			if startText != "" {
-				start, err := time.Parse(time.RFC3339, startText)
-				if request.StartNs = start.UnixNano(); err != nil || request.StartNs <= 0 || !time.Unix(0, request.StartNs).Equal(start) {
-					return nil, errcode.New(errcode.Invalid, "--start is %q, expected a time such as 2027-03-01T08:00:00Z", startText)
+			if !start.IsZero() {
+				if request.StartNs = start.UnixNano(); request.StartNs <= 0 || !time.Unix(0, request.StartNs).Equal(start) {
+					return nil, errcode.New(errcode.Invalid, "--start is %s, expected a time between 1970 and 2262", command.FormatTime(start))
 				}
 			}
 			return core.BookAbsence(ctx, request)
 		})
-	subcommand.Flags().DurationVar(&duration, "for", 0, "length of the absence, such as 90m or 48h")
-	subcommand.Flags().StringVar(&startText, "start", "", "beginning of the absence, in RFC 3339 (default: now)")
+	command.AddDurationFlag(subcommand.Flags(), &duration, "for", 0, "length of the absence, such as 90m, 48h or 7d")
+	subcommand.Flags().Var((*command.Time)(&start), "start", "beginning of the absence (default: now)")
 	markRequired(subcommand, "for")
 	return subcommand
 }

@@ -29,10 +29,11 @@ func AddCommands(root *cobra.Command, environment *command.Environment) {
 
 func newCredentialsCommand(environment *command.Environment) *cobra.Command {
 	subcommand := &cobra.Command{Use: "credentials", Short: "Print the endpoint and new keys for read-only S3 access", Args: cobra.NoArgs}
-	lifetime := subcommand.Flags().Duration("expires", defaultCredentialLifetime, "how long the keys are valid, at most 2160h")
+	var lifetime time.Duration
+	command.AddDurationFlag(subcommand.Flags(), &lifetime, "expires", defaultCredentialLifetime, "how long the keys are valid, at most 90d")
 	subcommand.RunE = func(*cobra.Command, []string) error {
 		credentials, err := callGateway(subcommand.Context(), environment, func(ctx context.Context, gateway pb.WebAccessClient) (*pb.S3Credentials, error) {
-			return gateway.IssueS3Credentials(ctx, &pb.S3CredentialsRequest{LifetimeNs: int64(*lifetime)})
+			return gateway.IssueS3Credentials(ctx, &pb.S3CredentialsRequest{LifetimeNs: int64(lifetime)})
 		})
 		if err != nil {
 			return err
@@ -41,6 +42,7 @@ func newCredentialsCommand(environment *command.Environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		environment.RestrictOutputFile()
 		expiry := formatTime(credentials.ExpiresNs)
 		lines := []string{
 			"# Valid until " + expiry,

@@ -79,6 +79,9 @@ func (s *server) ReadSiteAudit(message *pb.ReadAuditRequest, stream grpc.ServerS
 
 func (s *server) scanRemoteReads(ctx context.Context, site *pb.Site, message *pb.ReadAuditRequest, visit func(*pb.AuditRecord) error) error {
 	if site.State == pb.SiteState_SITE_STATE_LOST {
+		if site.StateSinceNs+int64(identity.MaxClockSkew) < message.SinceNs {
+			return nil // A lost site authorizes no reads.
+		}
 		return errcode.New(errcode.Unavailable, "site %s is lost", site.Name)
 	}
 	client, err := s.connectToCore(site.Name, streamLane)
