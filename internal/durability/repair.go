@@ -2,6 +2,7 @@ package durability
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/content"
@@ -39,6 +40,10 @@ func (t *transaction) editRepair(stripe *pb.Stripe, pending *pb.GroupPlacement) 
 	return encodeKey(prefixRepair, uint64(t.editStore(pending.Group).Id), pending.LogIndex, stripe.Id)
 }
 
+func (t *transaction) queueRepair(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
+	return t.setValue(t.editRepair(stripe, pending), []byte{byte(pending.GroupIndex)})
+}
+
 func (t *transaction) reserveRepairs(command *pb.ReserveRepairsCommand) error {
 	if err := checkRepairBatchSize(len(command.Proposals)); err != nil {
 		return err
@@ -56,7 +61,7 @@ func (t *transaction) reserveRepairs(command *pb.ReserveRepairsCommand) error {
 			continue
 		}
 		for _, pending := range reserved {
-			if err := t.setValue(t.editRepair(stripe, pending), []byte{byte(pending.GroupIndex)}); err != nil {
+			if err := t.queueRepair(stripe, pending); err != nil {
 				return err
 			}
 		}
@@ -130,23 +135,27 @@ func (t *transaction) finishStripeRepairs(outcomes []*pb.RepairResult) error {
 	if stripe == nil || err != nil {
 		return err
 	}
-	pendingCount := len(stripe.PendingGroups)
+	isChanged := false
 	for _, outcome := range outcomes {
 		pending := placement.GetPendingGroup(stripe, outcome.GroupIndex)
 		if pending == nil || pending.LogIndex != outcome.LogIndex {
 			continue
 		}
 		isRepaired, err := t.isRepaired(stripe, pending, outcome.AcknowledgementDigest)
-		if isRepaired {
+		switch isChanged = true; {
+		case err != nil:
+		case isRepaired:
 			err = t.commitRepair(stripe, pending, fragmentBytes)
-		} else if err == nil {
+		case outcome.RequestsSharedDecode && pending.Method == pb.RepairMethod_REPAIR_METHOD_REGENERATE:
+			err = t.shareDecode(stripe, pending, fragmentBytes)
+		default:
 			err = t.abortRepair(stripe, pending, fragmentBytes)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if len(stripe.PendingGroups) == pendingCount {
+	if !isChanged {
 		return nil
 	}
 	for _, pending := range slices.Clone(stripe.PendingGroups) {
@@ -157,6 +166,33 @@ func (t *transaction) finishStripeRepairs(outcomes []*pb.RepairResult) error {
 		}
 	}
 	return t.saveStripe(stripe)
+}
+
+// shareDecode turns failed, and the stripe's other regeneration if that is still pending, into one
+// decode at the target that will be idle first. The new generation supersedes their running tasks.
+func (t *transaction) shareDecode(stripe *pb.Stripe, failed *pb.GroupPlacement, fragmentBytes uint64) error {
+	shared := []*pb.GroupPlacement{failed}
+	if other := placement.GetOtherRegeneration(stripe, failed); other != nil {
+		shared = append(shared, other)
+	}
+	slices.SortStableFunc(shared, func(a, b *pb.GroupPlacement) int {
+		return cmp.Compare(placement.GetReceiveSeconds(t.table.GetSite(a.Group.Site)), placement.GetReceiveSeconds(t.table.GetSite(b.Group.Site)))
+	})
+	for i, pending := range shared {
+		if err := t.deleteKey(t.editRepair(stripe, pending)); err != nil {
+			return err
+		}
+		placement.AddRepairLoad(t.table, stripe, pending, fragmentBytes, -1)
+		pending.Method, pending.OwnerSite, pending.LogIndex, pending.Group.Generation = pb.RepairMethod_REPAIR_METHOD_DECODE, "", t.entry.Index, t.entry.Index
+		if i > 0 {
+			pending.Method, pending.SupplierGroupIndex = pb.RepairMethod_REPAIR_METHOD_SUPPLIED, shared[0].GroupIndex
+		}
+		placement.AddRepairLoad(t.table, stripe, pending, fragmentBytes, 1)
+		if err := t.queueRepair(stripe, pending); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // DigestAcknowledgement returns the hash of what a store signed. The log carries it to every site in

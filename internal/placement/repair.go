@@ -17,6 +17,17 @@ func GetPendingGroup(stripe *pb.Stripe, groupIndex uint32) *pb.GroupPlacement {
 	return nil
 }
 
+// GetOtherRegeneration returns a pending group of stripe, other than pending, that its owner is to
+// regenerate, or nil.
+func GetOtherRegeneration(stripe *pb.Stripe, pending *pb.GroupPlacement) *pb.GroupPlacement {
+	for _, other := range stripe.GetPendingGroups() {
+		if other.GroupIndex != pending.GroupIndex && other.Method == pb.RepairMethod_REPAIR_METHOD_REGENERATE {
+			return other
+		}
+	}
+	return nil
+}
+
 // SubtractGroup returns group with disk ID 0 in place of the disks that other also uses. A disk has
 // one file per stripe, so two placements in one store share the fragments on their common disks.
 func SubtractGroup(group, other *pb.Group) *pb.Group {

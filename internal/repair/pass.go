@@ -65,7 +65,7 @@ func (p *pass) isExhausted() bool {
 
 // getDecodingRounds returns the values of mayDecodeInstead with which a scan of level advances.
 func (p *pass) getDecodingRounds(level priority) []bool {
-	isLong := float64(CountRemainingBytes(p.table, p.header, p.nowNanos)) > DefaultBytesPerSecond*maxRegenerationTime.Seconds()
+	isLong := float64(CountRemainingBytes(p.table, p.header, p.nowNanos)) > placement.DefaultRepairBytesPerSecond*maxRegenerationTime.Seconds()
 	if level == priorityNoMargin || level == priorityOneMargin && isLong {
 		return []bool{false, true}
 	}
@@ -274,15 +274,11 @@ func (p *pass) listTargets(job *job, groupIndex int) []*pb.Group {
 
 // getReceiveLoad returns the used fraction of the window of store, whose site's link it shares.
 func getReceiveLoad(site *pb.StorageSite, store *pb.StorageStore) float64 {
-	var pendingBytes uint64
-	for _, store := range site.Stores {
-		pendingBytes += store.RemoteRepairs.GetBytes()
-	}
 	groupCount := float64(store.RemoteRepairs.GetGroupCount())
-	byteLoad := float64(pendingBytes) / (float64(GetBudget(site)) * targetWindow.Seconds())
+	byteLoad := placement.GetReceiveSeconds(site) / targetWindow.Seconds()
 	return max(min(byteLoad, groupCount/minWindowGroupCount), groupCount/maxWindowGroupCount)
 }
 
 func canSend(site *pb.StorageSite) bool {
-	return float64(site.RepairSendBytes) < float64(GetBudget(site))*sourceWindow.Seconds()
+	return float64(site.RepairSendBytes) < float64(placement.GetRepairBudget(site))*sourceWindow.Seconds()
 }

@@ -4,7 +4,6 @@
 package repair
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -13,24 +12,8 @@ import (
 	"github.com/fedstore/fedstore/internal/placement"
 )
 
-const (
-	// DefaultBytesPerSecond is 250 Mbit/s each way.
-	DefaultBytesPerSecond = 250e6 / 8
-	// maxUrgentDelay is the longest that a stripe with no margin waits for an unreachable site.
-	maxUrgentDelay = 15 * time.Minute
-)
-
-// SiteRates is a *pb.Site or a *pb.StorageSite.
-type SiteRates interface {
-	GetRepairBytesPerSecond() uint64
-	GetLinkBytesPerSecond() uint64
-}
-
-// GetBudget returns the repair budget of site in bytes per second: its setting, else a quarter of
-// its declared link, else the default.
-func GetBudget(site SiteRates) uint64 {
-	return cmp.Or(site.GetRepairBytesPerSecond(), site.GetLinkBytesPerSecond()/4, DefaultBytesPerSecond)
-}
+// maxUrgentDelay is the longest that a stripe with no margin waits for an unreachable site.
+const maxUrgentDelay = 15 * time.Minute
 
 // need is what a group requires.
 type need int

@@ -44,7 +44,7 @@ const (
 	// activePassInterval batches the reservations, and is a small part of a window.
 	activePassInterval = 100 * time.Millisecond
 	// IdlePassInterval separates the passes while there is no work.
-	IdlePassInterval = time.Second
+	IdlePassInterval = 250 * time.Millisecond
 )
 
 // Scheduler plans repairs. Its memory does not depend on the number of stripes.

@@ -81,6 +81,8 @@ func (s *server) runRepair(ctx context.Context, task *pb.RepairTask, slots *sema
 	method, result := strings.TrimPrefix(task.GetPlacements()[0].GetMethod().String(), "REPAIR_METHOD_"), "failed"
 	if results[0].Acknowledgement != nil {
 		result = "repaired"
+	} else if results[0].RequestsSharedDecode {
+		result = "requeued"
 	}
 	s.metrics.repairs.WithLabelValues(strings.ToLower(method), result).Inc()
 	if err != nil {
@@ -166,6 +168,10 @@ func (s *server) executeRepair(ctx context.Context, task *pb.RepairTask, results
 		}
 	}
 	waitForSupplied, err := s.fetcher.FetchGroup(ctx, request)
+	if errors.Is(err, rebuild.ErrSharedDecode) {
+		results[0].RequestsSharedDecode = true
+		return nil
+	}
 	if err == nil {
 		results[0].Acknowledgement, err = s.acknowledgeGroup(group)
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/fedstore/fedstore/internal/kv"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/placement"
-	"github.com/fedstore/fedstore/internal/repair"
 	"github.com/fedstore/fedstore/internal/transport"
 )
 
@@ -136,7 +135,7 @@ func (s *service) verifyOutcomes(caller identity.Principal, outcomes []*pb.Repai
 		if executor.GetGroup().GetSite() != caller.Site || executor.GetGroup().GetStore() != caller.Name {
 			return nil, errcode.New(errcode.Denied, "store %s does not repair group %d of stripe %d", caller.GetAddress(), outcome.GroupIndex, stripe.Id)
 		}
-		result := &pb.RepairResult{StripeId: outcome.StripeId, GroupIndex: outcome.GroupIndex, LogIndex: outcome.LogIndex}
+		result := &pb.RepairResult{StripeId: outcome.StripeId, GroupIndex: outcome.GroupIndex, LogIndex: outcome.LogIndex, RequestsSharedDecode: outcome.RequestsSharedDecode}
 		if outcome.Acknowledgement != nil && isSignedFor(state.table, pending.Group, outcome.Acknowledgement) {
 			result.AcknowledgementDigest = durability.DigestAcknowledgement(outcome.Acknowledgement)
 		}
@@ -227,7 +226,7 @@ func (s *service) AcquireBandwidth(ctx context.Context, request *pb.AcquireBandw
 	if byteCount := max(request.SendBytes, request.ReceiveBytes); byteCount > maxGrantBytes {
 		return nil, errcode.New(errcode.Invalid, "the request is for %d bytes; the maximum is %d", byteCount, maxGrantBytes)
 	}
-	budget, now := repair.GetBudget(s.trust.GetSite(caller.Site)), time.Now()
+	budget, now := placement.GetRepairBudget(s.trust.GetSite(caller.Site)), time.Now()
 	delay := max(
 		s.budgets.reserveBytes(linkDirection{site: caller.Site, isSending: true}, request.SendBytes, budget, now),
 		s.budgets.reserveBytes(linkDirection{site: caller.Site}, request.ReceiveBytes, budget, now),

@@ -155,7 +155,7 @@ func (m *rateMeter) getBytesPerSecond() uint64 {
 
 func getSiteStatus(site *pb.StorageSite) *pb.SiteStatus {
 	status := &pb.SiteStatus{Name: site.Name, State: site.State, Regions: site.Regions, PledgedBytes: site.PledgeBytes, UsedBytes: site.UsedBytes}
-	status.RepairBytesPerSecond, status.LinkBytesPerSecond = repair.GetBudget(site), site.LinkBytesPerSecond
+	status.RepairBytesPerSecond, status.LinkBytesPerSecond = placement.GetRepairBudget(site), site.LinkBytesPerSecond
 	for _, store := range site.Stores {
 		for _, disk := range store.Disks {
 			if disk.Failed {

@@ -243,6 +243,11 @@ func (w *Workload) runRepairs(s *store) {
 		if pending.Method == pb.RepairMethod_REPAIR_METHOD_SUPPLIED || w.hasFaults && w.random.IntN(4) == 0 {
 			return nil
 		}
+		if pending.Method == pb.RepairMethod_REPAIR_METHOD_REGENERATE && !w.hasOriginals && placement.GetOtherRegeneration(stripe, pending) != nil {
+			w.Counts["shared decode requested"]++
+			request.Outcomes = append(request.Outcomes, &pb.RepairResult{StripeId: stripe.Id, GroupIndex: pending.GroupIndex, LogIndex: pending.LogIndex, RequestsSharedDecode: true})
+			return nil
+		}
 		hasSource := w.hasSource(stripe, pending)
 		for _, placed := range requireValue(durability.NewRepairTask(view, stripe, pending)).Placements {
 			var acknowledgement *pb.GroupAcknowledgement

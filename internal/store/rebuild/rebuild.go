@@ -21,7 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/repair"
+	"github.com/fedstore/fedstore/internal/placement"
 	"github.com/fedstore/fedstore/internal/repair/bandwidth"
 	"github.com/fedstore/fedstore/internal/storeclient"
 	"github.com/fedstore/fedstore/internal/transport"
@@ -39,12 +39,18 @@ const (
 	socketBufferSize = 4 << 20
 )
 
+// ErrSharedDecode reports that regeneration failed for one group of a double loss. The caller asks
+// the core to queue both groups again as one decode.
+var ErrSharedDecode = errors.New("regeneration failed, and two groups of the stripe can share one decode")
+
 // Fetcher is shared by all repairs of a store. It is safe for concurrent use.
 type Fetcher struct {
 	dialer  *transport.Dialer
 	trust   *identity.Trust
 	limiter *bandwidth.Limiter
 	memory  *semaphore.Weighted
+	// unusedBytes is receive budget that a transfer acquired in vain. The next transfer takes it.
+	unusedBytes atomic.Int64
 
 	mutex sync.Mutex
 	// requestedBytes has the bytes outstanding at each site, which steers reads away from slow ones.
@@ -93,13 +99,17 @@ func (f *Fetcher) FetchGroup(ctx context.Context, request Request) (waitForSuppl
 	if t.geometry, err = erasure.GetStripeGeometry(request.Stripe); err != nil {
 		return func() (*pb.GroupAcknowledgement, error) { return nil, err }, err
 	}
+	t.prepaidBytes.Store(f.unusedBytes.Swap(0))
+	defer func() { f.keepUnusedBytes(t.prepaidBytes.Load()) }()
 	if request.Supplied != nil {
 		t.supply = t.startSupply(ctx)
 	}
 	var preferredError error
 	switch request.Pending.GetMethod() {
 	case pb.RepairMethod_REPAIR_METHOD_REGENERATE:
-		preferredError = t.receiveRegenerated(ctx)
+		if preferredError = t.receiveRegenerated(ctx); t.writeError == nil && t.shouldShareDecode() {
+			return t.supply.finishUpload(ErrSharedDecode), ErrSharedDecode
+		}
 	case pb.RepairMethod_REPAIR_METHOD_COPY:
 		preferredError = t.fetchChunks(ctx, 1, t.copyChunk)
 	}
@@ -109,6 +119,25 @@ func (f *Fetcher) FetchGroup(ctx context.Context, request Request) (waitForSuppl
 		}
 	}
 	return t.supply.finishUpload(err), err
+}
+
+// keepUnusedBytes keeps at most one piece, which bounds the burst that follows a series of refusals.
+func (f *Fetcher) keepUnusedBytes(byteCount int64) {
+	if byteCount > 0 && f.unusedBytes.Add(byteCount) > bandwidth.PieceSize {
+		f.unusedBytes.Store(bandwidth.PieceSize)
+	}
+}
+
+// shouldShareDecode reports whether one read of the whole stripe for two groups is possible, and
+// cheaper than a read of the remaining rows for each.
+func (t *transfer) shouldShareDecode() bool {
+	readableCount := 0
+	for _, group := range t.Stripe.GetGroups() {
+		if !group.GetUnavailable() {
+			readableCount++
+		}
+	}
+	return 2*t.nextRow < t.geometry.GetRowCount() && readableCount >= t.geometry.GetDataGroupCount() && placement.GetOtherRegeneration(t.Stripe, t.Pending) != nil
 }
 
 func (t *transfer) writeRow(cells []byte) error {
@@ -133,7 +162,7 @@ func (t *transfer) waitToReceive(ctx context.Context, byteCount int) error {
 
 // watchSite returns a context that ends when site is known to be down, or clock has been idle too long.
 func (f *Fetcher) watchSite(ctx context.Context, site string, clock *watchdog.Clock) (context.Context, context.CancelFunc) {
-	budget := repair.GetBudget(f.trust.GetSite(site))
+	budget := placement.GetRepairBudget(f.trust.GetSite(site))
 	ctx, stopClock := clock.Watch(ctx, baseSilenceTimeout+time.Duration(maxQueuedBytes/budget)*time.Second)
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
@@ -158,10 +187,14 @@ func (f *Fetcher) watchSite(ctx context.Context, site string, clock *watchdog.Cl
 // receiveRegenerated streams the group from the owner's agent. Socket buffers take bytes before they
 // are read, so the receive budget is acquired that far ahead.
 func (t *transfer) receiveRegenerated(ctx context.Context) error {
+	inheritedBytes := t.prepaidBytes.Load()
 	pacer := bandwidth.NewPacer(func(ctx context.Context, byteCount int) error {
-		err := t.limiter.WaitToReceive(ctx, byteCount)
-		t.prepaidBytes.Add(int64(byteCount))
-		return err
+		missingBytes := max(0, int64(byteCount)-inheritedBytes)
+		if inheritedBytes -= int64(byteCount) - missingBytes; missingBytes == 0 {
+			return nil
+		}
+		t.prepaidBytes.Add(missingBytes)
+		return t.limiter.WaitToReceive(ctx, int(missingBytes))
 	}, t.geometry.GetGroupSize())
 	if err := pacer.WaitForBytes(ctx, socketBufferSize); err != nil {
 		return err
