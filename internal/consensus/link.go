@@ -143,6 +143,7 @@ func (l *lane) runStream(ctx context.Context) error {
 				bootTable = send.Envelope.GetBootTable()
 			}
 			if err == nil {
+				l.node.traffic.sentBytes.Add(getWireSize(send.Envelope))
 				err = stream.Send(send.Envelope)
 			}
 			l.queuedBytes.Add(-getQueuedBytes(send))

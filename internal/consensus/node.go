@@ -47,6 +47,7 @@ type Node struct {
 	flushes         *queue[GroupID]
 	snapshotLimiter *rate.Limiter
 	snapshotSlots   chan struct{}
+	traffic         trafficCounters
 	// tasks counts the goroutines of links and snapshot transfers.
 	tasks sync.WaitGroup
 	// storeMutex is held for reading by handlers that use the store, and for writing by Close.

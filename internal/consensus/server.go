@@ -54,6 +54,7 @@ func (s server) SendEnvelopes(stream pb.Raft_SendEnvelopesServer) error {
 			}
 			directory = current
 		}
+		n.traffic.receivedBytes.Add(getWireSize(envelope))
 		isControlLane = envelope.GetSentNs() != 0
 		if err := n.submitEvent(ctx, func() { n.replica.Receive(siteID, envelope) }); err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,8 +26,10 @@ const (
 	maxLocalRepairCount  = 8
 	// maxOutcomeCount is one below the core's limit, since the last task may add two.
 	maxOutcomeCount = 1023
-	// outcomeBatchInterval separates small batches. Each is a log entry that every site receives and syncs.
-	outcomeBatchInterval = 300 * time.Millisecond
+	// Each batch of outcomes is a log entry that every site receives and syncs. Batches are
+	// maxOutcomeInterval apart, or as little as minOutcomeInterval if the store is running out of tasks.
+	minOutcomeInterval = 200 * time.Millisecond
+	maxOutcomeInterval = time.Second
 	// repairPollTimeout is longer than the core holds a poll.
 	repairPollTimeout = 45 * time.Second
 	// failureReportDelay keeps a repair that fails at once from being scheduled in a tight loop.
@@ -39,7 +42,8 @@ func (s *server) runRepairs(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	outcomes := make(chan []*pb.RepairOutcome, maxOutcomeCount)
-	running.Go(func() { s.sendOutcomes(ctx, outcomes) })
+	var taskCount atomic.Int64
+	running.Go(func() { s.sendOutcomes(ctx, outcomes, &taskCount) })
 	remoteSlots, localSlots := semaphore.NewWeighted(maxRemoteRepairCount), semaphore.NewWeighted(maxLocalRepairCount)
 	var cursor []byte
 	for failureCount := 0; s.waitUntilReady(ctx) == nil && ctx.Err() == nil; {
@@ -60,7 +64,11 @@ func (s *server) runRepairs(ctx context.Context) {
 			if task.GetPlacements()[0].GetMethod() == pb.RepairMethod_REPAIR_METHOD_LOCAL {
 				slots = localSlots
 			}
-			running.Go(func() { s.runRepair(ctx, task, slots, outcomes) })
+			taskCount.Add(1)
+			running.Go(func() {
+				defer taskCount.Add(-1)
+				s.runRepair(ctx, task, slots, outcomes)
+			})
 		}
 	}
 }
@@ -97,8 +105,9 @@ func (s *server) runRepair(ctx context.Context, task *pb.RepairTask, slots *sema
 	}
 }
 
-// sendOutcomes commits, in one batch, whatever has finished since the previous commit.
-func (s *server) sendOutcomes(ctx context.Context, outcomes <-chan []*pb.RepairOutcome) {
+// sendOutcomes commits, in one batch, whatever has finished since the previous commit. taskCount is
+// the number of unfinished tasks.
+func (s *server) sendOutcomes(ctx context.Context, outcomes <-chan []*pb.RepairOutcome, taskCount *atomic.Int64) {
 	for {
 		request := &pb.FinishRepairsRequest{}
 		select {
@@ -121,8 +130,10 @@ func (s *server) sendOutcomes(ctx context.Context, outcomes <-chan []*pb.RepairO
 			}
 			_ = watchdog.WaitBeforeRetry(ctx, failureCount)
 		}
-		if len(outcomes) < maxOutcomeCount/2 {
-			_ = watchdog.Sleep(ctx, outcomeBatchInterval)
+		for start := time.Now(); len(outcomes) < maxOutcomeCount/2 && time.Since(start) < maxOutcomeInterval; {
+			if watchdog.Sleep(ctx, minOutcomeInterval) != nil || int64(len(outcomes)) >= taskCount.Load() {
+				break
+			}
 		}
 	}
 }

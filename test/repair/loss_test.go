@@ -20,6 +20,8 @@ func TestRepairTraffic(t *testing.T) {
 		{"disk", "intact", -0.05, 0.05},
 		{"site", "intact", 0.8, 1.1},
 		{"site", "changed", 3, 4},
+		// Most stripes lose two groups, which share a read: 2.8 in all, against 3.6 with a read for each.
+		{"two-sites", "changed", 2, 3.1},
 	} {
 		t.Run(test.loss+"-"+test.originals, func(t *testing.T) {
 			t.Parallel()

@@ -65,6 +65,7 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 		c.observingSince, c.renewals = now, nil
 	}
 	c.lastPass = now
+	c.chargeConsensusTraffic(now)
 	state, err := c.openSnapshot()
 	if err != nil {
 		return err

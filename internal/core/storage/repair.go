@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/access/sharing"
@@ -23,10 +22,6 @@ const (
 	// taskPageSize and storeGroupPageSize keep a reply under 1 MiB.
 	taskPageSize       = 256
 	storeGroupPageSize = 1024
-	// maxGrantBytes is the largest payload, and so exceeds every group.
-	maxGrantBytes = 1 << 30
-	// maxBudgetCredit is how much unused time a link may catch up on. It absorbs the delays of its callers.
-	maxBudgetCredit = 100 * time.Millisecond
 )
 
 // ListRepairs implements pb.RepairServer.
@@ -185,51 +180,4 @@ func (s *service) ListStoreGroups(ctx context.Context, request *pb.ListStoreGrou
 		}
 		return nil
 	})
-}
-
-// budgetTable paces the repair traffic of each site that asks this core; normally only its own.
-type budgetTable struct {
-	mutex sync.Mutex
-	// freeAt is when the bytes granted so far will have crossed each link at its budget.
-	freeAt map[linkDirection]time.Time
-}
-
-type linkDirection struct {
-	site      string
-	isSending bool
-}
-
-// reserveBytes returns how long after now byteCount bytes may start.
-func (b *budgetTable) reserveBytes(link linkDirection, byteCount, bytesPerSecond uint64, now time.Time) time.Duration {
-	if byteCount == 0 {
-		return 0
-	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.freeAt == nil {
-		b.freeAt = map[linkDirection]time.Time{}
-	}
-	start := b.freeAt[link]
-	if earliest := now.Add(-maxBudgetCredit); start.Before(earliest) {
-		start = earliest
-	}
-	b.freeAt[link] = start.Add(time.Duration(byteCount * uint64(time.Second) / bytesPerSecond))
-	return max(0, start.Sub(now))
-}
-
-// AcquireBandwidth implements pb.RepairServer.
-func (s *service) AcquireBandwidth(ctx context.Context, request *pb.AcquireBandwidthRequest) (*pb.AcquireBandwidthResponse, error) {
-	caller, err := transport.RequirePeer(ctx, identity.RoleStore, identity.RoleAgent)
-	if err != nil {
-		return nil, err
-	}
-	if byteCount := max(request.SendBytes, request.ReceiveBytes); byteCount > maxGrantBytes {
-		return nil, errcode.New(errcode.Invalid, "the request is for %d bytes; the maximum is %d", byteCount, maxGrantBytes)
-	}
-	budget, now := placement.GetRepairBudget(s.trust.GetSite(caller.Site)), time.Now()
-	delay := max(
-		s.budgets.reserveBytes(linkDirection{site: caller.Site, isSending: true}, request.SendBytes, budget, now),
-		s.budgets.reserveBytes(linkDirection{site: caller.Site}, request.ReceiveBytes, budget, now),
-	)
-	return &pb.AcquireBandwidthResponse{DelayNs: int64(delay)}, nil
 }

@@ -245,14 +245,3 @@ func TestControllerTimesOutOnlyWhatItObserved(t *testing.T) {
 	_, isReserved = runPasses(41, time.Second)
 	require.False(t, isReserved)
 }
-
-func TestBudgetIsSharedPerLinkAndDirection(t *testing.T) {
-	var budgets budgetTable
-	now, uplink := time.Now(), linkDirection{site: "site01", isSending: true}
-	require.Zero(t, budgets.reserveBytes(uplink, 2000, 1000, now))
-	require.Equal(t, 2*time.Second-maxBudgetCredit, budgets.reserveBytes(uplink, 1000, 1000, now))
-	require.Zero(t, budgets.reserveBytes(linkDirection{site: "site01"}, 1000, 1000, now))
-	later := now.Add(time.Hour)
-	require.Zero(t, budgets.reserveBytes(uplink, 1000, 1000, later))
-	require.Equal(t, time.Second-maxBudgetCredit, budgets.reserveBytes(uplink, 1, 1000, later), "idle time earns no burst")
-}
