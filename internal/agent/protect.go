@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/names"
@@ -19,6 +20,10 @@ type protectTarget struct {
 	collection *pb.Collection
 	// path is within the requested name, which may be a project.
 	path []byte
+	// copyRegion, if set, restricts the target to the copies in that region that must be saved again.
+	copyRegion string
+	// otherRegions are those of the copies that must be saved again and that this target has left out.
+	otherRegions []string
 	// conflict is set if an existing copy lacks the requested region or retention.
 	conflict error
 	// hasShorterRetention is set if an earlier copy is retained for less time than the request asks.
@@ -39,10 +44,10 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 	defer source.closeRoots()
 	totals := &pb.ProtectProgress{}
 	var conflict error
-	for _, target := range targets {
-		earlierTotals := totals
+	for i := 0; i < len(targets); i++ {
+		target, earlierTotals := targets[i], totals
 		err := protect.Run(ctx, protect.Job{
-			Runtime: a.runtime, Source: source, Collection: target.collection, Region: request.Region, RetainUntilNanos: request.RetainUntilNs,
+			Runtime: a.runtime, Source: source, Collection: target.collection, Region: cmp.Or(target.copyRegion, request.Region), RetainUntilNanos: request.RetainUntilNs,
 			Files: a.listUnsavedFiles(ctx, request, target),
 			Report: func(progress *pb.ProtectProgress) {
 				totals = addProtectCounts(progress, earlierTotals)
@@ -61,6 +66,9 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 			return err
 		}
 		conflict = cmp.Or(conflict, target.conflict)
+		for _, region := range target.otherRegions {
+			targets = append(targets, &protectTarget{collection: target.collection, path: target.path, copyRegion: region})
+		}
 	}
 	return conflict
 }
@@ -113,14 +121,32 @@ func (a *agent) listUnsavedFiles(ctx context.Context, request *pb.ProtectRequest
 			if errcode.Get(err) == errcode.NotFound && len(request.Path) == 0 && len(target.path) > 0 {
 				return
 			}
-			if entry.GetDurable() {
-				target.conflict = cmp.Or(target.conflict, checkExistingCopy(request, target.collection, entry))
-				target.hasShorterRetention = target.hasShorterRetention || entry.RetainUntilNs < request.RetainUntilNs
-			} else if !yield(entry.GetFile(), err) {
+			if (err != nil || target.selectEntry(request, entry)) && !yield(entry.GetFile(), err) {
 				return
 			}
 		}
 	}
+}
+
+// selectEntry reports whether the job of t saves entry, and notes what else the request needs for it. A
+// copy that has not been released keeps its region, also when it is saved again.
+func (t *protectTarget) selectEntry(request *pb.ProtectRequest, entry *pb.Entry) bool {
+	hasCopy := entry.Region != "" && entry.DeleteAfterNs == 0
+	if t.copyRegion != "" {
+		return hasCopy && !entry.Durable && entry.Region == t.copyRegion
+	}
+	if hasCopy {
+		t.conflict = cmp.Or(t.conflict, checkExistingCopy(request, t.collection, entry))
+	}
+	switch {
+	case entry.Durable:
+		t.hasShorterRetention = t.hasShorterRetention || entry.RetainUntilNs < request.RetainUntilNs
+	case !hasCopy || entry.Region == cmp.Or(request.Region, t.collection.Region):
+		return true
+	case !slices.Contains(t.otherRegions, entry.Region):
+		t.otherRegions = append(t.otherRegions, entry.Region)
+	}
+	return false
 }
 
 // extendRetention applies the request's retention to the copies in target that were saved earlier.
