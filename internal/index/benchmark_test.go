@@ -2,10 +2,12 @@ package index_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -18,12 +20,35 @@ import (
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
-// newChanges returns a batch with random hashes, sizes and times, and paths of about 70 bytes.
-func newChanges(b *testing.B, random *rand.ChaCha8, firstFile, fileCount int) []byte {
+var pathRoot = flag.String("path-root", "", "BenchmarkShard takes its paths from the files beneath this directory")
+
+// newPathSource returns the path of each file index. Synthetic paths have about 70 bytes. Real ones
+// are repeated beneath numbered directories.
+func newPathSource(b *testing.B, random *rand.ChaCha8) func(fileIndex int) []byte {
+	if *pathRoot == "" {
+		return func(i int) []byte {
+			return fmt.Appendf(nil, "sequencing/cohort-%04d/subject-%06d/reads/sample-%03d-%06x.fastq.gz", i/100_000, i/200, i%200, random.Uint64()>>40)
+		}
+	}
+	var paths []string
+	pathBytes := 0
+	require.NoError(b, fs.WalkDir(os.DirFS(*pathRoot), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			paths, pathBytes = append(paths, path), pathBytes+len(path)
+		}
+		return err
+	}))
+	require.NotEmpty(b, paths)
+	b.Logf("%d paths with a mean of %d bytes", len(paths), pathBytes/len(paths))
+	return func(i int) []byte { return fmt.Appendf(nil, "%04d/%s", i/len(paths), paths[i%len(paths)]) }
+}
+
+// newChanges returns a batch with random hashes, sizes and times.
+func newChanges(b *testing.B, random *rand.ChaCha8, getPath func(int) []byte, firstFile, fileCount int) []byte {
 	batch := &pb.ChangeBatch{}
 	for i := firstFile; i < firstFile+fileCount; i++ {
 		file := &pb.FileVersion{
-			Path: fmt.Appendf(nil, "sequencing/cohort-%04d/subject-%06d/reads/sample-%03d-%06x.fastq.gz", i/100_000, i/200, i%200, random.Uint64()>>40),
+			Path: getPath(i),
 			Hash: make([]byte, 32), Size: random.Uint64() >> 38, Mode: 0o644, MtimeNs: 17e17 + int64(random.Uint64()>>8),
 		}
 		_, _ = random.Read(file.Hash)
@@ -63,10 +88,11 @@ func BenchmarkShard(b *testing.B) {
 	beginEpoch := &pb.IndexCommand{Command: &pb.IndexCommand_BeginEpoch{BeginEpoch: 1}}
 	propose(beginEpoch, 0)
 	random, logBytes := rand.NewChaCha8([32]byte{}), 0
+	getPath := newPathSource(b, random)
 	b.ResetTimer()
 	for first := 0; first < b.N; first += index.MaxBatchChangeCount {
 		changes := &pb.IndexChanges{PublisherId: 1, Epoch: 1, Sequence: uint64(first/index.MaxBatchChangeCount + 1), CollectionId: 1}
-		changes.PackedChanges = newChanges(b, random, first, min(index.MaxBatchChangeCount, b.N-first))
+		changes.PackedChanges = newChanges(b, random, getPath, first, min(index.MaxBatchChangeCount, b.N-first))
 		logBytes += len(changes.PackedChanges)
 		propose(&pb.IndexCommand{Command: &pb.IndexCommand_ApplyChanges{ApplyChanges: changes}}, windowBatchCount)
 	}

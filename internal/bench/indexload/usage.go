@@ -44,18 +44,22 @@ func (m usageMeter) addFigures(result *Result) error {
 		return err
 	}
 	var cpuSeconds, coreCPUSeconds, peakMebibytes, maxSentBytes float64
+	var maxDescriptorCount int
 	for i, site := range after.Sites {
 		maxSentBytes = max(maxSentBytes, float64(site.SentBytes-m.before.Sites[i].SentBytes))
 		for j, process := range site.Processes {
 			used := max(process.CPUSeconds-m.before.Sites[i].Processes[j].CPUSeconds, 0)
 			if cpuSeconds += used; process.Role == "core" {
 				coreCPUSeconds, peakMebibytes = coreCPUSeconds+used, max(peakMebibytes, readPeakMebibytes(process.PID))
+				descriptors, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", process.PID)) // A destroyed core has none.
+				maxDescriptorCount = max(maxDescriptorCount, len(descriptors))
 			}
 		}
 	}
 	result.SetFigure("all_nodes_cpu_cores", cpuSeconds/elapsed)
 	result.SetFigure("core_nodes_cpu_cores", coreCPUSeconds/elapsed)
 	result.SetFigure("core_peak_rss_mib", peakMebibytes)
+	result.SetFigure("core_descriptor_count", float64(maxDescriptorCount))
 	result.SetFigure("busiest_uplink_mbit", maxSentBytes*8/1e6/elapsed)
 	return nil
 }

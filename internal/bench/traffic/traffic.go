@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -26,6 +27,7 @@ const (
 	zipfExponent = 1.1
 	// maxOutstandingCount bounds memory in an outage; further arrivals count as errors.
 	maxOutstandingCount = 200_000
+	maxIdleWorkerCount  = 64
 )
 
 // GetFilePath returns the path of a synthetic publisher's file. Paths ascend with fileIndex.
@@ -57,20 +59,40 @@ func ScheduleArrivals(ctx context.Context, rate float64, arrive func(intended ti
 // drawRequest, and counts as operationCount operations that began at its intended time.
 func RunOpenLoop(ctx context.Context, rate float64, operationCount int, recorder *Recorder, drawRequest func() func() error) {
 	var requests sync.WaitGroup
-	outstanding := make(chan struct{}, maxOutstandingCount)
+	outstanding, idleWorkers := make(chan struct{}, maxOutstandingCount), make(chan arrival)
+	// Some workers wait for another request, which spares it the growth of a new stack.
+	var idleCount atomic.Int32
+	runWorker := func(next arrival) {
+		for next.request != nil {
+			recorder.Record(next.intended, operationCount, next.request())
+			<-outstanding
+			if next = (arrival{}); idleCount.Add(1) <= maxIdleWorkerCount {
+				next = <-idleWorkers
+			}
+			idleCount.Add(-1)
+		}
+	}
 	ScheduleArrivals(ctx, rate, func(intended time.Time) {
 		select {
 		case outstanding <- struct{}{}:
-			request := drawRequest()
-			requests.Go(func() {
-				recorder.Record(intended, operationCount, request())
-				<-outstanding
-			})
 		default:
 			recorder.Record(intended, operationCount, errors.New("too many requests are outstanding"))
+			return
+		}
+		next := arrival{intended, drawRequest()}
+		select {
+		case idleWorkers <- next:
+		default:
+			requests.Go(func() { runWorker(next) })
 		}
 	})
+	close(idleWorkers)
 	requests.Wait()
+}
+
+type arrival struct {
+	intended time.Time
+	request  func() error
 }
 
 // RunClosedLoop lets callerCount callers repeat a request for duration. Each caller gets its request
