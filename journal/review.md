@@ -1,22 +1,54 @@
 # Review of design and layout
 
-A helper that had written none of the reviewed packages read the tree's structure, not every line:
-the output of a duplicate finder, `deadcode`, all function names, functions that share a name across
-packages, and the declarations of the 25 largest files. It reviewed its own packages (identity,
-transport, membership, set-up) with the same tools, which is not independent.
+The reviewer was a model that had written none of the code. It read the source line by line, the
+packages that can lose data or return wrong bytes first, and then ran a duplicate finder, `deadcode`
+and searches for everyday words and for tests without assertions. An earlier review had used only such
+tools; it fixed duplicates and names and found no bug. The tools found no bug this time either.
 
-No source file had more than 410 lines, and no function more than 80.
+## Wrong answers
+
+| Finding | Action | Test |
+|---|---|---|
+| S3 ranges without `If-Match` could mix versions | A durable log of the versions sent to each key; see [s3-and-console.md](s3-and-console.md) | `TestS3RangesSurviveSharedKeysAndRestart` |
+| After a file was saved as A, then B, then A again, `fetch --at` restored B. `protect` skipped A, so nothing recorded its return | `protect` saves the version again, and the copy lists every time at which it was saved | `TestCommands/reverted_file`; fails without the fix |
+| After a loss beyond the tolerance, `protect` succeeded without saving anything. If one original of the stripe had changed, the intact ones could never be saved again | A copy with three groups on lost sites, damaged or on failed disks counts as unsaved, and a new upload replaces it | `TestProtectReplacesACopyLostBeyondTolerance`; fails without the fix |
+| The first version of those two fixes would have moved a copy out of a narrower `--region` | Such a copy is saved again in its own region | `TestImpossiblePlacementIsRefused` |
+| `protect PROJECT:` took the project's collections from the local replica, so it could succeed without one that another profile had just added | A linearizable read runs beside the upload | None that forces the lag |
+| `unprotect` bypassed package `client` and recorded no log position, against "a profile reads its own writes" | `client.Unprotect` | `TestCommands/reverted_file`, without forced lag |
+| If the full copy of an audit segment was damaged and the other was shorter, `audit` omitted records without saying so, and a restart overwrote the intact copy | Only a copy of full size counts as complete; a mirror is extended, not replaced | `TestShorterCopyNeitherHidesDamageNorIsOverwritten` |
+| `core backup` ignored a failed sync of its directory | Reported | None |
+
+The two faults of `protect` have one cause: "a copy exists" was taken for "nothing needs saving". The
+fault campaign could not find them, because it never writes the same content twice and never exceeds
+the tolerance. Uploading a reverted file again is wasteful, but reuses the path of released copies.
+
+## Layout
 
 | Finding | Action |
 |---|---|
-| A 46 MB Windows binary had been committed | Removed and ignored; it remains in the history |
-| Two mappings from error codes to HTTP statuses, two tests for "denied or not found", two names of Raft groups | One of each, in `errcode` and `consensus` |
-| Three private copies of a cancellable sleep or retry delay; two of directory creation and sync; two of an atomic file write | Calls to `watchdog` and `statedir` |
-| The catalog checked only the length of `NAME@SITE`, while `identity.ParseAddress` had no caller | The catalog calls it |
-| `durability.HasCopy` and `origin.Read` were reachable only from tests | The second is no longer dead code; the first stays for the simulation's checker |
-| About 150 unexported functions had a verb and no noun (`run`, `finish`, `close`) | Renamed, except for eight in `consensus` |
-| Everyday words in names: obstacle, victim, survivor, straggler, doubt, room, sweep, penalize | Replaced, except in the consensus simulation and its tests, and in some comments |
-| Files with two jobs: the set-up flags with the installation, the TLS handshake with the server, `watchdog` (progress clock, retries, stream reading), `storage/retention.go` (calls and the expiry loop), the agent's `source.go` | Split, except for `watchdog` and `retention.go` |
+| `watchdog` had three jobs in one file, and `storage/retention.go` two | Split |
+| The client and the agent each had a stoppable ticker | `watchdog.RepeatUntilStopped` |
+| `durability.HasCopy` was used only by the simulation | Removed; `deadcode` now reports nothing outside tests |
+| `watchdog`, `errcode` and `console` had no tests of their own | Added. `node` and `profile` are covered only by the tests on real processes |
+| The abbreviation `rt`; a comment garbled by an earlier renaming | Corrected |
+| Tests without assertions | None: the seven without a direct one assert through their helpers |
+
+## Found and left
+
+| Finding | Why it stays |
+|---|---|
+| A copy whose stores are only offline still counts as saved | They may return, and a partition would otherwise start an upload of everything |
+| Two fetches of one read-only file into one directory: the second can replace the partial file between the first's `chmod` and its rename, so the final name is briefly incomplete | It needs two concurrent fetches and a window of two system calls; the next fetch checks the hash |
+| A flipped bit in the size of an audit record looks like a torn tail if there is one copy | The format has no checksum of the header; with two copies the other is read |
+| A connection stays valid after its certificate expires | Access is decided per request by the core, not by the certificate's age |
+| One user's stalled downloads can take all 4 GiB of a gateway's buffers for two minutes | Users are authenticated members of that site |
+| Path prefix compression is written twice, in `index` and `durability` | Two stored formats that should be free to change separately |
+
+## Not read
+
+`consensus`, `threshold`, `erasure`, `pack`, `keyclient`, `stripereader`, `storeclient`, `flowwindow`,
+`kv`, `config`, `cli/setup`, the repair scheduler's scan and policy, the simulator, the benchmarks, the
+fault campaign, the console's templates, and most tests.
 
 ## The check that manifests never fork
 

@@ -102,7 +102,7 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation a
 }
 
 // SetPublic lets callers reach gRPC methods without a valid certificate. Their handlers must
-// authenticateCaller the request themselves.
+// authenticate the request themselves.
 func (s *Server) SetPublic(fullMethodNames ...string) {
 	for _, name := range fullMethodNames {
 		s.publicMethods[name] = true
