@@ -45,6 +45,8 @@ type stripeTask struct {
 	records  []*record
 	// getSeed waits for the pack seed, which is nil unless the reader is entitled to all records.
 	getSeed func() (*pack.Seed, error)
+	// announced is the request for the key of the only record, until it is used.
+	announced atomic.Pointer[announcedKey]
 }
 
 // readStripes is the fragment phase of a pass.
@@ -138,6 +140,11 @@ func (t *stripeTask) restoreBlocks() error {
 				segments, ranges = append(segments, current), append(ranges, stripereader.Range{Offset: offset, Size: size})
 			}
 		}
+	}
+	if !hasSeed && len(t.files) == 1 && len(t.records) == 1 && len(ranges) <= maxAnnouncedRangeCount {
+		ctx, cancel := context.WithTimeout(t.ctx, keyRequestTimeout)
+		defer cancel()
+		t.announceKeyRequest(ctx)
 	}
 	return t.stripes.Read(t.ctx, t.newRequest(ranges, func(batch *stripereader.Batch) error { return t.decryptBatch(batch, segments) }))
 }

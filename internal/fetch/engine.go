@@ -42,6 +42,7 @@ type Federation interface {
 	OpenGroup(ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error)
 	GetPackSeeds(ctx context.Context, epoch *pb.KeyEpoch, name string, stripeIDs []uint64) (map[uint64]pack.Seed, error)
 	GetFileKeys(ctx context.Context, epoch *pb.KeyEpoch, name string, capsules []keyclient.FileCapsule) ([]keyclient.KeyResult, error)
+	GetAnnouncedFileKey(ctx context.Context, epoch *pb.KeyEpoch, name string, file *pb.FileVersion, extent *pb.Extent, capsule <-chan []byte) (keyclient.KeyResult, error)
 }
 
 // Source restricts where content is read.
@@ -61,6 +62,8 @@ type Engine struct {
 	// timeout bounds the time without progress.
 	timeout time.Duration
 	stripes *stripereader.Reader
+	// seedGrantedName is the name of the latest request for a pack seed, or nil if it was refused.
+	seedGrantedName atomic.Pointer[string]
 
 	mutex  sync.Mutex
 	agents map[agentID]*agentState

@@ -242,3 +242,20 @@ func (f *fakeFederation) GetFileKeys(_ context.Context, _ *pb.KeyEpoch, _ string
 	}
 	return results, nil
 }
+
+func (f *fakeFederation) GetAnnouncedFileKey(ctx context.Context, epoch *pb.KeyEpoch, name string, file *pb.FileVersion, extent *pb.Extent, capsule <-chan []byte) (keyclient.KeyResult, error) {
+	err := f.beginCall("announcement", nil)
+	var results []keyclient.KeyResult
+	if err == nil {
+		select {
+		case received := <-capsule:
+			results, err = f.GetFileKeys(ctx, epoch, name, []keyclient.FileCapsule{{File: file, Extent: extent, Capsule: received}})
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	if err != nil {
+		return keyclient.KeyResult{}, err
+	}
+	return results[0], nil
+}

@@ -378,6 +378,26 @@ func TestReadRangeOfALargeFileReadsOneBlock(t *testing.T) {
 	})
 }
 
+func TestSmallReadAnnouncesItsKeyUnlessTheLatestSeedWasGranted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newProtectedDataset(t)
+		engine := NewEngine(f, testTimeout)
+		for _, step := range []struct {
+			refusesSeeds                bool
+			announcementCount, keyCount int
+		}{{true, 1, 1}, {false, 1, 0}, {false, 0, 0}, {true, 0, 1}, {true, 1, 1}} {
+			f.refusesSeeds, f.callCounts = step.refusesSeeds, map[string]int{}
+			var actual bytes.Buffer
+			_, err := engine.ReadRange(t.Context(), resolveFile(t, engine, "large"), SourceDurable, 5*content.BlockSize, 4096, &actual)
+			require.NoError(t, err)
+			synctest.Wait()
+			require.Equal(t, f.data["large"][5*content.BlockSize:][:4096], actual.Bytes())
+			require.Equal(t, step.announcementCount, f.callCounts["announcement"], "%+v", step)
+			require.Equal(t, step.keyCount, f.callCounts["keys"], "%+v", step)
+		}
+	})
+}
+
 type sleepingWriter struct{ bytes.Buffer }
 
 func (w *sleepingWriter) Write(data []byte) (int, error) {

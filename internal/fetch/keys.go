@@ -18,6 +18,8 @@ const (
 	keyRequestTimeout = 30 * time.Second
 	// maxCachedSeedCount bounds the seeds that a transfer keeps.
 	maxCachedSeedCount = 1024
+	// maxAnnouncedRangeCount bounds the reads for which a round trip is worth an announcement.
+	maxAnnouncedRangeCount = 4
 )
 
 // seedCache holds the pack seeds of one transfer, whose jobs often share a stripe. It bypasses no
@@ -68,12 +70,48 @@ func (j *job) planSeedRequests(tasks []*stripeTask) {
 				seeds, err := getSeeds()
 				if seed, ok := seeds[task.stripeID]; ok {
 					j.seeds.putSeed(task.stripeID, &seed)
+					j.seedGrantedName.Store(new(j.query.GetName()))
 					return &seed, nil
 				}
+				j.seedGrantedName.Store(nil)
 				return nil, err
 			}
 		}
 	}
+}
+
+// announcedKey is a request for a record's key that waits for the capsule.
+type announcedKey struct {
+	ctx       context.Context
+	capsule   chan []byte
+	getResult func() (keyclient.KeyResult, error)
+}
+
+// announceKeyRequest has the holders authorize the key of t's only record while its capsule is read,
+// unless the pack seed is likely to be granted. The request is abandoned when ctx ends.
+func (t *stripeTask) announceKeyRequest(ctx context.Context) {
+	name, epoch, only := t.query.GetName(), t.keyEpoch, t.records[0]
+	if granted := t.seedGrantedName.Load(); granted != nil && *granted == name {
+		return
+	}
+	capsule := make(chan []byte, 1)
+	getResult := sync.OnceValues(func() (keyclient.KeyResult, error) {
+		return t.federation.GetAnnouncedFileKey(ctx, epoch, name, only.file.entry.GetFile(), only.extent, capsule)
+	})
+	t.announced.Store(&announcedKey{ctx: ctx, capsule: capsule, getResult: getResult})
+	go func() { _, _ = getResult() }()
+}
+
+// getFileKeys completes the announced request if there is one, and otherwise makes a request.
+func (t *stripeTask) getFileKeys(capsules []keyclient.FileCapsule) ([]keyclient.KeyResult, error) {
+	if announced := t.announced.Swap(nil); announced != nil && announced.ctx.Err() == nil {
+		announced.capsule <- capsules[0].Capsule
+		result, err := announced.getResult()
+		return []keyclient.KeyResult{result}, err
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, keyRequestTimeout)
+	defer cancel()
+	return t.federation.GetFileKeys(ctx, t.keyEpoch, t.query.GetName(), capsules)
 }
 
 // unwrapKeys obtains the key of each record in batch. A record whose key is refused fails. A capsule
@@ -141,9 +179,7 @@ func (t *stripeTask) unwrapCapsules(batch *stripereader.Batch, rangeIndexes []in
 		current := getRecord(rangeIndex)
 		capsules[i] = keyclient.FileCapsule{File: current.file.entry.GetFile(), Extent: current.extent, Capsule: bytes.Clone(batch.GetData(rangeIndex)[:pack.CapsuleSize])}
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, keyRequestTimeout)
-	defer cancel()
-	results, err := t.federation.GetFileKeys(ctx, t.keyEpoch, t.query.GetName(), capsules)
+	results, err := t.getFileKeys(capsules)
 	if err != nil {
 		return nil, err
 	}

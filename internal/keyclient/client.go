@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
@@ -63,25 +65,27 @@ type KeyResult struct {
 func (c *Client) GetFileKeys(ctx context.Context, epoch *pb.KeyEpoch, name string, capsules []FileCapsule) ([]KeyResult, error) {
 	items := make([]*item, len(capsules))
 	for i, capsule := range capsules {
-		items[i] = &item{label: pack.AppendFileLabel(nil, capsule.File, capsule.Extent), file: &pb.FileCapsuleRequest{
-			CollectionId: capsule.File.GetCollectionId(),
-			Path:         capsule.File.GetPath(),
-			Hash:         capsule.File.GetHash(),
-			StripeId:     capsule.Extent.GetStripeId(),
-			FirstBlock:   capsule.Extent.GetFirstBlock(),
-			Capsule:      capsule.Capsule,
-		}}
+		items[i] = newFileItem(capsule)
 	}
 	if err := c.openItems(ctx, epoch, name, items, fileBatchSize); err != nil {
 		return nil, err
 	}
 	results := make([]KeyResult, len(items))
 	for i, item := range items {
-		if results[i].Err = item.err; item.err == nil {
-			results[i].Key = *item.secret
-		}
+		results[i] = item.getKeyResult()
 	}
 	return results, nil
+}
+
+// GetAnnouncedFileKey is GetFileKeys for one record whose capsule is still being read, and will be
+// received from capsule. The holders authorize the reader meanwhile, which saves a round trip.
+func (c *Client) GetAnnouncedFileKey(ctx context.Context, epoch *pb.KeyEpoch, name string, file *pb.FileVersion, extent *pb.Extent, capsule <-chan []byte) (KeyResult, error) {
+	announced := newFileItem(FileCapsule{File: file, Extent: extent})
+	announced.pendingCapsule = capsule
+	if err := c.openItems(ctx, epoch, name, []*item{announced}, 1); err != nil {
+		return KeyResult{}, err
+	}
+	return announced.getKeyResult(), nil
 }
 
 // GetPackSeeds returns the seeds of stripeIDs. It omits each stripe that holds a record which the
@@ -108,10 +112,30 @@ type item struct {
 	file     *pb.FileCapsuleRequest
 	stripeID uint64
 	label    []byte
+	// pendingCapsule is set until it has delivered file.Capsule. Such an item is alone in its batch.
+	pendingCapsule <-chan []byte
 
 	// One of the two is set when the item is finished.
 	secret *threshold.Secret
 	err    error
+}
+
+func newFileItem(capsule FileCapsule) *item {
+	return &item{label: pack.AppendFileLabel(nil, capsule.File, capsule.Extent), file: &pb.FileCapsuleRequest{
+		CollectionId: capsule.File.GetCollectionId(),
+		Path:         capsule.File.GetPath(),
+		Hash:         capsule.File.GetHash(),
+		StripeId:     capsule.Extent.GetStripeId(),
+		FirstBlock:   capsule.Extent.GetFirstBlock(),
+		Capsule:      capsule.Capsule,
+	}}
+}
+
+func (i *item) getKeyResult() KeyResult {
+	if i.err != nil {
+		return KeyResult{Err: i.err}
+	}
+	return KeyResult{Key: *i.secret}
 }
 
 func (c *Client) openItems(ctx context.Context, epoch *pb.KeyEpoch, name string, items []*item, batchSize int) error {
@@ -160,8 +184,8 @@ func isSuccessor(epoch, previous *pb.KeyEpoch) bool {
 	return epoch.GetEpoch() > previous.GetEpoch() && (previous == nil || slices.Equal(epoch.GetPublicKey(), previous.GetPublicKey()))
 }
 
-// callHolder sends request to the first gateway of site.
-func (c *Client) callHolder(ctx context.Context, site *pb.Site, request *pb.PartialsRequest) (*pb.PartialsResponse, error) {
+// callHolder sends request to the first gateway of site, after announced unless that is nil.
+func (c *Client) callHolder(ctx context.Context, site *pb.Site, announced *announcement, request *pb.PartialsRequest) (*pb.PartialsResponse, error) {
 	targets := transport.GetGatewayTargets(site)
 	if len(targets) == 0 {
 		return nil, errcode.New(errcode.Unavailable, "the directory lists no gateway for the site")
@@ -170,6 +194,13 @@ func (c *Client) callHolder(ctx context.Context, site *pb.Site, request *pb.Part
 	if err != nil {
 		return nil, err
 	}
-	response, err := pb.NewKeyHolderClient(connection).GetPartials(ctx, request)
+	holder := pb.NewKeyHolderClient(connection)
+	if announced != nil {
+		// A holder of an earlier version lacks the method.
+		if response, err := announced.callHolder(ctx, holder, request); status.Code(err) != codes.Unimplemented {
+			return response, errcode.FromRPC(err)
+		}
+	}
+	response, err := holder.GetPartials(ctx, request)
 	return response, errcode.FromRPC(err)
 }

@@ -34,6 +34,8 @@ type round struct {
 	request   *pb.PartialsRequest
 	items     []*item
 	tallies   []tally // by item
+	// announcement is set while request lacks its capsule.
+	announcement *announcement
 
 	unasked []*candidate
 	// pending maps each unanswered call to whether it has stalled.
@@ -64,9 +66,13 @@ func newRound(client *Client, epoch *pb.KeyEpoch, name string, items []*item, pr
 			request.StripeIds = append(request.StripeIds, item.stripeID)
 		}
 	}
+	var announced *announcement
+	if items[0].pendingCapsule != nil {
+		announced = &announcement{request: proto.CloneOf(request), completed: make(chan struct{})}
+	}
 	return &round{
 		client: client, epoch: epoch, sharing: sharing, threshold: int(epoch.GetThreshold()), request: request,
-		items: items, tallies: make([]tally, len(items)),
+		items: items, tallies: make([]tally, len(items)), announcement: announced,
 		unasked:     client.holders.getCandidates(epoch, client.trust.GetDirectory()),
 		pending:     map[*candidate]bool{},
 		replies:     make(chan reply, len(epoch.GetHolders())),
@@ -84,6 +90,9 @@ func (r *round) collectAnswers(ctx context.Context) (*pb.KeyEpoch, error) {
 		if r.askHolder(ctx) {
 			confirmedCount++
 		}
+	}
+	if err := r.waitForCapsule(ctx); err != nil {
+		return nil, err
 	}
 	ticker := time.NewTicker(stallTimeout / 4)
 	defer ticker.Stop()
@@ -122,10 +131,11 @@ func (r *round) collectAnswers(ctx context.Context) (*pb.KeyEpoch, error) {
 func (r *round) askHolder(ctx context.Context) bool {
 	holder, answeredRecently := r.client.holders.takeBest(&r.unasked)
 	r.pending[holder] = false
+	announced := r.announcement
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		response, err := r.client.callHolder(ctx, holder.site, r.request)
+		response, err := r.client.callHolder(ctx, holder.site, announced, r.request)
 		r.client.holders.finishCall(holder, err == nil)
 		r.replies <- reply{holder, response, err}
 	}()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,10 +39,14 @@ type catalog struct {
 	pb.UnimplementedCatalogServer
 	// packCapsules maps the ID of each stripe that reader may read wholly to its capsule.
 	packCapsules sync.Map
+	isRevoked    atomic.Bool
+	// answerCount is the number of calls that have been decided.
+	answerCount atomic.Int64
 }
 
 func (c *catalog) Authorize(_ context.Context, request *pb.AuthorizeRequest) (*pb.AuthorizeResponse, error) {
-	if request.GetSubject().GetName() != reader.Name || request.GetName() != projectName || request.GetPurpose() != pb.ReadPurpose_READ_PURPOSE_KEYS {
+	defer c.answerCount.Add(1)
+	if c.isRevoked.Load() || request.GetSubject().GetName() != reader.Name || request.GetName() != projectName || request.GetPurpose() != pb.ReadPurpose_READ_PURPOSE_KEYS {
 		return nil, errcode.New(errcode.NotFound, "no such name")
 	}
 	response := &pb.AuthorizeResponse{RefusedFiles: map[uint32]*pb.Failure{}}
@@ -262,6 +267,52 @@ func TestHoldersReleaseOnlyWhatIsGranted(t *testing.T) {
 }
 
 // BenchmarkFileKeys obtains 100,000 keys from 14 holders in this process, with a trivial catalog.
+func TestAnnouncementCoversOnlyItsFileAndExpires(t *testing.T) {
+	f := newFederation(t, 5)
+	f.admitSites(1, 5)
+	epoch := f.waitForEpoch(nil, f.sites)
+	granted, private := f.sealFile(epoch, "granted"), f.sealFile(epoch, "private")
+	connection, err := f.NewDialer(reader).GetConnection(f.gateways["site02"].Target, "")
+	require.NoError(t, err)
+	// requestAfter announces granted, calls wait, and requests file.
+	requestAfter := func(wait func(), file keyclient.FileCapsule) (*pb.PartialsResponse, error) {
+		stream, err := pb.NewKeyHolderClient(connection).GetAnnouncedPartials(t.Context())
+		require.NoError(t, err)
+		send := func(path, capsule []byte) {
+			require.NoError(t, stream.Send(&pb.PartialsRequest{Epoch: epoch.GetEpoch(), Name: projectName, Files: []*pb.FileCapsuleRequest{
+				{CollectionId: 1, Path: path, Hash: file.File.GetHash(), StripeId: 1, Capsule: capsule},
+			}}))
+		}
+		answerCount := f.catalog.answerCount.Load()
+		send(granted.File.GetPath(), nil)
+		require.Eventually(t, func() bool { return f.catalog.answerCount.Load() > answerCount }, time.Minute, time.Millisecond)
+		wait()
+		send(file.File.GetPath(), file.Capsule)
+		return stream.CloseAndRecv()
+	}
+	response, err := requestAfter(func() {}, private)
+	require.NoError(t, err)
+	require.Empty(t, response.GetResults()[0].GetPartial())
+	_, err = requestAfter(func() {
+		f.catalog.isRevoked.Store(true)
+		time.Sleep(time.Second)
+	}, granted)
+	require.Equal(t, errcode.NotFound, errcode.Get(err))
+
+	f.catalog.isRevoked.Store(false)
+	for _, file := range []keyclient.FileCapsule{granted, private} {
+		capsule := make(chan []byte, 1)
+		capsule <- file.Capsule
+		result, err := f.newClient(reader).GetAnnouncedFileKey(t.Context(), epoch, projectName, file.File, file.Extent, capsule)
+		require.NoError(t, err)
+		if file.File == granted.File {
+			require.Equal(t, keyclient.KeyResult{Key: pack.DeriveKey(f.seed, file.File, file.Extent)}, result)
+		} else {
+			require.Equal(t, errcode.Denied, errcode.Get(result.Err))
+		}
+	}
+}
+
 func BenchmarkFileKeys(b *testing.B) {
 	f := newFederation(b, 14)
 	f.admitSites(1, 14)

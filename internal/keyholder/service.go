@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pack"
@@ -19,8 +21,13 @@ const (
 	maxStripeCount = 64
 )
 
-// authorizeTimeout bounds the search for a core with a majority.
-const authorizeTimeout = 15 * time.Second
+const (
+	// authorizeTimeout bounds the search for a core with a majority.
+	authorizeTimeout = 15 * time.Second
+	// announcementLifetime is how long the authorization of an announcement is used, so that a call
+	// that is held open does not outlast a revocation.
+	announcementLifetime = time.Second
+)
 
 type service struct {
 	pb.UnimplementedKeyHolderServer
@@ -35,7 +42,59 @@ type decision struct {
 	failure     *pb.Failure
 }
 
+// authorizeFunc asks a core, by a linearizable read that starts within the reader's call.
+type authorizeFunc func(context.Context, *pb.AuthorizeRequest) (*pb.AuthorizeResponse, error)
+
+func (s *service) authorizeRead(ctx context.Context, check *pb.AuthorizeRequest) (*pb.AuthorizeResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, authorizeTimeout)
+	defer cancel()
+	return s.catalog.Authorize(ctx, check)
+}
+
 func (s *service) GetPartials(ctx context.Context, request *pb.PartialsRequest) (*pb.PartialsResponse, error) {
+	return s.answerRequest(ctx, request, s.authorizeRead)
+}
+
+func (s *service) GetAnnouncedPartials(stream pb.KeyHolder_GetAnnouncedPartialsServer) error {
+	ctx := stream.Context()
+	announcement, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	announced, err := newCheck(ctx, announcement)
+	if err != nil {
+		return err
+	}
+	for _, file := range announcement.GetFiles() {
+		announced.Files = append(announced.Files, toFileVersion(file))
+	}
+	start := time.Now()
+	authorization, err := s.authorizeRead(ctx, announced)
+	if err != nil {
+		return err
+	}
+	request, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	response, err := s.answerRequest(ctx, request, func(ctx context.Context, check *pb.AuthorizeRequest) (*pb.AuthorizeResponse, error) {
+		if time.Since(start) < announcementLifetime && proto.Equal(check, announced) {
+			return authorization, nil
+		}
+		return s.authorizeRead(ctx, check)
+	})
+	if err != nil {
+		return err
+	}
+	return stream.SendAndClose(response)
+}
+
+func toFileVersion(request *pb.FileCapsuleRequest) *pb.FileVersion {
+	return &pb.FileVersion{CollectionId: request.GetCollectionId(), Path: request.GetPath(), Hash: request.GetHash()}
+}
+
+// newCheck validates the caller and the size of request. The result names no file or stripe yet.
+func newCheck(ctx context.Context, request *pb.PartialsRequest) (*pb.AuthorizeRequest, error) {
 	peer, err := transport.RequirePeer(ctx, identity.RoleUser, identity.RoleAgent)
 	if err != nil {
 		return nil, err
@@ -45,6 +104,14 @@ func (s *service) GetPartials(ctx context.Context, request *pb.PartialsRequest) 
 		return nil, errcode.New(errcode.Invalid, "request has %d files and %d stripes, expected either 1 to %d files or 1 to %d stripes",
 			fileCount, stripeCount, maxFileCount, maxStripeCount)
 	}
+	return &pb.AuthorizeRequest{Subject: transport.ToSubject(peer), Name: request.GetName(), Purpose: pb.ReadPurpose_READ_PURPOSE_KEYS}, nil
+}
+
+func (s *service) answerRequest(ctx context.Context, request *pb.PartialsRequest, authorize authorizeFunc) (*pb.PartialsResponse, error) {
+	check, err := newCheck(ctx, request)
+	if err != nil {
+		return nil, err
+	}
 	held := s.shares.getShare(request.GetEpoch())
 	if held == nil {
 		if current := s.shares.current.Load(); current.GetEpoch() > request.GetEpoch() {
@@ -52,14 +119,11 @@ func (s *service) GetPartials(ctx context.Context, request *pb.PartialsRequest) 
 		}
 		return nil, errcode.New(errcode.Unavailable, "the gateway has no share of key epoch %d", request.GetEpoch())
 	}
-	ctx, cancel := context.WithTimeout(ctx, authorizeTimeout)
-	defer cancel()
-	check := &pb.AuthorizeRequest{Subject: transport.ToSubject(peer), Name: request.GetName(), Purpose: pb.ReadPurpose_READ_PURPOSE_KEYS}
 	var decisions []decision
-	if fileCount > 0 {
-		decisions, err = s.decideFiles(ctx, held.share.Sharing, check, request.GetFiles())
+	if len(request.GetFiles()) > 0 {
+		decisions, err = decideFiles(ctx, authorize, held.share.Sharing, check, request.GetFiles())
 	} else {
-		decisions, err = s.decideStripes(ctx, held.share.Sharing, check, request.GetStripeIds())
+		decisions, err = decideStripes(ctx, authorize, held.share.Sharing, check, request.GetStripeIds())
 	}
 	if err != nil {
 		return nil, err
@@ -68,10 +132,10 @@ func (s *service) GetPartials(ctx context.Context, request *pb.PartialsRequest) 
 }
 
 // decideFiles verifies each capsule against the label of the named file, then authorizes that file.
-func (s *service) decideFiles(ctx context.Context, sharing *threshold.Sharing, check *pb.AuthorizeRequest, requests []*pb.FileCapsuleRequest) ([]decision, error) {
+func decideFiles(ctx context.Context, authorize authorizeFunc, sharing *threshold.Sharing, check *pb.AuthorizeRequest, requests []*pb.FileCapsuleRequest) ([]decision, error) {
 	files, capsules := make([]*pb.FileVersion, len(requests)), make([]threshold.LabelledCapsule, len(requests))
 	for i, request := range requests {
-		files[i] = &pb.FileVersion{CollectionId: request.GetCollectionId(), Path: request.GetPath(), Hash: request.GetHash()}
+		files[i] = toFileVersion(request)
 		extent := &pb.Extent{StripeId: request.GetStripeId(), FirstBlock: request.GetFirstBlock()}
 		capsules[i] = threshold.LabelledCapsule{Capsule: request.GetCapsule(), Label: pack.AppendFileLabel(nil, files[i], extent)}
 	}
@@ -89,7 +153,7 @@ func (s *service) decideFiles(ctx context.Context, sharing *threshold.Sharing, c
 	if len(checked) == 0 {
 		return decisions, nil
 	}
-	response, err := s.catalog.Authorize(ctx, check)
+	response, err := authorize(ctx, check)
 	if err != nil {
 		return nil, err
 	}
@@ -103,9 +167,9 @@ func (s *service) decideFiles(ctx context.Context, sharing *threshold.Sharing, c
 
 // decideStripes takes each capsule from the manifest in the core's reply, never from the reader. It
 // still verifies the label, since a writer chooses the capsule in its manifest.
-func (s *service) decideStripes(ctx context.Context, sharing *threshold.Sharing, check *pb.AuthorizeRequest, stripeIDs []uint64) ([]decision, error) {
+func decideStripes(ctx context.Context, authorize authorizeFunc, sharing *threshold.Sharing, check *pb.AuthorizeRequest, stripeIDs []uint64) ([]decision, error) {
 	check.StripeIds = stripeIDs
-	response, err := s.catalog.Authorize(ctx, check)
+	response, err := authorize(ctx, check)
 	if err != nil {
 		return nil, err
 	}

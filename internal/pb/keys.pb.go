@@ -1327,9 +1327,10 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\x04Keys\x128\n" +
 	"\vGetKeyEpoch\x12\x12.fedstore.v1.Empty\x1a\x15.fedstore.v1.KeyEpoch\x12<\n" +
 	"\rWatchKeyState\x12\x12.fedstore.v1.Empty\x1a\x15.fedstore.v1.KeyState0\x01\x12?\n" +
-	"\x10SubmitKeyCommand\x12\x17.fedstore.v1.KeyCommand\x1a\x12.fedstore.v1.Empty2W\n" +
+	"\x10SubmitKeyCommand\x12\x17.fedstore.v1.KeyCommand\x1a\x12.fedstore.v1.Empty2\xae\x01\n" +
 	"\tKeyHolder\x12J\n" +
-	"\vGetPartials\x12\x1c.fedstore.v1.PartialsRequest\x1a\x1d.fedstore.v1.PartialsResponseB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
+	"\vGetPartials\x12\x1c.fedstore.v1.PartialsRequest\x1a\x1d.fedstore.v1.PartialsResponse\x12U\n" +
+	"\x14GetAnnouncedPartials\x12\x1c.fedstore.v1.PartialsRequest\x1a\x1d.fedstore.v1.PartialsResponse(\x01B*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_keys_proto_rawDescOnce sync.Once
@@ -1390,12 +1391,14 @@ var file_fedstore_v1_keys_proto_depIdxs = []int32{
 	16, // 21: fedstore.v1.Keys.WatchKeyState:input_type -> fedstore.v1.Empty
 	9,  // 22: fedstore.v1.Keys.SubmitKeyCommand:input_type -> fedstore.v1.KeyCommand
 	13, // 23: fedstore.v1.KeyHolder.GetPartials:input_type -> fedstore.v1.PartialsRequest
-	2,  // 24: fedstore.v1.Keys.GetKeyEpoch:output_type -> fedstore.v1.KeyEpoch
-	6,  // 25: fedstore.v1.Keys.WatchKeyState:output_type -> fedstore.v1.KeyState
-	16, // 26: fedstore.v1.Keys.SubmitKeyCommand:output_type -> fedstore.v1.Empty
-	15, // 27: fedstore.v1.KeyHolder.GetPartials:output_type -> fedstore.v1.PartialsResponse
-	24, // [24:28] is the sub-list for method output_type
-	20, // [20:24] is the sub-list for method input_type
+	13, // 24: fedstore.v1.KeyHolder.GetAnnouncedPartials:input_type -> fedstore.v1.PartialsRequest
+	2,  // 25: fedstore.v1.Keys.GetKeyEpoch:output_type -> fedstore.v1.KeyEpoch
+	6,  // 26: fedstore.v1.Keys.WatchKeyState:output_type -> fedstore.v1.KeyState
+	16, // 27: fedstore.v1.Keys.SubmitKeyCommand:output_type -> fedstore.v1.Empty
+	15, // 28: fedstore.v1.KeyHolder.GetPartials:output_type -> fedstore.v1.PartialsResponse
+	15, // 29: fedstore.v1.KeyHolder.GetAnnouncedPartials:output_type -> fedstore.v1.PartialsResponse
+	25, // [25:30] is the sub-list for method output_type
+	20, // [20:25] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name

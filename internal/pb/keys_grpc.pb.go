@@ -209,7 +209,8 @@ var Keys_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	KeyHolder_GetPartials_FullMethodName = "/fedstore.v1.KeyHolder/GetPartials"
+	KeyHolder_GetPartials_FullMethodName          = "/fedstore.v1.KeyHolder/GetPartials"
+	KeyHolder_GetAnnouncedPartials_FullMethodName = "/fedstore.v1.KeyHolder/GetAnnouncedPartials"
 )
 
 // KeyHolderClient is the client API for KeyHolder service.
@@ -219,6 +220,9 @@ const (
 // KeyHolder is served by a site's first gateway, to users and agents.
 type KeyHolderClient interface {
 	GetPartials(ctx context.Context, in *PartialsRequest, opts ...grpc.CallOption) (*PartialsResponse, error)
+	// GetAnnouncedPartials takes a request for files twice: without capsules, which the holder
+	// authorizes while the caller reads them, and then complete.
+	GetAnnouncedPartials(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PartialsRequest, PartialsResponse], error)
 }
 
 type keyHolderClient struct {
@@ -239,6 +243,19 @@ func (c *keyHolderClient) GetPartials(ctx context.Context, in *PartialsRequest, 
 	return out, nil
 }
 
+func (c *keyHolderClient) GetAnnouncedPartials(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PartialsRequest, PartialsResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &KeyHolder_ServiceDesc.Streams[0], KeyHolder_GetAnnouncedPartials_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[PartialsRequest, PartialsResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type KeyHolder_GetAnnouncedPartialsClient = grpc.ClientStreamingClient[PartialsRequest, PartialsResponse]
+
 // KeyHolderServer is the server API for KeyHolder service.
 // All implementations must embed UnimplementedKeyHolderServer
 // for forward compatibility.
@@ -246,6 +263,9 @@ func (c *keyHolderClient) GetPartials(ctx context.Context, in *PartialsRequest, 
 // KeyHolder is served by a site's first gateway, to users and agents.
 type KeyHolderServer interface {
 	GetPartials(context.Context, *PartialsRequest) (*PartialsResponse, error)
+	// GetAnnouncedPartials takes a request for files twice: without capsules, which the holder
+	// authorizes while the caller reads them, and then complete.
+	GetAnnouncedPartials(grpc.ClientStreamingServer[PartialsRequest, PartialsResponse]) error
 	mustEmbedUnimplementedKeyHolderServer()
 }
 
@@ -258,6 +278,9 @@ type UnimplementedKeyHolderServer struct{}
 
 func (UnimplementedKeyHolderServer) GetPartials(context.Context, *PartialsRequest) (*PartialsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetPartials not implemented")
+}
+func (UnimplementedKeyHolderServer) GetAnnouncedPartials(grpc.ClientStreamingServer[PartialsRequest, PartialsResponse]) error {
+	return status.Error(codes.Unimplemented, "method GetAnnouncedPartials not implemented")
 }
 func (UnimplementedKeyHolderServer) mustEmbedUnimplementedKeyHolderServer() {}
 func (UnimplementedKeyHolderServer) testEmbeddedByValue()                   {}
@@ -298,6 +321,13 @@ func _KeyHolder_GetPartials_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KeyHolder_GetAnnouncedPartials_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(KeyHolderServer).GetAnnouncedPartials(&grpc.GenericServerStream[PartialsRequest, PartialsResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type KeyHolder_GetAnnouncedPartialsServer = grpc.ClientStreamingServer[PartialsRequest, PartialsResponse]
+
 // KeyHolder_ServiceDesc is the grpc.ServiceDesc for KeyHolder service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -310,6 +340,12 @@ var KeyHolder_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _KeyHolder_GetPartials_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "GetAnnouncedPartials",
+			Handler:       _KeyHolder_GetAnnouncedPartials_Handler,
+			ClientStreams: true,
+		},
+	},
 	Metadata: "fedstore/v1/keys.proto",
 }

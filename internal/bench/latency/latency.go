@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/bench/dataset"
 	"github.com/fedstore/fedstore/internal/sim"
@@ -31,6 +33,8 @@ type Case struct {
 	Name             string  `json:"name"`
 	MedianRoundTrips float64 `json:"median_round_trips"`
 	MaxRoundTrips    float64 `json:"max_round_trips"`
+	// WorstSiteRoundTrips is the greatest median when all other sites read at once.
+	WorstSiteRoundTrips float64 `json:"worst_site_round_trips"`
 	// ColdRoundTrips includes opening the connections.
 	ColdRoundTrips float64 `json:"cold_round_trips"`
 	// ReceivedBytes is the traffic into the reader's site for one read, with consensus traffic.
@@ -43,14 +47,14 @@ type Result struct {
 }
 
 func (r Result) String() string {
-	lines := []string{fmt.Sprintf("%-32s %6s %6s %6s %9s", "round trips", "median", "max", "cold", "bytes")}
+	lines := []string{fmt.Sprintf("%-32s %6s %6s %10s %6s %9s", "round trips", "median", "max", "worst site", "cold", "bytes")}
 	for _, c := range r.Cases {
-		lines = append(lines, fmt.Sprintf("%-32s %6.1f %6.1f %6.1f %9d", c.Name, c.MedianRoundTrips, c.MaxRoundTrips, c.ColdRoundTrips, c.ReceivedBytes))
+		lines = append(lines, fmt.Sprintf("%-32s %6.1f %6.1f %10.1f %6.1f %9d", c.Name, c.MedianRoundTrips, c.MaxRoundTrips, c.WorstSiteRoundTrips, c.ColdRoundTrips, c.ReceivedBytes))
 	}
 	return strings.Join(lines, "\n")
 }
 
-// Run generates a dataset under publishRoot. The first site publishes it and the last reads it.
+// Run generates a dataset under publishRoot. The first site publishes it and the others read it.
 func Run(ctx context.Context, federation *sim.Federation, topology sim.Topology, publishRoot string) (Result, error) {
 	directory, readerSite := filepath.Join(publishRoot, "dataset"), topology.Sites[len(topology.Sites)-1].Name
 	if err := dataset.Generate(ctx, directory, dataset.Shape{LargeFileCount: 1, LargeBytes: 64 << 20, SmallFileCount: 100}, 1); err != nil {
@@ -61,11 +65,15 @@ func Run(ctx context.Context, federation *sim.Federation, topology sim.Topology,
 		err = os.WriteFile(filepath.Join(directory, smallPath), large[:readSize], 0o644)
 	}
 	// A reader of "whole" gets pack seeds. One of "part" gets the keys of single files.
-	for _, arguments := range [][]string{
+	commands := [][]string{
 		{"publish", directory, "--name", "dataset"}, {"protect", "dataset:"},
-		{"project", "create", "whole"}, {"project", "add", "whole", "dataset:"}, {"grant", "whole", sim.GetUser(readerSite)},
-		{"project", "create", "part"}, {"project", "add", "part", "dataset:" + largePath, "dataset:" + smallPath}, {"grant", "part", sim.GetUser(readerSite)},
-	} {
+		{"project", "create", "whole"}, {"project", "add", "whole", "dataset:"},
+		{"project", "create", "part"}, {"project", "add", "part", "dataset:" + largePath, "dataset:" + smallPath},
+	}
+	for _, site := range topology.Sites[1:] {
+		commands = append(commands, []string{"grant", "whole", sim.GetUser(site.Name)}, []string{"grant", "part", sim.GetUser(site.Name)})
+	}
+	for _, arguments := range commands {
 		if err == nil {
 			_, err = federation.RunCommand(ctx, federation.GetUserProfile(topology.Sites[0].Name), arguments...)
 		}
@@ -85,11 +93,31 @@ func Run(ctx context.Context, federation *sim.Federation, topology sim.Topology,
 			var next Case
 			target := client.Target{Name: route.project, Path: "dataset/" + read.path}
 			next, err = measureReads(ctx, federation, readerSite, target, route.source, read.offset, large[read.offset:][:readSize])
+			if err == nil {
+				next.WorstSiteRoundTrips, err = measureWorstSite(topology.Sites[1:], func(site string) (Case, error) {
+					return measureReads(ctx, federation, site, target, route.source, read.offset, large[read.offset:][:readSize])
+				})
+			}
 			next.Name = read.name + " from " + route.name
 			result.Cases = append(result.Cases, next)
 		}
 	}
 	return result, err
+}
+
+// measureWorstSite returns the greatest median of concurrent measurements.
+func measureWorstSite(sites []sim.SiteTopology, measureSite func(site string) (Case, error)) (float64, error) {
+	medians := make([]float64, len(sites))
+	var running errgroup.Group
+	for i, site := range sites {
+		running.Go(func() error {
+			measured, err := measureSite(site.Name)
+			medians[i] = measured.MedianRoundTrips
+			return err
+		})
+	}
+	err := running.Wait()
+	return slices.Max(medians), err
 }
 
 func measureReads(ctx context.Context, federation *sim.Federation, site string, target client.Target, source client.Source, offset uint64, expected []byte) (Case, error) {
