@@ -2,9 +2,12 @@ package origin
 
 import (
 	"math"
+	"runtime"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -17,6 +20,10 @@ const (
 	// minCompressedSegmentSize is the size in bytes below which a segment fits one packet anyway.
 	minCompressedSegmentSize = sampleCount * sampleSize
 )
+
+// matchBudget limits the search for matches to a quarter of the cores. A token is a microsecond of
+// wall time, so the search gets less when it has to wait for a core.
+var matchBudget = rate.NewLimiter(rate.Limit(runtime.GOMAXPROCS(0))*1e6/4, runtime.GOMAXPROCS(0)*1e6/4)
 
 // Pools keep the number of codecs at the number in use, and release them when the node is idle.
 var (
@@ -58,7 +65,20 @@ func isCompressible(data []byte) bool {
 	return entropyBits < maxEntropyBits
 }
 
+// appendCompressed appends a zstd frame. It searches for matches while matchBudget lasts. Huffman
+// coding alone is four times as fast, so a busy agent or a fast link does not wait for the search.
 func appendCompressed(output, data []byte) []byte {
+	if matchBudget.Tokens() <= 0 {
+		return appendHuffmanFrame(output, data)
+	}
+	start := time.Now()
+	defer func() {
+		matchBudget.ReserveN(time.Now(), min(int(time.Since(start).Microseconds()), matchBudget.Burst()))
+	}()
+	return appendMatchedFrame(output, data)
+}
+
+func appendMatchedFrame(output, data []byte) []byte {
 	encoder := encoderPool.Get().(*zstd.Encoder)
 	defer encoderPool.Put(encoder)
 	return encoder.EncodeAll(data, output)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
@@ -106,8 +107,35 @@ func TestRunsCompleteOrFailIndependently(t *testing.T) {
 	})
 }
 
+func setMatchBudget(t testing.TB, tokenCount int) {
+	original := matchBudget
+	matchBudget = rate.NewLimiter(0, tokenCount)
+	t.Cleanup(func() { matchBudget = original })
+}
+
+func TestHuffmanFrameIsValidZstd(t *testing.T) {
+	kinds := [][]byte{generateCSV(300_000), generateRandom(300_000), make([]byte, 300_000)}
+	rapid.Check(t, func(t *rapid.T) {
+		var expected []byte
+		for range rapid.IntRange(1, 3).Draw(t, "partCount") {
+			expected = append(expected, kinds[rapid.IntRange(0, 2).Draw(t, "kind")][:rapid.IntRange(1, 300_000).Draw(t, "size")]...)
+		}
+		actual, err := appendDecompressed(make([]byte, 0, maxSegmentSize), appendHuffmanFrame(nil, expected))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual))
+	})
+}
+
+func TestSpentMatchBudgetSelectsHuffmanCoding(t *testing.T) {
+	setMatchBudget(t, 0)
+	data := generateCSV(targetSegmentSize)
+	require.Equal(t, appendHuffmanFrame(nil, data), appendCompressed(nil, data))
+	require.Less(t, len(appendCompressed(nil, data)), len(data)*6/10)
+}
+
 func TestCompressionRatio(t *testing.T) {
 	const size = 4 << 20
+	setMatchBudget(t, math.MaxInt32)
 	for _, fileSize := range []int{size, 4096} {
 		source := &contenttest.Source{}
 		require.Less(t, len(encodeResponse(t, splitIntoFiles(source, generateCSV(size), fileSize), source, nil)), size/2)
@@ -184,6 +212,27 @@ func BenchmarkWriteResponse(b *testing.B) {
 				require.NoError(b, WriteResponse(b.Context(), io.Discard, request, source, nil))
 			}
 			b.ReportMetric(size/float64(len(encodeResponse(b, request, source, nil))), "ratio")
+		})
+	}
+}
+
+func BenchmarkCodecs(b *testing.B) {
+	data, output := generateCSV(targetSegmentSize), make([]byte, 0, maxSegmentSize)
+	for name, appendFrame := range map[string]func(output, data []byte) []byte{"matches": appendMatchedFrame, "huffman": appendHuffmanFrame} {
+		frame := appendFrame(nil, data)
+		b.Run(name+"/encode", func(b *testing.B) {
+			b.SetBytes(targetSegmentSize)
+			for b.Loop() {
+				appendFrame(output, data)
+			}
+			b.ReportMetric(targetSegmentSize/float64(len(frame)), "ratio")
+		})
+		b.Run(name+"/decode", func(b *testing.B) {
+			b.SetBytes(targetSegmentSize)
+			for b.Loop() {
+				_, err := appendDecompressed(output, frame)
+				require.NoError(b, err)
+			}
 		})
 	}
 }
