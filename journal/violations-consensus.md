@@ -39,3 +39,17 @@ voter's own log. That version was never committed.
 
 A regression seed pins a schedule only until the protocol's messages change, so these seeds are weaker
 than a scripted test. The run of 100,800 schedules is the real check.
+
+## A founder on its first disk forked
+
+- **Symptom.** A founder whose disks went back to when it was the only voter needed no answers, elected
+  itself at once, and refused the other sites, which its old directory did not list.
+- **What cannot be had.** With no message from another site, that disk is identical to the disk of a real
+  federation of one. Only a manual confirmation of every restart of such a federation would close that.
+- **Fix.** A sole voter waits for every site that it knows, and 4 s for those that it does not
+  (`sole_voter.go`). Those prove membership with a secret from the replicated state (`rollback.go`).
+- **Rejected.** Stopping on any unknown core certificate lets anybody stop a federation of one. The Raft
+  ID has only 32 random bits. Keeping the founder's log after the report is unsafe: it may have forked in
+  an earlier boot, and both histories use the same term numbers.
+- **Found on the way.** A core whose service failed closed Pebble under its running handlers, and ended
+  in a panic that hid the error.

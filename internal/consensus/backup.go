@@ -79,7 +79,11 @@ func Restore(config Config, receive func() (*pb.RaftSnapshotChunk, error), adapt
 			return errcode.New(errcode.Invalid, "the backup has group %d in format %d, expected group %d in format %d",
 				header.GetGroup(), header.GetFormatVersion(), group, storage.FormatVersion)
 		}
-		snapshot := store.BeginSnapshot(group, protocol.MakeRestoredState(header.GetState(), raftID, now))
+		state := protocol.MakeRestoredState(header.GetState(), raftID, now)
+		if group == AccessGroup {
+			state.HistorySecret = drawHistorySecret()
+		}
+		snapshot := store.BeginSnapshot(group, state)
 		defer snapshot.Discard()
 		if err := receiveState(snapshot, receive); err != nil {
 			return fmt.Errorf("read group %d: %w", group, err)

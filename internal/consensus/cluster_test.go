@@ -122,7 +122,7 @@ func (c *cluster) startSite(index int) {
 	node, err := consensus.Open(s.config)
 	require.NoError(c.t, err)
 	s.node = node
-	node.Register(s.server)
+	node.Register(s.server.Server)
 	s.server.Start(node.Run, func(ctx context.Context) error {
 		for {
 			signal := trust.GetChangeSignal()

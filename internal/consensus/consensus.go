@@ -124,6 +124,9 @@ func Bootstrap(config Config, accessCommands [][]byte) error {
 	return createStore(config, func(store *storage.Store, group GroupID, raftID uint64) error {
 		return store.UpdateState(group, func(spaces protocol.Spaces) (*pb.RaftAppliedState, error) {
 			state := protocol.MakeInitialState(raftID, now)
+			if group == AccessGroup {
+				state.HistorySecret = drawHistorySecret()
+			}
 			for i := 0; group == AccessGroup && i < len(accessCommands); i++ {
 				state.Index++
 				if _, err := config.Machines[group](spaces.Machine, kv.LogEntry{Index: state.GetIndex(), TimeNanos: now, Command: accessCommands[i]}); err != nil {

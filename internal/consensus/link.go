@@ -131,6 +131,9 @@ func (l *lane) runStream(ctx context.Context) error {
 	}
 	// The peer answers only to end the stream, so this notices the end of an idle one.
 	l.node.tasks.Go(func() { cancel(errors.Join(io.EOF, stream.RecvMsg(&pb.Empty{}))) })
+	if connectedAt := time.Now(); l.number == protocol.ControlLane {
+		l.node.tasks.Go(func() { l.reportVoterSetIfSilent(ctx, connectedAt) })
+	}
 	l.dropEnvelopes() // they are as old as the outage
 	l.reportLoss()
 	var bootTable *pb.CoreBootTable

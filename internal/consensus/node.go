@@ -10,12 +10,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 	"github.com/fedstore/fedstore/internal/consensus/storage"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport"
 )
 
 const (
@@ -38,6 +38,8 @@ type Node struct {
 	events  chan func()
 	replica *protocol.Replica
 	links   map[uint32]*link
+	// rollback ends the loop once it is set.
+	rollback *RollbackError
 
 	stopped         chan struct{} // closed when the loop ends
 	directory       atomic.Pointer[pb.Directory]
@@ -78,6 +80,11 @@ func Open(config Config) (*Node, error) {
 }
 
 func (n *Node) loadReplica() (err error) {
+	if directory, err := n.store.LoadRollback(); err != nil {
+		return err
+	} else if directory != nil {
+		return &RollbackError{directory}
+	}
 	options := protocol.Options{
 		IsNew: n.store.RaftID == 0, Log: n.store, RetainedLogBytes: n.config.RetainedLogBytes, UnixNanos: time.Now().UnixNano(),
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.config.Logger,
@@ -111,8 +118,9 @@ func (n *Node) loadReplica() (err error) {
 }
 
 // Register registers the Raft service.
-func (n *Node) Register(registrar grpc.ServiceRegistrar) {
+func (n *Node) Register(registrar *transport.Server) {
 	pb.RegisterRaftServer(registrar, server{node: n})
+	registrar.SetPublic(pb.Raft_ReportVoterSet_FullMethodName)
 }
 
 // SetDirectory sets the peers and the target voters, unless directory is older than the current
@@ -139,7 +147,7 @@ func (n *Node) TrustDisk(ctx context.Context) error {
 // Run replicates until ctx ends or storage fails. It may be called once.
 func (n *Node) Run(ctx context.Context) error {
 	workers, ctx := errgroup.WithContext(ctx)
-	workers.Go(func() error { n.runLoop(ctx); return nil })
+	workers.Go(func() error { return n.runLoop(ctx) })
 	workers.Go(func() error { return n.writes.consumeItems(ctx, n.writeLog) })
 	workers.Go(func() error { return n.flushes.consumeItems(ctx, n.flushStates) })
 	workers.Go(func() error { return repeatUntilDone(ctx, mirrorCheckInterval, n.store.Mirror.Check) })
@@ -190,7 +198,7 @@ func (n *Node) submitEvent(ctx context.Context, event func()) error {
 func (n *Node) reportEvent(event func()) { _ = n.submitEvent(context.Background(), event) }
 
 // runLoop feeds the replica and starts its effects. It waits for neither disk writes nor the network.
-func (n *Node) runLoop(ctx context.Context) {
+func (n *Node) runLoop(ctx context.Context) error {
 	defer close(n.stopped)
 	timer, reads := time.NewTimer(time.Hour), newReadScheduler(n)
 	defer timer.Stop()
@@ -205,6 +213,9 @@ func (n *Node) runLoop(ctx context.Context) {
 		for range len(n.events) {
 			(<-n.events)()
 		}
+		if n.rollback != nil {
+			return errors.Join(n.rollback, n.store.SaveRollback(n.rollback.Directory))
+		}
 		reads.startRounds(now)
 		effects := n.replica.TakeEffects()
 		n.startEffects(ctx, effects)
@@ -218,7 +229,7 @@ func (n *Node) runLoop(ctx context.Context) {
 		}
 		select {
 		case <-ctx.Done():
-			return
+			return nil
 		case event = <-n.events:
 		case <-n.directorySignal:
 			event = func() { n.applyDirectory(ctx) }

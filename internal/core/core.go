@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/access"
 	"github.com/fedstore/fedstore/internal/consensus"
@@ -18,6 +19,7 @@ import (
 	"github.com/fedstore/fedstore/internal/core/keyservice"
 	"github.com/fedstore/fedstore/internal/core/storage"
 	"github.com/fedstore/fedstore/internal/durability"
+	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/index"
 	"github.com/fedstore/fedstore/internal/kv"
 	"github.com/fedstore/fedstore/internal/node"
@@ -45,7 +47,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	}
 	config := NewReplicaConfig(site, runtime.Trust.GetDirectory().GetIndexShardCount(), runtime.Config.StateDirectories, runtime.Logger)
 	config.Dialer, config.SpareDirectories = runtime.Dialer, runtime.Config.SpareDirectories
-	replica, err := consensus.Open(config)
+	replica, err := openReplica(runtime, config)
 	if err != nil {
 		return nil, err
 	}
@@ -65,10 +67,36 @@ func New(runtime *node.Runtime) (node.Service, error) {
 		services = append(services, service)
 	}
 	return func(ctx context.Context) error {
-		group, ctx := errgroup.WithContext(ctx)
+		group, groupContext := errgroup.WithContext(ctx)
 		for _, service := range services {
-			group.Go(func() error { return service(ctx) })
+			group.Go(func() error { return service(groupContext) })
 		}
-		return errors.Join(group.Wait(), replica.Close())
+		err := group.Wait()
+		if err != nil && ctx.Err() == nil {
+			return err // handlers still read the replica, and the process exits
+		}
+		return errors.Join(err, replica.Close())
 	}, nil
+}
+
+// openReplica is consensus.Open, except that it replaces a replica that other sites have reported
+// as rolled back by an empty one, and adopts their directory.
+func openReplica(runtime *node.Runtime, config consensus.Config) (*consensus.Node, error) {
+	replica, err := consensus.Open(config)
+	rollback, isRollback := errors.AsType[*consensus.RollbackError](err)
+	if !isRollback {
+		return replica, err
+	}
+	if err := identity.SaveDirectory(runtime.State, rollback.Directory); err != nil {
+		return nil, err
+	}
+	paths, err := consensus.Reset(config)
+	if err != nil {
+		return nil, err
+	}
+	runtime.Logger.Warn("moved the rolled-back metadata aside; copying it from the other sites", "paths", paths)
+	if runtime.Trust.Update(rollback.Directory); !proto.Equal(runtime.Trust.GetDirectory(), rollback.Directory) {
+		return nil, errors.New("the cached directory was of the rolled-back metadata and has been replaced; start the core again")
+	}
+	return consensus.Open(config)
 }

@@ -1374,8 +1374,10 @@ type RaftAppliedState struct {
 	RequestExpiryIndex uint64 `protobuf:"varint,6,opt,name=request_expiry_index,json=requestExpiryIndex,proto3" json:"request_expiry_index,omitempty"`
 	// No request record expires before this time.
 	RequestExpiryNs int64 `protobuf:"varint,7,opt,name=request_expiry_ns,json=requestExpiryNs,proto3" json:"request_expiry_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Random, and constant within a history. Only the access group has it.
+	HistorySecret []byte `protobuf:"bytes,8,opt,name=history_secret,json=historySecret,proto3" json:"history_secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftAppliedState) Reset() {
@@ -1455,6 +1457,13 @@ func (x *RaftAppliedState) GetRequestExpiryNs() int64 {
 		return x.RequestExpiryNs
 	}
 	return 0
+}
+
+func (x *RaftAppliedState) GetHistorySecret() []byte {
+	if x != nil {
+		return x.HistorySecret
+	}
+	return nil
 }
 
 type RaftSnapshotHeader struct {
@@ -1603,11 +1612,83 @@ func (x *RaftSnapshotChunk) GetIsLast() bool {
 	return false
 }
 
+// RaftVoterSetReport is for a core that accepts connections and sends nothing, as one does whose
+// old disk does not know the caller's site.
+type RaftVoterSetReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Authenticates the caller as a replica of the receiver's history.
+	HistorySecret []byte `protobuf:"bytes,1,opt,name=history_secret,json=historySecret,proto3" json:"history_secret,omitempty"`
+	SiteId        uint32 `protobuf:"varint,2,opt,name=site_id,json=siteId,proto3" json:"site_id,omitempty"`
+	// The caller's applied voter set of the access group.
+	VoterSet      *RaftVoterSet `protobuf:"bytes,3,opt,name=voter_set,json=voterSet,proto3" json:"voter_set,omitempty"`
+	Directory     *Directory    `protobuf:"bytes,4,opt,name=directory,proto3" json:"directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftVoterSetReport) Reset() {
+	*x = RaftVoterSetReport{}
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftVoterSetReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftVoterSetReport) ProtoMessage() {}
+
+func (x *RaftVoterSetReport) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftVoterSetReport.ProtoReflect.Descriptor instead.
+func (*RaftVoterSetReport) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RaftVoterSetReport) GetHistorySecret() []byte {
+	if x != nil {
+		return x.HistorySecret
+	}
+	return nil
+}
+
+func (x *RaftVoterSetReport) GetSiteId() uint32 {
+	if x != nil {
+		return x.SiteId
+	}
+	return 0
+}
+
+func (x *RaftVoterSetReport) GetVoterSet() *RaftVoterSet {
+	if x != nil {
+		return x.VoterSet
+	}
+	return nil
+}
+
+func (x *RaftVoterSetReport) GetDirectory() *Directory {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
 var File_fedstore_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/consensus.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\";\n" +
+	"\x1bfedstore/v1/consensus.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\";\n" +
 	"\bCoreBoot\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"<\n" +
@@ -1728,7 +1809,7 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\vRaftSession\x12\x17\n" +
 	"\asite_id\x18\x01 \x01(\rR\x06siteId\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x04R\x04boot\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xa6\x02\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xcd\x02\n" +
 	"\x10RaftAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
@@ -1738,7 +1819,8 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"membership\x124\n" +
 	"\bsessions\x18\x05 \x03(\v2\x18.fedstore.v1.RaftSessionR\bsessions\x120\n" +
 	"\x14request_expiry_index\x18\x06 \x01(\x04R\x12requestExpiryIndex\x12*\n" +
-	"\x11request_expiry_ns\x18\a \x01(\x03R\x0frequestExpiryNs\"\xea\x01\n" +
+	"\x11request_expiry_ns\x18\a \x01(\x03R\x0frequestExpiryNs\x12%\n" +
+	"\x0ehistory_secret\x18\b \x01(\fR\rhistorySecret\"\xea\x01\n" +
 	"\x12RaftSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
@@ -1750,10 +1832,16 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\x11RaftSnapshotChunk\x127\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.fedstore.v1.RaftSnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast2\x8e\x01\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xc2\x01\n" +
+	"\x12RaftVoterSetReport\x12%\n" +
+	"\x0ehistory_secret\x18\x01 \x01(\fR\rhistorySecret\x12\x17\n" +
+	"\asite_id\x18\x02 \x01(\rR\x06siteId\x126\n" +
+	"\tvoter_set\x18\x03 \x01(\v2\x19.fedstore.v1.RaftVoterSetR\bvoterSet\x124\n" +
+	"\tdirectory\x18\x04 \x01(\v2\x16.fedstore.v1.DirectoryR\tdirectory2\xd5\x01\n" +
 	"\x04Raft\x12@\n" +
 	"\rSendEnvelopes\x12\x19.fedstore.v1.RaftEnvelope\x1a\x12.fedstore.v1.Empty(\x01\x12D\n" +
-	"\fSendSnapshot\x12\x1e.fedstore.v1.RaftSnapshotChunk\x1a\x12.fedstore.v1.Empty(\x01B*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
+	"\fSendSnapshot\x12\x1e.fedstore.v1.RaftSnapshotChunk\x1a\x12.fedstore.v1.Empty(\x01\x12E\n" +
+	"\x0eReportVoterSet\x12\x1f.fedstore.v1.RaftVoterSetReport\x1a\x12.fedstore.v1.EmptyB*Z(github.com/fedstore/fedstore/internal/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_consensus_proto_rawDescOnce sync.Once
@@ -1767,7 +1855,7 @@ func file_fedstore_v1_consensus_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_consensus_proto_rawDescData
 }
 
-var file_fedstore_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_fedstore_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_fedstore_v1_consensus_proto_goTypes = []any{
 	(*CoreBoot)(nil),           // 0: fedstore.v1.CoreBoot
 	(*CoreBootTable)(nil),      // 1: fedstore.v1.CoreBootTable
@@ -1788,13 +1876,15 @@ var file_fedstore_v1_consensus_proto_goTypes = []any{
 	(*RaftAppliedState)(nil),   // 16: fedstore.v1.RaftAppliedState
 	(*RaftSnapshotHeader)(nil), // 17: fedstore.v1.RaftSnapshotHeader
 	(*RaftSnapshotChunk)(nil),  // 18: fedstore.v1.RaftSnapshotChunk
-	(*Failure)(nil),            // 19: fedstore.v1.Failure
-	(*Empty)(nil),              // 20: fedstore.v1.Empty
+	(*RaftVoterSetReport)(nil), // 19: fedstore.v1.RaftVoterSetReport
+	(*Failure)(nil),            // 20: fedstore.v1.Failure
+	(*Directory)(nil),          // 21: fedstore.v1.Directory
+	(*Empty)(nil),              // 22: fedstore.v1.Empty
 }
 var file_fedstore_v1_consensus_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.CoreBootTable.boots:type_name -> fedstore.v1.CoreBoot
 	2,  // 1: fedstore.v1.RaftMessage.entries:type_name -> fedstore.v1.RaftEntry
-	19, // 2: fedstore.v1.RaftResult.failure:type_name -> fedstore.v1.Failure
+	20, // 2: fedstore.v1.RaftResult.failure:type_name -> fedstore.v1.Failure
 	5,  // 3: fedstore.v1.RaftOutcome.result:type_name -> fedstore.v1.RaftResult
 	7,  // 4: fedstore.v1.RaftMembership.voter_set:type_name -> fedstore.v1.RaftVoterSet
 	7,  // 5: fedstore.v1.RaftAnswer.applied_voter_set:type_name -> fedstore.v1.RaftVoterSet
@@ -1815,15 +1905,19 @@ var file_fedstore_v1_consensus_proto_depIdxs = []int32{
 	0,  // 20: fedstore.v1.RaftSnapshotHeader.sender:type_name -> fedstore.v1.CoreBoot
 	16, // 21: fedstore.v1.RaftSnapshotHeader.state:type_name -> fedstore.v1.RaftAppliedState
 	17, // 22: fedstore.v1.RaftSnapshotChunk.header:type_name -> fedstore.v1.RaftSnapshotHeader
-	12, // 23: fedstore.v1.Raft.SendEnvelopes:input_type -> fedstore.v1.RaftEnvelope
-	18, // 24: fedstore.v1.Raft.SendSnapshot:input_type -> fedstore.v1.RaftSnapshotChunk
-	20, // 25: fedstore.v1.Raft.SendEnvelopes:output_type -> fedstore.v1.Empty
-	20, // 26: fedstore.v1.Raft.SendSnapshot:output_type -> fedstore.v1.Empty
-	25, // [25:27] is the sub-list for method output_type
-	23, // [23:25] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	7,  // 23: fedstore.v1.RaftVoterSetReport.voter_set:type_name -> fedstore.v1.RaftVoterSet
+	21, // 24: fedstore.v1.RaftVoterSetReport.directory:type_name -> fedstore.v1.Directory
+	12, // 25: fedstore.v1.Raft.SendEnvelopes:input_type -> fedstore.v1.RaftEnvelope
+	18, // 26: fedstore.v1.Raft.SendSnapshot:input_type -> fedstore.v1.RaftSnapshotChunk
+	19, // 27: fedstore.v1.Raft.ReportVoterSet:input_type -> fedstore.v1.RaftVoterSetReport
+	22, // 28: fedstore.v1.Raft.SendEnvelopes:output_type -> fedstore.v1.Empty
+	22, // 29: fedstore.v1.Raft.SendSnapshot:output_type -> fedstore.v1.Empty
+	22, // 30: fedstore.v1.Raft.ReportVoterSet:output_type -> fedstore.v1.Empty
+	28, // [28:31] is the sub-list for method output_type
+	25, // [25:28] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_consensus_proto_init() }
@@ -1832,13 +1926,14 @@ func file_fedstore_v1_consensus_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_directory_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_consensus_proto_rawDesc), len(file_fedstore_v1_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Raft_SendEnvelopes_FullMethodName = "/fedstore.v1.Raft/SendEnvelopes"
-	Raft_SendSnapshot_FullMethodName  = "/fedstore.v1.Raft/SendSnapshot"
+	Raft_SendEnvelopes_FullMethodName  = "/fedstore.v1.Raft/SendEnvelopes"
+	Raft_SendSnapshot_FullMethodName   = "/fedstore.v1.Raft/SendSnapshot"
+	Raft_ReportVoterSet_FullMethodName = "/fedstore.v1.Raft/ReportVoterSet"
 )
 
 // RaftClient is the client API for Raft service.
@@ -31,6 +32,8 @@ const (
 type RaftClient interface {
 	SendEnvelopes(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftEnvelope, Empty], error)
 	SendSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftSnapshotChunk, Empty], error)
+	// Takes no certificate.
+	ReportVoterSet(ctx context.Context, in *RaftVoterSetReport, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type raftClient struct {
@@ -67,6 +70,16 @@ func (c *raftClient) SendSnapshot(ctx context.Context, opts ...grpc.CallOption) 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Raft_SendSnapshotClient = grpc.ClientStreamingClient[RaftSnapshotChunk, Empty]
 
+func (c *raftClient) ReportVoterSet(ctx context.Context, in *RaftVoterSetReport, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Raft_ReportVoterSet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RaftServer is the server API for Raft service.
 // All implementations must embed UnimplementedRaftServer
 // for forward compatibility.
@@ -75,6 +88,8 @@ type Raft_SendSnapshotClient = grpc.ClientStreamingClient[RaftSnapshotChunk, Emp
 type RaftServer interface {
 	SendEnvelopes(grpc.ClientStreamingServer[RaftEnvelope, Empty]) error
 	SendSnapshot(grpc.ClientStreamingServer[RaftSnapshotChunk, Empty]) error
+	// Takes no certificate.
+	ReportVoterSet(context.Context, *RaftVoterSetReport) (*Empty, error)
 	mustEmbedUnimplementedRaftServer()
 }
 
@@ -90,6 +105,9 @@ func (UnimplementedRaftServer) SendEnvelopes(grpc.ClientStreamingServer[RaftEnve
 }
 func (UnimplementedRaftServer) SendSnapshot(grpc.ClientStreamingServer[RaftSnapshotChunk, Empty]) error {
 	return status.Error(codes.Unimplemented, "method SendSnapshot not implemented")
+}
+func (UnimplementedRaftServer) ReportVoterSet(context.Context, *RaftVoterSetReport) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportVoterSet not implemented")
 }
 func (UnimplementedRaftServer) mustEmbedUnimplementedRaftServer() {}
 func (UnimplementedRaftServer) testEmbeddedByValue()              {}
@@ -126,13 +144,36 @@ func _Raft_SendSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Raft_SendSnapshotServer = grpc.ClientStreamingServer[RaftSnapshotChunk, Empty]
 
+func _Raft_ReportVoterSet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RaftVoterSetReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RaftServer).ReportVoterSet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Raft_ReportVoterSet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RaftServer).ReportVoterSet(ctx, req.(*RaftVoterSetReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Raft_ServiceDesc is the grpc.ServiceDesc for Raft service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Raft_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "fedstore.v1.Raft",
 	HandlerType: (*RaftServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ReportVoterSet",
+			Handler:    _Raft_ReportVoterSet_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "SendEnvelopes",

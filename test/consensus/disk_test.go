@@ -115,15 +115,7 @@ func TestEveryCoreIsEmptiedInTurn(t *testing.T) {
 	for _, site := range getSites(t, federation) {
 		require.NoError(t, federation.DestroyTarget(t.Context(), site.Name+"-core"))
 		require.NoError(t, federation.StartTarget(t.Context(), site.Name+"-core"))
-		simtest.WaitUntil(t, func() error {
-			status, err := getReplicaStatus(t, federation, site.Name)
-			for _, group := range status.Groups {
-				if !group.IsVoter {
-					return fmt.Errorf("%s has %+v", site.Name, group)
-				}
-			}
-			return err
-		})
+		waitUntilVoter(t, federation, site.Name)
 	}
 	requireRestorable(t, federation, origin, source)
 	finishTraffic()

@@ -74,6 +74,18 @@ func waitForEqualReplicas(t *testing.T, federation *simtest.Federation) {
 	})
 }
 
+func waitUntilVoter(t *testing.T, federation *simtest.Federation, site string) {
+	simtest.WaitUntil(t, func() error {
+		status, err := getReplicaStatus(t, federation, site)
+		for _, group := range status.Groups {
+			if !group.IsVoter {
+				return fmt.Errorf("%s has %+v", site, group)
+			}
+		}
+		return err
+	})
+}
+
 // saveCollection publishes and protects a collection of the origin, and returns its directory.
 func saveCollection(t *testing.T, federation *simtest.Federation, name string, seed byte) string {
 	source := federation.WriteFiles(t, name, map[string][]byte{"large": simtest.GenerateBytes(seed, 3<<20), "directory/small": simtest.GenerateBytes(seed, 100)})

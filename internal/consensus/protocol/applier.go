@@ -54,7 +54,7 @@ func (a *Applier) Apply(spaces Spaces, entries []*raftpb.Entry) (*pb.RaftApplied
 	previous := a.state
 	a.state = &pb.RaftAppliedState{
 		Index: previous.GetIndex(), TimeNs: previous.GetTimeNs(), Membership: previous.GetMembership(), Sessions: slices.Clone(previous.GetSessions()),
-		RequestExpiryIndex: previous.GetRequestExpiryIndex(), RequestExpiryNs: previous.GetRequestExpiryNs(),
+		RequestExpiryIndex: previous.GetRequestExpiryIndex(), RequestExpiryNs: previous.GetRequestExpiryNs(), HistorySecret: previous.GetHistorySecret(),
 	}
 	var outcomes []*pb.RaftOutcome
 	for _, entry := range entries {

@@ -43,6 +43,7 @@ func (r *Replica) runTick() {
 		if isHeartbeatTick {
 			g.tickLeader()
 			g.sendRecoveryQueries()
+			g.updateRecoveryFloors()
 		}
 		if isPingTick {
 			g.maintainLog()

@@ -89,7 +89,10 @@ func (r *Replica) SetDirectory(directory *pb.Directory) {
 		}
 	}
 	slices.SortFunc(peers, func(a, b *peer) int { return cmp.Compare(a.siteID, b.siteID) })
-	r.peers = peers
+	r.peers, r.hasDirectory = peers, true
+	for _, g := range r.groups {
+		g.updateRecoveryFloors()
+	}
 }
 
 // getThinLinkRate returns a quarter of the median of the declared link rates.

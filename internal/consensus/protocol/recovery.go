@@ -103,6 +103,9 @@ func (g *group) updateRecoveryFloors() {
 		}
 		logBound = nextBound
 	}
+	if g.isSoleVoter(base) && !g.canResumeAsSoleVoter() {
+		return
+	}
 	termBound, _ := state.answers.findBound(electorates, getCount, getTermKey)
 	// Decisions of earlier voter sets precede base.
 	logBound = slices.MaxFunc([]position{logBound, {base.GetTerm(), base.GetIndex()}}, comparePositions)

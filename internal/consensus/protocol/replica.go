@@ -66,6 +66,7 @@ type Replica struct {
 	peers                       []*peer // sites that are not lost, by ascending site ID
 	directoryVersion            uint64
 	targetVoters                []uint32
+	hasDirectory                bool // SetDirectory has been called
 	isLost                      bool // the directory lists this site as lost
 	hasThinLink                 bool
 	quorumRoundTrip             time.Duration

@@ -115,3 +115,35 @@ func TestRestoredFollowerDoesNotCommitAReplacedEntry(t *testing.T) {
 	w.RunFor(2 * time.Second)
 	w.Finish()
 }
+
+// The world's first backup of site 1 is from before its first start.
+func TestFounderOnItsFirstDiskWaitsForTheOtherSites(t *testing.T) {
+	t.Parallel()
+	w := simulation.NewWorld(t, makeOptions(3, 1, 2*time.Millisecond))
+	w.RunUntil("a commit", time.Second, proposeCommand(w, 1, 0))
+	w.IsolateSites(1)
+	w.RestoreDisk(1)
+	w.StartSite(1)
+	isAcknowledged := proposeCommand(w, 1, 0)
+	w.RunFor(30 * time.Second)
+	require.False(t, isAcknowledged())
+	require.True(t, w.GetStatus(1, 0).IsRecovering)
+	w.Finish()
+}
+
+func TestSoleVoterResumesOnlyWithEveryCommittedEntry(t *testing.T) {
+	t.Parallel()
+	options := makeOptions(2, 1, 2*time.Millisecond)
+	options.VoterCount = 1
+	w := simulation.NewWorld(t, options)
+	w.BackUpDisk(1)
+	w.CrashSite(1)
+	w.StartSite(1)
+	w.RunUntil("a commit", 5*time.Second, proposeCommand(w, 1, 0))
+	w.RunFor(time.Second)
+
+	w.RestoreDisk(1)
+	w.StartSite(1)
+	w.RunFor(30 * time.Second)
+	require.True(t, w.GetStatus(1, 0).IsRecovering)
+}

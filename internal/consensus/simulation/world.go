@@ -108,6 +108,7 @@ func NewWorld(t testing.TB, options Options) *World {
 	for group := range first.states {
 		first.states[group].applied = protocol.MakeInitialState(first.raftID, int64(startUnixTime))
 	}
+	w.BackUpDisk(1)
 	for _, s := range w.sites {
 		w.RunFor(w.DrawDuration(protocol.TickInterval))
 		w.StartSite(s.id)

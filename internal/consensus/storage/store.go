@@ -62,6 +62,7 @@ const (
 var (
 	identityKey  = []byte("\xff\xffidentity") // format version (4 bytes), Raft ID (8 bytes)
 	bootTableKey = []byte("\xff\xffboots")
+	rollbackKey  = []byte("\xff\xffrollback") // pb.Directory
 )
 
 func makePrefix(group uint32, kind byte) []byte { return []byte{byte(group >> 8), byte(group), kind} }
@@ -220,6 +221,19 @@ func (s *Store) SaveRaftID(raftID uint64) error {
 // LoadBootTable returns the last boot table written, or nil.
 func (s *Store) LoadBootTable() (*pb.CoreBootTable, error) {
 	return getMessage[pb.CoreBootTable](s.log, bootTableKey)
+}
+
+// SaveRollback durably marks the store as an old copy that must not be used. directory is that of
+// the sites that reported it.
+func (s *Store) SaveRollback(directory *pb.Directory) error {
+	batch := s.log.NewBatch()
+	defer batch.Close()
+	return errors.Join(setMessage(batch, rollbackKey, directory), batch.Commit(pebble.Sync))
+}
+
+// LoadRollback returns the directory of SaveRollback, or nil.
+func (s *Store) LoadRollback() (*pb.Directory, error) {
+	return getMessage[pb.Directory](s.log, rollbackKey)
 }
 
 // LoadGroup returns what is stored for group.

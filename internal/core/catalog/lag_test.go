@@ -62,7 +62,7 @@ func newLearnerFixture(t *testing.T) *learnerFixture {
 		}
 		replica, err := consensus.Open(config)
 		require.NoError(t, err)
-		replica.Register(core)
+		replica.Register(core.Server)
 		replica.SetDirectory(directory)
 		servers = append(servers, registerServer(core.Runtime, replica))
 		core.Start(replica.Run, servers[i].runMaintenance)

@@ -1,0 +1,60 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// A replica whose disk shows it as the only voter has no other voters to ask, but the disk may
+// predate their promotion. So it asks every site in its directory, and leaves the sites that its
+// directory lacks the time to report a rollback.
+const (
+	// rollbackReportTicks covers the longest delays of a peer's reconnection and stream retry.
+	rollbackReportTicks = 80
+	// maxNewHistoryAge is the age up to which the first start on a new history skips that delay.
+	maxNewHistoryAge = time.Minute
+)
+
+func (g *group) isSoleVoter(set *pb.RaftVoterSet) bool {
+	return len(set.GetOutgoingVoters()) == 0 && slices.Equal(set.GetVoters(), []uint64{g.replica.options.RaftID})
+}
+
+// canResumeAsSoleVoter reports whether every check of a restarted sole voter's disk has passed.
+func (g *group) canResumeAsSoleVoter() bool {
+	r := g.replica
+	isFirstBoot := findBoot(r.options.BootTable, r.siteID) == nil
+	isNewHistory := isFirstBoot && time.Duration(r.options.UnixNanos-g.applied.GetTimeNs()).Abs() < maxNewHistoryAge
+	if !r.hasDirectory || r.tickCount < rollbackReportTicks && !isNewHistory {
+		return false
+	}
+	for raftID, answer := range g.recovery.answers {
+		if answer.GetCommit() > g.log.lastIndex {
+			if r.tickCount%(60*pingTicks) == rollbackReportTicks {
+				g.logger.Error("the only voter lacks committed entries; run `core backup --allow-stale` at the other site and restore that",
+					"site_id", GetSiteID(raftID), "commit_index", answer.GetCommit(), "own_last_index", g.log.lastIndex)
+			}
+			return false
+		}
+	}
+	// The directory of a backup lists sites that may be gone, and none of them has the new history.
+	if isFirstBoot && r.getLineage() != toLineage(0) {
+		return true
+	}
+	return !slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.hasOtherLineage && g.recovery.answers[p.boot.GetRaftId()] == nil })
+}
+
+// MustDiscardState reports whether set, which the core of siteID has applied in the access group of
+// this history, proves that this replica is a sole voter on an old disk that may have forked.
+func (r *Replica) MustDiscardState(siteID uint32, set *pb.RaftVoterSet) bool {
+	g := r.groups[0]
+	own := g.getVoterSet()
+	isInLog := slices.ContainsFunc(g.log.voterSets, func(logged *pb.RaftVoterSet) bool { return logged.GetIndex() > own.GetIndex() })
+	if !g.isSoleVoter(own) || isInLog || g.snapshots.installingIndex != 0 || set.GetIndex() <= own.GetIndex() {
+		return false
+	}
+	// The restart rule suffices once it has, or must wait for, an answer with other voters.
+	base, _ := g.recovery.answers.getElectorates(own, nil, position{})
+	return !g.recovery.isActive || r.getPeer(siteID) == nil && base == own
+}
