@@ -26,6 +26,8 @@ import (
 const (
 	siteCount       = 14
 	collectionCount = 5
+	// The sites at these indexes of the shuffled order own the other collections.
+	bulkRoleIndex, delayedRoleIndex, largeRoleIndex = collectionCount, collectionCount + 1, collectionCount + 2
 	// The first northSiteCount sites of the shuffled order are also in region north.
 	northSiteCount = 8
 	// smallPledgeBytes is reached in mid-run, so that concurrent writers compete for the remainder.
@@ -33,7 +35,9 @@ const (
 	defaultPledgeBytes = 100 << 30
 	// requestTimeout is shorter than most faults, so that many operations end with an unknown outcome.
 	requestTimeout = 4 * time.Second
-	setupTimeout   = 3 * time.Minute
+	// writeTimeout is longer than most faults, so that delayed and large writes reach their commit.
+	writeTimeout = 15 * time.Second
+	setupTimeout = 3 * time.Minute
 	// retentionPeriod lets released copies be collected during the run.
 	retentionPeriod = "8s"
 	addedSite       = "site15"
@@ -46,13 +50,20 @@ type campaign struct {
 	directory  string
 	federation *sim.Federation
 	recorder   *history.Recorder
-	// sites is in a seeded order that assigns roles: the first collectionCount publish datasets and
-	// the next publishes the bulk collection. The last leaves, and the one before has a small pledge.
-	sites    []string
-	clients  map[string]*client.Client
-	contents contentStore
-	projects []*project
-	damage   damage
+	// sites is in a seeded order that assigns roles: the first collectionCount publish and share
+	// datasets. The last leaves, and the one before has a small pledge.
+	sites   []string
+	clients map[string]*client.Client
+	// writeClients protect files. Most are those in clients.
+	writeClients map[string]*client.Client
+	contents     contentStore
+	projects     []*project
+	// publishers are all owners that protect files. largePublisher is nil unless hasLargeFile.
+	publishers       []*publisher
+	delayedPublisher *publisher
+	largePublisher   *largePublisher
+	mountPoints      []string
+	damage           damage
 	// siteLocks are held by the fault that has stopped a site's processes.
 	siteLocks map[string]*sync.Mutex
 	// backgroundTasks outlive the fault phase: waits for grants, and changes of membership.
@@ -84,6 +95,17 @@ func (c *campaign) runPhases(ctx context.Context) error {
 	if err := c.createProjects(setupContext); err != nil {
 		return fmt.Errorf("create the projects: %w", err)
 	}
+	c.delayedPublisher = c.addPublisher(c.sites[delayedRoleIndex], "delayed", delayedFileSize)
+	if err := errors.Join(c.delayedPublisher.editFile(archivePaths[0], false), sim.RetryUntilSuccess(setupContext, func() error {
+		return c.delayedPublisher.publishDirectory(setupContext)
+	})); err != nil {
+		return fmt.Errorf("publish %s: %w", c.delayedPublisher.collection, err)
+	}
+	if c.hasLargeFile() {
+		if err := c.createLargePublisher(setupContext); err != nil {
+			return fmt.Errorf("create the large file: %w", err)
+		}
+	}
 
 	stopObservers := startTasks(ctx, c.observeStorage, c.observeProcesses, c.observeReplicas)
 	defer stopObservers()
@@ -102,6 +124,7 @@ func (c *campaign) runPhases(ctx context.Context) error {
 		return fmt.Errorf("inject the promised failure: %w", err)
 	}
 	c.restoreSavedVersions(ctx)
+	c.probeAllGrants(ctx)
 	return ctx.Err()
 }
 
@@ -112,7 +135,8 @@ func (c *campaign) startFederation(ctx context.Context) error {
 		c.sites = append(c.sites, site.Name)
 	}
 	c.sites = shuffleItems(c.newRandom("roles"), c.sites)
-	c.clients, c.siteLocks = map[string]*client.Client{}, map[string]*sync.Mutex{addedSite: {}}
+	c.clients, c.writeClients = map[string]*client.Client{}, map[string]*client.Client{}
+	c.siteLocks = map[string]*sync.Mutex{addedSite: {}}
 	for index := range topology.Sites {
 		site := &topology.Sites[index]
 		roleIndex, pledgedBytes := slices.Index(c.sites, site.Name), uint64(defaultPledgeBytes)
@@ -133,12 +157,22 @@ func (c *campaign) startFederation(ctx context.Context) error {
 	if err := c.federation.Start(ctx, topology, c.getDataRoot()); err != nil {
 		return err
 	}
-	for _, site := range c.sites {
+	for _, site := range c.getTmpfsSites() {
+		if err := c.moveSiteToTmpfs(ctx, site); err != nil {
+			return err
+		}
+	}
+	for roleIndex, site := range c.sites {
 		siteClient, err := client.Open(c.federation.GetUserProfile(site), client.Options{Timeout: requestTimeout})
 		if err != nil {
 			return err
 		}
-		c.clients[site] = siteClient
+		c.clients[site], c.writeClients[site] = siteClient, siteClient
+		if roleIndex == delayedRoleIndex || roleIndex == largeRoleIndex {
+			if c.writeClients[site], err = client.Open(c.federation.GetUserProfile(site), client.Options{Timeout: writeTimeout}); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
@@ -148,8 +182,14 @@ func (c *campaign) stopFederation() error {
 	defer cancel()
 	err := c.federation.Stop(ctx)
 	c.backgroundTasks.Wait()
-	for _, siteClient := range c.clients {
+	for site, siteClient := range c.clients {
 		err = errors.Join(err, siteClient.Close())
+		if writeClient := c.writeClients[site]; writeClient != nil && writeClient != siteClient {
+			err = errors.Join(err, writeClient.Close())
+		}
+	}
+	for _, mountPoint := range c.mountPoints {
+		err = errors.Join(err, runProgram("umount", "--lazy", mountPoint))
 	}
 	return err
 }

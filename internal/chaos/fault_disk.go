@@ -127,7 +127,7 @@ func copyDirectory(source, destination string) error {
 		}
 		copyPath := destination + path[len(source):]
 		if entry.IsDir() {
-			return os.Mkdir(copyPath, 0o700)
+			return os.MkdirAll(copyPath, 0o700)
 		}
 		data, err := os.ReadFile(path)
 		return errors.Join(err, os.WriteFile(copyPath, data, 0o600))

@@ -27,7 +27,7 @@ func (c *campaign) holdProcessFault(ctx context.Context, random *rand.Rand, even
 	for _, site := range sites {
 		err = errors.Join(err, fault.start(ctx, site+fault.suffix))
 	}
-	if len(sites) <= siteCount/2 {
+	if len(sites) > 0 && len(sites) <= siteCount/2 {
 		waitDuringFault(ctx, random)
 	}
 	for _, site := range sites {
@@ -87,8 +87,10 @@ func (c *campaign) fillStore(ctx context.Context, random *rand.Rand, event *hist
 func (c *campaign) fillCore(ctx context.Context, random *rand.Rand, event *history.Event) error {
 	return c.holdProcessFault(ctx, random, event, processFault{shuffleItems(random, c.findVoters(ctx, random)), 1, "-core",
 		func(_ context.Context, process string) error { return c.federation.LimitFileSize(process, 0) },
-		func(ctx context.Context, process string) error {
-			return errors.Join(c.federation.KillTarget(ctx, process), c.federation.StartTarget(ctx, process))
-		},
+		c.restartTarget,
 	})
+}
+
+func (c *campaign) restartTarget(ctx context.Context, target string) error {
+	return errors.Join(c.federation.KillTarget(ctx, target), c.federation.StartTarget(ctx, target))
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/fedstore/fedstore/internal/chaos/history"
 )
@@ -21,6 +22,7 @@ const (
 	indexOffset          = 15
 	stripeOffset         = 16
 	generationOffset     = 24
+	payloadSizeOffset    = 32
 	hashOffset           = 40
 	headerSizeOffset     = 72
 	prefixChecksumOffset = 76
@@ -31,10 +33,14 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // fragmentFile is a file with an intact header. Its Hash is the header's.
 type fragmentFile struct {
 	history.Fragment
-	stripeID   uint64
-	path       string
-	headerSize int
+	stripeID    uint64
+	payloadSize uint64
+	path        string
+	headerSize  int
 }
+
+// isComplete reports whether the last cell has been written, until which the hash is zero.
+func (f fragmentFile) isComplete() bool { return strings.Trim(f.Hash, "0") != "" }
 
 // getKey identifies one write of a fragment to a disk.
 func (f fragmentFile) getKey() string {
@@ -83,7 +89,8 @@ func readFragmentHeader(path string) (fragmentFile, bool) {
 			Generation: binary.LittleEndian.Uint64(prefix[generationOffset:]), Hash: hex.EncodeToString(prefix[hashOffset:headerSizeOffset]),
 		},
 		stripeID: binary.LittleEndian.Uint64(prefix[stripeOffset:]), path: path,
-		headerSize: int(binary.LittleEndian.Uint32(prefix[headerSizeOffset:])),
+		payloadSize: binary.LittleEndian.Uint64(prefix[payloadSizeOffset:]),
+		headerSize:  int(binary.LittleEndian.Uint32(prefix[headerSizeOffset:])),
 	}, true
 }
 

@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -111,17 +110,28 @@ func (c *campaign) resolveFile(ctx context.Context, site string, target client.T
 	return file, err
 }
 
+// digestWriter hashes and counts what it receives.
+type digestWriter struct {
+	hasher    *blake3.Hasher
+	byteCount uint64
+}
+
+func (w *digestWriter) Write(data []byte) (int, error) {
+	w.byteCount += uint64(len(data))
+	return w.hasher.Write(data)
+}
+
 // readRange reads a range into event's digests. After an error it expects a prefix of the range.
 func (c *campaign) readRange(ctx context.Context, file *client.File, offset, length uint64, event *history.Event) error {
-	var output bytes.Buffer
-	_, err := file.WriteRange(ctx, &output, offset, length)
-	if err == nil || output.Len() > 0 {
+	output := &digestWriter{hasher: blake3.New(32, nil)}
+	_, err := file.WriteRange(ctx, output, offset, length)
+	if err == nil || output.byteCount > 0 {
 		expected := c.contents.getVersion(file.Hash)
 		expected = expected[min(offset, uint64(len(expected))):]
 		if err != nil {
-			length = min(length, uint64(output.Len()))
+			length = min(length, output.byteCount)
 		}
-		event.ActualDigest, event.ExpectedDigest = computeHash(output.Bytes()), computeHash(expected[:min(length, uint64(len(expected)))])
+		event.ActualDigest, event.ExpectedDigest = hex.EncodeToString(output.hasher.Sum(nil)), computeHash(expected[:min(length, uint64(len(expected)))])
 	}
 	return err
 }

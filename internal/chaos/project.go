@@ -19,7 +19,7 @@ import (
 
 // project shares one publisher's files. Its users are named by their sites.
 type project struct {
-	publisher
+	*publisher
 	name string
 	// Managers and members are never revoked. The access of guests changes all the time.
 	managers, members, guests []string
@@ -34,10 +34,9 @@ func (p *project) getTarget(path string) client.Target {
 func (c *campaign) createProjects(ctx context.Context) error {
 	var group errgroup.Group
 	for index, site := range c.sites[:collectionCount] {
-		random := c.newRandom("project " + site)
-		others := shuffleItems(random, excludeItems(c.sites, site))
+		others := shuffleItems(c.newRandom("project "+site), excludeItems(c.sites, site))
 		created := &project{
-			publisher: publisher{campaign: c, site: site, collection: "data-" + site, random: random, hashes: map[string]string{}},
+			publisher: c.addPublisher(site, "data", fileSizes...),
 			name:      "study-" + site, managers: others[:2], members: others[2:8], guests: others[8:],
 		}
 		if index == 0 {

@@ -50,6 +50,15 @@ type publisher struct {
 	site, collection, region string
 	random                   *rand.Rand
 	hashes                   map[string]string
+	// sizes are those of new files.
+	sizes []int
+}
+
+// addPublisher returns the owner of a new collection, whose saved versions are restored at the end.
+func (c *campaign) addPublisher(site, prefix string, sizes ...int) *publisher {
+	added := &publisher{campaign: c, site: site, collection: prefix + "-" + site, random: c.newRandom(prefix + site), hashes: map[string]string{}, sizes: sizes}
+	c.publishers = append(c.publishers, added)
+	return added
 }
 
 func (p *publisher) getDirectory() string { return filepath.Join(p.getDataRoot(), p.collection) }
@@ -70,7 +79,7 @@ func (p *publisher) editFile(path string, mayDelete bool) error {
 			p.hashes[path] = p.contents.addVersion(data)
 			err = overwriteRange(fullPath, data[offset:offset+8], int64(offset))
 		default:
-			data := make([]byte, drawItem(p.random, fileSizes))
+			data := make([]byte, drawItem(p.random, p.sizes))
 			var key [32]byte
 			binary.LittleEndian.PutUint64(key[:], p.random.Uint64())
 			_, _ = rand.NewChaCha8(key).Read(data)
@@ -112,7 +121,7 @@ func (p *publisher) protectFiles(ctx context.Context, prefix string) error {
 	event := history.Event{Kind: history.Protect, Site: p.site, Name: p.collection, Path: prefix, Files: maps.Clone(p.hashes), Regions: []string{cmp.Or(p.region, "valley")}}
 	maps.DeleteFunc(event.Files, func(path, _ string) bool { return !strings.HasPrefix(path, prefix) })
 	return p.recordOperation(event, func(*history.Event) error {
-		_, err := p.clients[p.site].Protect(ctx, client.Target{Name: p.collection, Path: prefix}, client.ProtectOptions{})
+		_, err := p.writeClients[p.site].Protect(ctx, client.Target{Name: p.collection, Path: prefix}, client.ProtectOptions{})
 		return err
 	})
 }

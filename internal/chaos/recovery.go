@@ -80,6 +80,9 @@ func (c *campaign) awaitService(await func(detail, name string, limit time.Durat
 			await(check.ServiceCondition, "writes of "+shared.site, check.ServiceRecoveryLimit, shared.runEveryWrite)
 		}
 	}
+	if large := c.largePublisher; large != nil && slices.Contains(runningSites, large.site) {
+		await(check.ServiceCondition, "protect of "+large.collection, check.ServiceRecoveryLimit, large.protectOnce)
+	}
 }
 
 func (p *project) runEveryWrite(ctx context.Context) error {
@@ -191,19 +194,19 @@ func (c *campaign) injectPromisedFailure(ctx context.Context) error {
 func (c *campaign) restoreSavedVersions(ctx context.Context) {
 	start := c.recorder.GetTime()
 	var group sync.WaitGroup
-	for _, shared := range c.projects {
+	for _, owner := range c.publishers {
 		group.Go(func() {
 			var entries []client.Entry
-			event := history.Event{Kind: history.AwaitRecovery, Start: start, Detail: check.ServiceCondition, Name: "versions of " + shared.collection}
+			event := history.Event{Kind: history.AwaitRecovery, Start: start, Detail: check.ServiceCondition, Name: "versions of " + owner.collection}
 			c.awaitCondition(ctx, event, check.ServiceRecoveryLimit, func(ctx context.Context) (err error) {
-				entries, err = c.listEntries(ctx, shared.site, client.Target{Name: shared.collection}, client.ListOptions{Versions: true, Linearizable: true})
+				entries, err = c.listEntries(ctx, owner.site, client.Target{Name: owner.collection}, client.ListOptions{Versions: true, Linearizable: true})
 				return err
 			})
 			var readers errgroup.Group
 			readers.SetLimit(restoreConcurrency / collectionCount)
 			for _, entry := range entries {
 				if entry.Durable {
-					readers.Go(func() error { shared.restoreVersion(ctx, entry, start); return nil })
+					readers.Go(func() error { owner.restoreVersion(ctx, entry, start); return nil })
 				}
 			}
 			_ = readers.Wait()
@@ -212,7 +215,7 @@ func (c *campaign) restoreSavedVersions(ctx context.Context) {
 	group.Wait()
 }
 
-func (p *project) restoreVersion(ctx context.Context, entry client.Entry, failureTime time.Duration) {
+func (p *publisher) restoreVersion(ctx context.Context, entry client.Entry, failureTime time.Duration) {
 	target := client.Target{Name: p.collection, Path: entry.Path}
 	event := newClientEvent(history.Restore, p.site, target)
 	event.Hash, event.Regions = entry.Hash, []string{entry.Region}
@@ -229,4 +232,18 @@ func (p *project) restoreVersion(ctx context.Context, entry client.Entry, failur
 			}
 		}
 	})
+}
+
+// probeAllGrants lets every user try every project, so that the grants checker sees a grant that the
+// promised failure lost, or a revocation that it undid.
+func (c *campaign) probeAllGrants(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, shared := range c.projects {
+		group.Go(func() {
+			for _, site := range slices.Concat(shared.members, shared.guests) {
+				_ = c.resolveAndReadFile(ctx, site, shared.getTarget(fixedPath), client.SourceAuto) // The history has the outcome.
+			}
+		})
+	}
+	group.Wait()
 }

@@ -31,6 +31,8 @@ type Options struct {
 	FaultDuration time.Duration
 	// ExcludedFaults names fault kinds to leave out, to narrow down the cause of a violation.
 	ExcludedFaults []string
+	// MountsTmpfs enables the fault fill-site. The process must be permitted to mount file systems.
+	MountsTmpfs bool
 	// KeepsAll keeps the history and logs of passed seeds too.
 	KeepsAll bool
 }

@@ -53,6 +53,12 @@ var faultSequences = []faultSequence{
 		{"fill-store", (*campaign).fillStore, false},
 		{"fill-core", (*campaign).fillCore, false},
 	}},
+	{name: "commits", minGap: 2 * time.Second, maxGap: 8 * time.Second, kinds: []faultKind{
+		{"delay-commit", (*campaign).delayCommit, false},
+	}},
+	{name: "space", minGap: 5 * time.Second, maxGap: 30 * time.Second, kinds: []faultKind{
+		{"fill-site", (*campaign).fillSite, false},
+	}},
 	{name: "disks", minGap: time.Second, maxGap: 5 * time.Second, kinds: []faultKind{
 		{"wipe-fragment-disk", (*campaign).wipeFragmentDisk, true},
 		{"wipe-metadata-disk", (*campaign).wipeMetadataDisk, true},

@@ -37,9 +37,12 @@ func (c *campaign) getClientTasks(ctx context.Context) []func(context.Context) {
 		siteReader := &reader{campaign: c, site: site}
 		addLoop("reader "+site, 120*time.Millisecond, func(random *rand.Rand) error { return siteReader.runRound(ctx, random) })
 	}
-	site := c.sites[collectionCount]
+	site := c.sites[bulkRoleIndex]
 	bulk := &bulkPublisher{publisher: publisher{campaign: c, site: site, collection: "bulk-" + site}}
 	addLoop("bulk", time.Second, func(*rand.Rand) error { return bulk.runRound(ctx) })
+	if large := c.largePublisher; large != nil {
+		addLoop("large", time.Second, func(random *rand.Rand) error { return large.runRound(ctx, random) })
+	}
 	return tasks
 }
 

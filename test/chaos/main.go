@@ -161,6 +161,7 @@ func main() {
 	flag.StringVar(&options.WorkDirectory, "work", os.TempDir(), "directory for the running federations")
 	flag.DurationVar(&options.FaultDuration, "fault-duration", 40*time.Second, "time during which faults start")
 	flag.BoolVar(&options.KeepsAll, "keep", false, "keep the histories and logs of passed seeds too")
+	flag.BoolVar(&options.MountsTmpfs, "mount-tmpfs", false, "add the fault fill-site (ENOSPC); without root, run this program under 'unshare -Urm'")
 	flag.Func("exclude-fault", "leave out a fault `kind` (repeatable), to narrow down a cause", func(kind string) error {
 		options.ExcludedFaults = append(options.ExcludedFaults, kind)
 		return nil

@@ -59,6 +59,7 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 	listOld, listNew, localListOld := newCollectionEvent(history.List, "old"), newCollectionEvent(history.List, "new"), newCollectionEvent(history.LocalList, "old")
 	protect, release, restore := newCollectionEvent(history.Protect, "old"), newCollectionEvent(history.Release, "old"), newCollectionEvent(history.Restore, "old")
 	copyPresent, copyAbsent := newCollectionEvent(history.ListCopies, "old"), newCollectionEvent(history.ListCopies, "")
+	emptyProjectFetch, emptyCollectionFetch := history.Event{Kind: history.Fetch, Name: "study"}, history.Event{Kind: history.Fetch, Name: "data"}
 	changedRead := withOutcome(newCollectionEvent(history.Read, "old"), history.Corrupt)
 
 	siteA := history.Event{Kind: history.Setup, Site: "a", Regions: []string{"north"}, PledgedBytes: 10}
@@ -88,6 +89,8 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 		"removed item":                 {checkProjectItems, events{grant, addOld, remove, refusal}, events{grant, addOld, remove, readOld}},
 		"replaced pin":                 {checkProjectItems, events{addOld, withOutcome(addNew, history.Failed), readOld}, events{addOld, addNew, readOld}},
 		"lost item":                    {checkProjectItems, events{grant, addOld, revoke, refusal}, events{grant, addOld, refusal}},
+		"incomplete project fetch":     {checkProjectItems, events{addOld, withOutcome(emptyProjectFetch, history.Corrupt)}, events{addOld, emptyProjectFetch}},
+		"incomplete collection fetch":  {checkPublisherOrder, events{editOld, emptyCollectionFetch}, events{editOld, publishOld, emptyCollectionFetch}},
 		"lost copy":                    {checkDurableCopies, events{protect, copyPresent, release, copyAbsent}, events{protect, copyPresent, copyAbsent}},
 		"index goes back":              {checkPublisherOrder, events{editOld, editNew, listOld, listNew}, events{editOld, editNew, listNew, listOld}},
 		"lost change":                  {checkPublisherOrder, events{editOld, publishOld, editNew, listOld}, events{editOld, editNew, publishNew, listOld}},

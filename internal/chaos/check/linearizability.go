@@ -44,6 +44,36 @@ func findNames(events []history.Event, kind history.Kind) map[string]bool {
 	return names
 }
 
+// findPaths returns, by name, the paths that events of kind have changed.
+func findPaths(events []history.Event, kind history.Kind) map[string]map[string]bool {
+	paths := map[string]map[string]bool{}
+	for event := range selectEvents(events, kind) {
+		if paths[event.Name] == nil {
+			paths[event.Name] = map[string]bool{}
+		}
+		if event.Path != "" {
+			paths[event.Name][event.Path] = true
+		}
+		for path := range event.Files {
+			paths[event.Name][path] = true
+		}
+	}
+	return paths
+}
+
+// addListing adds a read of each file that event returned. If it succeeded, it also read the other
+// knownPaths as absent.
+func (r registerSet) addListing(event history.Event, knownPaths map[string]bool) {
+	for path, hash := range event.Files {
+		r.addRead(event.Name+":"+path, hash, event)
+	}
+	for path := range knownPaths {
+		if _, isReturned := event.Files[path]; !isReturned && event.Outcome == history.OK {
+			r.addRead(event.Name+":"+path, "", event)
+		}
+	}
+}
+
 // isConclusiveRefusal reports whether event was refused for lack of a grant or a file. A read from
 // the durable tier may also be refused for lack of a copy, and a user for the departure of their site.
 func isConclusiveRefusal(event history.Event, departures []history.Event) bool {
@@ -87,10 +117,10 @@ func checkGrants(events []history.Event) []Violation {
 // checkProjectItems treats each path of each project as a register that holds the pinned hash.
 func checkProjectItems(events []history.Event) []Violation {
 	stableGrants := findStableKeys(events, history.Grant, history.Revoke, getGrantKey)
-	projects, departures := findNames(events, history.AddItem), findDepartures(events)
+	paths, departures := findPaths(events, history.AddItem), findDepartures(events)
 	registers := registerSet{}
 	for _, event := range events {
-		if !projects[event.Name] {
+		if paths[event.Name] == nil {
 			continue
 		}
 		switch key := getPathKey(event); event.Kind {
@@ -105,9 +135,7 @@ func checkProjectItems(events []history.Event) []Violation {
 				registers.addRead(key, "", event)
 			}
 		case history.Fetch:
-			for path, hash := range event.Files {
-				registers.addRead(event.Name+":"+path, hash, event)
-			}
+			registers.addListing(event, paths[event.Name])
 		}
 	}
 	return registers.checkLinearizability(fencedByClear)
@@ -137,15 +165,7 @@ func checkDurableCopies(events []history.Event) []Violation {
 // The agent may index an edit at any time, but never after a later edit, and has done so when a
 // rescan is acknowledged.
 func checkPublisherOrder(events []history.Event) []Violation {
-	paths, departures := map[string]map[string]bool{}, findDepartures(events)
-	for event := range selectEvents(events, history.Edit) {
-		if paths[event.Name] == nil {
-			paths[event.Name] = map[string]bool{}
-		}
-		for path := range event.Files {
-			paths[event.Name][path] = true
-		}
-	}
+	paths, departures := findPaths(events, history.Edit), findDepartures(events)
 	registers := registerSet{}
 	for _, event := range events {
 		if paths[event.Name] == nil {
@@ -161,21 +181,10 @@ func checkPublisherOrder(events []history.Event) []Violation {
 			for path := range paths[event.Name] {
 				registers.addWrite(event.Name+":"+path, event.Files[path], event)
 			}
-		case event.Kind == history.List && isOK:
-			for path := range paths[event.Name] {
-				registers.addRead(event.Name+":"+path, event.Files[path], event)
-			}
-			for path, hash := range event.Files {
-				if !paths[event.Name][path] {
-					registers.addRead(event.Name+":"+path, hash, event)
-				}
-			}
+		case event.Kind == history.List, event.Kind == history.Fetch:
+			registers.addListing(event, paths[event.Name])
 		case event.Kind == history.Resolve && (isOK || isConclusiveRefusal(event, departures)):
 			registers.addRead(getPathKey(event), event.Hash, event)
-		case event.Kind == history.Fetch:
-			for path, hash := range event.Files {
-				registers.addRead(event.Name+":"+path, hash, event)
-			}
 		}
 	}
 	return registers.checkLinearizability(sequential)
