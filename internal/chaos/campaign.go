@@ -189,7 +189,7 @@ func (c *campaign) stopFederation() error {
 		}
 	}
 	for _, mountPoint := range c.mountPoints {
-		err = errors.Join(err, runProgram("umount", "--lazy", mountPoint))
+		err = errors.Join(err, unmountTmpfs(mountPoint))
 	}
 	return err
 }

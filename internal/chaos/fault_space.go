@@ -3,18 +3,12 @@ package chaos
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"syscall"
 
 	"github.com/fedstore/fedstore/internal/chaos/history"
 )
-
-// tmpfsOptions leave room for a site's share of the large file, and for the snapshots of its disks.
-const tmpfsOptions = "size=1g"
 
 // getTmpfsSites returns the sites whose disks share one tmpfs: an owner's and another.
 func (c *campaign) getTmpfsSites() []string {
@@ -28,13 +22,6 @@ func (c *campaign) getSiteDirectory(site string) string {
 	return filepath.Join(c.federation.Directory, "sites", site)
 }
 
-func runProgram(name string, arguments ...string) error {
-	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s %q: %w: %s", name, arguments, err, output)
-	}
-	return nil
-}
-
 // moveSiteToTmpfs restarts site with all its files on a new tmpfs.
 func (c *campaign) moveSiteToTmpfs(ctx context.Context, site string) error {
 	directory := c.getSiteDirectory(site)
@@ -42,7 +29,7 @@ func (c *campaign) moveSiteToTmpfs(ctx context.Context, site string) error {
 	if err := errors.Join(c.federation.KillTarget(ctx, site), os.Rename(directory, movedDirectory), os.Mkdir(directory, 0o700)); err != nil {
 		return err
 	}
-	if err := runProgram("mount", "-t", "tmpfs", "-o", tmpfsOptions, "tmpfs", directory); err != nil {
+	if err := mountTmpfs(directory); err != nil {
 		return err
 	}
 	c.mountPoints = append(c.mountPoints, directory)
@@ -54,24 +41,9 @@ func (c *campaign) moveSiteToTmpfs(ctx context.Context, site string) error {
 func (c *campaign) fillSite(ctx context.Context, random *rand.Rand, event *history.Event) error {
 	getFillerPath := func(site string) string { return filepath.Join(c.getSiteDirectory(site), "filler") }
 	return c.holdProcessFault(ctx, random, event, processFault{shuffleItems(random, c.getTmpfsSites()), 1, "",
-		func(_ context.Context, site string) error { return writeUntilFull(getFillerPath(site)) },
+		func(_ context.Context, site string) error { return allocateFreeSpace(getFillerPath(site)) },
 		func(ctx context.Context, site string) error {
 			return errors.Join(os.Remove(getFillerPath(site)), c.restartTarget(ctx, site+"-core"))
 		},
 	})
-}
-
-func writeUntilFull(path string) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	for zeros := make([]byte, 1<<20); err == nil; {
-		_, err = file.Write(zeros)
-	}
-	if errors.Is(err, syscall.ENOSPC) {
-		return nil
-	}
-	return err
 }

@@ -17,9 +17,12 @@ import (
 	"github.com/fedstore/fedstore/internal/sim"
 )
 
-const digestInterval = 5 * time.Second
+const (
+	digestInterval = 5 * time.Second
+	maxPanicSize   = 1000
+)
 
-var panicPattern = regexp.MustCompile(`(?ms)^(panic: |fatal error: ).{0,1000}`)
+var panicPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: ).*`)
 
 func (c *campaign) getLogPaths() []string {
 	paths, _ := filepath.Glob(filepath.Join(c.federation.Directory, "logs", "*.log"))
@@ -63,7 +66,8 @@ func (c *campaign) observeProcesses(ctx context.Context) {
 func (c *campaign) recordPanics() {
 	for _, path := range c.getLogPaths() {
 		log, _ := os.ReadFile(path)
-		if message := panicPattern.Find(log); message != nil {
+		for _, match := range panicPattern.FindAllIndex(log, -1) {
+			message := log[match[0]:min(len(log), match[0]+maxPanicSize)]
 			c.recorder.Record(history.Event{Kind: history.Crash, Start: c.recorder.GetTime(), Name: strings.TrimSuffix(filepath.Base(path), ".log"), Error: string(message)})
 		}
 	}

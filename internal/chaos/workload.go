@@ -29,6 +29,9 @@ func (c *campaign) getClientTasks(ctx context.Context) []func(context.Context) {
 		addLoop("owner "+shared.name, 500*time.Millisecond, func(*rand.Rand) error { return shared.runOwnerRound(ctx) })
 		addLoop("owner reader "+shared.name, 300*time.Millisecond, func(random *rand.Rand) error { return shared.runOwnerReadRound(ctx, random) })
 		addLoop("visibility "+shared.name, 3*time.Second, func(random *rand.Rand) error { return shared.runVisibilityRound(ctx, random) })
+		addLoop("tree reader "+shared.name, 2*time.Second, func(random *rand.Rand) error {
+			return c.fetchDirectory(ctx, drawItem(random, shared.members), client.Target{Name: shared.name})
+		})
 		for _, site := range slices.Concat(shared.managers, []string{shared.site}) {
 			addLoop("manager "+shared.name+site, 500*time.Millisecond, func(random *rand.Rand) error { return shared.runManagerRound(ctx, site, random) })
 		}

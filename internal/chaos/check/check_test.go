@@ -75,6 +75,9 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 	newDigest := func(logIndex uint64, hash string) history.Event {
 		return history.Event{Kind: history.ReplicaDigest, LogIndex: logIndex, Hash: hash}
 	}
+	fill := history.Event{Kind: history.Fault, Detail: "fill-site", Sites: []string{"a"}}
+	coreCrash := history.Event{Kind: history.Crash, Name: "a-core", Error: "panic: no space left on device"}
+	agentCrash := history.Event{Kind: history.Crash, Name: "a-agent", Error: coreCrash.Error}
 	grantWait, serviceWait := history.Event{Kind: history.AwaitGrant}, history.Event{Kind: history.AwaitRecovery, Detail: ServiceCondition}
 
 	for name, test := range map[string]struct {
@@ -114,6 +117,8 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 		"diverged replicas":            {checkReplicas, events{newDigest(1, "x"), newDigest(2, "y")}, events{newDigest(1, "x"), newDigest(1, "y")}},
 		"late grant":                   {checkGrantVisibility, events{withInterval(grantWait, 1, 31)}, events{withInterval(grantWait, 1, 32)}},
 		"late recovery":                {checkRecovery, events{withInterval(serviceWait, 1, 61)}, events{withInterval(serviceWait, 1, 62)}},
+		"second crash on full disks":   {checkCrashes, events{fill, coreCrash}, events{fill, coreCrash, coreCrash}},
+		"agent crash on full disks":    {checkCrashes, events{fill}, events{fill, agentCrash}},
 		"crash":                        {checkCrashes, nil, events{{Kind: history.Crash}}},
 	} {
 		t.Run(name, func(t *testing.T) {

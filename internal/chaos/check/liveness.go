@@ -26,7 +26,7 @@ const ServiceCondition = "service"
 // everything does not pass. The set-up alone reaches none of them.
 var minSuccessCounts = map[history.Kind]int{
 	history.Publish: 25, history.List: 25, history.LocalList: 10, history.Grant: 70, history.Revoke: 20,
-	history.AddItem: 55, history.RemoveItem: 2, history.Resolve: 200, history.Read: 200, history.Fetch: 3,
+	history.AddItem: 55, history.RemoveItem: 2, history.Resolve: 200, history.Read: 200, history.Fetch: 5,
 	history.Protect: 20, history.Release: 1, history.ListCopies: 20, history.AwaitGrant: 5, history.Restore: 60,
 	history.Fault: 10, history.Manifest: 15, history.DiskSample: 100, history.ReplicaDigest: 200,
 	history.AwaitRecovery: 5,
@@ -61,9 +61,21 @@ func checkRecovery(events []history.Event) []Violation {
 	return violations
 }
 
+// checkCrashes permits one panic of a core for each time that all its disks were full, and no other crash.
 func checkCrashes(events []history.Event) []Violation {
+	permittedCounts := map[string]int{}
+	for event := range selectEvents(events, history.Fault) {
+		if event.Detail == "fill-site" {
+			permittedCounts[event.Sites[0]+"-core"]++
+		}
+	}
 	var violations []Violation
 	for event := range selectEvents(events, history.Crash) {
+		// A crash with a Site was observed outside any fault of that site.
+		if cause, _, _ := strings.Cut(event.Error, "\n"); event.Site == "" && permittedCounts[event.Name] > 0 && strings.Contains(cause, "no space left on device") {
+			permittedCounts[event.Name]--
+			continue
+		}
 		violations = append(violations, newEventViolation(event, "process %s crashed", event.Name))
 	}
 	return violations

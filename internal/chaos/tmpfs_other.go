@@ -1,0 +1,9 @@
+//go:build !linux
+
+package chaos
+
+import "errors"
+
+func mountTmpfs(string) error        { return errors.ErrUnsupported }
+func unmountTmpfs(string) error      { return errors.ErrUnsupported }
+func allocateFreeSpace(string) error { return errors.ErrUnsupported }
