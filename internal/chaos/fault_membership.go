@@ -10,14 +10,15 @@ import (
 	"github.com/fedstore/fedstore/internal/sim"
 )
 
-// addSite completes in the foreground, so that no approver leaves or is destroyed meanwhile.
+// addSite completes in the foreground, so that no approver is destroyed meanwhile. The leaving site must
+// not invite, because a token names only the addresses of its issuer.
 func (c *campaign) addSite(ctx context.Context, _ *rand.Rand, event *history.Event) error {
 	c.siteLocks[addedSite].Lock()
 	defer c.siteLocks[addedSite].Unlock()
 	event.Sites = []string{addedSite}
 	ctx, cancel := context.WithTimeout(ctx, check.RedundancyRecoveryLimit)
 	defer cancel()
-	return c.federation.AddSite(ctx, sim.SiteTopology{Name: addedSite})
+	return c.federation.AddSite(ctx, sim.SiteTopology{Name: addedSite}, c.getLeavingSite())
 }
 
 // removeSite drains a site in the background, and erases it as soon as 'site leave' succeeds.

@@ -200,13 +200,17 @@ func (f *Federation) enrollUserAndAgent(ctx context.Context, current *state, sit
 }
 
 // AddSite joins a new site to the running federation, with the approval of the other sites.
-func (f *Federation) AddSite(ctx context.Context, site SiteTopology) error {
+// excludedSites neither invite nor approve it.
+func (f *Federation) AddSite(ctx context.Context, site SiteTopology, excludedSites ...string) error {
 	var current *state
 	members := &memberList{}
 	err := f.updateNetwork(func(stored *state) error {
 		// Running sites come first, because the first one invites. The others may be restarting.
 		var stopped []string
 		for _, name := range stored.getLiveSites() {
+			if slices.Contains(excludedSites, name) {
+				continue
+			}
 			if pid, _ := f.findProcess(getProcessName(name, "core")); pid != 0 {
 				members.addSite(name)
 			} else {
