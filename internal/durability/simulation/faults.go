@@ -21,7 +21,7 @@ func (w *Workload) addSite(siteRegion string, diskCount int) {
 }
 
 func (w *Workload) addDisk(s *store) {
-	s.disks = append(s.disks, &disk{id: w.newID(), files: map[uint64]fragmentFile{}})
+	s.disks = append(s.disks, &disk{id: w.newID(), mayCountAsFailed: w.stepCount > 0, files: map[uint64]fragmentFile{}})
 }
 
 func (w *Workload) setSiteState(s *store, state pb.SiteState) {
@@ -58,7 +58,7 @@ func (w *Workload) injectFault() {
 		kind, s.site.PledgeBytes = "pledge changes", ampleBytes+256<<10-s.site.PledgeBytes
 		w.directory.Version++
 	case choice < 10 && !target.isWiped:
-		kind, target.hasFailed = "disk fails or returns", !target.hasFailed
+		kind, target.hasFailed, target.mayCountAsFailed = "disk fails or returns", !target.hasFailed, true
 	case choice == 10 && !slices.ContainsFunc(s.disks, func(d *disk) bool { return d.isWiped }):
 		kind = "disk is wiped"
 		target.wipeFiles()
@@ -93,8 +93,8 @@ func (w *Workload) injectFault() {
 	w.Counts["fault: "+kind]++
 }
 
-// StopFaults stops the writers, brings back what was not destroyed, and replaces the sites and
-// disks that were. The log must deliver its commands from then on.
+// StopFaults stops the writers, brings back what was not destroyed, and adds sites and disks in
+// place of what was. Repair gets no other help from an administrator. The log must deliver its commands from then on.
 func (w *Workload) StopFaults() {
 	w.hasFaults = false
 	for _, s := range w.stores {
@@ -107,7 +107,6 @@ func (w *Workload) StopFaults() {
 		for _, current := range s.disks {
 			if current.hasFailed = current.isWiped; current.isWiped {
 				w.addDisk(s)
-				w.changeDisk(s.site.Name, current.id, pb.DiskAction_DISK_ACTION_EVACUATE)
 			}
 		}
 	}

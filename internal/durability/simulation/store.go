@@ -28,7 +28,9 @@ type disk struct {
 	id uint64
 	// A disk that has failed keeps its files unless it is wiped.
 	hasFailed, isWiped bool
-	files              map[uint64]fragmentFile
+	// mayCountAsFailed is set if some report of the store, which may be applied late, omits the disk.
+	mayCountAsFailed bool
+	files            map[uint64]fragmentFile
 }
 
 type fragmentFile struct {
@@ -165,6 +167,9 @@ func (w *Workload) reportStore(s *store, known *pb.StorageStore) {
 	update, isChanged := &pb.StorageStore{Name: durabilitytest.StoreName, Down: s.isStopped}, known == nil || known.Down != s.isStopped
 	for _, current := range s.disks {
 		if placement.IsDiskRemoved(known, current.id) {
+			if len(current.files) > 0 && !current.mayCountAsFailed {
+				w.reportViolation("working disk %d of %s was removed with %d fragments", current.id, s.site.Name, len(current.files))
+			}
 			current.wipeFiles()
 		}
 		knownDisk := placement.GetDisk(known, current.id)
