@@ -159,7 +159,7 @@ func main() {
 	historyPath := flag.String("check", "", "only check this history file, and print each violation with its events")
 	flag.StringVar(&options.OutputDirectory, "output", "bin/chaos-results", "directory for the summaries, and the histories and logs of failed seeds")
 	flag.StringVar(&options.WorkDirectory, "work", os.TempDir(), "directory for the running federations")
-	flag.DurationVar(&options.FaultDuration, "fault-duration", 40*time.Second, "time during which faults start")
+	flag.DurationVar(&options.FaultDuration, "fault-duration", 50*time.Second, "time during which faults start")
 	flag.BoolVar(&options.KeepsAll, "keep", false, "keep the histories and logs of passed seeds too")
 	flag.BoolVar(&options.MountsTmpfs, "mount-tmpfs", false, "add the fault fill-site (ENOSPC); without root, run this program under 'unshare -Urm'")
 	flag.Func("exclude-fault", "leave out a fault `kind` (repeatable), to narrow down a cause", func(kind string) error {

@@ -25,7 +25,7 @@ const ServiceCondition = "service"
 // minSuccessCounts are the least successful operations of a run, so that a federation that refuses
 // everything does not pass. The set-up alone reaches none of them.
 var minSuccessCounts = map[history.Kind]int{
-	history.Publish: 25, history.List: 25, history.LocalList: 10, history.Grant: 70, history.Revoke: 20,
+	history.Publish: 25, history.List: 25, history.LocalList: 20, history.Grant: 70, history.Revoke: 20,
 	history.AddItem: 55, history.RemoveItem: 2, history.Resolve: 200, history.Read: 200, history.Fetch: 5,
 	history.Protect: 20, history.Release: 1, history.ListCopies: 20, history.AwaitGrant: 5, history.Restore: 60,
 	history.Fault: 10, history.Manifest: 15, history.DiskSample: 100, history.ReplicaDigest: 200,
