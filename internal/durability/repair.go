@@ -24,8 +24,8 @@ func checkRepairBatchSize(itemCount int) error {
 }
 
 // loadCommittedStripe returns a manifest without hashes and the size of its fragments, or nil.
-func (t *transaction) loadCommittedStripe(stripeID uint64) (*pb.Stripe, uint64, error) {
-	stripe, err := GetStripeWithoutHashes(t.tx, stripeID)
+func loadCommittedStripe(reader kv.Reader, stripeID uint64) (*pb.Stripe, uint64, error) {
+	stripe, err := GetStripeWithoutHashes(reader, stripeID)
 	if stripe.GetState() != pb.StripeState_STRIPE_STATE_COMMITTED {
 		return nil, 0, err
 	}
@@ -48,8 +48,10 @@ func (t *transaction) reserveRepairs(command *pb.ReserveRepairsCommand) error {
 	if err := checkRepairBatchSize(len(command.Proposals)); err != nil {
 		return err
 	}
+	reader := NewBatchReader(t.tx)
+	defer reader.Close()
 	for _, proposal := range command.Proposals {
-		stripe, fragmentBytes, err := t.loadCommittedStripe(proposal.StripeId)
+		stripe, fragmentBytes, err := loadCommittedStripe(reader, proposal.StripeId)
 		if err != nil {
 			return err
 		}
@@ -131,7 +133,7 @@ func (t *transaction) finishRepairs(command *pb.FinishRepairsCommand) error {
 }
 
 func (t *transaction) finishStripeRepairs(outcomes []*pb.RepairResult) error {
-	stripe, fragmentBytes, err := t.loadCommittedStripe(outcomes[0].StripeId)
+	stripe, fragmentBytes, err := loadCommittedStripe(t.tx, outcomes[0].StripeId)
 	if stripe == nil || err != nil {
 		return err
 	}
@@ -269,7 +271,7 @@ func (t *transaction) reportDamage(command *pb.ReportDamageCommand) error {
 		return err
 	}
 	for _, report := range command.Groups {
-		stripe, _, err := t.loadCommittedStripe(report.StripeId)
+		stripe, _, err := loadCommittedStripe(t.tx, report.StripeId)
 		if err != nil {
 			return err
 		}

@@ -39,7 +39,7 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64, retenti
 		return err
 	}
 	err = kv.ScanPrefix(tx, encodeKey(prefixRepair), func(key, _ []byte) error {
-		stripe, fragmentBytes, err := t.loadCommittedStripe(decodeNumber(key, 2))
+		stripe, fragmentBytes, err := loadCommittedStripe(t.tx, decodeNumber(key, 2))
 		if err != nil {
 			return err
 		}

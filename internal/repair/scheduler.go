@@ -106,6 +106,9 @@ func (p Plan) GetDelay() time.Duration {
 
 // PlanPass advances the scans until the links' windows or one batch are full.
 func (s *Scheduler) PlanPass(input Input) (Plan, error) {
+	reader := durability.NewBatchReader(input.Reader)
+	defer reader.Close()
+	input.Reader = reader
 	p, err := newPass(input, s.random)
 	if err != nil {
 		return Plan{}, err
