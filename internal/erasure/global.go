@@ -9,23 +9,33 @@ import (
 	"github.com/fedstore/fedstore/internal/errcode"
 )
 
-// globalCoders holds one lazily built coder for each data group count. A coder is safe for
-// concurrent use and runs on the calling goroutine.
-var globalCoders [MaxDataGroupCount + 1]struct {
+// lazyCoder builds a coder at its first use. A coder is safe for concurrent use and runs on the
+// calling goroutine.
+type lazyCoder struct {
 	once    sync.Once
 	encoder reedsolomon.Encoder
 }
 
-func (g Geometry) getGlobalCoder() reedsolomon.Encoder {
-	coder := &globalCoders[g.dataGroupCount]
-	coder.once.Do(func() {
+// globalCoders is indexed by the data group count, and localCoders by the data fragment count.
+var (
+	globalCoders [MaxDataGroupCount + 1]lazyCoder
+	localCoders  [MaxDataFragmentCount + 1]lazyCoder
+)
+
+// getEncoder uses the library's default matrix for two parity slices, and XOR for one.
+func (c *lazyCoder) getEncoder(dataCount, parityCount int) reedsolomon.Encoder {
+	c.once.Do(func() {
 		var err error
-		coder.encoder, err = reedsolomon.New(g.dataGroupCount, GlobalParityCount, reedsolomon.WithMaxGoroutines(1))
+		c.encoder, err = reedsolomon.New(dataCount, parityCount, reedsolomon.WithMaxGoroutines(1), reedsolomon.WithFastOneParityMatrix())
 		if err != nil {
-			panic(fmt.Sprintf("build coder for %d data groups: %v", g.dataGroupCount, err))
+			panic(fmt.Sprintf("build coder for %d data and %d parity slices: %v", dataCount, parityCount, err))
 		}
 	})
-	return coder.encoder
+	return c.encoder
+}
+
+func (g Geometry) getGlobalCoder() reedsolomon.Encoder {
+	return globalCoders[g.dataGroupCount].getEncoder(g.dataGroupCount, GlobalParityCount)
 }
 
 // Encode fills the last two of the k+2 slices with the global parity of the first k. The slices

@@ -2,6 +2,9 @@ package erasure
 
 import (
 	"crypto/subtle"
+	"fmt"
+
+	"github.com/klauspost/reedsolomon"
 
 	"github.com/fedstore/fedstore/internal/content"
 )
@@ -9,13 +12,18 @@ import (
 // LocalEncoder computes the local parity and the fragment hashes of one group stream. The writer
 // and the store each run one, and a stripe commits only if their hashes agree.
 type LocalEncoder struct {
+	coder   reedsolomon.Encoder
 	hashers []*content.Hasher // by fragment index
 	parity  []byte
+	cells   [][]byte // of the current row, by fragment index
 }
 
 // NewLocalEncoder returns an encoder that is at the start of a group stream.
 func NewLocalEncoder(geometry Geometry) *LocalEncoder {
-	encoder := &LocalEncoder{parity: make([]byte, geometry.GetRow(0).CellSize)}
+	encoder := &LocalEncoder{
+		coder:  localCoders[geometry.dataFragmentCount].getEncoder(geometry.dataFragmentCount, 1),
+		parity: make([]byte, geometry.GetRow(0).CellSize), cells: make([][]byte, geometry.GetFragmentCount()),
+	}
 	for range geometry.GetFragmentCount() {
 		encoder.hashers = append(encoder.hashers, content.NewHasher())
 	}
@@ -28,16 +36,17 @@ func (e *LocalEncoder) AddRow(cells []byte) (parity []byte) {
 	dataFragmentCount := len(e.hashers) - 1
 	cellSize := len(cells) / dataFragmentCount
 	parity = e.parity[:cellSize]
-	for fragmentIndex, hasher := range e.hashers[:dataFragmentCount] {
-		cell := cells[fragmentIndex*cellSize:][:cellSize]
-		_, _ = hasher.Write(cell) // never fails
-		if fragmentIndex == 0 {
-			copy(parity, cell)
-		} else {
-			subtle.XORBytes(parity, parity, cell)
-		}
+	for fragmentIndex := range dataFragmentCount {
+		e.cells[fragmentIndex] = cells[fragmentIndex*cellSize:][:cellSize]
 	}
-	_, _ = e.hashers[dataFragmentCount].Write(parity)
+	e.cells[dataFragmentCount] = parity
+	// Parity comes first: its sequential reads load the row into the cache, which doubles the rate of hashing.
+	if err := e.coder.Encode(e.cells); err != nil {
+		panic(fmt.Sprintf("encode %d cells of %d bytes: %v", dataFragmentCount, cellSize, err))
+	}
+	for fragmentIndex, hasher := range e.hashers {
+		_, _ = hasher.Write(e.cells[fragmentIndex]) // never fails
+	}
 	return parity
 }
 
