@@ -212,7 +212,7 @@ func (d *Dialer) dialTLS(ctx context.Context, target Target, protocol string) (*
 		}
 		return nil, errcode.New(errcode.Unavailable, "connect to %s: %w", target, err)
 	}
-	if protocol == protocolRPC || protocol == protocolLookup {
+	if protocol != protocolRelay {
 		socket.Conn = newRawConnection(raw)
 	}
 	return &secureConnection{Conn: secure, socket: socket}, nil

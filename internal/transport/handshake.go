@@ -52,13 +52,12 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueue,
 		if certificate := connection.caller.certificate; certificate != nil && time.Now().After(certificate.NotAfter) {
 			time.AfterFunc(expiredConnectionLifetime, func() { _ = raw.Close() })
 		}
+		socket.Conn = newRawConnection(raw)
 		switch secure.ConnectionState().NegotiatedProtocol {
 		case protocolRPC:
-			socket.Conn = newRawConnection(raw)
 			rpcQueue.Add(connection)
 			return
 		case protocolLookup:
-			socket.Conn = newRawConnection(raw)
 			s.serveLookups(ctx, connection)
 			return
 		case protocolRelay:

@@ -2,6 +2,8 @@ package transport
 
 import (
 	"io"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -34,6 +36,9 @@ type lowWaterMark struct {
 	// neededSize is the number of bytes that the current Read still needs from the kernel.
 	neededSize int
 	raw        syscall.RawConn
+	// raisedSize is the socket's mark, or 0 for the default. Changing it requires mutex.
+	raisedSize atomic.Int32
+	mutex      sync.Mutex
 }
 
 // expectBytes announces a Read of size bytes above TLS, or with 0 its end.
@@ -50,7 +55,9 @@ func (s *socket) readBatch(p []byte) (int, error) {
 		}
 	}
 	if mark.neededSize >= minLowWaterSize && mark.raw != nil {
-		waitForBytes(mark.raw, min(mark.neededSize, maxLowWaterSize))
+		mark.waitForBytes(min(mark.neededSize, maxLowWaterSize))
+	} else if mark.raisedSize.Load() > 0 {
+		mark.waitForBytes(0)
 	}
 	n, err := s.Conn.Read(p)
 	mark.neededSize -= n

@@ -2,6 +2,4 @@
 
 package transport
 
-import "syscall"
-
-func waitForBytes(syscall.RawConn, int) {}
+func (*lowWaterMark) waitForBytes(int) {}

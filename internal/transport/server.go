@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -195,12 +194,4 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			time.Sleep(acceptRetryDelay)
 		}
 	}
-}
-
-// SyscallConn exposes the descriptor, for the low-water mark.
-func (r *helloRecorder) SyscallConn() (syscall.RawConn, error) {
-	if connection, ok := r.Conn.(syscall.Conn); ok {
-		return connection.SyscallConn()
-	}
-	return nil, errors.ErrUnsupported
 }
