@@ -54,7 +54,7 @@ func newServeCommand(environment *command.Environment) *cobra.Command {
 				return fmt.Errorf("%s: %w", configPath, err)
 			}
 			defer runtime.Close()
-			if role == identity.RoleCore {
+			if role == identity.RoleCore || role == identity.RoleStore {
 				go parallelism.Adapt(subcommand.Context())
 			}
 			return runtime.Serve(subcommand.Context(), constructors[role])
