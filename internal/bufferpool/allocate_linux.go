@@ -6,12 +6,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const hugePageSize = 2 << 20
+const (
+	hugePageSize = 2 << 20
+	// minHugeCapacity selects the batches of direct I/O. Smaller buffers gained nothing, and a virtual
+	// machine may first have to obtain each huge page from its host.
+	minHugeCapacity = 8 << 20
+)
 
 // allocateBuffer asks for transparent huge pages for a large buffer. One fault then maps 2 MiB, and
 // direct I/O pins and transfers a cell as one segment instead of sixteen.
 func allocateBuffer(capacity int) []byte {
-	if capacity < 2*hugePageSize {
+	if capacity < minHugeCapacity {
 		return make([]byte, capacity)
 	}
 	padded := make([]byte, capacity+hugePageSize)
