@@ -36,9 +36,11 @@ func (e *enrollment) EnrollUser(ctx context.Context, request *pb.EnrollUserReque
 	}
 	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
 	defer cancel()
-	if _, err := e.core.RedeemToken(ctx, redemption); err != nil {
+	record, err := e.core.RedeemToken(ctx, redemption)
+	if err != nil {
 		return nil, err
 	}
+	user.Generation = record.Version
 	return e.issueCertificate(user, redemption.PublicKey)
 }
 
@@ -68,7 +70,8 @@ func (e *enrollment) EnrollNode(ctx context.Context, request *pb.EnrollNodeReque
 	if enrolled.Role == identity.RoleAgent {
 		ctx, cancel := context.WithTimeout(ctx, coreTimeout)
 		defer cancel()
-		if _, err := e.core.RegisterPublisher(ctx, &pb.RegisterPublisherRequest{Name: enrolled.Name, OwnerName: caller.Name}); err != nil {
+		enrolled.Generation = caller.Generation
+		if _, err := e.core.RegisterPublisher(ctx, &pb.RegisterPublisherRequest{Name: enrolled.Name, OwnerName: caller.Name, OwnerGeneration: caller.Generation}); err != nil {
 			return nil, err
 		}
 	}
@@ -80,7 +83,8 @@ func (e *enrollment) EnrollNode(ctx context.Context, request *pb.EnrollNodeReque
 }
 
 // RenewCertificate accepts an expired certificate, so that a machine that was off for months needs
-// no operator. It needs the core only for users, so that a site whose nodes have all expired can start.
+// no operator. It keeps the generation, so a revoked certificate stays revoked. It needs the core
+// only for users, so that a site whose nodes have all expired can start.
 func (e *enrollment) RenewCertificate(ctx context.Context, _ *pb.Empty) (*pb.EnrollmentResponse, error) {
 	certificate, err := transport.GetUnverifiedCertificate(ctx)
 	if err == nil {

@@ -76,9 +76,11 @@ func (e *enrollment) SignIn(request *pb.SignInRequest, stream grpc.ServerStreami
 	user.Name = authenticated.userName
 	ctx, cancel := context.WithTimeout(stream.Context(), coreTimeout)
 	defer cancel()
-	if _, err := e.core.SignInUser(ctx, &pb.SignInUserRequest{Name: user.Name, AccountDigest: authenticated.digest[:], Create: e.provider.config.CreateUsers}); err != nil {
+	record, err := e.core.SignInUser(ctx, &pb.SignInUserRequest{Name: user.Name, AccountDigest: authenticated.digest[:], Create: e.provider.config.CreateUsers})
+	if err != nil {
 		return err
 	}
+	user.Generation = record.Version
 	response, err := e.issueCertificate(user, request.PublicKey)
 	if err != nil {
 		return err

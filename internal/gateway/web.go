@@ -120,7 +120,7 @@ func (a *webAccess) IssueS3Credentials(ctx context.Context, request *pb.S3Creden
 		return nil, errcode.New(errcode.Invalid, "the lifetime of S3 credentials is %s, expected more than 0 and at most %s", lifetime, identity.CertificateLifetime)
 	}
 	expiry := time.Now().Add(lifetime).Truncate(time.Second)
-	accessKeyID, secretKey := a.issuer.IssueKeys(user.Name, expiry)
+	accessKeyID, secretKey := a.issuer.IssueKeys(user.Name, user.Generation, expiry)
 	return &pb.S3Credentials{Endpoint: a.endpoint, AccessKeyId: accessKeyID, SecretAccessKey: secretKey, ExpiresNs: expiry.UnixNano()}, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/errcode"
@@ -106,8 +107,12 @@ func (a *Authority) IssueAt(principal Principal, key ed25519.PublicKey, start ti
 	if len(key) != ed25519.PublicKeySize {
 		return nil, errcode.New(errcode.Invalid, "public key has %d bytes, expected %d", len(key), ed25519.PublicKeySize)
 	}
+	subject := pkix.Name{Organization: []string{principal.Site}, OrganizationalUnit: []string{string(principal.Role)}, CommonName: principal.Name}
+	if principal.Generation > 0 {
+		subject.SerialNumber = strconv.FormatUint(principal.Generation, 10)
+	}
 	return x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject:     pkix.Name{Organization: []string{principal.Site}, OrganizationalUnit: []string{string(principal.Role)}, CommonName: principal.Name},
+		Subject:     subject,
 		NotBefore:   start.Add(-MaxClockSkew),
 		NotAfter:    start.Add(lifetime + MaxClockSkew),
 		KeyUsage:    x509.KeyUsageDigitalSignature,

@@ -1,9 +1,11 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/x509"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/errcode"
@@ -17,7 +19,7 @@ type Certificate struct {
 }
 
 // ParseCertificate parses a DER certificate whose subject has the site as its organization, the
-// role as its organizational unit and the name as its common name.
+// role as its organizational unit, the name as its common name, and any generation as its serial number.
 func ParseCertificate(encoded []byte) (*Certificate, error) {
 	parsed, err := x509.ParseCertificate(encoded)
 	if err != nil {
@@ -29,7 +31,8 @@ func ParseCertificate(encoded []byte) (*Certificate, error) {
 		return nil, errcode.New(errcode.Denied, "certificate %.200q is not that of a fedstore user or node", subject)
 	}
 	principal := Principal{Site: subject.Organization[0], Role: Role(subject.OrganizationalUnit[0]), Name: subject.CommonName}
-	if err := validatePrincipal(principal); err != nil {
+	principal.Generation, err = strconv.ParseUint(cmp.Or(subject.SerialNumber, "0"), 10, 64)
+	if err := cmp.Or(err, validatePrincipal(principal)); err != nil {
 		return nil, errcode.New(errcode.Denied, "certificate subject: %w", err)
 	}
 	return &Certificate{Certificate: parsed, Principal: principal, Key: key}, nil

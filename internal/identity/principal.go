@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/pb"
 )
 
 // Role is the kind of a principal.
@@ -37,6 +38,19 @@ type Principal struct {
 	Site string
 	Role Role
 	Name string
+	// Generation is a position of the access log at which the principal's credentials were
+	// authorized. A later revocation makes them invalid. It is 0 for a site's nodes.
+	Generation uint64
+}
+
+// FromSubject decodes a principal.
+func FromSubject(subject *pb.Subject) Principal {
+	return Principal{Site: subject.GetSite(), Role: Role(subject.GetRole()), Name: subject.GetName(), Generation: subject.GetGeneration()}
+}
+
+// HasSameName reports whether p and other differ at most in their generation.
+func (p Principal) HasSameName(other Principal) bool {
+	return p.Site == other.Site && p.Role == other.Role && p.Name == other.Name
 }
 
 // GetAddress returns NAME@SITE.

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"fmt"
@@ -128,7 +129,8 @@ func (t *Trust) WaitForSite(ctx context.Context, name string) (*pb.Site, error) 
 	}
 }
 
-// Verify returns nil if certificate is valid now and was issued by the authority of its own site.
+// Verify returns nil if certificate is valid now, was issued by the authority of its own site and
+// is not known to be revoked.
 func (t *Trust) Verify(ctx context.Context, certificate *Certificate) error {
 	site, err := t.WaitForSite(ctx, certificate.Principal.Site)
 	if err != nil {
@@ -141,7 +143,7 @@ func (t *Trust) Verify(ctx context.Context, certificate *Certificate) error {
 	if err := certificate.VerifyIssuer(authority); err != nil {
 		return err
 	}
-	return certificate.VerifyTime(time.Now())
+	return cmp.Or(certificate.VerifyTime(time.Now()), VerifyNotRevoked(site, certificate.Principal))
 }
 
 // VerifyNotLost returns errcode.Unavailable for the core, store or gateway of a lost site. Its

@@ -60,7 +60,7 @@ func Open(configuration *config.Node, logger *slog.Logger) (*Runtime, error) {
 	if err != nil {
 		return nil, err
 	}
-	if expected, actual := configuration.GetPrincipal(), credentials.GetPrincipal(); actual != expected {
+	if expected, actual := configuration.GetPrincipal(), credentials.GetPrincipal(); !actual.HasSameName(expected) {
 		return nil, errcode.New(errcode.Invalid, "state_directories %q belong to %s, but the configuration is for %s", configuration.StateDirectories, actual, expected)
 	}
 	trust, err := identity.LoadTrust(state)

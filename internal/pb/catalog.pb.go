@@ -859,67 +859,6 @@ func (x *FetchPage) GetKeyEpoch() *KeyEpoch {
 	return nil
 }
 
-// Subject is the authenticated peer of the node that asks.
-type Subject struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Subject) Reset() {
-	*x = Subject{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Subject) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Subject) ProtoMessage() {}
-
-func (x *Subject) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Subject.ProtoReflect.Descriptor instead.
-func (*Subject) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Subject) GetSite() string {
-	if x != nil {
-		return x.Site
-	}
-	return ""
-}
-
-func (x *Subject) GetRole() string {
-	if x != nil {
-		return x.Role
-	}
-	return ""
-}
-
-func (x *Subject) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
 // AuthorizeRequest is sent by an agent, store or gateway after a reader's request has arrived.
 type AuthorizeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -938,7 +877,7 @@ type AuthorizeRequest struct {
 
 func (x *AuthorizeRequest) Reset() {
 	*x = AuthorizeRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +889,7 @@ func (x *AuthorizeRequest) String() string {
 func (*AuthorizeRequest) ProtoMessage() {}
 
 func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +902,7 @@ func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeRequest.ProtoReflect.Descriptor instead.
 func (*AuthorizeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuthorizeRequest) GetSubject() *Subject {
@@ -1014,7 +953,7 @@ type AuthorizeResponse struct {
 
 func (x *AuthorizeResponse) Reset() {
 	*x = AuthorizeResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +965,7 @@ func (x *AuthorizeResponse) String() string {
 func (*AuthorizeResponse) ProtoMessage() {}
 
 func (x *AuthorizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +978,7 @@ func (x *AuthorizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeResponse.ProtoReflect.Descriptor instead.
 func (*AuthorizeResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuthorizeResponse) GetRefusedFiles() map[uint32]*Failure {
@@ -1076,7 +1015,7 @@ type ProjectRequest struct {
 
 func (x *ProjectRequest) Reset() {
 	*x = ProjectRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1027,7 @@ func (x *ProjectRequest) String() string {
 func (*ProjectRequest) ProtoMessage() {}
 
 func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1040,7 @@ func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectRequest.ProtoReflect.Descriptor instead.
 func (*ProjectRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProjectRequest) GetProject() string {
@@ -1161,7 +1100,7 @@ type ProjectResponse struct {
 
 func (x *ProjectResponse) Reset() {
 	*x = ProjectResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1112,7 @@ func (x *ProjectResponse) String() string {
 func (*ProjectResponse) ProtoMessage() {}
 
 func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1125,7 @@ func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectResponse.ProtoReflect.Descriptor instead.
 func (*ProjectResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProjectResponse) GetProject() *Project {
@@ -1230,7 +1169,7 @@ type ChangeNameRequest struct {
 
 func (x *ChangeNameRequest) Reset() {
 	*x = ChangeNameRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1181,7 @@ func (x *ChangeNameRequest) String() string {
 func (*ChangeNameRequest) ProtoMessage() {}
 
 func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1194,7 @@ func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNameRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNameRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeNameRequest) GetName() string {
@@ -1288,7 +1227,7 @@ type ChangeNameResponse struct {
 
 func (x *ChangeNameResponse) Reset() {
 	*x = ChangeNameResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1239,7 @@ func (x *ChangeNameResponse) String() string {
 func (*ChangeNameResponse) ProtoMessage() {}
 
 func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1252,7 @@ func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNameResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNameResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeNameResponse) GetPositions() []*Position {
@@ -1385,11 +1324,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x129\n" +
 	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x12-\n" +
 	"\astripes\x18\x03 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x122\n" +
-	"\tkey_epoch\x18\x04 \x01(\v2\x15.fedstore.v1.KeyEpochR\bkeyEpoch\"E\n" +
-	"\aSubject\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
-	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\xd9\x01\n" +
+	"\tkey_epoch\x18\x04 \x01(\v2\x15.fedstore.v1.KeyEpochR\bkeyEpoch\"\xd9\x01\n" +
 	"\x10AuthorizeRequest\x12.\n" +
 	"\asubject\x18\x01 \x01(\v2\x14.fedstore.v1.SubjectR\asubject\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -1460,7 +1395,7 @@ func file_fedstore_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(ReadPurpose)(0),            // 0: fedstore.v1.ReadPurpose
 	(*Consistency)(nil),         // 1: fedstore.v1.Consistency
@@ -1475,22 +1410,22 @@ var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(*ListPage)(nil),            // 10: fedstore.v1.ListPage
 	(*ResolveFetchRequest)(nil), // 11: fedstore.v1.ResolveFetchRequest
 	(*FetchPage)(nil),           // 12: fedstore.v1.FetchPage
-	(*Subject)(nil),             // 13: fedstore.v1.Subject
-	(*AuthorizeRequest)(nil),    // 14: fedstore.v1.AuthorizeRequest
-	(*AuthorizeResponse)(nil),   // 15: fedstore.v1.AuthorizeResponse
-	(*ProjectRequest)(nil),      // 16: fedstore.v1.ProjectRequest
-	(*ProjectResponse)(nil),     // 17: fedstore.v1.ProjectResponse
-	(*ChangeNameRequest)(nil),   // 18: fedstore.v1.ChangeNameRequest
-	(*ChangeNameResponse)(nil),  // 19: fedstore.v1.ChangeNameResponse
-	nil,                         // 20: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	(*Position)(nil),            // 21: fedstore.v1.Position
-	(*FileVersion)(nil),         // 22: fedstore.v1.FileVersion
-	(*Extent)(nil),              // 23: fedstore.v1.Extent
-	(*Project)(nil),             // 24: fedstore.v1.Project
-	(*Collection)(nil),          // 25: fedstore.v1.Collection
-	(*Failure)(nil),             // 26: fedstore.v1.Failure
-	(*Stripe)(nil),              // 27: fedstore.v1.Stripe
-	(*KeyEpoch)(nil),            // 28: fedstore.v1.KeyEpoch
+	(*AuthorizeRequest)(nil),    // 13: fedstore.v1.AuthorizeRequest
+	(*AuthorizeResponse)(nil),   // 14: fedstore.v1.AuthorizeResponse
+	(*ProjectRequest)(nil),      // 15: fedstore.v1.ProjectRequest
+	(*ProjectResponse)(nil),     // 16: fedstore.v1.ProjectResponse
+	(*ChangeNameRequest)(nil),   // 17: fedstore.v1.ChangeNameRequest
+	(*ChangeNameResponse)(nil),  // 18: fedstore.v1.ChangeNameResponse
+	nil,                         // 19: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	(*Position)(nil),            // 20: fedstore.v1.Position
+	(*FileVersion)(nil),         // 21: fedstore.v1.FileVersion
+	(*Extent)(nil),              // 22: fedstore.v1.Extent
+	(*Project)(nil),             // 23: fedstore.v1.Project
+	(*Collection)(nil),          // 24: fedstore.v1.Collection
+	(*Failure)(nil),             // 25: fedstore.v1.Failure
+	(*Stripe)(nil),              // 26: fedstore.v1.Stripe
+	(*KeyEpoch)(nil),            // 27: fedstore.v1.KeyEpoch
+	(*Subject)(nil),             // 28: fedstore.v1.Subject
 	(*ProjectPath)(nil),         // 29: fedstore.v1.ProjectPath
 	(*Grant)(nil),               // 30: fedstore.v1.Grant
 	(*FileFailure)(nil),         // 31: fedstore.v1.FileFailure
@@ -1498,51 +1433,51 @@ var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(*AuditPage)(nil),           // 33: fedstore.v1.AuditPage
 }
 var file_fedstore_v1_catalog_proto_depIdxs = []int32{
-	21, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
-	22, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
-	23, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
+	20, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
+	21, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
+	22, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
 	1,  // 3: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
-	24, // 4: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
-	25, // 5: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
-	25, // 6: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
-	24, // 7: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
+	23, // 4: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
+	24, // 5: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
+	24, // 6: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
+	23, // 7: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
 	1,  // 8: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
 	2,  // 9: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
 	7,  // 10: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
-	26, // 11: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
+	25, // 11: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
 	1,  // 12: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
 	2,  // 13: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
 	2,  // 14: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
-	25, // 15: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
-	27, // 16: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
-	28, // 17: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
-	13, // 18: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
+	24, // 15: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
+	26, // 16: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
+	27, // 17: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
+	28, // 18: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
 	0,  // 19: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
-	22, // 20: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
-	20, // 21: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	27, // 22: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
+	21, // 20: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
+	19, // 21: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	26, // 22: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
 	29, // 23: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
 	30, // 24: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	24, // 25: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	21, // 26: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	23, // 25: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	20, // 26: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
 	31, // 27: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	21, // 28: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	26, // 29: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	20, // 28: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	25, // 29: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
 	3,  // 30: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
 	1,  // 31: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
 	6,  // 32: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
 	9,  // 33: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
 	11, // 34: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	14, // 35: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	16, // 36: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	16, // 37: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 38: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 39: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 40: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 41: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 42: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	18, // 43: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	18, // 44: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	13, // 35: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	15, // 36: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	15, // 37: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	15, // 38: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	15, // 39: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	15, // 40: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	15, // 41: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	15, // 42: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	17, // 43: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	17, // 44: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
 	32, // 45: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
 	32, // 46: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
 	4,  // 47: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
@@ -1550,16 +1485,16 @@ var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	7,  // 49: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
 	10, // 50: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
 	12, // 51: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	15, // 52: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	17, // 53: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	17, // 54: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 55: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 56: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 57: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 58: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 59: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	19, // 60: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	19, // 61: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	14, // 52: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	16, // 53: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	16, // 54: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	16, // 55: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	16, // 56: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	16, // 57: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	16, // 58: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	16, // 59: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	18, // 60: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	18, // 61: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
 	33, // 62: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
 	33, // 63: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
 	47, // [47:64] is the sub-list for method output_type
@@ -1585,7 +1520,7 @@ func file_fedstore_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_catalog_proto_rawDesc), len(file_fedstore_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -415,6 +415,75 @@ func (x *ByteRange) GetLength() uint64 {
 	return 0
 }
 
+// Subject is an authenticated user or node: an identity.Principal.
+type Subject struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subject) Reset() {
+	*x = Subject{}
+	mi := &file_fedstore_v1_common_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subject) ProtoMessage() {}
+
+func (x *Subject) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_common_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subject.ProtoReflect.Descriptor instead.
+func (*Subject) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_common_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Subject) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Subject) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Subject) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Subject) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_fedstore_v1_common_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_common_proto_rawDesc = "" +
@@ -440,7 +509,14 @@ const file_fedstore_v1_common_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\";\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length*R\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length\"e\n" +
+	"\aSubject\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation*R\n" +
 	"\tEntryType\x12\x13\n" +
 	"\x0fENTRY_TYPE_FILE\x10\x00\x12\x18\n" +
 	"\x14ENTRY_TYPE_DIRECTORY\x10\x01\x12\x16\n" +
@@ -459,7 +535,7 @@ func file_fedstore_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_fedstore_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_fedstore_v1_common_proto_goTypes = []any{
 	(EntryType)(0),      // 0: fedstore.v1.EntryType
 	(*Empty)(nil),       // 1: fedstore.v1.Empty
@@ -468,6 +544,7 @@ var file_fedstore_v1_common_proto_goTypes = []any{
 	(*FileVersion)(nil), // 4: fedstore.v1.FileVersion
 	(*FileFailure)(nil), // 5: fedstore.v1.FileFailure
 	(*ByteRange)(nil),   // 6: fedstore.v1.ByteRange
+	(*Subject)(nil),     // 7: fedstore.v1.Subject
 }
 var file_fedstore_v1_common_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.FileVersion.type:type_name -> fedstore.v1.EntryType
@@ -490,7 +567,7 @@ func file_fedstore_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_common_proto_rawDesc), len(file_fedstore_v1_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

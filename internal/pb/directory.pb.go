@@ -102,8 +102,10 @@ type Site struct {
 	Retired bool `protobuf:"varint,14,opt,name=retired,proto3" json:"retired,omitempty"`
 	// Declared rate of the site's link in each direction; 0 is unknown.
 	LinkBytesPerSecond uint64 `protobuf:"varint,15,opt,name=link_bytes_per_second,json=linkBytesPerSecond,proto3" json:"link_bytes_per_second,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// At most one for each role and name.
+	Revocations   []*CredentialRevocation `protobuf:"bytes,16,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Site) Reset() {
@@ -241,6 +243,76 @@ func (x *Site) GetLinkBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *Site) GetRevocations() []*CredentialRevocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+// CredentialRevocation makes the credentials of a user, agent or administrator invalid if their
+// generation is below min_generation.
+type CredentialRevocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Role  string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Index of the access entry that revoked them.
+	MinGeneration uint64 `protobuf:"varint,3,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CredentialRevocation) Reset() {
+	*x = CredentialRevocation{}
+	mi := &file_fedstore_v1_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CredentialRevocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CredentialRevocation) ProtoMessage() {}
+
+func (x *CredentialRevocation) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CredentialRevocation.ProtoReflect.Descriptor instead.
+func (*CredentialRevocation) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CredentialRevocation) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *CredentialRevocation) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CredentialRevocation) GetMinGeneration() uint64 {
+	if x != nil {
+		return x.MinGeneration
+	}
+	return 0
+}
+
 // Directory lists the sites. Every node and profile caches it and authenticates peers against it.
 type Directory struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -264,7 +336,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[1]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +348,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[1]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +361,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Directory) GetFederationId() string {
@@ -360,7 +432,7 @@ type User struct {
 	// NAME@SITE.
 	Address  string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Disabled bool   `protobuf:"varint,2,opt,name=disabled,proto3" json:"disabled,omitempty"`
-	// Index of the access entry that last changed the user.
+	// Index of the access entry that last changed the user. It is the generation of new credentials.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// Hash of the OpenID Connect issuer and subject of the first sign-in. Disabling clears it.
 	AccountDigest []byte `protobuf:"bytes,4,opt,name=account_digest,json=accountDigest,proto3" json:"account_digest,omitempty"`
@@ -370,7 +442,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[2]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +454,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[2]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +467,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *User) GetAddress() string {
@@ -442,7 +514,7 @@ type Publisher struct {
 
 func (x *Publisher) Reset() {
 	*x = Publisher{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[3]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +526,7 @@ func (x *Publisher) String() string {
 func (*Publisher) ProtoMessage() {}
 
 func (x *Publisher) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[3]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +539,7 @@ func (x *Publisher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publisher.ProtoReflect.Descriptor instead.
 func (*Publisher) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Publisher) GetId() uint64 {
@@ -509,7 +581,7 @@ var File_fedstore_v1_directory_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\"\x94\x04\n" +
+	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\"\xd9\x04\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12%\n" +
@@ -526,7 +598,12 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\vaway_end_ns\x18\f \x01(\x03R\tawayEndNs\x12\x18\n" +
 	"\aleaving\x18\r \x01(\bR\aleaving\x12\x18\n" +
 	"\aretired\x18\x0e \x01(\bR\aretired\x121\n" +
-	"\x15link_bytes_per_second\x18\x0f \x01(\x04R\x12linkBytesPerSecond\"\xe6\x02\n" +
+	"\x15link_bytes_per_second\x18\x0f \x01(\x04R\x12linkBytesPerSecond\x12C\n" +
+	"\vrevocations\x18\x10 \x03(\v2!.fedstore.v1.CredentialRevocationR\vrevocations\"e\n" +
+	"\x14CredentialRevocation\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
+	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\xe6\x02\n" +
 	"\tDirectory\x12#\n" +
 	"\rfederation_id\x18\x01 \x01(\tR\ffederationId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -569,22 +646,24 @@ func file_fedstore_v1_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_fedstore_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_fedstore_v1_directory_proto_goTypes = []any{
-	(SiteState)(0),    // 0: fedstore.v1.SiteState
-	(*Site)(nil),      // 1: fedstore.v1.Site
-	(*Directory)(nil), // 2: fedstore.v1.Directory
-	(*User)(nil),      // 3: fedstore.v1.User
-	(*Publisher)(nil), // 4: fedstore.v1.Publisher
+	(SiteState)(0),               // 0: fedstore.v1.SiteState
+	(*Site)(nil),                 // 1: fedstore.v1.Site
+	(*CredentialRevocation)(nil), // 2: fedstore.v1.CredentialRevocation
+	(*Directory)(nil),            // 3: fedstore.v1.Directory
+	(*User)(nil),                 // 4: fedstore.v1.User
+	(*Publisher)(nil),            // 5: fedstore.v1.Publisher
 }
 var file_fedstore_v1_directory_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.Site.state:type_name -> fedstore.v1.SiteState
-	1, // 1: fedstore.v1.Directory.sites:type_name -> fedstore.v1.Site
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 1: fedstore.v1.Site.revocations:type_name -> fedstore.v1.CredentialRevocation
+	1, // 2: fedstore.v1.Directory.sites:type_name -> fedstore.v1.Site
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_directory_proto_init() }
@@ -598,7 +677,7 @@ func file_fedstore_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_directory_proto_rawDesc), len(file_fedstore_v1_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,7 +45,10 @@ type MembershipCommand struct {
 	//	*MembershipCommand_RedeemToken
 	//	*MembershipCommand_RegisterPublisher
 	//	*MembershipCommand_SignInUser
-	Command       isMembershipCommand_Command `protobuf_oneof:"command"`
+	//	*MembershipCommand_RevokeCredentials
+	Command isMembershipCommand_Command `protobuf_oneof:"command"`
+	// The caller, if any. The command fails if its credentials are revoked.
+	Actor         *Subject `protobuf:"bytes,19,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +250,22 @@ func (x *MembershipCommand) GetSignInUser() *SignInUserRequest {
 	return nil
 }
 
+func (x *MembershipCommand) GetRevokeCredentials() *RevokeCredentialsRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_RevokeCredentials); ok {
+			return x.RevokeCredentials
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetActor() *Subject {
+	if x != nil {
+		return x.Actor
+	}
+	return nil
+}
+
 type isMembershipCommand_Command interface {
 	isMembershipCommand_Command()
 }
@@ -321,6 +340,10 @@ type MembershipCommand_SignInUser struct {
 	SignInUser *SignInUserRequest `protobuf:"bytes,18,opt,name=sign_in_user,json=signInUser,proto3,oneof"`
 }
 
+type MembershipCommand_RevokeCredentials struct {
+	RevokeCredentials *RevokeCredentialsRequest `protobuf:"bytes,20,opt,name=revoke_credentials,json=revokeCredentials,proto3,oneof"`
+}
+
 func (*MembershipCommand_CreateFederation) isMembershipCommand_Command() {}
 
 func (*MembershipCommand_InviteSite) isMembershipCommand_Command() {}
@@ -354,6 +377,8 @@ func (*MembershipCommand_RedeemToken) isMembershipCommand_Command() {}
 func (*MembershipCommand_RegisterPublisher) isMembershipCommand_Command() {}
 
 func (*MembershipCommand_SignInUser) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_RevokeCredentials) isMembershipCommand_Command() {}
 
 // SetSiteStateCommand fails unless the site is still in the state that began at expected_since_ns.
 type SetSiteStateCommand struct {
@@ -1248,6 +1273,52 @@ func (x *SetUserDisabledRequest) GetExpectedVersion() uint64 {
 	return 0
 }
 
+// RevokeCredentialsRequest revokes all credentials issued so far to a user and the user's agents.
+type RevokeCredentialsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A user of the actor's site, or "admin" for its administrators.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeCredentialsRequest) Reset() {
+	*x = RevokeCredentialsRequest{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeCredentialsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeCredentialsRequest) ProtoMessage() {}
+
+func (x *RevokeCredentialsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeCredentialsRequest.ProtoReflect.Descriptor instead.
+func (*RevokeCredentialsRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RevokeCredentialsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type GetUserRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A user of the caller's site.
@@ -1258,7 +1329,7 @@ type GetUserRequest struct {
 
 func (x *GetUserRequest) Reset() {
 	*x = GetUserRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1341,7 @@ func (x *GetUserRequest) String() string {
 func (*GetUserRequest) ProtoMessage() {}
 
 func (x *GetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1354,7 @@ func (x *GetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUserRequest.ProtoReflect.Descriptor instead.
 func (*GetUserRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetUserRequest) GetName() string {
@@ -1306,7 +1377,7 @@ type RedeemTokenRequest struct {
 
 func (x *RedeemTokenRequest) Reset() {
 	*x = RedeemTokenRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1389,7 @@ func (x *RedeemTokenRequest) String() string {
 func (*RedeemTokenRequest) ProtoMessage() {}
 
 func (x *RedeemTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1402,7 @@ func (x *RedeemTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedeemTokenRequest.ProtoReflect.Descriptor instead.
 func (*RedeemTokenRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RedeemTokenRequest) GetName() string {
@@ -1368,7 +1439,7 @@ type SignInUserRequest struct {
 
 func (x *SignInUserRequest) Reset() {
 	*x = SignInUserRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1451,7 @@ func (x *SignInUserRequest) String() string {
 func (*SignInUserRequest) ProtoMessage() {}
 
 func (x *SignInUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1464,7 @@ func (x *SignInUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignInUserRequest.ProtoReflect.Descriptor instead.
 func (*SignInUserRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SignInUserRequest) GetName() string {
@@ -1421,14 +1492,16 @@ type RegisterPublisherRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Name of a user of the actor's site.
-	OwnerName     string `protobuf:"bytes,2,opt,name=owner_name,json=ownerName,proto3" json:"owner_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OwnerName string `protobuf:"bytes,2,opt,name=owner_name,json=ownerName,proto3" json:"owner_name,omitempty"`
+	// Generation of the credentials with which that user asked.
+	OwnerGeneration uint64 `protobuf:"varint,3,opt,name=owner_generation,json=ownerGeneration,proto3" json:"owner_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RegisterPublisherRequest) Reset() {
 	*x = RegisterPublisherRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1513,7 @@ func (x *RegisterPublisherRequest) String() string {
 func (*RegisterPublisherRequest) ProtoMessage() {}
 
 func (x *RegisterPublisherRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1526,7 @@ func (x *RegisterPublisherRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterPublisherRequest.ProtoReflect.Descriptor instead.
 func (*RegisterPublisherRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RegisterPublisherRequest) GetName() string {
@@ -1470,11 +1543,19 @@ func (x *RegisterPublisherRequest) GetOwnerName() string {
 	return ""
 }
 
+func (x *RegisterPublisherRequest) GetOwnerGeneration() uint64 {
+	if x != nil {
+		return x.OwnerGeneration
+	}
+	return 0
+}
+
 var File_fedstore_v1_membership_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/membership.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\"\xcf\t\n" +
+	"\x1cfedstore/v1/membership.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\"\xd3\n" +
+	"\n" +
 	"\x11MembershipCommand\x12\x1d\n" +
 	"\n" +
 	"actor_site\x18\x01 \x01(\tR\tactorSite\x12E\n" +
@@ -1501,7 +1582,9 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\fredeem_token\x18\x10 \x01(\v2\x1f.fedstore.v1.RedeemTokenRequestH\x00R\vredeemToken\x12V\n" +
 	"\x12register_publisher\x18\x11 \x01(\v2%.fedstore.v1.RegisterPublisherRequestH\x00R\x11registerPublisher\x12B\n" +
 	"\fsign_in_user\x18\x12 \x01(\v2\x1e.fedstore.v1.SignInUserRequestH\x00R\n" +
-	"signInUserB\t\n" +
+	"signInUser\x12V\n" +
+	"\x12revoke_credentials\x18\x14 \x01(\v2%.fedstore.v1.RevokeCredentialsRequestH\x00R\x11revokeCredentials\x12*\n" +
+	"\x05actor\x18\x13 \x01(\v2\x14.fedstore.v1.SubjectR\x05actorB\t\n" +
 	"\acommand\"\xc2\x01\n" +
 	"\x13SetSiteStateCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12=\n" +
@@ -1572,7 +1655,9 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x16SetUserDisabledRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bdisabled\x18\x02 \x01(\bR\bdisabled\x12)\n" +
-	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\"$\n" +
+	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\".\n" +
+	"\x18RevokeCredentialsRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"$\n" +
 	"\x0eGetUserRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"p\n" +
 	"\x12RedeemTokenRequest\x12\x12\n" +
@@ -1583,11 +1668,12 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x11SignInUserRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eaccount_digest\x18\x02 \x01(\fR\raccountDigest\x12\x16\n" +
-	"\x06create\x18\x03 \x01(\bR\x06create\"M\n" +
+	"\x06create\x18\x03 \x01(\bR\x06create\"x\n" +
 	"\x18RegisterPublisherRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"owner_name\x18\x02 \x01(\tR\townerName2\x97\n" +
+	"owner_name\x18\x02 \x01(\tR\townerName\x12)\n" +
+	"\x10owner_generation\x18\x03 \x01(\x04R\x0fownerGeneration2\xeb\n" +
 	"\n" +
 	"\n" +
 	"Membership\x12H\n" +
@@ -1608,7 +1694,8 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"ResumeSite\x12\x18.fedstore.v1.SiteRequest\x1a\x16.fedstore.v1.Directory\x12=\n" +
 	"\tLeaveSite\x12\x18.fedstore.v1.SiteRequest\x1a\x16.fedstore.v1.Directory\x129\n" +
 	"\aAddUser\x12\x1b.fedstore.v1.AddUserRequest\x1a\x11.fedstore.v1.User\x12I\n" +
-	"\x0fSetUserDisabled\x12#.fedstore.v1.SetUserDisabledRequest\x1a\x11.fedstore.v1.User\x124\n" +
+	"\x0fSetUserDisabled\x12#.fedstore.v1.SetUserDisabledRequest\x1a\x11.fedstore.v1.User\x12R\n" +
+	"\x11RevokeCredentials\x12%.fedstore.v1.RevokeCredentialsRequest\x1a\x16.fedstore.v1.Directory\x124\n" +
 	"\tListUsers\x12\x12.fedstore.v1.Empty\x1a\x11.fedstore.v1.User0\x01\x129\n" +
 	"\aGetUser\x12\x1b.fedstore.v1.GetUserRequest\x1a\x11.fedstore.v1.User\x12A\n" +
 	"\vRedeemToken\x12\x1f.fedstore.v1.RedeemTokenRequest\x1a\x11.fedstore.v1.User\x12?\n" +
@@ -1628,7 +1715,7 @@ func file_fedstore_v1_membership_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_membership_proto_rawDescData
 }
 
-var file_fedstore_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fedstore_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_fedstore_v1_membership_proto_goTypes = []any{
 	(*MembershipCommand)(nil),        // 0: fedstore.v1.MembershipCommand
 	(*SetSiteStateCommand)(nil),      // 1: fedstore.v1.SetSiteStateCommand
@@ -1646,19 +1733,21 @@ var file_fedstore_v1_membership_proto_goTypes = []any{
 	(*BookAbsenceRequest)(nil),       // 13: fedstore.v1.BookAbsenceRequest
 	(*AddUserRequest)(nil),           // 14: fedstore.v1.AddUserRequest
 	(*SetUserDisabledRequest)(nil),   // 15: fedstore.v1.SetUserDisabledRequest
-	(*GetUserRequest)(nil),           // 16: fedstore.v1.GetUserRequest
-	(*RedeemTokenRequest)(nil),       // 17: fedstore.v1.RedeemTokenRequest
-	(*SignInUserRequest)(nil),        // 18: fedstore.v1.SignInUserRequest
-	(*RegisterPublisherRequest)(nil), // 19: fedstore.v1.RegisterPublisherRequest
-	(*Directory)(nil),                // 20: fedstore.v1.Directory
-	(SiteState)(0),                   // 21: fedstore.v1.SiteState
-	(*Site)(nil),                     // 22: fedstore.v1.Site
-	(*Empty)(nil),                    // 23: fedstore.v1.Empty
-	(*Publisher)(nil),                // 24: fedstore.v1.Publisher
-	(*User)(nil),                     // 25: fedstore.v1.User
+	(*RevokeCredentialsRequest)(nil), // 16: fedstore.v1.RevokeCredentialsRequest
+	(*GetUserRequest)(nil),           // 17: fedstore.v1.GetUserRequest
+	(*RedeemTokenRequest)(nil),       // 18: fedstore.v1.RedeemTokenRequest
+	(*SignInUserRequest)(nil),        // 19: fedstore.v1.SignInUserRequest
+	(*RegisterPublisherRequest)(nil), // 20: fedstore.v1.RegisterPublisherRequest
+	(*Directory)(nil),                // 21: fedstore.v1.Directory
+	(*Subject)(nil),                  // 22: fedstore.v1.Subject
+	(SiteState)(0),                   // 23: fedstore.v1.SiteState
+	(*Site)(nil),                     // 24: fedstore.v1.Site
+	(*Empty)(nil),                    // 25: fedstore.v1.Empty
+	(*Publisher)(nil),                // 26: fedstore.v1.Publisher
+	(*User)(nil),                     // 27: fedstore.v1.User
 }
 var file_fedstore_v1_membership_proto_depIdxs = []int32{
-	20, // 0: fedstore.v1.MembershipCommand.create_federation:type_name -> fedstore.v1.Directory
+	21, // 0: fedstore.v1.MembershipCommand.create_federation:type_name -> fedstore.v1.Directory
 	6,  // 1: fedstore.v1.MembershipCommand.invite_site:type_name -> fedstore.v1.InviteSiteRequest
 	7,  // 2: fedstore.v1.MembershipCommand.join_site:type_name -> fedstore.v1.JoinSiteRequest
 	9,  // 3: fedstore.v1.MembershipCommand.approve_site:type_name -> fedstore.v1.ApproveSiteRequest
@@ -1672,60 +1761,64 @@ var file_fedstore_v1_membership_proto_depIdxs = []int32{
 	2,  // 11: fedstore.v1.MembershipCommand.set_voters:type_name -> fedstore.v1.SetVotersCommand
 	14, // 12: fedstore.v1.MembershipCommand.add_user:type_name -> fedstore.v1.AddUserRequest
 	15, // 13: fedstore.v1.MembershipCommand.set_user_disabled:type_name -> fedstore.v1.SetUserDisabledRequest
-	17, // 14: fedstore.v1.MembershipCommand.redeem_token:type_name -> fedstore.v1.RedeemTokenRequest
-	19, // 15: fedstore.v1.MembershipCommand.register_publisher:type_name -> fedstore.v1.RegisterPublisherRequest
-	18, // 16: fedstore.v1.MembershipCommand.sign_in_user:type_name -> fedstore.v1.SignInUserRequest
-	21, // 17: fedstore.v1.SetSiteStateCommand.expected_state:type_name -> fedstore.v1.SiteState
-	21, // 18: fedstore.v1.SetSiteStateCommand.state:type_name -> fedstore.v1.SiteState
-	3,  // 19: fedstore.v1.SiteAdmission.token:type_name -> fedstore.v1.TokenRecord
-	22, // 20: fedstore.v1.SiteAdmission.candidate:type_name -> fedstore.v1.Site
-	22, // 21: fedstore.v1.JoinSiteRequest.candidate:type_name -> fedstore.v1.Site
-	4,  // 22: fedstore.v1.JoinSiteResponse.admission:type_name -> fedstore.v1.SiteAdmission
-	20, // 23: fedstore.v1.JoinSiteResponse.directory:type_name -> fedstore.v1.Directory
-	4,  // 24: fedstore.v1.ListAdmissionsResponse.admissions:type_name -> fedstore.v1.SiteAdmission
-	5,  // 25: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
-	23, // 26: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
-	7,  // 27: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
-	23, // 28: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
-	6,  // 29: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
-	9,  // 30: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
-	23, // 31: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
-	11, // 32: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
-	12, // 33: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
-	13, // 34: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
-	11, // 35: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
-	11, // 36: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
-	14, // 37: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
-	15, // 38: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
-	23, // 39: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
-	16, // 40: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
-	17, // 41: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
-	18, // 42: fedstore.v1.Membership.SignInUser:input_type -> fedstore.v1.SignInUserRequest
-	19, // 43: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
-	20, // 44: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
-	24, // 45: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
-	8,  // 46: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
-	20, // 47: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
-	4,  // 48: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
-	4,  // 49: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
-	10, // 50: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
-	20, // 51: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
-	20, // 52: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
-	20, // 53: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
-	20, // 54: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
-	20, // 55: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
-	25, // 56: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
-	25, // 57: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
-	25, // 58: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
-	25, // 59: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
-	25, // 60: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
-	25, // 61: fedstore.v1.Membership.SignInUser:output_type -> fedstore.v1.User
-	24, // 62: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
-	44, // [44:63] is the sub-list for method output_type
-	25, // [25:44] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	18, // 14: fedstore.v1.MembershipCommand.redeem_token:type_name -> fedstore.v1.RedeemTokenRequest
+	20, // 15: fedstore.v1.MembershipCommand.register_publisher:type_name -> fedstore.v1.RegisterPublisherRequest
+	19, // 16: fedstore.v1.MembershipCommand.sign_in_user:type_name -> fedstore.v1.SignInUserRequest
+	16, // 17: fedstore.v1.MembershipCommand.revoke_credentials:type_name -> fedstore.v1.RevokeCredentialsRequest
+	22, // 18: fedstore.v1.MembershipCommand.actor:type_name -> fedstore.v1.Subject
+	23, // 19: fedstore.v1.SetSiteStateCommand.expected_state:type_name -> fedstore.v1.SiteState
+	23, // 20: fedstore.v1.SetSiteStateCommand.state:type_name -> fedstore.v1.SiteState
+	3,  // 21: fedstore.v1.SiteAdmission.token:type_name -> fedstore.v1.TokenRecord
+	24, // 22: fedstore.v1.SiteAdmission.candidate:type_name -> fedstore.v1.Site
+	24, // 23: fedstore.v1.JoinSiteRequest.candidate:type_name -> fedstore.v1.Site
+	4,  // 24: fedstore.v1.JoinSiteResponse.admission:type_name -> fedstore.v1.SiteAdmission
+	21, // 25: fedstore.v1.JoinSiteResponse.directory:type_name -> fedstore.v1.Directory
+	4,  // 26: fedstore.v1.ListAdmissionsResponse.admissions:type_name -> fedstore.v1.SiteAdmission
+	5,  // 27: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
+	25, // 28: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
+	7,  // 29: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
+	25, // 30: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
+	6,  // 31: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
+	9,  // 32: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
+	25, // 33: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
+	11, // 34: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
+	12, // 35: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
+	13, // 36: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
+	11, // 37: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
+	11, // 38: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
+	14, // 39: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
+	15, // 40: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
+	16, // 41: fedstore.v1.Membership.RevokeCredentials:input_type -> fedstore.v1.RevokeCredentialsRequest
+	25, // 42: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
+	17, // 43: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
+	18, // 44: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
+	19, // 45: fedstore.v1.Membership.SignInUser:input_type -> fedstore.v1.SignInUserRequest
+	20, // 46: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
+	21, // 47: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
+	26, // 48: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
+	8,  // 49: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
+	21, // 50: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
+	4,  // 51: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
+	4,  // 52: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
+	10, // 53: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
+	21, // 54: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
+	21, // 55: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
+	21, // 56: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
+	21, // 57: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
+	21, // 58: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
+	27, // 59: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
+	27, // 60: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
+	21, // 61: fedstore.v1.Membership.RevokeCredentials:output_type -> fedstore.v1.Directory
+	27, // 62: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
+	27, // 63: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
+	27, // 64: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
+	27, // 65: fedstore.v1.Membership.SignInUser:output_type -> fedstore.v1.User
+	26, // 66: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
+	47, // [47:67] is the sub-list for method output_type
+	27, // [27:47] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_membership_proto_init() }
@@ -1753,6 +1846,7 @@ func file_fedstore_v1_membership_proto_init() {
 		(*MembershipCommand_RedeemToken)(nil),
 		(*MembershipCommand_RegisterPublisher)(nil),
 		(*MembershipCommand_SignInUser)(nil),
+		(*MembershipCommand_RevokeCredentials)(nil),
 	}
 	file_fedstore_v1_membership_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
@@ -1761,7 +1855,7 @@ func file_fedstore_v1_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_membership_proto_rawDesc), len(file_fedstore_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

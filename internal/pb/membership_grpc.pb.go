@@ -33,6 +33,7 @@ const (
 	Membership_LeaveSite_FullMethodName         = "/fedstore.v1.Membership/LeaveSite"
 	Membership_AddUser_FullMethodName           = "/fedstore.v1.Membership/AddUser"
 	Membership_SetUserDisabled_FullMethodName   = "/fedstore.v1.Membership/SetUserDisabled"
+	Membership_RevokeCredentials_FullMethodName = "/fedstore.v1.Membership/RevokeCredentials"
 	Membership_ListUsers_FullMethodName         = "/fedstore.v1.Membership/ListUsers"
 	Membership_GetUser_FullMethodName           = "/fedstore.v1.Membership/GetUser"
 	Membership_RedeemToken_FullMethodName       = "/fedstore.v1.Membership/RedeemToken"
@@ -69,6 +70,7 @@ type MembershipClient interface {
 	LeaveSite(ctx context.Context, in *SiteRequest, opts ...grpc.CallOption) (*Directory, error)
 	AddUser(ctx context.Context, in *AddUserRequest, opts ...grpc.CallOption) (*User, error)
 	SetUserDisabled(ctx context.Context, in *SetUserDisabledRequest, opts ...grpc.CallOption) (*User, error)
+	RevokeCredentials(ctx context.Context, in *RevokeCredentialsRequest, opts ...grpc.CallOption) (*Directory, error)
 	ListUsers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[User], error)
 	// For the site's own gateways; GetUser also for its administrators. All are linearizable.
 	GetUser(ctx context.Context, in *GetUserRequest, opts ...grpc.CallOption) (*User, error)
@@ -225,6 +227,16 @@ func (c *membershipClient) SetUserDisabled(ctx context.Context, in *SetUserDisab
 	return out, nil
 }
 
+func (c *membershipClient) RevokeCredentials(ctx context.Context, in *RevokeCredentialsRequest, opts ...grpc.CallOption) (*Directory, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Directory)
+	err := c.cc.Invoke(ctx, Membership_RevokeCredentials_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *membershipClient) ListUsers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[User], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Membership_ServiceDesc.Streams[0], Membership_ListUsers_FullMethodName, cOpts...)
@@ -313,6 +325,7 @@ type MembershipServer interface {
 	LeaveSite(context.Context, *SiteRequest) (*Directory, error)
 	AddUser(context.Context, *AddUserRequest) (*User, error)
 	SetUserDisabled(context.Context, *SetUserDisabledRequest) (*User, error)
+	RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*Directory, error)
 	ListUsers(*Empty, grpc.ServerStreamingServer[User]) error
 	// For the site's own gateways; GetUser also for its administrators. All are linearizable.
 	GetUser(context.Context, *GetUserRequest) (*User, error)
@@ -370,6 +383,9 @@ func (UnimplementedMembershipServer) AddUser(context.Context, *AddUserRequest) (
 }
 func (UnimplementedMembershipServer) SetUserDisabled(context.Context, *SetUserDisabledRequest) (*User, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetUserDisabled not implemented")
+}
+func (UnimplementedMembershipServer) RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*Directory, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeCredentials not implemented")
 }
 func (UnimplementedMembershipServer) ListUsers(*Empty, grpc.ServerStreamingServer[User]) error {
 	return status.Error(codes.Unimplemented, "method ListUsers not implemented")
@@ -659,6 +675,24 @@ func _Membership_SetUserDisabled_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Membership_RevokeCredentials_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeCredentialsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).RevokeCredentials(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_RevokeCredentials_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).RevokeCredentials(ctx, req.(*RevokeCredentialsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Membership_ListUsers_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(Empty)
 	if err := stream.RecvMsg(m); err != nil {
@@ -804,6 +838,10 @@ var Membership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetUserDisabled",
 			Handler:    _Membership_SetUserDisabled_Handler,
+		},
+		{
+			MethodName: "RevokeCredentials",
+			Handler:    _Membership_RevokeCredentials_Handler,
 		},
 		{
 			MethodName: "GetUser",

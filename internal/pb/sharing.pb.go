@@ -90,7 +90,9 @@ type SharingCommand struct {
 	//	*SharingCommand_TransferName
 	//	*SharingCommand_AbandonStages
 	//	*SharingCommand_ApproveTransfer
-	Command       isSharingCommand_Command `protobuf_oneof:"command"`
+	Command isSharingCommand_Command `protobuf_oneof:"command"`
+	// The caller, if any. The command fails if its credentials are revoked.
+	Actor         *Subject `protobuf:"bytes,16,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *SharingCommand) GetApproveTransfer() *TransferApproval {
 		if x, ok := x.Command.(*SharingCommand_ApproveTransfer); ok {
 			return x.ApproveTransfer
 		}
+	}
+	return nil
+}
+
+func (x *SharingCommand) GetActor() *Subject {
+	if x != nil {
+		return x.Actor
 	}
 	return nil
 }
@@ -1219,7 +1228,7 @@ var File_fedstore_v1_sharing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xcd\x06\n" +
+	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xf9\x06\n" +
 	"\x0eSharingCommand\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1236,7 +1245,8 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x0efreeze_project\x18\f \x01(\v2\x12.fedstore.v1.EmptyH\x00R\rfreezeProject\x12%\n" +
 	"\rtransfer_name\x18\r \x01(\tH\x00R\ftransferName\x12E\n" +
 	"\x0eabandon_stages\x18\x0e \x01(\v2\x1c.fedstore.v1.AbandonedStagesH\x00R\rabandonStages\x12J\n" +
-	"\x10approve_transfer\x18\x0f \x01(\v2\x1d.fedstore.v1.TransferApprovalH\x00R\x0fapproveTransferB\t\n" +
+	"\x10approve_transfer\x18\x0f \x01(\v2\x1d.fedstore.v1.TransferApprovalH\x00R\x0fapproveTransfer\x12*\n" +
+	"\x05actor\x18\x10 \x01(\v2\x14.fedstore.v1.SubjectR\x05actorB\t\n" +
 	"\acommand\"\xe7\x01\n" +
 	"\rSharingResult\x127\n" +
 	"\n" +
@@ -1352,7 +1362,8 @@ var file_fedstore_v1_sharing_proto_goTypes = []any{
 	(*Project)(nil),                   // 12: fedstore.v1.Project
 	(*ProjectItemChange_Removal)(nil), // 13: fedstore.v1.ProjectItemChange.Removal
 	(*Empty)(nil),                     // 14: fedstore.v1.Empty
-	(*Position)(nil),                  // 15: fedstore.v1.Position
+	(*Subject)(nil),                   // 15: fedstore.v1.Subject
+	(*Position)(nil),                  // 16: fedstore.v1.Position
 }
 var file_fedstore_v1_sharing_proto_depIdxs = []int32{
 	4,  // 0: fedstore.v1.SharingCommand.register_collection:type_name -> fedstore.v1.CollectionOptions
@@ -1365,19 +1376,20 @@ var file_fedstore_v1_sharing_proto_depIdxs = []int32{
 	14, // 7: fedstore.v1.SharingCommand.freeze_project:type_name -> fedstore.v1.Empty
 	7,  // 8: fedstore.v1.SharingCommand.abandon_stages:type_name -> fedstore.v1.AbandonedStages
 	3,  // 9: fedstore.v1.SharingCommand.approve_transfer:type_name -> fedstore.v1.TransferApproval
-	10, // 10: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
-	12, // 11: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
-	15, // 12: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
-	5,  // 13: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
-	13, // 14: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
-	0,  // 15: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
-	11, // 16: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
-	15, // 17: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 10: fedstore.v1.SharingCommand.actor:type_name -> fedstore.v1.Subject
+	10, // 11: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
+	12, // 12: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
+	16, // 13: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
+	5,  // 14: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
+	13, // 15: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	0,  // 16: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
+	11, // 17: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
+	16, // 18: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_sharing_proto_init() }

@@ -33,9 +33,10 @@ type Hub struct {
 }
 
 type agentConnections struct {
-	idle     []*idleConnection // the newest last
-	lastSeen time.Time         // of the last new connection or answer; zero after a dead connection
-	added    chan struct{}     // closed and replaced when idle grows
+	generation uint64            // the newest of the agent's credentials that has connected
+	idle       []*idleConnection // the newest last
+	lastSeen   time.Time         // of the last new connection or answer; zero after a dead connection
+	added      chan struct{}     // closed and replaced when idle grows
 }
 
 type idleConnection struct {
@@ -77,6 +78,11 @@ func (h *Hub) AddConnection(ctx context.Context, agent identity.Principal, conne
 		connections = &agentConnections{added: make(chan struct{})}
 		h.agents[agent.Name] = connections
 	}
+	// Idle connections may predate a revocation. The agent that was enrolled again replaces them.
+	for agent.Generation > connections.generation && len(connections.idle) > 0 {
+		_ = connections.removeIdle(0).Close()
+	}
+	connections.generation = max(connections.generation, agent.Generation)
 	if len(connections.idle) == maxIdleConnectionCount {
 		_ = connections.removeIdle(0).Close()
 	}

@@ -18,8 +18,10 @@ import (
 const (
 	signingKeyFile = "s3-key"
 	// An access key ID is accessKeyPrefix, whose digit is the format version, and the base-32 encoding
-	// of the expiry in Unix seconds (8 bytes), a nonce and the user's name.
-	accessKeyPrefix = "FS1"
+	// of the expiry in Unix seconds (8 bytes), a nonce, the generation of the user's credentials
+	// (8 bytes) and the user's name. Version 1 has no generation.
+	accessKeyPrefix = "FS2"
+	version1Prefix  = "FS1"
 	nonceSize       = 4
 )
 
@@ -40,10 +42,11 @@ func LoadIssuer(state *statedir.Store) (*Issuer, error) {
 }
 
 // IssueKeys returns new credentials for a user of the gateway's site.
-func (i *Issuer) IssueKeys(userName string, expiry time.Time) (accessKeyID, secretKey string) {
+func (i *Issuer) IssueKeys(userName string, generation uint64, expiry time.Time) (accessKeyID, secretKey string) {
 	nonce := make([]byte, nonceSize)
 	_, _ = rand.Read(nonce)
-	fields := append(append(binary.BigEndian.AppendUint64(nil, uint64(expiry.Unix())), nonce...), userName...)
+	fields := append(binary.BigEndian.AppendUint64(nil, uint64(expiry.Unix())), nonce...)
+	fields = append(binary.BigEndian.AppendUint64(fields, generation), userName...)
 	accessKeyID = accessKeyPrefix + accessKeyEncoding.EncodeToString(fields)
 	return accessKeyID, i.deriveSecretKey(accessKeyID)
 }
@@ -55,17 +58,26 @@ func (i *Issuer) deriveSecretKey(accessKeyID string) string {
 // accessKey is an access key ID with the fields that it encodes.
 type accessKey struct {
 	id, userName string
+	generation   uint64
 	expiry       time.Time
 }
 
 // decodeAccessKeyID does not authenticate anything; only a valid signature does.
 func decodeAccessKeyID(accessKeyID string) (_ accessKey, isValid bool) {
-	encoded, hasPrefix := strings.CutPrefix(accessKeyID, accessKeyPrefix)
+	encoded, hasGeneration := strings.CutPrefix(accessKeyID, accessKeyPrefix)
+	nameOffset := 8 + nonceSize + 8
+	if !hasGeneration {
+		encoded, nameOffset = strings.TrimPrefix(accessKeyID, version1Prefix), 8+nonceSize
+	}
 	fields, err := accessKeyEncoding.DecodeString(encoded)
-	if !hasPrefix || err != nil || len(fields) <= 8+nonceSize {
+	if encoded == accessKeyID || err != nil || len(fields) <= nameOffset {
 		return accessKey{}, false
 	}
-	return accessKey{id: accessKeyID, userName: string(fields[8+nonceSize:]), expiry: time.Unix(int64(binary.BigEndian.Uint64(fields)), 0)}, true
+	key := accessKey{id: accessKeyID, userName: string(fields[nameOffset:]), expiry: time.Unix(int64(binary.BigEndian.Uint64(fields)), 0)}
+	if hasGeneration {
+		key.generation = binary.BigEndian.Uint64(fields[8+nonceSize:])
+	}
+	return key, true
 }
 
 func computeHMAC(key []byte, message string) []byte {

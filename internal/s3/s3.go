@@ -91,7 +91,7 @@ func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Reque
 		}
 	}
 	c := &call{Handler: h, response: response, request: request, query: query, key: key}
-	if c.user, err = h.clients.Acquire(identity.Principal{Site: h.site, Role: identity.RoleUser, Name: key.userName}); err != nil {
+	if c.user, err = h.clients.Acquire(identity.Principal{Site: h.site, Role: identity.RoleUser, Name: key.userName, Generation: key.generation}); err != nil {
 		return err
 	}
 	defer c.user.Release()

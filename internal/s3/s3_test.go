@@ -12,7 +12,7 @@ import (
 
 // newPresignedRequest returns a request that is valid for a minute from signingTime.
 func newPresignedRequest(issuer *Issuer, signingTime time.Time) (*http.Request, url.Values) {
-	accessKeyID, secretKey := issuer.IssueKeys("alice", signingTime.Add(time.Hour))
+	accessKeyID, secretKey := issuer.IssueKeys("alice", 7, signingTime.Add(time.Hour))
 	request := httptest.NewRequest(http.MethodGet, "https://gateway.example/study/file", nil)
 	query := url.Values{
 		"X-Amz-Algorithm": {signatureAlgorithm}, "X-Amz-Credential": {accessKeyID + signingTime.Format("/20060102/") + "region/s3/aws4_request"},
@@ -32,7 +32,7 @@ func TestSignatureCoversTheRequestAndExpires(t *testing.T) {
 	_, err = issuer.authenticateRequest(request, query, now.Add(2*time.Minute))
 	require.ErrorContains(t, err, "has expired")
 
-	otherKeyID, _ := issuer.IssueKeys("bob", now.Add(time.Hour))
+	otherKeyID, _ := issuer.IssueKeys("bob", 7, now.Add(time.Hour))
 	for _, change := range []func(){
 		func() { request.URL.Path += "2" }, func() { request.Host = "other.example" }, func() { request.Method = http.MethodHead },
 		func() { query.Set("X-Amz-Expires", "61") }, func() { query.Set("prefix", "") }, func() { query.Set("X-Amz-Signature", "") },
@@ -45,8 +45,14 @@ func TestSignatureCoversTheRequestAndExpires(t *testing.T) {
 	}
 }
 
+func TestVersion1AccessKeyHasTheOldestGeneration(t *testing.T) {
+	key, isValid := decodeAccessKeyID("FS1AAAAAADLM5Y4T3Q2FDLGE33C")
+	require.True(t, isValid)
+	require.Equal(t, accessKey{id: key.id, userName: "bob", expiry: time.Unix(1801941449, 0)}, key)
+}
+
 func FuzzAuthorizationHeader(f *testing.F) {
-	accessKeyID, _ := (&Issuer{}).IssueKeys("alice", time.Now())
+	accessKeyID, _ := (&Issuer{}).IssueKeys("alice", 7, time.Now())
 	f.Add(signatureAlgorithm + " Credential=" + accessKeyID + "/20300101/region/s3/aws4_request, SignedHeaders=host, Signature=00")
 	f.Add(signatureAlgorithm + " Credential=FS1/a/b/s3/aws4_request,SignedHeaders=host")
 	f.Fuzz(func(t *testing.T, header string) {

@@ -106,7 +106,7 @@ func (s *server) getReservation(ctx context.Context, request uploadRequest) (*st
 		supplier := placement.GetPendingGroup(view.stripe, target.GetSupplierGroupIndex())
 		isEntitled = target.GetMethod() == pb.RepairMethod_REPAIR_METHOD_SUPPLIED && isStoreOf(request.peer, supplier.GetGroup())
 	} else if view.stripe.GetState() == pb.StripeState_STRIPE_STATE_RESERVED {
-		target, isEntitled = view.current, proto.Equal(view.writer, transport.ToSubject(request.peer))
+		target, isEntitled = view.current, request.peer.HasSameName(identity.FromSubject(view.writer))
 	}
 	if target == nil || uint64(target.GetGroupIndex()) != request.groupIndex || target.GetGroup().GetGeneration() != request.generation {
 		return nil, groupLocation{}, errcode.New(errcode.Conflict, "generation %d of group %d of stripe %d is not reserved at store %s",

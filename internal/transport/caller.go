@@ -42,17 +42,22 @@ func (c *caller) authenticateCaller(ctx context.Context) (identity.Principal, er
 	if c.certificate == nil {
 		return identity.Principal{}, c.certificateError
 	}
-	if !c.isVerified.Load() {
-		if err := c.trust.Verify(ctx, c.certificate); err != nil {
-			// A node passes errors on to the reader that it serves, to whom Denied means a revocation.
-			if role := c.certificate.Principal.Role; role.IsSiteNode() || role == identity.RoleAgent {
-				err = errcode.New(errcode.Unavailable, "%s", err.Error())
-			}
-			return identity.Principal{}, err
-		}
+	var err error
+	principal := c.certificate.Principal
+	if c.isVerified.Load() {
+		err = identity.VerifyNotRevoked(c.trust.GetSite(principal.Site), principal)
+	} else if err = c.trust.Verify(ctx, c.certificate); err == nil {
 		c.isVerified.Store(true)
 	}
-	return c.certificate.Principal, nil
+	switch {
+	case err == nil:
+		return principal, nil
+	case principal.Role.IsSiteNode() || principal.Role == identity.RoleAgent:
+		// A node passes errors on to the reader that it serves, to whom Denied means a revocation.
+		return identity.Principal{}, errcode.New(errcode.Unavailable, "%s", err.Error())
+	default:
+		return identity.Principal{}, err
+	}
 }
 
 func (c *caller) requireRole(ctx context.Context, roles []identity.Role) (identity.Principal, error) {

@@ -67,5 +67,5 @@ func GetStoreTarget(group *pb.Group) Target {
 
 // ToSubject encodes principal for an authorization request.
 func ToSubject(principal identity.Principal) *pb.Subject {
-	return &pb.Subject{Site: principal.Site, Role: string(principal.Role), Name: principal.Name}
+	return &pb.Subject{Site: principal.Site, Role: string(principal.Role), Name: principal.Name, Generation: principal.Generation}
 }

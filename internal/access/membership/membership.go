@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/kv"
 	"github.com/fedstore/fedstore/internal/pb"
 )
@@ -111,6 +112,9 @@ func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Mes
 	if FindSite(t.directory, t.actorSite) == nil {
 		return nil, errcode.New(errcode.Denied, "site %q is not a member of the federation", t.actorSite)
 	}
+	if err := identity.VerifyNotRevoked(FindSite(t.directory, t.actorSite), identity.FromSubject(command.GetActor())); err != nil {
+		return nil, err
+	}
 	switch command := command.GetCommand().(type) {
 	case *pb.MembershipCommand_InviteSite:
 		return t.inviteSite(command.InviteSite)
@@ -142,6 +146,8 @@ func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Mes
 		return t.signInUser(command.SignInUser)
 	case *pb.MembershipCommand_RegisterPublisher:
 		return t.registerPublisher(command.RegisterPublisher)
+	case *pb.MembershipCommand_RevokeCredentials:
+		return t.revokeCredentials(command.RevokeCredentials.GetName())
 	default:
 		return nil, errcode.New(errcode.Invalid, "unknown membership command")
 	}

@@ -338,3 +338,35 @@ func TestDirectoryInvariants(t *testing.T) {
 		})
 	})
 }
+
+func TestRevocationCoversAgentsAndCommandsInFlight(t *testing.T) {
+	m := newMachine(t, 2)
+	for _, user := range [][2]string{{"site01", "alice"}, {"site01", "bob"}, {"site02", "alice"}} {
+		m.AddUser(user[0], user[1])
+		m.AddPublisher(user[0], user[1]+"-agent", user[1])
+	}
+	revoke := func(name string, actor *pb.Subject) errcode.Code {
+		return m.runCommand("site01", &pb.MembershipCommand{Actor: actor, Command: &pb.MembershipCommand_RevokeCredentials{RevokeCredentials: &pb.RevokeCredentialsRequest{Name: name}}})
+	}
+	oldGeneration := m.entry.Index
+	require.Equal(t, errcode.NotFound, revoke("carol", nil))
+	require.Equal(t, errcode.OK, revoke("alice", nil))
+	alice, err := membership.GetUser(m.state, "alice@site01")
+	require.NoError(t, err)
+	for principal, expected := range map[identity.Principal]errcode.Code{
+		{Site: "site01", Role: identity.RoleUser, Name: "alice", Generation: oldGeneration}:        errcode.Denied,
+		{Site: "site01", Role: identity.RoleAgent, Name: "alice-agent", Generation: oldGeneration}: errcode.Denied,
+		{Site: "site01", Role: identity.RoleUser, Name: "alice", Generation: alice.Version}:        errcode.OK,
+		{Site: "site01", Role: identity.RoleAgent, Name: "alice-agent", Generation: alice.Version}: errcode.OK,
+		{Site: "site01", Role: identity.RoleAgent, Name: "bob-agent"}:                              errcode.OK,
+		{Site: "site02", Role: identity.RoleUser, Name: "alice"}:                                   errcode.OK,
+	} {
+		require.Equal(t, expected, errcode.Get(membership.VerifyNotRevoked(m.state, principal)), "%+v", principal)
+	}
+	enrolment := &pb.RegisterPublisherRequest{Name: "late", OwnerName: "alice", OwnerGeneration: oldGeneration}
+	require.Equal(t, errcode.Denied, m.runCommand("site01", &pb.MembershipCommand{Command: &pb.MembershipCommand_RegisterPublisher{RegisterPublisher: enrolment}}))
+
+	admin := &pb.Subject{Site: "site01", Role: string(identity.RoleAdmin), Name: membership.AdminName, Generation: m.entry.Index}
+	require.Equal(t, errcode.OK, revoke(membership.AdminName, admin))
+	require.Equal(t, errcode.Denied, revoke("bob", admin))
+}

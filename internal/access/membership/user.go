@@ -186,6 +186,9 @@ func (t *transaction) registerPublisher(request *pb.RegisterPublisherRequest) (*
 		return nil, err
 	}
 	owner, err := t.getEnabledUser(request.OwnerName)
+	if err == nil {
+		err = VerifyNotRevoked(t, identity.Principal{Site: t.actorSite, Role: identity.RoleUser, Name: request.OwnerName, Generation: request.OwnerGeneration})
+	}
 	if err != nil {
 		return nil, err
 	}

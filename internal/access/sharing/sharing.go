@@ -15,6 +15,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/access/membership"
 	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/kv"
 	"github.com/fedstore/fedstore/internal/names"
 	"github.com/fedstore/fedstore/internal/pb"
@@ -78,6 +79,11 @@ func (m *mutation) applyCommand() (*pb.SharingResult, error) {
 	}
 	if err := names.ValidateName(m.command.GetName()); err != nil {
 		return nil, err
+	}
+	if actor := m.command.GetActor(); actor != nil {
+		if err := membership.VerifyNotRevoked(m.tx, identity.FromSubject(actor)); err != nil {
+			return nil, err
+		}
 	}
 	if approval := m.command.GetApproveTransfer(); approval != nil {
 		return m.approveTransfer(approval)

@@ -178,7 +178,7 @@ func (r *restoration) adaptGroup(group consensus.GroupID, tx kv.Writer, entry kv
 func (r *restoration) formatText() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "restored the metadata of %s; start this core, then run 'fedstore core reset' at every other site\n", r.BackupTime.Format(time.RFC3339))
-	text.WriteString("later changes are lost, among them new sites and users; repeat any 'user disable', 'project remove' and 'transfer' before granting again\n")
+	text.WriteString("later changes are lost, among them new sites and users; repeat any 'user disable', 'user revoke-credentials', 'project remove' and 'transfer' before granting again\n")
 	fmt.Fprintf(&text, "revoked grants: %d", len(r.RevokedGrants))
 	for _, grant := range r.RevokedGrants {
 		text.WriteString("\n  " + command.EscapeText(fmt.Sprintf("%s %s (%s)", grant.Project, grant.User, grant.Role)))

@@ -18,7 +18,6 @@ import (
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/profile"
 	"github.com/fedstore/fedstore/internal/statedir"
 	"github.com/fedstore/fedstore/internal/store"
 )
@@ -96,7 +95,7 @@ func requireNewConfig(path string, node *config.Node) error {
 // be replaced.
 func requireUnclaimedFiles(configPath string, node *config.Node) error {
 	for _, directory := range slices.Concat(node.StateDirectories, node.SpareDirectories) {
-		if existing, err := identity.LoadCredentials(statedir.New(directory)); err == nil && existing.GetPrincipal() != node.GetPrincipal() {
+		if existing, err := identity.LoadCredentials(statedir.New(directory)); err == nil && !existing.GetPrincipal().HasSameName(node.GetPrincipal()) {
 			return errcode.New(errcode.Conflict, "%q belongs to %s; choose another directory", directory, existing.GetPrincipal())
 		}
 	}
@@ -166,14 +165,6 @@ func (i *installation) writeFiles(authority *identity.Authority, directory *pb.D
 		return err
 	}
 	return createAdminProfile(i.profileDirectory, i.flags.proxy.getSettings(), i.site.Name, authority, directory)
-}
-
-func createAdminProfile(profileDirectory string, settings profile.Settings, site string, authority *identity.Authority, directory *pb.Directory) error {
-	credentials, err := authority.IssueCredentials(identity.Principal{Site: site, Role: identity.RoleAdmin, Name: membership.AdminName}, identity.CertificateLifetime)
-	if err != nil {
-		return err
-	}
-	return profile.Create(profileDirectory, settings, credentials, directory)
 }
 
 // installNode writes a node's state and configuration. Every state directory must work.

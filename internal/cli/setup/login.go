@@ -22,12 +22,13 @@ const pendingKeyFile = "pending-key"
 
 func newLoginCommand(environment *command.Environment) *cobra.Command {
 	var proxy proxyFlags
+	var mayReplace bool
 	subcommand := &cobra.Command{
 		Use:   "login",
 		Short: "Create your profile, with a token or through your site's identity provider",
 		Args:  cobra.NoArgs,
 		RunE: func(subcommand *cobra.Command, _ []string) error {
-			if err := requireNewProfile(environment); err != nil {
+			if err := requireNewOrReplaceable(environment, mayReplace, identity.RoleUser); err != nil {
 				return err
 			}
 			flagName, kind := "token-file", enrollment.UserToken
@@ -50,6 +51,7 @@ func newLoginCommand(environment *command.Environment) *cobra.Command {
 	proxy.registerFlags(subcommand)
 	subcommand.Flags().String("token-file", "", "file with the output of 'fedstore user add', or - for standard input")
 	subcommand.Flags().String("site-file", "", "file with the output of 'fedstore site export', to sign in with OpenID Connect")
+	subcommand.Flags().BoolVar(&mayReplace, "replace", false, "replace a user's profile, for example after its credentials were revoked")
 	subcommand.MarkFlagsOneRequired("token-file", "site-file")
 	subcommand.MarkFlagsMutuallyExclusive("token-file", "site-file")
 	return subcommand

@@ -18,7 +18,9 @@ import (
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/enrollment"
 	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/profile"
+	"github.com/fedstore/fedstore/internal/statedir"
 	"github.com/fedstore/fedstore/internal/transport"
 )
 
@@ -32,7 +34,7 @@ func AddCommands(root *cobra.Command, environment *command.Environment) {
 		newInviteCommand(environment), newJoinCommand(environment), newRequestsCommand(environment), newApproveCommand(environment),
 		newSiteSetCommand(environment), newAwayCommand(environment), newResumeCommand(environment), newDeclareLostCommand(environment), newCreateAdminCommand(environment), newExportCommand(environment), newAddNodeCommand(environment))
 	command.GetGroup(root, "user", "Manage the users of your site").AddCommand(
-		newUserAddCommand(environment), newUserListCommand(environment), newUserDisableCommand(environment), newUserEnableCommand(environment))
+		newUserAddCommand(environment), newUserListCommand(environment), newUserDisableCommand(environment), newUserEnableCommand(environment), newRevokeCredentialsCommand(environment))
 	command.GetGroup(root, "agent", "Set up the agents that publish your files").AddCommand(
 		newAgentEnrollCommand(environment), newAgentUseCommand(environment))
 }
@@ -56,6 +58,15 @@ func requireNewProfile(environment *command.Environment) error {
 		return errcode.New(errcode.Conflict, "%q already holds a profile; select another directory with --profile", profile.ResolveDirectory(environment.ProfileDirectory))
 	}
 	return nil
+}
+
+// requireNewOrReplaceable accepts an existing profile of role if mayReplace is set.
+func requireNewOrReplaceable(environment *command.Environment, mayReplace bool, role identity.Role) error {
+	existing, err := identity.LoadCredentials(statedir.New(profile.ResolveDirectory(environment.ProfileDirectory)))
+	if mayReplace && err == nil && existing.GetPrincipal().Role == role {
+		return nil
+	}
+	return requireNewProfile(environment)
 }
 
 func markRequired(subcommand *cobra.Command, flagNames ...string) {

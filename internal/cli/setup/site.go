@@ -11,7 +11,6 @@ import (
 
 	"github.com/fedstore/fedstore/internal/access/membership"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/config"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
@@ -140,44 +139,4 @@ func newDeclareLostCommand(environment *command.Environment) *cobra.Command {
 		func(ctx context.Context, core pb.MembershipClient, site string) (*pb.Directory, error) {
 			return core.DeclareSiteLost(ctx, &pb.SiteRequest{Site: site})
 		})
-}
-
-func newCreateAdminCommand(environment *command.Environment) *cobra.Command {
-	var configPath string
-	subcommand := &cobra.Command{
-		Use:   "create-admin",
-		Short: "Create another administrator's profile from the site's certificate authority",
-		Long:  "Create another administrator's profile in --profile, for example because the first was lost. Run it on the\ngateway's machine, as a user who can read the gateway's state directories.",
-		Args:  cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			if err := requireNewProfile(environment); err != nil {
-				return err
-			}
-			gateway, err := config.LoadNode(configPath)
-			if err != nil {
-				return err
-			}
-			if gateway.Role != identity.RoleGateway {
-				return config.NewKeyError(configPath, "role", gateway.Role, fmt.Errorf("expected %q", identity.RoleGateway))
-			}
-			state := gateway.OpenState()
-			authority, err := identity.LoadAuthority(state, gateway.Site)
-			if err != nil {
-				return err
-			}
-			trust, err := identity.LoadTrust(state)
-			if err != nil {
-				return err
-			}
-			directory := profile.ResolveDirectory(environment.ProfileDirectory)
-			if err := createAdminProfile(directory, profile.Settings{Proxy: gateway.Proxy, NoProxy: gateway.NoProxy}, gateway.Site, authority, trust.GetDirectory()); err != nil {
-				return err
-			}
-			return environment.PrintResult(map[string]string{"site": gateway.Site, "profile": directory},
-				fmt.Sprintf("Created an administrator's profile for site %s in %s.", gateway.Site, command.EscapeText(directory)))
-		},
-	}
-	subcommand.Flags().StringVar(&configPath, "config", "", "the gateway's configuration file")
-	markRequired(subcommand, "config")
-	return subcommand
 }

@@ -3,12 +3,14 @@ package setup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/fedstore/fedstore/internal/access/membership"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/enrollment"
 	"github.com/fedstore/fedstore/internal/errcode"
@@ -109,6 +111,29 @@ func newUserStateCommand(environment *command.Environment, usage, summary string
 				return err
 			}
 			return printUser(environment, user)
+		}),
+	}
+}
+
+func newRevokeCredentialsCommand(environment *command.Environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "revoke-credentials NAME",
+		Short: "Revoke a user's profiles, agents, S3 keys and console sessions; data and grants stay",
+		Args:  cobra.ExactArgs(1),
+		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, arguments []string) error {
+			name, err := parseUserName(admin, arguments[0])
+			if err != nil {
+				return err
+			}
+			if name == membership.AdminName {
+				return errcode.New(errcode.Invalid, "%q is not a user; 'fedstore site create-admin --revoke-others' revokes administrators' profiles", name)
+			}
+			if _, err := pb.NewMembershipClient(admin.Core).RevokeCredentials(ctx, &pb.RevokeCredentialsRequest{Name: name}); err != nil {
+				return err
+			}
+			address := name + "@" + admin.Principal.Site
+			return environment.PrintResult(map[string]string{"user": address},
+				fmt.Sprintf("Revoked all credentials of %s. For a new token, run: fedstore user add %s", address, name))
 		}),
 	}
 }

@@ -61,8 +61,7 @@ func (r *request) authorizeRead(ctx context.Context, message *pb.AuthorizeReques
 	if err := r.confirmGroups(ctx, consensus.AccessGroup); err != nil {
 		return nil, err
 	}
-	subject := identity.Principal{Site: message.Subject.GetSite(), Role: identity.Role(message.Subject.GetRole()), Name: message.Subject.GetName()}
-	resolved, err := r.resolutions.resolveName(subject, message.Name)
+	resolved, err := r.resolutions.resolveName(identity.FromSubject(message.Subject), message.Name)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"testing"
 
@@ -77,8 +78,17 @@ func TestGrantOpensOnlyThePinnedVersionUntilRevoked(t *testing.T) {
 	for _, purpose := range []pb.ReadPurpose{origin, fragments, keys} {
 		require.Equal(t, errcode.NotFound, f.getFileCode(bob, "study", purpose, shared, stripeID))
 	}
-	f.members.DisableUser(alice.Site, alice.Name)
+	// The fixture's cached directory does not change, so only the access state refuses these.
+	f.members.RevokeCredentials(alice.Site, alice.Name)
+	require.Equal(t, errcode.Denied, f.getFileCode(alice, "data", fragments, shared, stripeID))
+	_, err = f.connectClients(alice).CreateProject(f.ctx, &pb.ProjectRequest{Project: "other"})
+	requireCode(t, errcode.Denied, err)
+	newAgent := aliceAgent
+	newAgent.Generation = math.MaxUint64
 	require.Equal(t, errcode.Denied, f.getFileCode(aliceAgent, "data", keys, changed, 0))
+	require.Equal(t, errcode.OK, f.getFileCode(newAgent, "data", keys, changed, 0))
+	f.members.DisableUser(alice.Site, alice.Name)
+	require.Equal(t, errcode.Denied, f.getFileCode(newAgent, "data", keys, changed, 0))
 }
 
 func TestPackSeedNeedsEveryRecord(t *testing.T) {

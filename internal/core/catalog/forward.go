@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
@@ -21,8 +22,8 @@ import (
 )
 
 const (
-	// callerHeader holds the site, role and name of the caller of a forwarded request. Only a core
-	// may send it.
+	// callerHeader holds the site, role, name and generation of the caller of a forwarded request.
+	// Only a core may send it.
 	callerHeader = "fedstore-caller-bin"
 	// Listings have their own connection, so that they never delay an authorization.
 	unaryLane  = "catalog"
@@ -54,10 +55,14 @@ func (s *server) beginRequest(ctx context.Context, roles ...identity.Role) (*req
 		return &request{server: s, caller: caller, canForward: true}, nil
 	}
 	fields := metadata.ValueFromIncomingContext(ctx, callerHeader)
-	if _, coreErr := transport.RequirePeer(ctx, identity.RoleCore); coreErr != nil || len(fields) != 3 || !slices.Contains(roles, identity.Role(fields[1])) {
+	if _, coreErr := transport.RequirePeer(ctx, identity.RoleCore); coreErr != nil || len(fields) < 3 || !slices.Contains(roles, identity.Role(fields[1])) {
 		return nil, err
 	}
-	return &request{server: s, caller: identity.Principal{Site: fields[0], Role: identity.Role(fields[1]), Name: fields[2]}}, nil
+	caller = identity.Principal{Site: fields[0], Role: identity.Role(fields[1]), Name: fields[2]}
+	if len(fields) > 3 {
+		caller.Generation, _ = strconv.ParseUint(fields[3], 10, 64) // A syntax error gives the oldest.
+	}
+	return &request{server: s, caller: caller}, nil
 }
 
 // beginDirectRequest authenticates a call that needs only the access group, which is small and
@@ -81,7 +86,8 @@ func (s *server) connectToCore(siteName, lane string) (pb.CatalogClient, error) 
 // ends after maxLeaderSilence unless stopTimer is called first.
 func (r *request) beginForwarding(ctx context.Context, lagging *laggingError) (_ context.Context, stopTimer func() bool) {
 	r.canForward = false
-	ctx = metadata.AppendToOutgoingContext(ctx, callerHeader, r.caller.Site, callerHeader, string(r.caller.Role), callerHeader, r.caller.Name)
+	ctx = metadata.AppendToOutgoingContext(ctx, callerHeader, r.caller.Site, callerHeader, string(r.caller.Role), callerHeader, r.caller.Name,
+		callerHeader, strconv.FormatUint(r.caller.Generation, 10))
 	if !lagging.isOptional {
 		return ctx, func() bool { return true }
 	}

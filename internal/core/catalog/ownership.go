@@ -19,7 +19,7 @@ func (s *server) changeName(ctx context.Context, message *pb.ChangeNameRequest, 
 	if err := names.ValidateName(message.Name); err != nil {
 		return nil, nil, err
 	}
-	command.Name = message.Name
+	command.Name, command.Actor = message.Name, transport.ToSubject(r.caller)
 	if command.User, err = r.getCallerUser(ctx); err != nil {
 		return nil, nil, err
 	}
@@ -47,7 +47,9 @@ func (s *server) approveTransfer(ctx context.Context, administrator identity.Pri
 		return nil, err
 	}
 	approval := &pb.SharingCommand_ApproveTransfer{ApproveTransfer: &pb.TransferApproval{Site: administrator.Site, NewOwner: message.NewOwner}}
-	result, position, err := s.proposeSharing(ctx, message, &pb.SharingCommand{User: administrator.GetAddress(), Name: message.Name, Command: approval})
+	result, position, err := s.proposeSharing(ctx, message, &pb.SharingCommand{
+		User: administrator.GetAddress(), Actor: transport.ToSubject(administrator), Name: message.Name, Command: approval,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,7 @@ func (s *server) proposeProjectChange(ctx context.Context, user identity.Princip
 	if err := names.ValidateName(message.Project); err != nil {
 		return nil, err
 	}
+	command.Actor = transport.ToSubject(user)
 	command.User, command.Name, command.ReadVersion = user.GetAddress(), message.Project, message.ReadVersion
 	result, position, err := s.proposeSharing(ctx, message, command)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/names"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/transport"
 )
 
 // beginAgentRequest authenticates an agent and returns its record.
@@ -25,7 +26,7 @@ func (s *server) beginAgentRequest(ctx context.Context) (r *request, publisher *
 }
 
 func (s *server) RegisterCollection(ctx context.Context, message *pb.RegisterCollectionRequest) (*pb.RegisterCollectionResponse, error) {
-	_, publisher, err := s.beginAgentRequest(ctx)
+	r, publisher, err := s.beginAgentRequest(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +35,7 @@ func (s *server) RegisterCollection(ctx context.Context, message *pb.RegisterCol
 	}
 	options := &pb.CollectionOptions{AgentSite: publisher.Site, AgentName: publisher.Name, Root: message.Root, Excludes: message.Excludes, Region: message.Region}
 	result, position, err := s.proposeSharing(ctx, nil, &pb.SharingCommand{
-		User: publisher.Owner, Name: message.Name, Command: &pb.SharingCommand_RegisterCollection{RegisterCollection: options},
+		User: publisher.Owner, Actor: transport.ToSubject(r.caller), Name: message.Name, Command: &pb.SharingCommand_RegisterCollection{RegisterCollection: options},
 	})
 	if err != nil {
 		return nil, err

@@ -91,7 +91,7 @@ func redactCollection(collection *pb.Collection, user string) *pb.Collection {
 func getUser(reader kv.Reader, principal identity.Principal) (string, error) {
 	switch principal.Role {
 	case identity.RoleUser:
-		return principal.GetAddress(), sharing.RequireEnabledUser(reader, principal.GetAddress())
+		return principal.GetAddress(), membership.VerifyAccess(reader, principal, principal.GetAddress())
 	case identity.RoleAgent:
 		publisher, err := getPublisher(reader, principal)
 		return publisher.GetOwner(), err
@@ -106,7 +106,7 @@ func getPublisher(reader kv.Reader, agent identity.Principal) (*pb.Publisher, er
 	if err != nil {
 		return nil, err
 	}
-	return publisher, sharing.RequireEnabledUser(reader, publisher.Owner)
+	return publisher, membership.VerifyAccess(reader, agent, publisher.Owner)
 }
 
 type resolutionKey struct {

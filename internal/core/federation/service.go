@@ -51,7 +51,7 @@ func proposeAs[T proto.Message](ctx context.Context, s *service, role identity.R
 	if err != nil {
 		return none, err
 	}
-	command.ActorSite = caller.Site
+	command.ActorSite, command.Actor = caller.Site, transport.ToSubject(caller)
 	return proposeCommand(ctx, s, command, result)
 }
 
@@ -235,6 +235,10 @@ func (s *service) AddUser(ctx context.Context, request *pb.AddUserRequest) (*pb.
 
 func (s *service) SetUserDisabled(ctx context.Context, request *pb.SetUserDisabledRequest) (*pb.User, error) {
 	return proposeAs(ctx, s, identity.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_SetUserDisabled{SetUserDisabled: request}}, &pb.User{})
+}
+
+func (s *service) RevokeCredentials(ctx context.Context, request *pb.RevokeCredentialsRequest) (*pb.Directory, error) {
+	return proposeAs(ctx, s, identity.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_RevokeCredentials{RevokeCredentials: request}}, &pb.Directory{})
 }
 
 func (s *service) ListUsers(_ *pb.Empty, stream grpc.ServerStreamingServer[pb.User]) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/durability"
@@ -48,7 +47,7 @@ func (s *service) GetStripe(ctx context.Context, request *pb.GetStripeRequest) (
 	if response.Writer, err = s.getOwnerAgent(ctx, response.Stripe); err != nil {
 		return nil, err
 	}
-	if caller.Role == identity.RoleAgent && !proto.Equal(response.Writer, transport.ToSubject(caller)) {
+	if caller.Role == identity.RoleAgent && !caller.HasSameName(identity.FromSubject(response.Writer)) {
 		return nil, errcode.New(errcode.Denied, "stripe %d belongs to another agent", request.StripeId)
 	}
 	if request.IncludeItems {

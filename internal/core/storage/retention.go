@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/fedstore/fedstore/internal/access/membership"
 	"github.com/fedstore/fedstore/internal/access/sharing"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/durability"
@@ -38,7 +39,11 @@ func (s *service) UpdateCopies(request *pb.UpdateCopiesRequest, stream grpc.Serv
 	if err := s.replica.WaitLinearizable(ctx, consensus.AccessGroup, consensus.DurabilityGroup); err != nil {
 		return err
 	}
-	collection, err := sharing.GetOwnedCollection(s.replica.GetReader(consensus.AccessGroup), caller.GetAddress(), request.Collection)
+	access := s.replica.GetReader(consensus.AccessGroup)
+	if err := membership.VerifyAccess(access, caller, caller.GetAddress()); err != nil {
+		return err
+	}
+	collection, err := sharing.GetOwnedCollection(access, caller.GetAddress(), request.Collection)
 	if err != nil {
 		return err
 	}

@@ -31,11 +31,7 @@ func (s *service) requirePublisher(ctx context.Context) (*pb.Publisher, error) {
 		if err != nil {
 			return nil, err
 		}
-		user, err := membership.GetUser(access, publisher.Owner)
-		if err == nil && user.Disabled {
-			err = errcode.New(errcode.Denied, "user %q is disabled", publisher.Owner)
-		}
-		return publisher, err
+		return publisher, membership.VerifyAccess(access, agent, publisher.Owner)
 	}, consensus.AccessGroup)
 }
 

@@ -114,3 +114,9 @@ func (b *Builder) AddPublisher(site, name, ownerName string) *pb.Publisher {
 	b.executeCommand(&pb.MembershipCommand{ActorSite: site, Command: &pb.MembershipCommand_RegisterPublisher{RegisterPublisher: &pb.RegisterPublisherRequest{Name: name, OwnerName: ownerName}}}, publisher)
 	return publisher
 }
+
+// RevokeCredentials revokes the credentials of a user of site and of the user's agents.
+func (b *Builder) RevokeCredentials(site, name string) {
+	b.T.Helper()
+	b.executeCommand(&pb.MembershipCommand{ActorSite: site, Command: &pb.MembershipCommand_RevokeCredentials{RevokeCredentials: &pb.RevokeCredentialsRequest{Name: name}}}, &pb.Directory{})
+}

@@ -1,0 +1,97 @@
+package setup
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/config"
+	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/profile"
+	"github.com/fedstore/fedstore/internal/transport"
+)
+
+func newCreateAdminCommand(environment *command.Environment) *cobra.Command {
+	var configPath string
+	var revokesOthers bool
+	subcommand := &cobra.Command{
+		Use:   "create-admin",
+		Short: "Create another administrator's profile from the site's certificate authority",
+		Long:  "Create another administrator's profile in --profile, for example because the first was lost. Run it on the\ngateway's machine, as a user who can read the gateway's state directories.",
+		Args:  cobra.NoArgs,
+		RunE: func(subcommand *cobra.Command, _ []string) error {
+			if err := requireNewOrReplaceable(environment, revokesOthers, identity.RoleAdmin); err != nil {
+				return err
+			}
+			gateway, err := config.LoadNode(configPath)
+			if err != nil {
+				return err
+			}
+			if gateway.Role != identity.RoleGateway {
+				return config.NewKeyError(configPath, "role", gateway.Role, fmt.Errorf("expected %q", identity.RoleGateway))
+			}
+			state := gateway.OpenState()
+			authority, err := identity.LoadAuthority(state, gateway.Site)
+			if err != nil {
+				return err
+			}
+			trust, err := identity.LoadTrust(state)
+			if err != nil {
+				return err
+			}
+			federation := trust.GetDirectory()
+			if revokesOthers {
+				ctx, cancel := environment.WithTimeout(subcommand.Context())
+				defer cancel()
+				if federation, err = revokeAdmins(ctx, gateway, authority, federation); err != nil {
+					return err
+				}
+			}
+			directory := profile.ResolveDirectory(environment.ProfileDirectory)
+			if err := createAdminProfile(directory, profile.Settings{Proxy: gateway.Proxy, NoProxy: gateway.NoProxy}, gateway.Site, authority, federation); err != nil {
+				return err
+			}
+			return environment.PrintResult(map[string]string{"site": gateway.Site, "profile": directory},
+				fmt.Sprintf("Created an administrator's profile for site %s in %s.", gateway.Site, command.EscapeText(directory)))
+		},
+	}
+	subcommand.Flags().StringVar(&configPath, "config", "", "the gateway's configuration file")
+	subcommand.Flags().BoolVar(&revokesOthers, "revoke-others", false, "revoke every earlier administrator's profile of the site and all unused user tokens; may replace the one in --profile")
+	markRequired(subcommand, "config")
+	return subcommand
+}
+
+func issueAdminCredentials(site string, authority *identity.Authority, generation uint64) (*identity.Credentials, error) {
+	admin := identity.Principal{Site: site, Role: identity.RoleAdmin, Name: membership.AdminName, Generation: generation}
+	return authority.IssueCredentials(admin, identity.CertificateLifetime)
+}
+
+// createAdminProfile issues credentials that no revocation in directory covers.
+func createAdminProfile(profileDirectory string, settings profile.Settings, site string, authority *identity.Authority, directory *pb.Directory) error {
+	credentials, err := issueAdminCredentials(site, authority, directory.GetVersion())
+	if err != nil {
+		return err
+	}
+	return profile.Create(profileDirectory, settings, credentials, directory)
+}
+
+// revokeAdmins returns the directory that holds the revocation. It acts under a credential of the
+// highest generation, which stays in memory, so that a retry is not refused by the first attempt.
+func revokeAdmins(ctx context.Context, gateway *config.Node, authority *identity.Authority, directory *pb.Directory) (*pb.Directory, error) {
+	proxy, err := transport.ParseProxy(gateway.Proxy, gateway.NoProxy)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := issueAdminCredentials(gateway.Site, authority, math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
+	admin := profile.New(credentials, identity.NewTrust(directory), proxy)
+	defer admin.Close()
+	return pb.NewMembershipClient(admin.Core).RevokeCredentials(ctx, &pb.RevokeCredentialsRequest{Name: membership.AdminName})
+}
