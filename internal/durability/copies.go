@@ -1,6 +1,7 @@
 package durability
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -48,6 +49,7 @@ func (t *transaction) applyReferenceChanges(references referenceChanges) error {
 // complete, and stores the stripe.
 func (t *transaction) saveItems(session *pb.ProtectSession, stripe *pb.Stripe, items []*pb.PackItem) error {
 	references, losses := referenceChanges{}, &LossDetector{Reader: t.tx, Table: t.table}
+	areAllNew := t.areAllCopiesNew(items)
 	for _, item := range items {
 		if item.Abandoned {
 			continue
@@ -61,7 +63,14 @@ func (t *transaction) saveItems(session *pb.ProtectSession, stripe *pb.Stripe, i
 		}
 		if extents != nil {
 			durableCopy := &pb.DurableCopy{File: item.File, Extents: extents, ProtectedNs: t.entry.TimeNanos, Region: stripe.Region, RetainUntilNs: session.RetainUntilNs}
-			if err := t.addCopy(durableCopy, references, losses); err != nil {
+			var err error
+			if areAllNew {
+				references.addExtents(extents, 1)
+				err = t.saveCopy(durableCopy)
+			} else {
+				err = t.addCopy(durableCopy, references, losses)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -78,6 +87,37 @@ func (t *transaction) saveItems(session *pb.ProtectSession, stripe *pb.Stripe, i
 	delete(references, stripe.Id)
 	maps.DeleteFunc(references, func(_ uint64, change int64) bool { return change == 0 })
 	return t.applyReferenceChanges(references)
+}
+
+// areAllCopiesNew reports whether the items are distinct versions in key order, none of which has a
+// copy. One iterator decides that much faster than a lookup for each. After an error it returns
+// false, and the lookups retry or report it.
+func (t *transaction) areAllCopiesNew(items []*pb.PackItem) (areAllNew bool) {
+	if len(items) < 2 {
+		return false
+	}
+	keys := make([][]byte, len(items))
+	for index, item := range items {
+		keys[index] = encodeCopyKey(item.File.CollectionId, item.File.Path, item.File.Hash)
+		if index > 0 && bytes.Compare(keys[index-1], keys[index]) >= 0 {
+			return false
+		}
+	}
+	iterator, err := t.tx.NewIterator(keys[0], kv.GetPrefixEnd(keys[len(keys)-1]))
+	if err != nil {
+		return false
+	}
+	defer func() { areAllNew = iterator.Close() == nil && areAllNew }()
+	isValid := iterator.First()
+	for _, key := range keys {
+		if isValid && bytes.Compare(iterator.Key(), key) < 0 {
+			isValid = iterator.SeekGE(key)
+		}
+		if isValid && bytes.Equal(iterator.Key(), key) {
+			return false
+		}
+	}
+	return true
 }
 
 // addPartialExtent records one extent of a file that spans stripes. If the session's extents now

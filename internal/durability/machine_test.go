@@ -177,6 +177,25 @@ func TestCommitSavesFilesAndIsIdempotent(t *testing.T) {
 	require.EqualValues(t, 3, f.getStripe(stripe.Id).ReferenceCount)
 }
 
+func TestCommitFindsExistingCopiesInAnyOrder(t *testing.T) {
+	for _, test := range []struct {
+		paths        string // one letter for each file
+		newFileCount uint64
+	}{{"ace", 3}, {"bc", 1}, {"ade", 2}, {"aef", 2}, {"eda", 2}, {"aa", 1}} {
+		f := newFixture(t, 14, 10)
+		first, commit := f.reserveFiles(newFile("b", 1), newFile("d", 1), newFile("f", 1))
+		f.requireApplied(commit)
+		var files []*pb.FileVersion
+		for _, path := range test.paths {
+			files = append(files, newFile(string(path), 1))
+		}
+		second, commit := f.reserveFiles(files...)
+		f.requireApplied(commit)
+		require.EqualValues(t, 3, f.getStripe(first.Id).ReferenceCount, test.paths)
+		require.Equal(t, test.newFileCount, f.getStripe(second.Id).ReferenceCount, test.paths)
+	}
+}
+
 func TestFileIsSavedOnlyWhenAllItsStripesAre(t *testing.T) {
 	f := newFixture(t, 5, 2)
 	file := newFile("large", 9*content.BlockSize+5)
