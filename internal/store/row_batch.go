@@ -10,6 +10,8 @@ const (
 	// batch while it receives, and a second while the first is being written.
 	maxBatchSize     = 8 << 20
 	maxBatchRowCount = 16
+	// A short group has at least minBatchCount batches, so that its memory is reused.
+	minBatchCount = 4
 	// finalRowCount is the size of the last batch of a long fragment, for which the acknowledgement waits.
 	finalRowCount = 2
 )
@@ -23,14 +25,14 @@ type rowBatch struct {
 }
 
 func newRowBatch(geometry erasure.Geometry, firstRow int) *rowBatch {
-	rowSize := geometry.GetFragmentCount() * geometry.GetRow(firstRow).CellSize
-	endRow := min(firstRow+min(maxBatchSize/rowSize, maxBatchRowCount), geometry.GetRowCount())
-	// All batches of a group ask for one size, so that they reuse each other's buffers.
-	size := min(maxBatchSize/rowSize, maxBatchRowCount, geometry.GetRowCount()) * rowSize
+	rowSize := geometry.GetFragmentCount() * geometry.GetRow(0).CellSize
+	rowCount := min(maxBatchSize/rowSize, maxBatchRowCount, (geometry.GetRowCount()+minBatchCount-1)/minBatchCount)
+	endRow := min(firstRow+rowCount, geometry.GetRowCount())
 	if finalRow := geometry.GetRowCount() - finalRowCount; geometry.HasAlignedCells() && firstRow < finalRow {
 		endRow = min(endRow, finalRow)
 	}
-	return &rowBatch{geometry: geometry, firstRow: firstRow, endRow: endRow, buffer: bufferpool.Get(size)}
+	// All batches of a group ask for one size, so that they share a pool.
+	return &rowBatch{geometry: geometry, firstRow: firstRow, endRow: endRow, buffer: bufferpool.Get(rowCount * rowSize)}
 }
 
 // getCells returns cellCount cells of a row from fragmentIndex on.

@@ -175,8 +175,8 @@ func TestFailureOfEveryWriteOperation(t *testing.T) {
 func TestFailureOfEveryBatchIsReported(t *testing.T) {
 	f := newFixture(t)
 	f.reserveAndUpload(1) // creates the directories
-	// The 4 fragments take 8 operations to create, and then 64, 8 and 8 in their three batches.
-	for _, number := range []int{9, 72, 73, 80, 81, 88} {
+	// The 4 fragments take 8 operations to create, and then 20, 20, 20, 12 and 8 in their five batches.
+	for _, number := range []int{9, 28, 29, 80, 81, 88} {
 		stripe, stream := f.reserveStripe(20 * 6 * erasure.MaxCellSize)
 		f.files.failOperation(number, syscall.ENOSPC)
 		_, err := f.uploadGroup(stripe, 0, stream)
