@@ -46,4 +46,11 @@ returned wrong bytes or lost data.
 | A core that was catching up listed every site as `learner, leads 3` | `unknown` |
 | The restore runbook named `core.toml` without its directory and omitted `project remove` and `transfer`; none said to take backups; the upgrade's backup name failed the second time | Rewritten |
 
-The corrected steps ran again on the same machines, except the installation's.
+The corrected steps then ran again. The sites were upgraded one at a time to a later build on the way.
+
+## Files as people save them
+
+Twelve forms of a `--files-from` list and 29 of `store.toml` (encodings, line ends, spacing, other
+scripts), and 16 configuration edits typed by the model, gave no silent misreading. Two rejections were
+needless and are now accepted: a list with only carriage returns, and `scrub_interval = "14d"`. A trailing
+space in a list is still part of the file name, and the error quotes it.

@@ -109,13 +109,13 @@ func (n *Node) OpenState() *statedir.Store {
 
 // GetScrubInterval returns ScrubInterval, or the default if that is empty.
 func (n *Node) GetScrubInterval() time.Duration {
-	interval, _ := time.ParseDuration(n.ScrubInterval) // Validate rejects a bad one.
+	interval, _ := ParseDuration(n.ScrubInterval) // Validate rejects a bad one.
 	return cmp.Or(interval, defaultScrubInterval)
 }
 
 // GetRescanInterval returns RescanInterval, or the default if that is empty.
 func (n *Node) GetRescanInterval() time.Duration {
-	interval, _ := time.ParseDuration(n.RescanInterval) // Validate rejects a bad one.
+	interval, _ := ParseDuration(n.RescanInterval) // Validate rejects a bad one.
 	return cmp.Or(interval, defaultRescanInterval)
 }
 
@@ -192,8 +192,8 @@ func validateFile(path string) error {
 }
 
 func validateInterval(text string) error {
-	if interval, err := time.ParseDuration(text); text != "" && (err != nil || interval <= 0) {
-		return errors.New("expected a positive duration, such as 336h")
+	if _, err := ParseDuration(text); text != "" && err != nil {
+		return err
 	}
 	return nil
 }

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
-)
 
-const day = 24 * time.Hour
+	"github.com/fedstore/fedstore/internal/config"
+)
 
 // duration is a flag value that holds a positive duration, which may be a number of days such as 30d.
 type duration time.Duration
@@ -21,25 +21,17 @@ func AddDurationFlag(flags *pflag.FlagSet, value *time.Duration, name string, de
 }
 
 func (d *duration) Set(text string) error {
-	parsed, err := time.ParseDuration(text)
-	if days, found := strings.CutSuffix(text, "d"); found {
-		var dayCount uint64
-		dayCount, err = strconv.ParseUint(days, 10, 16)
-		parsed = time.Duration(dayCount) * day
-	}
-	if err != nil || parsed <= 0 {
-		return errors.New("expected a positive duration such as 90s, 12h or 30d")
-	}
+	parsed, err := config.ParseDuration(text)
 	*d = duration(parsed)
-	return nil
+	return err
 }
 
 func (d *duration) String() string {
 	switch value := time.Duration(*d); {
 	case value == 0:
 		return "0"
-	case value%day == 0:
-		return strconv.Itoa(int(value/day)) + "d"
+	case value%config.Day == 0:
+		return strconv.Itoa(int(value/config.Day)) + "d"
 	default:
 		return value.String()
 	}

@@ -91,6 +91,9 @@ func readOperands(arguments []string, listPath string) ([]string, error) {
 	if !strings.Contains(text, separator) {
 		text, separator = strings.ReplaceAll(text, "\r\n", "\n"), "\n"
 	}
+	if !strings.Contains(text, separator) {
+		separator = "\r" // Spreadsheets on macOS end lines so.
+	}
 	for operand := range strings.SplitSeq(text, separator) {
 		if strings.TrimSpace(operand) != "" {
 			arguments = append(arguments, operand)

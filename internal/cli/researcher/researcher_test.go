@@ -14,6 +14,7 @@ func TestFileListsOfOtherSystems(t *testing.T) {
 		"no final line":    "\ndata:é\n  \ndata:b ",
 		"Windows UTF-8":    "\xef\xbb\xbfdata:é\r\ndata:b \r\n",
 		"Windows UTF-16":   "\xff\xfed\x00a\x00t\x00a\x00:\x00\xe9\x00\r\x00\n\x00d\x00a\x00t\x00a\x00:\x00b\x00 \x00",
+		"carriage returns": "data:é\rdata:b \r",
 		"separated by NUL": "data:é\x00data:b \x00",
 	} {
 		path := filepath.Join(t.TempDir(), "list")
