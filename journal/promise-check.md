@@ -40,14 +40,59 @@ durable tier on that consensus and 7,000 on a lossy log.
 - **`manifest-forks` assumed that a generation fixes the disk,** which a local rebuild does not. Its
   first replacement was found too weak by a second model, and the next was confirmed.
 
-## Still open
+Seeds 32 and 39 failed once on a commit that was rebased away (`dd6eaa9`): one `add-site`, and one
+refusal by a lost site. Their histories were not kept, so it is only believed that the causes were the
+two above of those names. Both passed when they were run again, on `62e583c` and
+once more with the second check's faults.
 
-- **The planted bug `collection-by-age` is caught only when a commit happens to take over a second.**
-  It was caught when it was written and missed by the same three seeds on the final code. The other
-  seven patches were caught both times. The campaign needs a fault that delays commits.
-- Seed 3001 once had one successful whole-tree fetch, below the minimum of three. It passed on later
-  code, and the cause was not established.
-- Two seeds of the durability simulation (44 and 1309) were answered by changing its model: a removed
-  disk no longer counts as the site's, and recovery includes `disk replace`. Nobody else has checked
-  those changes.
-- The promises were not listed again, independently, from the final docs.
+## The second check
+
+A second model that had written none of the system listed the promises from the brief and the docs
+before it read the checkers. docs/promises.md had all of them, but the campaign was weaker in six ways:
+
+| Gap | Now | Found |
+|---|---|---|
+| A fetch that succeeded and omitted a file passed | Omitted paths are reads of "absent" | Nothing |
+| Grants were not tried after the promised failure | Every user tries every project | Nothing |
+| Whole trees were fetched only with `--source auto` | All three sources | Nothing |
+| No file spanned stripes | 1,030 MiB in every fifth seed | Nothing |
+| No fault aimed at the time between upload and commit | `delay-commit` | Nothing |
+| A full disk was `EFBIG`, and never hit agents or gateways | `fill-site`, on a tmpfs | The agent panicked in its stat cache, in seeds 7010, 7012, 7026, 7038, 7043 and 7044 (violations-platform.md) |
+
+### Why `collection-by-age` was missed
+
+The first explanation, that no commit was slow enough, was wrong. With `delay-commit` the bug was still
+missed by 4 of 4 seeds. The patch cleared `view.current`, and since `8aaa56b` a store decides from
+`view.stripe`: it still applied and compiled, but deleted nothing. The corrected patch is caught by 4 of
+4 seeds with `delay-commit`, and by 4 of 4 without, each with over 270 missing fragments.
+
+### The two exemptions in the durability simulation
+
+Undoing either change still failed its seed (44 and 1309). Both answered real limits of the product,
+but **both had weakened the test**. Each product mutation below ran 600 schedules on the lossy log.
+The unchanged product passed 10,000 under the stricter model.
+
+| Mutation | With the exemptions | After `d73ba67` |
+|---|---|---|
+| A working disk is removed before its deletions are confirmed | Missed | Caught |
+| A disk is removed with live fragments | Caught | Caught |
+| A failed disk is rebuilt only after `disk replace` | Missed | Caught |
+| A failed disk with no spare is never vacated | Missed | Missed: recovery always adds a spare |
+
+- **Seed 44.** A failed disk was removed with a dead fragment on it, and its site got another group. The
+  exemption covered every removed disk. A disk that never failed must now be empty when it is removed.
+- **Seed 1309.** Repair waited for a deletion on a wiped disk, and recovery was given `disk replace`.
+  That hid every stall that an administrator can end. Quarantine (`6d49c2a`) fixed the stall, and
+  recovery again has no administrator.
+
+Quarantine has its own exemption, which was reviewed: it needs the state's flag, and a further check
+keeps such a disk out of service. It is a limit of the placement promise, and is stated as one.
+
+### Failures of the harness
+
+| Seeds | Failure | Cause | Change |
+|---|---|---|---|
+| 3001 | 2 whole-tree fetches, minimum 3 | Reproduced on `d8d4806`: only 6 were attempted. They were 2% of the draws of closed-loop readers, which spent the run in timeouts. Three failed during partitions, and one rightly on a changed file | Their own clients; minimum 5 |
+| 7033 | 8 local listings, minimum 10 | The same: 13 attempts | Their own clients; minimum 20; 50 s of faults instead of 40 |
+| 7001 | `add-site` | The leaving site had issued the token, and was erased before the join | It no longer invites |
+| 23 of 7001 to 7024 | A core panicked with full disks | The promise permits that exit. The file size limit had hidden it, by also failing the write to the log | One such panic is permitted for each `fill-site` |

@@ -151,14 +151,16 @@ func (c *campaign) resolveAndReadFile(ctx context.Context, site string, target c
 }
 
 // fetchDirectory runs 'fedstore fetch', and records the hash of every file that has its final name.
-func (c *campaign) fetchDirectory(ctx context.Context, site string, target client.Target) error {
+func (c *campaign) fetchDirectory(ctx context.Context, site string, target client.Target, source client.Source) error {
 	outputDirectory, err := os.MkdirTemp(c.directory, "fetch-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(outputDirectory)
-	return c.recordOperation(newClientEvent(history.Fetch, site, target), func(event *history.Event) error {
-		_, err := c.runCommand(ctx, c.federation.GetUserProfile(site), "fetch", target.String(), outputDirectory)
+	event := newClientEvent(history.Fetch, site, target)
+	event.Source = string(source)
+	return c.recordOperation(event, func(event *history.Event) error {
+		_, err := c.runCommand(ctx, c.federation.GetUserProfile(site), "fetch", target.String(), outputDirectory, "--source", event.Source)
 		event.Files = map[string]string{}
 		output := os.DirFS(outputDirectory)
 		return errors.Join(err, fs.WalkDir(output, ".", func(path string, entry fs.DirEntry, err error) error {

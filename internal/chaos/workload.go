@@ -31,7 +31,7 @@ func (c *campaign) getClientTasks(ctx context.Context) []func(context.Context) {
 		addLoop("local lister "+shared.name, time.Second, func(*rand.Rand) error { return shared.listCollection(ctx, false, getHashesByPath) })
 		addLoop("visibility "+shared.name, 3*time.Second, func(random *rand.Rand) error { return shared.runVisibilityRound(ctx, random) })
 		addLoop("tree reader "+shared.name, 2*time.Second, func(random *rand.Rand) error {
-			return c.fetchDirectory(ctx, drawItem(random, shared.members), client.Target{Name: shared.name})
+			return c.fetchDirectory(ctx, drawItem(random, shared.members), client.Target{Name: shared.name}, drawItem(random, sources))
 		})
 		for _, site := range slices.Concat(shared.managers, []string{shared.site}) {
 			addLoop("manager "+shared.name+site, 500*time.Millisecond, func(random *rand.Rand) error { return shared.runManagerRound(ctx, site, random) })
@@ -54,7 +54,7 @@ func (c *campaign) getClientTasks(ctx context.Context) []func(context.Context) {
 func (p *project) runOwnerReadRound(ctx context.Context, random *rand.Rand) error {
 	switch action := random.IntN(20); {
 	case action == 0:
-		return p.fetchDirectory(ctx, p.site, client.Target{Name: p.collection})
+		return p.fetchDirectory(ctx, p.site, client.Target{Name: p.collection}, drawItem(random, sources))
 	case action < 10:
 		return p.listCollection(ctx, action < 7, getHashesByPath)
 	default:
@@ -76,7 +76,7 @@ func (r *reader) runRound(ctx context.Context, random *rand.Rand) error {
 	case shared.site == r.site:
 		return nil
 	case action < 2:
-		return r.fetchDirectory(ctx, r.site, client.Target{Name: shared.name})
+		return r.fetchDirectory(ctx, r.site, client.Target{Name: shared.name}, source)
 	case action < 20:
 		return shared.listCopies(ctx, r.site)
 	case action < 50 && slot < len(r.openedFiles):
