@@ -24,9 +24,6 @@ const (
 	// compression and one TCP window. On a lossy 1 Gbit/s path, 1 stream gave 24 MB/s, 8 gave about 100
 	// and 32 gave 68.
 	originStreamCount = 8
-	// originHeldFactor leaves the window's capacity as the limit: in a steady state, requests are half
-	// received on average.
-	originHeldFactor = 2.5
 	// minBatchSize is the least size in bytes for which another stream pays.
 	minBatchSize = 2 << 20
 	// maxBatchSize and maxBatchRunCount bound one request, which is one authorization.
@@ -78,7 +75,8 @@ func (e *Engine) getAgent(id agentID) *agentState {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.agents[id] == nil {
-		e.agents[id] = &agentState{window: flowwindow.New(originStreamCount, originHeldFactor)}
+		// In a steady state requests are half received on average, so the capacity is the limit.
+		e.agents[id] = &agentState{window: flowwindow.New(flowwindow.Options{MinShareCount: originStreamCount, LatencyFactor: 2, HeldFactor: 2.5})}
 	}
 	return e.agents[id]
 }

@@ -31,8 +31,7 @@ const (
 type Window struct {
 	// turn is held by the first waiter, which changed wakes.
 	turn, changed chan struct{}
-	minShareCount int
-	heldFactor    float64
+	options       Options
 
 	mutex                     sync.Mutex
 	shareCount                int
@@ -45,10 +44,20 @@ type Window struct {
 	latencyTime time.Time
 }
 
-// New returns an empty Window that admits minShareCount requests whatever their size. Beyond those,
-// heldFactor bounds the total size of the unreleased shares as a multiple of the capacity.
-func New(minShareCount int, heldFactor float64) *Window {
-	return &Window{minShareCount: minShareCount, heldFactor: heldFactor, turn: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
+// Options size a Window.
+type Options struct {
+	// MinShareCount requests are admitted whatever their size.
+	MinShareCount int
+	// LatencyFactor is the capacity, beyond one request, as a multiple of rate times latency. With 2,
+	// a rate that the window limits doubles in each round trip.
+	LatencyFactor float64
+	// HeldFactor bounds the total size of the unreleased shares as a multiple of the capacity.
+	HeldFactor float64
+}
+
+// New returns an empty Window.
+func New(options Options) *Window {
+	return &Window{options: options, turn: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
 }
 
 // Share is the part of a Window that one request holds. The methods of a nil Share do nothing.
@@ -82,7 +91,7 @@ func (w *Window) Acquire(ctx context.Context, size int64) (*Share, error) {
 func (w *Window) tryAcquire(size int64) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.shareCount >= w.minShareCount && !w.hasCapacity(size) {
+	if w.shareCount >= w.options.MinShareCount && !w.hasCapacity(size) {
 		return false
 	}
 	w.outstandingSize += size
@@ -93,9 +102,8 @@ func (w *Window) tryAcquire(size int64) bool {
 
 // hasCapacity requires w.mutex.
 func (w *Window) hasCapacity(size int64) bool {
-	// While the window limits the rate, the factor 2 doubles it.
-	capacity := min(max(2*w.bytesPerSecond*w.latency.Seconds()+MaxRequestSize, minCapacity), maxCapacity)
-	return float64(w.outstandingSize+size) <= capacity && float64(w.heldSize+size) <= w.heldFactor*capacity
+	capacity := min(max(w.options.LatencyFactor*w.bytesPerSecond*w.latency.Seconds()+MaxRequestSize, minCapacity), maxCapacity)
+	return float64(w.outstandingSize+size) <= capacity && float64(w.heldSize+size) <= w.options.HeldFactor*capacity
 }
 
 // updateWindow runs change under the window's mutex, and wakes the first waiter if it may now fit.

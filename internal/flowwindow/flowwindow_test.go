@@ -19,7 +19,7 @@ func TestWindowFillsTheLink(t *testing.T) {
 	}{{125e6, 20 * time.Millisecond, 120 << 20}, {125e6, 300 * time.Millisecond, 256 << 20}, {1250e6, 120 * time.Millisecond, 800 << 20}} {
 		synctest.Test(t, func(t *testing.T) {
 			const segmentSize, duration = 1 << 20, 30 * time.Second
-			window, busy, start := New(0, 2.5), make(chan struct{}, 1), time.Now()
+			window, busy, start := New(Options{LatencyFactor: 2, HeldFactor: 2.5}), make(chan struct{}, 1), time.Now()
 			var running sync.WaitGroup
 			for range int(link.bytesPerSecond * duration.Seconds() / MaxRequestSize) {
 				share, err := window.Acquire(t.Context(), MaxRequestSize)
@@ -47,7 +47,7 @@ func TestWindowFillsTheLink(t *testing.T) {
 }
 
 func TestMinShareCountExceedsTheCapacity(t *testing.T) {
-	window := New(8, 2.5)
+	window := New(Options{MinShareCount: 8, LatencyFactor: 2, HeldFactor: 2.5})
 	for range 8 {
 		require.True(t, window.tryAcquire(MaxRequestSize))
 	}
@@ -56,7 +56,7 @@ func TestMinShareCountExceedsTheCapacity(t *testing.T) {
 
 func TestAcquireEndsWithItsContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		window := New(0, 2.5)
+		window := New(Options{LatencyFactor: 2, HeldFactor: 2.5})
 		share, err := window.Acquire(t.Context(), 1<<40)
 		require.NoError(t, err)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)

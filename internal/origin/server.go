@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -42,7 +43,7 @@ func WriteResponse(ctx context.Context, output io.Writer, request *pb.ReadOrigin
 		response.runs[runIndex].openErr = errcode.FromFailure(refusals[uint32(runIndex)])
 	}
 	response.helpers.SetLimit(maxWorkerCount - 1)
-	err := response.writeSegments(ctx)
+	err := response.writeSegments(ctx, false)
 	if helperErr := response.helpers.Wait(); err == nil {
 		err = helperErr
 	}
@@ -90,17 +91,25 @@ type segmentPlan struct {
 	pieces                   []piece
 	previousWritten, written chan struct{}
 	isLast                   bool
+	preparedTime             time.Time
 }
 
-func (w *responseWriter) writeSegments(ctx context.Context) error {
+// writeSegments adds helpers only while preparing a segment takes longer than writing it, as with
+// small files, a slow disk or compression. A segment that waits for its turn leaves the CPU's cache.
+func (w *responseWriter) writeSegments(ctx context.Context, isHelper bool) error {
 	var plan segmentPlan
-	for w.planSegment(&plan) {
-		if !plan.isLast {
+	for needsHelp := false; w.planSegment(&plan); {
+		if !plan.isLast && (needsHelp || len(plan.pieces) > 2) {
 			w.startHelper(ctx)
 		}
+		start := time.Now()
 		if err := w.writeSegment(ctx, &plan); err != nil {
 			w.cancel()
 			return err
+		}
+		preparation, total := plan.preparedTime.Sub(start), time.Since(start)
+		if needsHelp = preparation > total/2; isHelper && preparation < total/4 {
+			break
 		}
 	}
 	return nil
@@ -114,7 +123,7 @@ func (w *responseWriter) startHelper(ctx context.Context) {
 	}
 	started := w.helpers.TryGo(func() error {
 		defer func() { <-helperSlots }()
-		return w.writeSegments(ctx)
+		return w.writeSegments(ctx, true)
 	})
 	if !started {
 		<-helperSlots
@@ -169,6 +178,7 @@ func (w *responseWriter) writeSegment(ctx context.Context, plan *segmentPlan) er
 		}
 	}
 	binary.LittleEndian.PutUint32(segment[1:], uint32(len(segment)-segmentHeaderSize))
+	plan.preparedTime = time.Now()
 
 	select {
 	case <-plan.previousWritten:

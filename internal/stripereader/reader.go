@@ -27,9 +27,9 @@ const (
 	maxShortRunWeight = 2 * flowwindow.MaxRequestSize
 )
 
-// heldFactor bounds the memory of the chunks as a multiple of the window's capacity. The excess is for
-// those that are being visited.
-const heldFactor = 1.5
+// windowOptions keep the chunks' memory small: only the first chunk of a run waits for a request,
+// and the others only for their visitor.
+var windowOptions = flowwindow.Options{LatencyFactor: 1, HeldFactor: 1.5}
 
 // OpenFunc requests ascending, disjoint ranges of a group stream and returns their bytes.
 type OpenFunc func(ctx context.Context, groupIndex int, ranges []*pb.ByteRange) (io.ReadCloser, error)
@@ -71,7 +71,7 @@ type Reader struct {
 
 // New returns a Reader.
 func New() *Reader {
-	return &Reader{window: flowwindow.New(0, heldFactor), longRuns: semaphore.NewWeighted(maxLongRunCount)}
+	return &Reader{window: flowwindow.New(windowOptions), longRuns: semaphore.NewWeighted(maxLongRunCount)}
 }
 
 // stripeRead is the state of one call of Read.

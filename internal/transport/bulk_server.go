@@ -100,6 +100,9 @@ func (w *responseWriter) Write(p []byte) (int, error) {
 	w.extendDeadline()
 	w.socket.beginBatch()
 	n, err := w.ResponseWriter.Write(p)
+	if len(p) >= maxRecordSize {
+		w.ResponseWriter.(http.Flusher).Flush() // The end of a chunk would need a system call of its own.
+	}
 	if err = w.socket.endBatch(err); err != nil {
 		return n, errcode.New(errcode.Unavailable, "write the response: %w", err)
 	}
