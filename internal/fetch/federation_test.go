@@ -37,6 +37,7 @@ type fakeFederation struct {
 	// data holds the indexed content by path, and served what the agent reads.
 	data, served map[string][]byte
 	stripes      map[uint64]*stripetest.Stripe
+	layout       *pb.Layout
 	seed         pack.Seed
 	refusesSeeds bool
 	// wrapOrigin, if set, replaces the response of the agent at "origin".
@@ -51,7 +52,7 @@ type fakeFederation struct {
 func newFakeFederation() *fakeFederation {
 	return &fakeFederation{
 		data: map[string][]byte{}, served: map[string][]byte{}, stripes: map[uint64]*stripetest.Stripe{},
-		seed: pack.NewSeed(), callCounts: map[string]int{},
+		seed: pack.NewSeed(), callCounts: map[string]int{}, layout: &pb.Layout{DataGroupCount: 4, DataFragmentCount: 2},
 	}
 }
 
@@ -81,7 +82,7 @@ func (f *fakeFederation) protectEntries(t *testing.T, stripeSize int) {
 	stripeID := uint64(1)
 	flush := func() {
 		if len(payload) > 0 {
-			f.stripes[stripeID] = stripetest.Encode(stripeID, &pb.Layout{DataGroupCount: 4, DataFragmentCount: 2}, payload)
+			f.stripes[stripeID] = stripetest.Encode(stripeID, f.layout, payload)
 			payload, stripeID = nil, stripeID+1
 		}
 	}

@@ -378,6 +378,30 @@ func TestReadRangeOfALargeFileReadsOneBlock(t *testing.T) {
 	})
 }
 
+func TestDegradedReadRangeReadsFewRowsTwice(t *testing.T) {
+	for _, source := range []Source{SourceDurable, SourceAuto} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFakeFederation()
+			f.layout, f.wrapOrigin = &pb.Layout{DataGroupCount: 8, DataFragmentCount: 8}, originFaults["dead"]
+			f.addFile(1, "a", 5*content.BlockSize)
+			f.addFile(1, "large", 48<<20)
+			f.protectEntries(t, 64<<20)
+			f.setFault(stripetest.Dead, 1, 6)
+			engine := NewEngine(f, testTimeout)
+			// The first read finds the origin dead.
+			_, err := engine.ReadRange(t.Context(), resolveFile(t, engine, "a"), source, 0, 1, io.Discard)
+			require.NoError(t, err)
+			f.stripes[1].RequestedSize.Store(0)
+			var actual bytes.Buffer
+			_, err = engine.ReadRange(t.Context(), resolveFile(t, engine, "large"), source, 0, math.MaxUint64, &actual)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(f.data["large"], actual.Bytes()))
+			requestedSize, _ := f.getFragmentSizes()
+			require.Less(t, float64(requestedSize)/float64(actual.Len()), 1.1)
+		})
+	}
+}
+
 func TestSmallReadAnnouncesItsKeyUnlessTheLatestSeedWasGranted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newProtectedDataset(t)

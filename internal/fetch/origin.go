@@ -81,6 +81,11 @@ func (e *Engine) getAgent(id agentID) *agentState {
 	return e.agents[id]
 }
 
+// isAvoided reports whether files that have a durable copy are read from it first.
+func (e *Engine) isAvoided(id agentID) bool {
+	return e.getAgent(id).getRecentError() != nil || e.federation.IsSiteDown(id.site)
+}
+
 // readOrigins is the origin phase of a pass.
 func (j *job) readOrigins(passIndex int) {
 	filesByAgent := map[agentID][]*file{}
@@ -98,7 +103,7 @@ func (j *job) readOrigins(passIndex int) {
 			recordOriginError(files, recentErr)
 			continue
 		}
-		if passIndex == 0 && (recentErr != nil || j.federation.IsSiteDown(id.site)) {
+		if passIndex == 0 && j.isAvoided(id) {
 			files = slices.DeleteFunc(files, (*file).hasFallback)
 		}
 		running.Go(func() error {

@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sort"
 	"sync"
 
 	"github.com/fedstore/fedstore/internal/bufferpool"
 	"github.com/fedstore/fedstore/internal/content"
+	"github.com/fedstore/fedstore/internal/erasure"
 	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/pack"
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
@@ -17,6 +20,7 @@ const (
 	// A range is read in parts, each a job. Their size doubles from the first to the largest, which
 	// staggers their ends so that the link stays full.
 	firstPartBlockCount = 16
+	maxPartBlockCount   = maxBatchSize / content.BlockSize
 	// maxActivePartCount bounds the blocks that wait for the writer to 128 MiB.
 	maxActivePartCount = originStreamCount
 )
@@ -104,13 +108,18 @@ func (e *Engine) ReadRange(ctx context.Context, version *Version, source Source,
 	t := &transfer{Engine: e, query: version.query, source: source, counters: &Counters{}, abort: abort}
 	var parts []*part
 	var writtenSize uint64
-	maxPartBlockCount := content.GetBlockCount(uint64(getBatchSize(int64(end - offset))))
-	for partBlockCount := min(firstPartBlockCount, maxPartBlockCount); nextBlock < endBlock || len(parts) > 0; parts = parts[1:] {
+	originPartBlockCount := content.GetBlockCount(uint64(getBatchSize(int64(end - offset))))
+	for partBlockCount := uint64(firstPartBlockCount); nextBlock < endBlock || len(parts) > 0; parts = parts[1:] {
 		for nextBlock < endBlock && len(parts) < maxActivePartCount {
-			next, partJob := t.newPart(version, nextBlock, min(nextBlock+partBlockCount, endBlock))
+			partEnd := min(nextBlock+partBlockCount, endBlock)
+			if t.expectsOrigin(version) {
+				partEnd = min(partEnd, nextBlock+originPartBlockCount)
+			} else if partEnd < endBlock && version.getRowStart(partEnd) > nextBlock {
+				partEnd = version.getRowStart(partEnd)
+			}
+			next, partJob := t.newPart(version, nextBlock, partEnd)
 			running.Go(func() { partJob.fetchFiles(ctx) })
-			parts, nextBlock = append(parts, next), nextBlock+uint64(len(next.blocks))
-			partBlockCount = min(2*partBlockCount, maxPartBlockCount)
+			parts, nextBlock, partBlockCount = append(parts, next), partEnd, min(2*partBlockCount, maxPartBlockCount)
 		}
 		for i := range parts[0].blocks {
 			data, err := parts[0].waitBlock(i)
@@ -126,6 +135,27 @@ func (e *Engine) ReadRange(ctx context.Context, version *Version, source Source,
 		}
 	}
 	return writtenSize, nil
+}
+
+// expectsOrigin reports whether the next part of version will be requested from its origin first.
+func (t *transfer) expectsOrigin(version *Version) bool {
+	f := newFile(version.Entry, version.collection, t.source, 0, 0)
+	return !f.hasFallback() || f.originErr == nil && !t.isAvoided(f.getAgentID())
+}
+
+// getRowStart returns the first block that starts in the same row of the durable copy as blockIndex.
+// Parts that end there do not both have to read a whole row to decode their shares of it.
+func (v *Version) getRowStart(blockIndex uint64) uint64 {
+	extents := v.Entry.GetExtents()
+	extent := extents[sort.Search(len(extents), func(i int) bool { return extents[i].GetFirstBlock() > blockIndex })-1]
+	geometry, err := erasure.GetStripeGeometry(v.manifests[extent.GetStripeId()])
+	offset, _ := pack.GetSegmentRange(v.Entry.GetFile().GetSize(), extent, blockIndex)
+	if err != nil || offset >= geometry.GetPayloadSize() {
+		return blockIndex // The read of the part reports an invalid manifest.
+	}
+	_, segmentSize := pack.GetSegmentRange(v.Entry.GetFile().GetSize(), extent, extent.GetFirstBlock())
+	precedingCount := (offset - geometry.GetRow(geometry.GetRowIndex(offset)).PayloadOffset) / uint64(segmentSize)
+	return blockIndex - min(precedingCount, blockIndex-extent.GetFirstBlock())
 }
 
 func (t *transfer) newPart(version *Version, firstBlock, endBlock uint64) (*part, *job) {
