@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -120,6 +121,29 @@ func TestFallbackToFragmentsFetchesNoBlockTwice(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStalledStreamOfAnActiveAgentCausesNoFallback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newProtectedDataset(t)
+		var requestCount atomic.Int64
+		f.wrapOrigin = func(_ context.Context, getResponse func() []byte) (io.Reader, error) {
+			if requestCount.Add(1) == 1 {
+				time.Sleep(3 * fallbackSilence)
+				return bytes.NewReader(getResponse()), nil
+			}
+			return pacedReader{bytes.NewReader(getResponse())}, nil
+		}
+		require.Zero(t, f.requireFetched(t, t.TempDir(), SourceAuto).DurableBytes.Load())
+	})
+}
+
+// pacedReader delivers 64 KiB a second.
+type pacedReader struct{ io.Reader }
+
+func (r pacedReader) Read(buffer []byte) (int, error) {
+	time.Sleep(time.Second)
+	return r.Reader.Read(buffer[:min(len(buffer), 64<<10)])
 }
 
 func TestRestoreWithTwoSitesDeadMovesThePayloadOnce(t *testing.T) {

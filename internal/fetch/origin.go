@@ -3,7 +3,6 @@ package fetch
 import (
 	"context"
 	"fmt"
-	"io"
 	"iter"
 	"slices"
 	"sync"
@@ -55,6 +54,8 @@ type agentState struct {
 	// failure is the latest one, and nil after a success.
 	failure      atomic.Pointer[agentFailure]
 	failureCount atomic.Int64
+	// receivedSize counts the bytes of all responses.
+	receivedSize atomic.Int64
 }
 
 // agentFailure records that an agent was unavailable.
@@ -228,15 +229,17 @@ func recordOriginError(files []*file, err error) {
 func (j *job) readBatch(ctx context.Context, agent *agentState, batch *originBatch, share *flowwindow.Share, silenceTimeout time.Duration) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(silenceTimeout, func() { cancel(errcode.New(errcode.Unavailable, "no response for %s", silenceTimeout)) })
-	defer timer.Stop()
+	reader := &timedReader{agent: agent, transfer: j.transfer, timeout: silenceTimeout, cancel: cancel}
+	reader.startTimer()
+	defer reader.stopTimer()
 
 	request, start := &pb.ReadOriginRequest{Name: j.query.GetName(), Runs: batch.runs}, time.Now()
 	body, err := j.federation.OpenOrigin(ctx, batch.files[0].collection, int(agent.failureCount.Load()), request)
 	if err == nil {
 		defer body.Close()
 		share.ReportLatency(time.Since(start))
-		err = origin.ReadResponse(&timedReader{body: body, timer: timer, timeout: silenceTimeout, transfer: j.transfer}, request,
+		reader.body = body
+		err = origin.ReadResponse(reader, request,
 			func(runIndex int, blockIndex uint64, data []byte) error {
 				share.ReportReceived(getRunWeight(uint64(len(data))))
 				j.deliverBlock(batch.files[runIndex], blockIndex, data, &j.counters.OriginBytes)
@@ -253,23 +256,4 @@ func (j *job) readBatch(ctx context.Context, agent *agentState, batch *originBat
 		return context.Cause(ctx)
 	}
 	return err
-}
-
-// timedReader runs timer only while it waits for the network, so that a slow local disk is not
-// taken for a silent agent.
-type timedReader struct {
-	body     io.Reader
-	timer    *time.Timer
-	timeout  time.Duration
-	transfer *transfer
-}
-
-func (r *timedReader) Read(buffer []byte) (int, error) {
-	r.timer.Reset(r.timeout)
-	size, err := r.body.Read(buffer)
-	r.timer.Stop()
-	if size > 0 {
-		r.transfer.progress.ReportProgress()
-	}
-	return size, err
 }

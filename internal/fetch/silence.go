@@ -1,0 +1,72 @@
+package fetch
+
+import (
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/errcode"
+)
+
+// timedReader cancels a request to an agent that is silent for timeout. While the agent's other
+// responses flow, the request may be silent for the transfer's longer timeout: one TCP stream can
+// stall on a lossy path. The timer runs only during waits for the network, so that a slow local disk
+// is not taken for a silent agent.
+type timedReader struct {
+	body     io.Reader
+	agent    *agentState
+	transfer *transfer
+	timeout  time.Duration
+	cancel   context.CancelCauseFunc
+
+	mutex sync.Mutex
+	timer *time.Timer
+	// waitStart is zero unless the reader waits.
+	waitStart time.Time
+	// agentReceivedSize is agent.receivedSize when the timer was set.
+	agentReceivedSize int64
+}
+
+func (r *timedReader) startTimer() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.waitStart, r.agentReceivedSize = time.Now(), r.agent.receivedSize.Load()
+	if r.timer == nil {
+		r.timer = time.AfterFunc(r.timeout, r.checkSilence)
+	} else {
+		r.timer.Reset(r.timeout)
+	}
+}
+
+func (r *timedReader) stopTimer() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.waitStart = time.Time{}
+	r.timer.Stop()
+}
+
+func (r *timedReader) checkSilence() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	silence, receivedSize := time.Since(r.waitStart), r.agent.receivedSize.Load()
+	switch remaining := r.transfer.getSilenceTimeout() - silence; {
+	case r.waitStart.IsZero() || silence < r.timeout: // The timer fired for an earlier wait.
+	case receivedSize != r.agentReceivedSize && remaining > 0:
+		r.agentReceivedSize = receivedSize
+		r.timer.Reset(min(r.timeout, remaining))
+	default:
+		r.cancel(errcode.New(errcode.Unavailable, "no response for %s", silence.Round(100*time.Millisecond)))
+	}
+}
+
+func (r *timedReader) Read(buffer []byte) (int, error) {
+	r.startTimer()
+	size, err := r.body.Read(buffer)
+	r.stopTimer()
+	if size > 0 {
+		r.agent.receivedSize.Add(int64(size))
+		r.transfer.progress.ReportProgress()
+	}
+	return size, err
+}
