@@ -26,6 +26,8 @@ type record struct {
 	extent *pb.Extent
 	// key is set once it has been unwrapped from the record's capsule.
 	key atomic.Pointer[pack.Key]
+	// unwrapped is set by the first batch that needs key, and closed when its attempt has ended.
+	unwrapped atomic.Pointer[chan struct{}]
 }
 
 // segment is one requested range of a stripe: the ciphertext of a block, a capsule, or both.

@@ -426,6 +426,21 @@ func TestDegradedReadRangeReadsFewRowsTwice(t *testing.T) {
 	}
 }
 
+func TestRangeWithAFileKeyReadsItsCapsuleOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakeFederation()
+		f.layout, f.refusesSeeds = &pb.Layout{DataGroupCount: 8, DataFragmentCount: 8}, true
+		f.addFile(1, "large", 9<<20)
+		f.protectEntries(t, 16<<20)
+		engine := NewEngine(f, testTimeout)
+		// The block and the capsule are in different rows of group 0.
+		_, err := engine.ReadRange(t.Context(), resolveFile(t, engine, "large"), SourceDurable, 16*content.BlockSize, 4096, io.Discard)
+		require.NoError(t, err)
+		require.Equal(t, 1, f.callCounts["group"])
+		require.Equal(t, 1, f.callCounts["keys"])
+	})
+}
+
 func TestSmallReadAnnouncesItsKeyUnlessTheLatestSeedWasGranted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newProtectedDataset(t)

@@ -115,32 +115,45 @@ func (t *stripeTask) getFileKeys(capsules []keyclient.FileCapsule) ([]keyclient.
 }
 
 // unwrapKeys obtains the key of each record in batch. A record whose key is refused fails. A capsule
-// that is damaged or outside the batch is read separately.
+// that is damaged or outside the batch is read separately, unless another batch obtains its key.
 func (t *stripeTask) unwrapKeys(batch *stripereader.Batch, segments []segment) error {
 	var inBatch []int
-	var elsewhere []*record
+	var elsewhere, shared []*record
 	var previous *record
+	unwrapped := make(chan struct{})
 	for _, rangeIndex := range batch.Indexes {
 		current := segments[rangeIndex]
-		if current.record == previous || current.key.Load() != nil || !current.file.canUse(&current.file.durableErr) {
+		if current.record == previous || !current.needsKey() {
 			continue
 		}
-		if previous = current.record; current.hasCapsule {
+		previous = current.record
+		switch isFirst := current.unwrapped.CompareAndSwap(nil, &unwrapped); {
+		case current.hasCapsule:
 			inBatch = append(inBatch, rangeIndex)
-		} else {
+		case isFirst:
 			elsewhere = append(elsewhere, current.record)
+		default:
+			shared = append(shared, current.record)
 		}
 	}
 	damaged, err := t.unwrapCapsules(batch, inBatch, func(rangeIndex int) *record { return segments[rangeIndex].record })
-	if err != nil {
+	if err == nil {
+		for _, rangeIndex := range damaged {
+			elsewhere = append(elsewhere, segments[rangeIndex].record)
+		}
+		t.readCapsules(elsewhere)
+	}
+	if close(unwrapped); err != nil {
 		return err
 	}
-	for _, rangeIndex := range damaged {
-		elsewhere = append(elsewhere, segments[rangeIndex].record)
+	// If the other batch fails, it records the error or ends the stripe's read.
+	for _, next := range shared {
+		<-*next.unwrapped.Load()
 	}
-	t.readCapsules(elsewhere)
 	return nil
 }
+
+func (r *record) needsKey() bool { return r.key.Load() == nil && r.file.canUse(&r.file.durableErr) }
 
 // readCapsules obtains the keys of records by reading their capsules alone.
 func (t *stripeTask) readCapsules(records []*record) {

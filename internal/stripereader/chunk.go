@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// maxChunkSize bounds the bytes that a chunk of several rows reads even if it must be decoded. It
-	// is one row of the default layout.
-	maxChunkSize = 4 << 20
+	// minChunkWeight ends a chunk at the next row. A whole row of the default layout reaches it, and a
+	// block with its capsule does not.
+	minChunkWeight = 3 << 20
 	// maxChunkRangeCount ends a chunk at the next row, so that small files are visited in parallel
 	// and a request has few spans.
 	maxChunkRangeCount = 1024
@@ -78,7 +78,7 @@ func (s *stripeRead) splitChunks() iter.Seq[*chunk] {
 					row := s.geometry.GetRow(s.geometry.GetRowIndex(offset))
 					unweightedSize = row.CellSize * s.geometry.GetDataFragmentCount() * s.dataGroupCount
 					rowEnd = row.PayloadOffset + uint64(unweightedSize)
-					if len(current.parts) >= maxChunkRangeCount || current.weight > 0 && current.weight+unweightedSize > maxChunkSize {
+					if len(current.parts) >= maxChunkRangeCount || current.weight >= minChunkWeight {
 						if offset > whole.Offset && shared == nil {
 							shared = &assembly{data: bufferpool.Get(whole.Size)}
 							shared.missingSize.Store(int64(whole.Size))

@@ -118,7 +118,7 @@ func TestAnyTwoFaultsAreDecodedAround(t *testing.T) {
 
 func TestWholeStripeCostsItsSizeWithEveryPairOfSitesDead(t *testing.T) {
 	// The payload has two chunks, and a range that lies in both.
-	payload := newPayload(maxChunkSize + 1<<20)
+	payload := newPayload(5 << 20)
 	stripe := stripetest.Encode(1, defaultLayout, payload)
 	for first := range stripe.Groups {
 		for second := range first + 1 {
@@ -270,7 +270,7 @@ func TestBeyondToleranceDeliversWhatSurvives(t *testing.T) {
 }
 
 func TestVisitErrorEndsTheReadAndFreesTheBounds(t *testing.T) {
-	payload, reader, expected := newPayload(maxChunkSize+1<<20), New(), errors.New("disk full")
+	payload, reader, expected := newPayload(5<<20), New(), errors.New("disk full")
 	stripe := stripetest.Encode(1, defaultLayout, payload)
 	err := reader.Read(t.Context(), Request{
 		Stripe: stripe.Manifest, Ranges: coverPayload(len(payload)), Open: stripe.Open, SilenceTimeout: time.Minute,
