@@ -17,7 +17,7 @@ fedstore=$(realpath "${FEDSTORE:-bin/fedstore}")
 for program in jq socat restic rclone minio python3; do
 	command -v $program >/dev/null || { echo "$0: $program is not installed" >&2; exit 2; }
 done
-work=$(mktemp -d)
+generator=$(realpath "$(dirname "$0")/../generate.py") work=$(mktemp -d)
 cd "$work"
 server_pids=() forwarder_pids=()
 stop_processes() { if (($#)); then kill "$@" 2>/dev/null || true; wait "$@" 2>/dev/null || true; fi; }
@@ -31,18 +31,7 @@ trap clean_up EXIT
 readonly origin=site01 collaborator=site14 proxy_port=7390 stream_count=8
 export RESTIC_PASSWORD=benchmark RESTIC_CACHE_DIR=$work/cache RCLONE_CONFIG=/dev/null RCLONE_LOG_LEVEL=ERROR
 
-# The shapes are those of `fedstore bench turnaround`.
-python3 - "${LARGE_MIB:-1024}" "${SMALL_COUNT:-50000}" <<'PYTHON'
-import math, os, random, sys
-def write_file(path, size):
-    os.makedirs(os.path.dirname(path), exist_ok=True)
-    with open(path, "wb") as file:
-        file.write(os.urandom(size))
-for index in range(16):
-    write_file(f"data/large/volume{index:03}.dat", (int(sys.argv[1]) << 20) // 16)
-for index in range(int(sys.argv[2])):
-    write_file(f"data/small/run{index // 100:05}/sample{index:07}.dat", int(random.lognormvariate(math.log(8192), 1)))
-PYTHON
+python3 "$generator" data "${LARGE_MIB:-1024}" "${SMALL_COUNT:-50000}"
 if [[ $mode == unshaped ]]; then printf 'link_mbit = 0\nround_trip_ms = 0\n'; fi >topology.toml
 "$fedstore" sim up --dir sim --topology topology.toml --publish-root data >/dev/null
 "$fedstore" sim status --dir sim --json >status.json
