@@ -11,12 +11,12 @@ site, and two laptops. Each had its own `/etc`, accounts, host name and five tmp
 ran as printed, from the `make dist` archive, as `fedstore`, `alice` and `bob`, without `sim`.
 
 Not tried: systemd as the supervisor (both units pass `systemd-analyze verify`, and a script ran their
-command lines), `sudo` itself, OpenID Connect, a proxy and `core recover`.
+command lines), `sudo` itself, OpenID Connect and a proxy.
 
 These worked as written: `init`, admission of five further sites, a second store and gateway, every command
 of the researcher's guide, the AWS CLI, a current rclone, the console link, replacing, adding and emptying
 fragment disks, losing one and both metadata disks, maintenance, declaring a site lost and resuming it,
-leaving, upgrading one site, and restoring a backup after the loss of three of five voters. No step
+leaving, upgrading, `core recover`, and restoring a backup after the loss of three of five voters. No step
 returned wrong bytes or lost data.
 
 ## Obstacles
@@ -44,6 +44,7 @@ returned wrong bytes or lost data.
 | Debian's rclone 1.60 failed with `LoadCustomCABundleError` | The example unsets `AWS_CA_BUNDLE` |
 | `disk list` showed two stores' `/srv/disk01` alike, and `disk add` printed what read as a failure while it waited | The store's name; a neutral message |
 | A core that was catching up listed every site as `learner, leads 3` | `unknown` |
+| Nothing said how to recognize the case for `core recover` | The runbook names the state `recovering` |
 | The restore runbook named `core.toml` without its directory and omitted `project remove` and `transfer`; none said to take backups; the upgrade's backup name failed the second time | Rewritten |
 
 The corrected steps then ran again. The sites were upgraded one at a time to a later build on the way.
@@ -54,3 +55,9 @@ Twelve forms of a `--files-from` list and 29 of `store.toml` (encodings, line en
 scripts), and 16 configuration edits typed by the model, gave no silent misreading. Two rejections were
 needless and are now accepted: a list with only carriage returns, and `scrub_interval = "14d"`. A trailing
 space in a list is still part of the file name, and the error quotes it.
+
+## Installation
+
+At commit c1120a3, `fedstore demo` verified every byte as an ordinary user with an empty home, after
+`git clone` of a local URL and `go install`. It did so from the Linux amd64 archive of 362e223, in 11.7 s.
+The arm64, macOS and Windows archives were built and their file types checked, but not run.
