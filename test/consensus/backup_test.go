@@ -39,7 +39,7 @@ func listFragments(t *testing.T, federation *simtest.Federation) (paths []string
 
 func TestRestoreRevokesGrantsAndKeepsLaterFragments(t *testing.T) {
 	t.Parallel()
-	const restorer, reader, survivor = "site02", "site03", "site05"
+	const restorer, reader, unresetSite = "site02", "site03", "site05"
 	federation := simtest.Start(t, sim.NewTopology(5))
 	source := saveCollection(t, federation, "data", 1)
 	createProject(t, federation)
@@ -75,7 +75,7 @@ func TestRestoreRevokesGrantsAndKeepsLaterFragments(t *testing.T) {
 	}
 	require.Contains(t, string(runOffline(t, federation, 1, restorer, "restore", backup).Stderr), "already hold metadata")
 	for _, site := range getSites(t, federation) {
-		if site.Name != survivor {
+		if site.Name != unresetSite {
 			runOffline(t, federation, 0, site.Name, "reset")
 		}
 	}
@@ -94,13 +94,13 @@ func TestRestoreRevokesGrantsAndKeepsLaterFragments(t *testing.T) {
 	requireRestorable(t, federation, reader, source)
 
 	// The site that was not reset still has the history after the backup.
-	status, err := getReplicaStatus(t, federation, survivor)
+	status, err := getReplicaStatus(t, federation, unresetSite)
 	require.NoError(t, err)
 	require.Less(t, status.Groups[0].AppliedIndex, uint64(1<<40))
-	federation.RunAsAdmin(t, survivor, "core", "backup", backup+".survivor", "--allow-stale")
-	require.NoError(t, federation.KillTarget(t.Context(), survivor+"-core"))
-	runOffline(t, federation, 0, survivor, "reset")
-	require.NoError(t, federation.StartTarget(t.Context(), survivor+"-core"))
+	federation.RunAsAdmin(t, unresetSite, "core", "backup", backup+".stale", "--allow-stale")
+	require.NoError(t, federation.KillTarget(t.Context(), unresetSite+"-core"))
+	runOffline(t, federation, 0, unresetSite, "reset")
+	require.NoError(t, federation.StartTarget(t.Context(), unresetSite+"-core"))
 	waitForEqualReplicas(t, federation)
 
 	saveCollection(t, federation, "again", 3)

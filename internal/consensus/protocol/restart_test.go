@@ -81,7 +81,7 @@ func TestCleanRestartOfAFollowerCausesNoElection(t *testing.T) {
 	require.Zero(t, w.Counts["leaders elected"])
 }
 
-func TestFiveSurvivorsOfSevenRestartTogether(t *testing.T) {
+func TestFiveOfSevenVotersRestartTogether(t *testing.T) {
 	t.Parallel()
 	w := simulation.NewWorld(t, makeOptions(7, 2, 40*time.Millisecond))
 	proposeCommand(w, 1, 0)

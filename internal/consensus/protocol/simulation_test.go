@@ -86,17 +86,6 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
-// In these schedules a majority of the voters recovers, with a term above that of the only
-// candidate, while only learners hold an uncommitted voter set, just after a voter set committed, or
-// before new voters have learned of their promotion.
-// In the last, the founder returns to a disk from the time when it was the only voter.
-func TestRecoveringMajorityElectsALeader(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{9044, 11999, 13277, 15441, 16431, 24018, 32758, 40499} {
-		runRandomFaults(t, seed, nil)
-	}
-}
-
 func TestSeedDeterminesEveryEnvelope(t *testing.T) {
 	t.Parallel()
 	hashEnvelopes := func() uint64 {

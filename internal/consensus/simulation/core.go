@@ -28,9 +28,12 @@ type core struct {
 	world    *World
 	site     *site
 	replica  *protocol.Replica
+	boot     *pb.CoreBoot // as of the last envelope
 	states   []groupState
 	appliers []*protocol.Applier
 	statuses []protocol.Status
+	// electedTerms has each group's last term with a leader before this boot; 0 for a new Raft ID.
+	electedTerms []uint64
 	// calls are the unfinished proposals and reads, oldest first.
 	calls []*call
 
@@ -56,7 +59,9 @@ func (w *World) StartSite(siteID uint32) {
 		IsNew: s.disk.raftID == 0, BootTable: s.disk.bootTable, Log: c, RetainedLogBytes: retainedLogBytes, UnixNanos: w.GetUnixNanos(siteID),
 		Random: rand.New(rand.NewPCG(w.Random.Uint64(), 0)), Logger: w.logger.With("site", siteID),
 	}
+	c.electedTerms = slices.Clone(w.history.electedTerms)
 	if options.IsNew {
+		clear(c.electedTerms)
 		s.disk.raftID = protocol.MakeRaftID(siteID, w.Random.Uint32())
 	}
 	options.RaftID = s.disk.raftID
@@ -105,9 +110,6 @@ func (c *core) runEvent(event func()) {
 		c.wakeAt = effects.WakeAt
 		c.scheduleEvent(c.wakeAt-w.now, func() {})
 	}
-	for _, send := range effects.Sends {
-		w.sendEnvelope(c.site.id, send)
-	}
 	if writes := effects.Writes; len(writes) > 0 {
 		c.unwrittenCount++
 		if slices.ContainsFunc(writes, func(write protocol.LogWrite) bool { return !write.SkipsSync }) {
@@ -138,6 +140,11 @@ func (c *core) runEvent(event func()) {
 	for _, status := range effects.Statuses {
 		c.statuses[status.Group] = status
 		w.checkStatus(c, status)
+	}
+	for _, send := range effects.Sends {
+		c.boot = send.Envelope.GetSender()
+		c.checkPromises(send)
+		w.sendEnvelope(c.site.id, send)
 	}
 	for _, completion := range effects.Completions {
 		c.finishProposal(completion.Handle.(*call), completion.Result)

@@ -43,6 +43,18 @@ func (w *World) PauseSite(siteID uint32, duration time.Duration) {
 	})
 }
 
+// DelayApplies keeps a running core from applying further entries for duration.
+func (w *World) DelayApplies(siteID uint32, duration time.Duration) {
+	if !w.IsRunning(siteID) {
+		return
+	}
+	w.Counts["fault: applies delayed"]++
+	c := w.getSite(siteID).core
+	for group, doneAt := range c.appliesDoneAt {
+		c.appliesDoneAt[group] = max(doneAt, w.now+duration)
+	}
+}
+
 // SetClockOffset shifts a site's Unix time.
 func (w *World) SetClockOffset(siteID uint32, offset time.Duration) {
 	w.getSite(siteID).clockOffset = offset
@@ -100,8 +112,8 @@ func (w *World) scheduleRestart(siteID uint32) {
 	w.ScheduleEvent(w.DrawDuration(maxDowntime), func() { w.StartSite(siteID) })
 }
 
-// drawVictim returns a site, half of the time a leader.
-func (w *World) drawVictim() uint32 {
+// drawFaultTarget returns a site, half of the time a leader.
+func (w *World) drawFaultTarget() uint32 {
 	if leaderID := w.GetStatus(w.DrawSite(), w.DrawGroup()).LeaderID; leaderID != 0 && w.Random.IntN(2) == 0 {
 		return protocol.GetSiteID(leaderID)
 	}
@@ -112,7 +124,7 @@ func (w *World) drawVictim() uint32 {
 // crashes, pauses, partitions and voter changes, and one old or empty disk at a time. Crashed
 // sites restart by themselves; partitions stay until a later call heals them.
 func (w *World) InjectFault() {
-	siteID, isRepaired := w.drawVictim(), w.isRepaired()
+	siteID, isRepaired := w.drawFaultTarget(), w.isRepaired()
 	switch kind := w.Random.IntN(16); {
 	case kind < 2:
 		w.CrashSite(siteID)
@@ -122,6 +134,8 @@ func (w *World) InjectFault() {
 			w.CrashSite(s.id)
 			w.scheduleRestart(s.id)
 		}
+	case kind == 2:
+		w.DelayApplies(siteID, w.DrawDuration(4*time.Second))
 	case kind == 3:
 		w.PauseSite(siteID, w.DrawDuration(4*time.Second))
 	case kind == 4:

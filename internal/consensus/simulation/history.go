@@ -21,6 +21,7 @@ type history struct {
 	lastSequences map[sessionKey]uint64
 	leaders       map[entryKey]uint64 // by group and term
 	commitIndexes []uint64
+	electedTerms  []uint64 // the highest in leaders, by group
 }
 
 // execution is a run of a state machine.
@@ -37,7 +38,7 @@ type sessionKey struct {
 func newHistory(groupCount int) history {
 	return history{
 		entries: map[entryKey]*raftpb.Entry{}, executions: map[entryKey]*execution{}, lastSequences: map[sessionKey]uint64{},
-		leaders: map[entryKey]uint64{}, commitIndexes: make([]uint64, groupCount),
+		leaders: map[entryKey]uint64{}, commitIndexes: make([]uint64, groupCount), electedTerms: make([]uint64, groupCount),
 	}
 }
 
@@ -46,6 +47,7 @@ func (w *World) checkStatus(c *core, status protocol.Status) {
 	if key := (entryKey{status.Group, status.Term}); status.IsLeader {
 		if leaderID, found := w.history.leaders[key]; !found {
 			w.history.leaders[key] = c.site.disk.raftID
+			w.history.electedTerms[status.Group] = max(w.history.electedTerms[status.Group], status.Term)
 			w.Counts["leaders elected"]++
 		} else if leaderID != c.site.disk.raftID {
 			w.Failf("group %d has leaders %x and %x in term %d", status.Group, leaderID, c.site.disk.raftID, status.Term)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
+	"github.com/fedstore/fedstore/internal/pb"
 )
 
 type route struct{ from, to uint32 }
@@ -72,4 +73,11 @@ func (w *World) sendEnvelope(from uint32, send protocol.Send) {
 			c.runOrDefer(func() { c.replica.Receive(from, send.Envelope) })
 		}
 	})
+}
+
+// DeliverMessage passes message to the running core of site to, as if that of site from had sent it.
+func (w *World) DeliverMessage(from, to uint32, message *pb.RaftMessage) {
+	sender, receiver := w.getSite(from).core, w.getSite(to).core
+	envelope := &pb.RaftEnvelope{Sender: sender.boot, ReceiverBoot: receiver.boot.GetNumber(), Messages: []*pb.RaftMessage{message}}
+	receiver.runOrDefer(func() { receiver.replica.Receive(from, envelope) })
 }

@@ -5,7 +5,8 @@
 // The network loses, duplicates, delays and reorders. A crash loses unsynced log writes and
 // unflushed state. Disks go back to old copies or are emptied. At every event the world requires
 // that a term has one leader, that replicas apply the same entries with the same results, that a
-// command runs once and in its proposer's order, and that no read is stale.
+// command runs once and in its proposer's order, that no read is stale, and that votes and
+// acknowledgements are durable and obey the restart rule.
 //
 //	world := simulation.NewWorld(t, simulation.Options{Seed: seed, SiteCount: 7, Machines: machines})
 //	world.FaultRate = 0.01
