@@ -79,7 +79,7 @@ func (g *groupState) runApplyTasks(tasks []protocol.ApplyTask) error {
 			task.Entries = append(task.Entries, merged.Entries...)
 		}
 		state, outcomes, err := run(task)
-		if storage.IsWorthRetrying(err) && task.Snapshot == nil {
+		if storage.IsRetryable(err) && task.Snapshot == nil {
 			g.applier = protocol.NewApplier(g.node.config.Machines[g.id], g.state)
 			state, outcomes, err = run(task)
 		}

@@ -194,7 +194,7 @@ func (n *Node) submitEvent(ctx context.Context, event func()) error {
 	}
 }
 
-// reportEvent queues the completion of an effect, which is moot once the loop has ended.
+// reportEvent queues the completion of an effect, which is dropped once the loop has ended.
 func (n *Node) reportEvent(event func()) { _ = n.submitEvent(context.Background(), event) }
 
 // runLoop feeds the replica and starts its effects. It waits for neither disk writes nor the network.
@@ -259,7 +259,7 @@ func (n *Node) startEffects(ctx context.Context, effects protocol.Effects) {
 		n.groups[status.Group].publishStatus(status)
 	}
 	for _, completion := range effects.Completions {
-		completion.Handle.(*Future).complete(completion.Result)
+		completion.Handle.(*Future).setResult(completion.Result)
 	}
 	for _, result := range effects.Reads {
 		n.groups[result.Group].finishReads(result)

@@ -54,7 +54,7 @@ func (n *Node) ProposeAsync(ctx context.Context, proposal Proposal) *Future {
 		if queued.Body, queued.IsCompressed = protocol.CompressCommand(proposal.Command); !queued.IsCompressed {
 			queued.Body = bytes.Clone(queued.Body)
 		}
-		err = n.submitEvent(ctx, func() { future.start(ctx, queued) })
+		err = n.submitEvent(ctx, func() { future.startProposal(ctx, queued) })
 	}
 	if err != nil {
 		future.err = err
@@ -81,7 +81,7 @@ func makeCommitError(ctx context.Context) error {
 	return errcode.New(errcode.Unavailable, "wait for the metadata change to commit: %w", ctx.Err())
 }
 
-func (f *Future) start(ctx context.Context, proposal protocol.Proposal) {
+func (f *Future) startProposal(ctx context.Context, proposal protocol.Proposal) {
 	n, group := f.node, proposal.Group
 	f.sequence = n.replica.Propose(proposal)
 	f.stopWatching = context.AfterFunc(ctx, func() {
@@ -94,7 +94,7 @@ func (f *Future) start(ctx context.Context, proposal protocol.Proposal) {
 	})
 }
 
-func (f *Future) complete(result *pb.RaftResult) {
+func (f *Future) setResult(result *pb.RaftResult) {
 	f.stopWatching()
 	f.result, f.err = Result{Index: result.GetIndex(), Value: result.GetValue()}, errcode.FromFailure(result.GetFailure())
 	close(f.done)

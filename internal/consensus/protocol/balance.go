@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// settledTicks is how long a voter must have been active before it is given a group.
-	settledTicks = 40
-	// settledHeartbeats is how long a group's leader and membership must have been unchanged.
-	settledHeartbeats = 4
+	// minActiveTicks is how long a voter must have been active before it is given a group.
+	minActiveTicks = 40
+	// minStableHeartbeats is how long a group's leader and membership must have been unchanged.
+	minStableHeartbeats = 4
 	// roundTripMargin keeps scheduling noise on short links from moving leaders.
 	roundTripMargin = 15 * time.Millisecond
 	// thinLinkPenalty makes a voter with a thin link count as poorly connected.
@@ -58,7 +58,7 @@ func (r *Replica) balanceLeaders() {
 	if ownCount == 0 || best == 0 {
 		return
 	}
-	candidates := slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return p.activeTickCount < settledTicks || p.quorumRoundTrip == 0 })
+	candidates := slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return p.activeTickCount < minActiveTicks || p.quorumRoundTrip == 0 })
 	for _, p := range candidates {
 		best = min(best, p.quorumRoundTrip)
 	}
@@ -72,7 +72,7 @@ func (r *Replica) balanceLeaders() {
 	for _, p := range candidates {
 		for _, g := range slices.Backward(r.groups) {
 			id := p.boot.GetRaftId()
-			if g.isLeader() && g.leadership.stableHeartbeats >= settledHeartbeats && slices.Contains(g.getVoterSet().GetVoters(), id) && g.isCaughtUp(id) {
+			if g.isLeader() && g.leadership.stableHeartbeats >= minStableHeartbeats && slices.Contains(g.getVoterSet().GetVoters(), id) && g.isCaughtUp(id) {
 				g.transferLeadership(id)
 				return
 			}

@@ -90,7 +90,7 @@ func (g *group) discardPromises(previous *peer) {
 	raftID, status := previous.boot.GetRaftId(), g.raft.BasicStatus()
 	switch status.RaftState {
 	case raft.StateCandidate:
-		if previous.hasSpoken {
+		if previous.hasSentEnvelope {
 			g.restartTerm("a voter restarted during the election")
 		}
 	case raft.StateLeader:

@@ -8,7 +8,7 @@ import (
 )
 
 // TickInterval is the unit of all timeouts. They count ticks, and a process that was descheduled
-// skips the ticks that it missed, so that it does not blame its peers for the silence.
+// skips the ticks that it missed, so that the pause does not expire its peers' timeouts.
 const TickInterval = 50 * time.Millisecond
 
 // Each period is a multiple of the one before, so that an idle core does all its work in few wake-ups.

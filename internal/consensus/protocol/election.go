@@ -31,8 +31,8 @@ type election struct {
 	campaignDelay int
 	// failedCount is the number of terms in which it was a candidate since it last had a leader.
 	failedCount int
-	// hasYielded states that a pre-vote has postponed its campaign since it last had a leader.
-	hasYielded   bool
+	// hasPostponed states that a pre-vote has postponed its campaign since it last had a leader.
+	hasPostponed bool
 	lastLeaderID uint64
 }
 
@@ -50,7 +50,7 @@ func (g *group) tickElection() {
 	e.silentTicks++
 	if g.leaderID != raft.None {
 		if e.silentTicks >= learnerTimeoutTicks || isOwnVoter && e.silentTicks >= leaderTimeoutTicks {
-			g.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+			g.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 		}
 		return
 	}
@@ -108,17 +108,17 @@ func (g *group) scheduleCampaign() {
 // only once, so that a candidate that cannot win does not block the others.
 func (g *group) postponeCampaign(response *raftpb.Message) {
 	e := &g.election
-	if response.GetReject() || g.leaderID != raft.None || response.GetType() == raftpb.MsgPreVoteResp && e.hasYielded {
+	if response.GetReject() || g.leaderID != raft.None || response.GetType() == raftpb.MsgPreVoteResp && e.hasPostponed {
 		return
 	}
-	e.hasYielded = true
+	e.hasPostponed = true
 	e.campaignDelay = max(e.campaignDelay, g.drawRetryDelay())
 }
 
 // raiseTerm makes the replica a follower in term unless its term is at least that.
 func (g *group) raiseTerm(term uint64) {
 	if term > g.raft.BasicStatus().GetTerm() {
-		g.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
+		g.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
 	}
 }
 
@@ -132,8 +132,8 @@ func (g *group) commitVoterSet(set *pb.RaftVoterSet) {
 	if term, err := g.log.Term(set.GetIndex()); err != nil || term != set.GetTerm() || status.Lead != raft.None || status.RaftState != raft.StateFollower {
 		return
 	}
-	g.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(raft.LocalAppendThread), Term: new(status.GetTerm()), Commit: new(set.GetIndex())})
-	g.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+	g.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(raft.LocalAppendThread), Term: new(status.GetTerm()), Commit: new(set.GetIndex())})
+	g.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 }
 
 // restartTerm makes a leader or candidate forget all votes and acknowledgements, and campaign at
@@ -141,5 +141,5 @@ func (g *group) commitVoterSet(set *pb.RaftVoterSet) {
 func (g *group) restartTerm(reason string) {
 	g.logger.Info("starting a new term", "reason", reason)
 	g.raiseTerm(g.raft.BasicStatus().GetTerm() + 1)
-	g.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+	g.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
 }

@@ -61,7 +61,7 @@ type group struct {
 func newGroup(r *Replica, id uint32, stored StoredGroup) (*group, error) {
 	g := &group{replica: r, id: id, logger: r.options.Logger.With("group", id), applied: stored.Applied, isDirty: true}
 	g.log = &raftLog{group: g}
-	if err := g.log.load(stored); err != nil {
+	if err := g.log.loadState(stored); err != nil {
 		return nil, err
 	}
 	g.savedCommit, g.snapshots.flushedIndex = g.log.commit, stored.Applied.GetIndex()
@@ -114,8 +114,8 @@ func (g *group) getProgress(raftID uint64) (result tracker.Progress) {
 	return result
 }
 
-// step passes a message to raft. Raft refuses only responses from non-members, which need no action.
-func (g *group) step(message *raftpb.Message) {
+// stepRaft passes a message to raft. Raft refuses only responses from non-members, which need no action.
+func (g *group) stepRaft(message *raftpb.Message) {
 	g.isDirty = true
 	_ = g.raft.Step(message)
 }
@@ -170,7 +170,7 @@ func (r *Replica) ReportApplied(task ApplyTask, state *pb.RaftAppliedState, outc
 		g.finishInstall()
 	} else {
 		hasChangedMembership := g.applyMembershipChanges(task.Entries)
-		g.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: task.Entries})
+		g.stepRaft(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: task.Entries})
 		if hasChangedMembership {
 			g.leadership.stableHeartbeats = 0
 			g.convergeMembership()

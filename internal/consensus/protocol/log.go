@@ -42,9 +42,9 @@ type raftLog struct {
 	cacheBytes int
 }
 
-// load adopts the stored log. The applied state is ahead of it after a crash between the two
+// loadState adopts the stored log. The applied state is ahead of it after a crash between the two
 // writes that install a snapshot.
-func (l *raftLog) load(stored StoredGroup) error {
+func (l *raftLog) loadState(stored StoredGroup) error {
 	state, applied := stored.Log, position{stored.Applied.GetTerm(), stored.Applied.GetIndex()}
 	l.term, l.vote, l.commit = state.GetTerm(), state.GetVote(), max(state.GetCommit(), applied.index)
 	l.compactedIndex, l.lastIndex, l.sizeBytes = state.GetCompactedIndex(), state.GetLastIndex(), state.GetSizeBytes()
@@ -53,7 +53,7 @@ func (l *raftLog) load(stored StoredGroup) error {
 		return fmt.Errorf("the state is at index %d but the log starts after index %d", applied.index, l.compactedIndex)
 	}
 	if term, err := l.Term(applied.index); err != nil || term != applied.term {
-		l.reset(applied)
+		l.resetToSnapshot(applied)
 	}
 	if l.term < applied.term {
 		l.term, l.vote = applied.term, raft.None
@@ -73,8 +73,8 @@ func (l *raftLog) getLastPosition() position {
 	return position{term, l.lastIndex}
 }
 
-// reset empties the log, which then continues after snapshot.
-func (l *raftLog) reset(snapshot position) {
+// resetToSnapshot empties the log, which then continues after snapshot.
+func (l *raftLog) resetToSnapshot(snapshot position) {
 	l.compactedIndex, l.lastIndex, l.commit, l.sizeBytes = snapshot.index, snapshot.index, snapshot.index, 0
 	l.termStarts = []*pb.RaftTermStart{{Index: snapshot.index, Term: snapshot.term}}
 	l.voterSets, l.cache, l.cacheBytes = nil, nil, 0
@@ -124,8 +124,8 @@ func (l *raftLog) evictEntries() {
 	}
 }
 
-// compact removes the entries up to index, which is in (compactedIndex, lastIndex].
-func (l *raftLog) compact(index uint64) {
+// compactEntries removes the entries up to index, which is in (compactedIndex, lastIndex].
+func (l *raftLog) compactEntries(index uint64) {
 	term, _ := l.Term(index)
 	l.sizeBytes = l.sizeBytes / (l.lastIndex - l.compactedIndex) * (l.lastIndex - index)
 	l.compactedIndex = index

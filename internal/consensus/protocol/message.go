@@ -127,7 +127,7 @@ func (g *group) receiveMessage(p *peer, encoded *pb.RaftMessage) {
 	default:
 		return
 	}
-	g.step(message)
+	g.stepRaft(message)
 }
 
 // rejectCandidate refuses a vote or pre-vote and reports this replica's term. A candidate whose term

@@ -17,9 +17,9 @@ const (
 type peer struct {
 	siteID uint32
 	boot   *pb.CoreBoot // equals the boot table's entry; nil if there is none
-	// hasSpoken states that this process has accepted an envelope from boot.
-	hasSpoken   bool
-	silentTicks int
+	// hasSentEnvelope states that this process has accepted an envelope from boot.
+	hasSentEnvelope bool
+	silentTicks     int
 	// activeTickCount is how long the peer has been active without interruption.
 	activeTickCount int
 
@@ -44,7 +44,7 @@ type peer struct {
 	deferredQueries []*pb.RaftQuery
 }
 
-func (p *peer) isActive() bool { return p != nil && p.hasSpoken && p.silentTicks <= activeTicks }
+func (p *peer) isActive() bool { return p != nil && p.hasSentEnvelope && p.silentTicks <= activeTicks }
 
 func (r *Replica) tickPeer(p *peer) {
 	p.silentTicks++
@@ -60,7 +60,7 @@ func (r *Replica) tickPeer(p *peer) {
 	set, period := r.groups[0].getVoterSet(), learnerPingTicks
 	if isOwnVoter, isPeerVoter := isVoter(set, r.options.RaftID), isVoter(set, p.boot.GetRaftId()); isOwnVoter && isPeerVoter {
 		period = 0
-	} else if isOwnVoter || !p.hasSpoken {
+	} else if isOwnVoter || !p.hasSentEnvelope {
 		period = pingTicks + heartbeatTicks
 	}
 	p.isControlDue = p.isControlDue || p.unsentTicks >= period
@@ -157,8 +157,8 @@ func (r *Replica) Receive(siteID uint32, envelope *pb.RaftEnvelope) {
 	if sender.GetNumber() != p.boot.GetNumber() || sender.GetRaftId() != p.boot.GetRaftId() {
 		return
 	}
-	if !p.hasSpoken {
-		p.hasSpoken, p.isControlDue = true, true
+	if !p.hasSentEnvelope {
+		p.hasSentEnvelope, p.isControlDue = true, true
 		for _, g := range r.groups {
 			g.sendRecoveryQuery(p)
 		}

@@ -196,7 +196,7 @@ func (g *group) appendCommands() {
 	}
 	entries := state.unappended
 	state.unappended, state.unappendedBytes, state.appendTick = nil, 0, g.replica.tickCount
-	g.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.replica.options.RaftID, Entries: entries})
+	g.stepRaft(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.replica.options.RaftID, Entries: entries})
 }
 
 // routeOutcome completes a local proposal. The leader also sends outcomes to other proposers,

@@ -78,14 +78,14 @@ func (r *Replica) ReceiveSnapshot(header *pb.RaftSnapshotHeader, handle any) boo
 		return false
 	}
 	g.snapshots.received, g.snapshots.installingVoterSet = handle, header.GetState().GetMembership().GetVoterSet()
-	g.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &senderID, Term: &term, Snapshot: toSnapshot(header.GetState())})
+	g.stepRaft(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &senderID, Term: &term, Snapshot: toSnapshot(header.GetState())})
 	g.processReady()
 	g.snapshots.received, g.isDirty = nil, true
 	return g.snapshots.installingIndex != 0
 }
 
 func (g *group) startInstall(snapshot position) {
-	g.log.reset(snapshot)
+	g.log.resetToSnapshot(snapshot)
 	g.snapshots.installingIndex = snapshot.index
 	g.replica.effects.Applies = append(g.replica.effects.Applies, ApplyTask{Group: g.id, Snapshot: g.snapshots.received})
 }
@@ -112,7 +112,7 @@ func (g *group) maintainLog() {
 		g.replica.effects.Flushes = append(g.replica.effects.Flushes, g.id)
 	}
 	if index = min(index, g.snapshots.flushedIndex); index > g.log.compactedIndex {
-		g.log.compact(index)
+		g.log.compactEntries(index)
 		g.saveLog(LogWrite{Compacts: true})
 	}
 }
@@ -142,7 +142,7 @@ func (g *group) getCompactionIndex() uint64 {
 		})
 	}
 	if index < g.log.compactedIndex+max(retainedCount/2, 1) {
-		return 0 // not worth a flush
+		return 0 // too few entries to justify a flush
 	}
 	return index
 }

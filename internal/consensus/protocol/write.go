@@ -89,7 +89,7 @@ func (g *group) queueResponse(message *raftpb.Message) {
 
 func (g *group) deliverResponse(queued response) {
 	if receiver := queued.message.GetTo(); receiver == g.replica.options.RaftID {
-		g.step(queued.message)
+		g.stepRaft(queued.message)
 	} else if p := g.replica.getMember(receiver); p != nil && p.boot == queued.boot {
 		g.sendMessage(queued.message)
 	}

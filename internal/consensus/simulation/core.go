@@ -67,7 +67,7 @@ func (w *World) StartSite(siteID uint32) {
 	options.RaftID = s.disk.raftID
 	for group, state := range s.disk.states {
 		options.Groups = append(options.Groups, protocol.StoredGroup{Log: s.disk.logs[group], Applied: state.applied})
-		c.states, c.appliers = append(c.states, state.clone()), append(c.appliers, w.newApplier(uint32(group), state))
+		c.states, c.appliers = append(c.states, state.makeCopy()), append(c.appliers, w.newApplier(uint32(group), state))
 	}
 	var err error
 	if c.replica, err = protocol.NewReplica(options); err != nil {
@@ -130,7 +130,7 @@ func (c *core) runEvent(event func()) {
 	}
 	for _, group := range effects.Flushes {
 		c.scheduleDiskOperation(new(time.Duration), func() {
-			c.site.disk.states[group] = c.states[group].clone()
+			c.site.disk.states[group] = c.states[group].makeCopy()
 			c.replica.ReportFlushed(group, c.states[group].applied.GetIndex())
 		})
 	}
@@ -159,7 +159,7 @@ func (c *core) runApplyTask(task protocol.ApplyTask) {
 	var outcomes []*pb.RaftOutcome
 	if task.Snapshot != nil {
 		c.site.disk.states[task.Group] = task.Snapshot.(groupState)
-		*state = task.Snapshot.(groupState).clone()
+		*state = task.Snapshot.(groupState).makeCopy()
 		c.appliers[task.Group] = w.newApplier(task.Group, *state)
 		w.Counts["snapshots installed"]++
 	} else {
@@ -170,7 +170,7 @@ func (c *core) runApplyTask(task protocol.ApplyTask) {
 			w.Failf("site %d, group %d: %v", c.site.id, task.Group, err)
 		}
 		if w.Random.IntN(20) == 0 { // a memtable filled up
-			c.site.disk.states[task.Group] = state.clone()
+			c.site.disk.states[task.Group] = state.makeCopy()
 		}
 	}
 	c.replica.ReportApplied(task, state.applied, outcomes)
@@ -178,7 +178,7 @@ func (c *core) runApplyTask(task protocol.ApplyTask) {
 }
 
 func (c *core) sendSnapshot(task protocol.SnapshotTask) {
-	w, state := c.world, c.states[task.Header.GetGroup()].clone()
+	w, state := c.world, c.states[task.Header.GetGroup()].makeCopy()
 	task.Header.State = state.applied
 	w.ScheduleEvent(w.options.GetDelay(c.site.id, task.SiteID)*time.Duration(1+w.Random.IntN(8)), func() {
 		err := fmt.Errorf("site %d did not take the snapshot", task.SiteID)

@@ -20,7 +20,7 @@ type groupState struct {
 	applied           *pb.RaftAppliedState
 }
 
-func (s groupState) clone() groupState {
+func (s groupState) makeCopy() groupState {
 	return groupState{s.machine.Clone(), s.requests.Clone(), s.applied}
 }
 
@@ -46,7 +46,7 @@ func newDisk(groupCount int) *disk {
 	return d
 }
 
-func (d *disk) clone() *disk {
+func (d *disk) makeCopy() *disk {
 	return &disk{d.raftID, d.bootTable, slices.Clone(d.logs), maps.Clone(d.entries), slices.Clone(d.states)}
 }
 

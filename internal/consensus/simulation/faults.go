@@ -61,14 +61,16 @@ func (w *World) SetClockOffset(siteID uint32, offset time.Duration) {
 }
 
 // BackUpDisk copies a site's disk for RestoreDisk.
-func (w *World) BackUpDisk(siteID uint32) { w.getSite(siteID).backup = w.getSite(siteID).disk.clone() }
+func (w *World) BackUpDisk(siteID uint32) {
+	w.getSite(siteID).backup = w.getSite(siteID).disk.makeCopy()
+}
 
 // RestoreDisk crashes a site and replaces its disk by the last backup.
 func (w *World) RestoreDisk(siteID uint32) {
 	w.Counts["fault: disk rolled back"]++
 	w.CrashSite(siteID)
 	w.damaged = w.getSite(siteID)
-	w.damaged.disk = w.damaged.backup.clone()
+	w.damaged.disk = w.damaged.backup.makeCopy()
 }
 
 // WipeDisk crashes a site and empties its disk.

@@ -60,7 +60,7 @@ func (s *Store) WriteLog(writes []protocol.LogWrite) error {
 // ReadEntries implements protocol.LogReader.
 func (s *Store) ReadEntries(group uint32, low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	entries, err := s.scanEntries(group, low, high, maxBytes)
-	if IsWorthRetrying(err) {
+	if IsRetryable(err) {
 		return s.scanEntries(group, low, high, maxBytes)
 	}
 	return entries, err

@@ -12,15 +12,15 @@ import (
 	"github.com/fedstore/fedstore/internal/kv"
 )
 
-// IsWorthRetrying reports whether err is a corruption, after which reads use another disk.
-func IsWorthRetrying(err error) bool {
+// IsRetryable reports whether err is a corruption, after which reads use another disk.
+func IsRetryable(err error) bool {
 	// IsCorruptionError formats its argument, which costs more than the read of an absent key.
 	return err != nil && !errors.Is(err, pebble.ErrNotFound) && pebble.IsCorruptionError(err)
 }
 
 func getValue(source pebble.Reader, key []byte) ([]byte, bool, error) {
 	value, closer, err := source.Get(key)
-	if IsWorthRetrying(err) {
+	if IsRetryable(err) {
 		value, closer, err = source.Get(key)
 	}
 	if errors.Is(err, pebble.ErrNotFound) {
