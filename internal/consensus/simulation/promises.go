@@ -24,7 +24,8 @@ func (c *core) checkPromises(send protocol.Send) {
 			isDurable := log.GetTerm() > term || log.GetTerm() == term && protocol.GetSiteID(log.GetVote()) == send.SiteID
 			isPermitted = isDurable && term > c.electedTerms[group]
 		case raftpb.MsgAppResp:
-			isDurable := log.GetTerm() > term || log.GetTerm() == term && log.GetLastIndex() >= message.GetIndex()
+			// A flushed state can be ahead of a log whose last writes skipped their sync.
+			isDurable := log.GetTerm() > term || log.GetTerm() == term && max(log.GetLastIndex(), disk.states[group].applied.GetIndex()) >= message.GetIndex()
 			isPermitted = message.GetIndex() == 0 || isDurable && term >= c.electedTerms[group]
 		default:
 		}
