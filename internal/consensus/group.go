@@ -14,10 +14,10 @@ import (
 
 // groupState is what the goroutines of a node share about one group.
 type groupState struct {
-	node    *Node
-	id      GroupID
-	reader  kv.Reader
-	applies *queue[protocol.ApplyTask]
+	node                 *Node
+	id                   GroupID
+	reader, cachedReader kv.Reader
+	applies              *queue[protocol.ApplyTask]
 	// Only the consumer of applies uses applier and state.
 	applier *protocol.Applier
 	state   *pb.RaftAppliedState
@@ -42,7 +42,7 @@ type groupState struct {
 
 func newGroupState(n *Node, id GroupID, applied *pb.RaftAppliedState) *groupState {
 	g := &groupState{
-		node: n, id: id, reader: n.store.GetReader(id), applies: newQueue[protocol.ApplyTask](),
+		node: n, id: id, reader: n.store.GetReader(id), cachedReader: n.store.GetCachedReader(id), applies: newQueue[protocol.ApplyTask](),
 		applier: protocol.NewApplier(n.config.Machines[id], applied), state: applied, status: protocol.Status{Membership: applied.GetMembership()},
 	}
 	g.appliedIndex.Store(applied.GetIndex())

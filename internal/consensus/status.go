@@ -72,9 +72,7 @@ func (n *Node) GetGroupCount() int { return len(n.groups) }
 func (n *Node) GetReader(group GroupID) kv.Reader { return n.groups[group].reader }
 
 // GetCachedReader is GetReader for callers that read the same keys often.
-func (n *Node) GetCachedReader(group GroupID) kv.Reader {
-	return n.store.GetCachedReader(n.groups[group].id)
-}
+func (n *Node) GetCachedReader(group GroupID) kv.Reader { return n.groups[group].cachedReader }
 
 // GetAppliedIndex returns an index that the local state of group includes.
 func (n *Node) GetAppliedIndex(group GroupID) uint64 { return n.groups[group].appliedIndex.Load() }

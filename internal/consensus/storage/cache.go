@@ -16,6 +16,10 @@ const (
 	cachedValueOverheadBytes = 128
 	// maxTrackedKeyCount is the size of a write above which emptying the cache is cheaper than updating it.
 	maxTrackedKeyCount = 2048
+	// keyRangeSize is the size of the prefix that most keys share with those of the same collection: a
+	// table's byte and an ID.
+	keyRangeSize     = 9
+	maxKeyRangeCount = 1 << 16
 )
 
 // readCache holds results of point reads in one group's state machine. A read of Pebble visits
@@ -28,6 +32,9 @@ type readCache struct {
 	generation uint64
 	values     map[string]cachedValue
 	sizeBytes  int
+	// isEmptyRange is true for a prefix that no key has, as the durable copies of a collection that
+	// is not protected. It is false for one that has or had a key.
+	isEmptyRange map[[keyRangeSize]byte]bool
 }
 
 type cachedValue struct {
@@ -58,13 +65,13 @@ func (c *readCache) setValue(key []byte, cached cachedValue) {
 func (c *readCache) runWrite(batch *pebble.Batch, write func() error) error {
 	c.mutex.Lock()
 	c.generation++
-	isCurrent := len(c.values) == 0 || batch != nil && c.applyBatch(batch)
+	isCurrent := len(c.values)+len(c.isEmptyRange) == 0 || batch != nil && c.applyBatch(batch)
 	c.mutex.Unlock()
 	err := write()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.generation++; err != nil || !isCurrent {
-		c.values, c.sizeBytes = nil, 0
+		c.values, c.sizeBytes, c.isEmptyRange = nil, 0, nil
 	}
 	return err
 }
@@ -79,8 +86,15 @@ func (c *readCache) applyBatch(batch *pebble.Batch) bool {
 		if !hasRecord || kind != pebble.InternalKeyKindSet && kind != pebble.InternalKeyKindDelete {
 			return !hasRecord && err == nil
 		}
-		if _, isCached := c.values[string(key[prefixSize:])]; isCached && key[prefixSize-1] == kindMachine {
-			c.setValue(key[prefixSize:], cachedValue{bytes.Clone(value), kind == pebble.InternalKeyKindSet})
+		if key[prefixSize-1] != kindMachine {
+			continue
+		}
+		key = key[prefixSize:]
+		if _, isCached := c.values[string(key)]; isCached {
+			c.setValue(key, cachedValue{bytes.Clone(value), kind == pebble.InternalKeyKindSet})
+		}
+		if len(key) >= keyRangeSize && c.isEmptyRange[[keyRangeSize]byte(key)] {
+			c.isEmptyRange[[keyRangeSize]byte(key)] = false
 		}
 	}
 }
@@ -93,7 +107,7 @@ type cachedReader struct {
 
 // GetCachedReader is GetReader for callers that read the same keys often.
 func (s *Store) GetCachedReader(group uint32) kv.Reader {
-	return cachedReader{s.GetReader(group), s.getReadCache(group)}
+	return &cachedReader{s.GetReader(group), s.getReadCache(group)}
 }
 
 func (s *Store) getReadCache(group uint32) *readCache {
@@ -104,22 +118,44 @@ func (s *Store) getReadCache(group uint32) *readCache {
 	return cache.(*readCache)
 }
 
-func (r cachedReader) Get(key []byte) (value []byte, found bool, err error) {
+func (r *cachedReader) Get(key []byte) (value []byte, found bool, err error) {
 	c := r.cache
+	var cached cachedValue
+	isCached, isRangeKnown := false, true
 	c.mutex.RLock()
-	cached, isCached := c.values[string(key)]
+	if len(key) >= keyRangeSize {
+		isCached, isRangeKnown = c.isEmptyRange[[keyRangeSize]byte(key)]
+	}
+	if !isCached {
+		cached, isCached = c.values[string(key)]
+	}
 	generation := c.generation
 	c.mutex.RUnlock()
 	isWriting := generation%2 == 1
 	if isCached && !isWriting {
 		return cached.value, cached.found, nil
 	}
-	if value, found, err = r.Reader.Get(key); err == nil && !isWriting {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if c.generation == generation {
-			c.setValue(key, cachedValue{value, found})
-		}
+	if value, found, err = r.Reader.Get(key); err != nil || isWriting {
+		return value, found, err
 	}
-	return value, found, err
+	isEmpty, isRangeScanned := true, !found && !isRangeKnown
+	if isRangeScanned {
+		isRangeScanned = kv.ScanPrefix(r.Reader, key[:keyRangeSize], func(_, _ []byte) error {
+			isEmpty = false
+			return kv.ErrStopScan
+		}) == nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.generation != generation {
+		return value, found, nil
+	}
+	c.setValue(key, cachedValue{value, found})
+	if isRangeScanned {
+		if c.isEmptyRange == nil || len(c.isEmptyRange) == maxKeyRangeCount {
+			c.isEmptyRange = map[[keyRangeSize]byte]bool{}
+		}
+		c.isEmptyRange[[keyRangeSize]byte(key)] = isEmpty
+	}
+	return value, found, nil
 }

@@ -24,7 +24,7 @@ func updateMachine(store *Store, update func(protocol.Spaces) error) error {
 
 func TestCachedReadsEqualUncachedOnes(t *testing.T) {
 	t.Parallel()
-	store, keys := openStore(t, newDisks(t)), []string{"a", "b", "c", "z"}
+	store, keys := openStore(t, newDisks(t)), []string{"a", "b", "c12345678", "c12345678/1", "c12345678/2", "d12345678/1", "z"}
 	setManyKeys := func(tx kv.Writer, keyCount int) {
 		for i := range keyCount {
 			require.NoError(t, tx.Set(fmt.Appendf(nil, "a%d", i), nil))
@@ -57,7 +57,7 @@ func TestCachedReadsEqualUncachedOnes(t *testing.T) {
 				}
 				return nil
 			}))
-			for _, key := range keys {
+			for _, key := range rapid.SliceOfN(rapid.SampledFrom(keys), 1, 8).Draw(t, "readKeys") {
 				expected, isExpected, err := store.GetReader(3).Get([]byte(key))
 				require.NoError(t, err)
 				actual, isFound, err := store.GetCachedReader(3).Get([]byte(key))
@@ -101,6 +101,7 @@ func TestCachedReadIsBetweenTheUncachedReadsAroundIt(t *testing.T) {
 func TestReadCacheIsBounded(t *testing.T) {
 	t.Parallel()
 	store, padding := openStore(t, newDisks(t)), strings.Repeat("a", 8<<10)
+	setKeys(t, store, 3, 1, padding)
 	for i := range 2 * maxReadCacheBytes / len(padding) {
 		_, _, err := store.GetCachedReader(3).Get(fmt.Append(nil, padding, i))
 		require.NoError(t, err)
