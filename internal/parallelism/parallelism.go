@@ -13,10 +13,11 @@ import (
 
 const (
 	sampleInterval = 100 * time.Millisecond
-	// minProcessorCount keeps one long computation from delaying everything else.
-	minProcessorCount = 2
+	// With one processor no thread is woken to look for work, and the runtime's monitor thread does not
+	// poll for the length of each fsync. A long computation raises the number after one sample.
+	minProcessorCount = 1
 	// Above raiseUtilization of the current processors their number grows by raiseFactor at once, so a
-	// burst has 32 processors after two samples.
+	// burst has 16 processors after two samples.
 	raiseUtilization = 0.6
 	raiseFactor      = 4
 	// After each lowerSampleCount samples the number falls to what the busiest of them would have

@@ -16,7 +16,7 @@ func TestProcessorCountRisesAtOnceAndFallsSlowly(t *testing.T) {
 	}
 	require.Equal(t, 24, addSamples(lowerSampleCount-1, 0.1))
 	require.Equal(t, minProcessorCount, addSamples(1, 0.1))
-	require.Equal(t, 24, addSamples(2, 100))
+	require.Equal(t, 24, addSamples(3, 100))
 	require.Equal(t, 8, addSamples(10*lowerSampleCount, 3))
 
 	state = controller{processorCount: 1, maxProcessorCount: 1}
