@@ -6,6 +6,7 @@ package statclient
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -82,6 +83,9 @@ func (p *pipeline) exchangeRequest(ctx context.Context, request *pb.StatRequest)
 	p.pending <- replies
 	p.queued, p.isWriting = queued, true
 	p.mutex.Unlock()
+	if isWriter {
+		runtime.Gosched() // Callers that are about to run share this write.
+	}
 	if isWriter && p.writeQueued() {
 		go func() {
 			for p.writeQueued() {
