@@ -4,6 +4,8 @@
 #
 #   compare.sh load [RUN_COUNT]   14 sites with shaped links; 20,000 lookups/s and 5,000 changes/s
 #   compare.sh peak [RUN_COUNT]   5 sites with unshaped links, as etcd has; closed loops
+#
+# Both run the load for WARM_UP (5s) before they are measured for DURATION (10s).
 set -euo pipefail
 case_name=${1:?expected load or peak} run_count=${2:-3} duration=${DURATION:-10s}
 cd "$(dirname "$0")"
@@ -18,7 +20,7 @@ if [ "$case_name" = peak ]; then
 	printf '[[site]]\nname = "site0%d"\n' 1 2 3 4 5 >>"$work/topology.toml"
 	topology=(--topology "$work/topology.toml")
 fi
-options=(--case "$case_name" --agent-count 2000 --file-count 900000 --duration "$duration")
+options=(--case "$case_name" --agent-count 2000 --file-count 900000 --warm-up "${WARM_UP:-5s}" --duration "$duration")
 for _ in $(seq "$run_count"); do
 	echo "etcd $("$work/etcd" "${options[@]}")"
 	"$work/fedstore" sim up --dir "$work/sim" --publish-root "$work" "${topology[@]}" >/dev/null

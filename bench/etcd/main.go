@@ -37,6 +37,7 @@ var (
 	lookupRate  = flag.Int("lookup-rate", 20_000, "serializable gets per second")
 	changeRate  = flag.Int("change-rate", 5_000, "puts per second, in transactions of the size of an agent's batch")
 	duration    = flag.Duration("duration", 10*time.Second, "length of the run")
+	warmUp      = flag.Duration("warm-up", 0, "length of the load before the measurement")
 	memberIndex = flag.Int("member", -1, "run one member (internal)")
 	directory   = flag.String("member-dir", "", "data directory of the members (internal)")
 	host        = flag.String("member-host", "", "loopback address of the members (internal)")
@@ -121,8 +122,8 @@ func (w *workload) loadFiles() error {
 	return nil
 }
 
-func (w *workload) runLoad() (lookups, changes traffic.Summary) {
-	ctx, cancel := context.WithTimeout(w.ctx, *duration)
+func (w *workload) runLoad(duration time.Duration) (lookups, changes traffic.Summary) {
+	ctx, cancel := context.WithTimeout(w.ctx, duration)
 	defer cancel()
 	var generators sync.WaitGroup
 	generate := func(summary *traffic.Summary, rate, operationCount int, send func(agent, fileIndex int) error) {
@@ -132,7 +133,7 @@ func (w *workload) runLoad() (lookups, changes traffic.Summary) {
 				agent, fileIndex := drawFile()
 				return func() error { return send(agent, fileIndex) }
 			})
-			*summary = recorder.Summarize(*duration)
+			*summary = recorder.Summarize(duration)
 		})
 	}
 	generate(&lookups, *lookupRate, 1, w.getFile)
@@ -141,12 +142,12 @@ func (w *workload) runLoad() (lookups, changes traffic.Summary) {
 	return lookups, changes
 }
 
-func (w *workload) runPeak() (lookups, changes traffic.Summary) {
-	lookups = traffic.RunClosedLoop(w.ctx, *duration, traffic.PeakLookupCallerCount, 1, func(int) func() error {
+func (w *workload) runPeak(duration time.Duration) (lookups, changes traffic.Summary) {
+	lookups = traffic.RunClosedLoop(w.ctx, duration, traffic.PeakLookupCallerCount, 1, func(int) func() error {
 		drawFile := w.newFileSource()
 		return func() error { return w.getFile(drawFile()) }
 	})
-	changes = traffic.RunClosedLoop(w.ctx, *duration, traffic.PeakChangeCallerCount, min(traffic.PeakBatchSize, w.filesPerAgent), func(callerIndex int) func() error {
+	changes = traffic.RunClosedLoop(w.ctx, duration, traffic.PeakChangeCallerCount, min(traffic.PeakBatchSize, w.filesPerAgent), func(callerIndex int) func() error {
 		return func() error {
 			return w.putFiles(callerIndex%*agentCount, rand.IntN(w.filesPerAgent), traffic.PeakBatchSize)
 		}
@@ -171,8 +172,13 @@ func runBenchmark(ctx context.Context) error {
 	if *caseName == "peak" {
 		run = w.runPeak
 	}
+	var warmUpResult traffic.Result
+	if *warmUp > 0 {
+		warmUpResult = traffic.NewResult(w.runLoad(*warmUp))
+	}
 	start, startCPU := time.Now(), members.getCPUSeconds()
-	result := traffic.NewResult(run())
+	result := traffic.NewResult(run(*duration))
+	result.AddResult(warmUpResult)
 	result.SetFigure("core_nodes_cpu_cores", (members.getCPUSeconds()-startCPU)/time.Since(start).Seconds())
 	return json.NewEncoder(os.Stdout).Encode(result)
 }

@@ -23,6 +23,9 @@ type Case struct {
 	Name string
 	// Duration is that of the cases load, failover and each half of peak, and of the probes after a rescan.
 	Duration time.Duration
+	// WarmUp is how long the load runs before the measurement, so that compactions of the initial
+	// files have ended. Only its errors count.
+	WarmUp time.Duration
 	// LargeFileCount is the size of the rescan or of the project.
 	LargeFileCount int
 }
@@ -41,6 +44,12 @@ func GetCaseNames() []string { return append(slices.Sorted(maps.Keys(underLoad))
 
 // RunCase measures c, and then checks that the index holds the last version of every file.
 func (l *Load) RunCase(ctx context.Context, c Case) (result Result, err error) {
+	var warmUp Result
+	if c.WarmUp > 0 {
+		stop := make(chan struct{})
+		time.AfterFunc(c.WarmUp, func() { close(stop) })
+		warmUp = l.Run(ctx, stop)
+	}
 	usage, err := l.beginUsage()
 	if err != nil {
 		return result, err
@@ -59,6 +68,7 @@ func (l *Load) RunCase(ctx context.Context, c Case) (result Result, err error) {
 	if err = errors.Join(err, usage.addFigures(&result)); err != nil {
 		return result, err
 	}
+	result.AddResult(warmUp)
 	result.AddError(l.visitPublishers(func(publisher *syntheticPublisher) error { return publisher.verifyChanges(ctx) }))
 	if c.Name == "rescan" && l.federation != nil {
 		err = l.measureStorage(ctx, c.LargeFileCount, &result)
