@@ -33,7 +33,8 @@ type Window struct {
 	turn, changed chan struct{}
 	options       Options
 
-	mutex                     sync.Mutex
+	mutex sync.Mutex
+	// shareCount omits the shares that are ending.
 	shareCount                int
 	outstandingSize, heldSize int64
 	bytesPerSecond            float64
@@ -46,7 +47,8 @@ type Window struct {
 
 // Options size a Window.
 type Options struct {
-	// MinShareCount requests are admitted whatever their size.
+	// MinShareCount requests are admitted whatever their size. One that will end within the latency
+	// does not count, so that its successor's bytes follow without a gap.
 	MinShareCount int
 	// LatencyFactor is the capacity, beyond one request, as a multiple of rate times latency. With 2,
 	// a rate that the window limits doubles in each round trip.
@@ -63,8 +65,9 @@ func New(options Options) *Window {
 // Share is the part of a Window that one request holds. The methods of a nil Share do nothing.
 type Share struct {
 	window *Window
-	// size and outstandingSize are guarded by window.mutex.
+	// The fields below are guarded by window.mutex.
 	size, outstandingSize int64
+	isEnding              bool
 }
 
 // Acquire waits until a request of size bytes fits.
@@ -114,10 +117,10 @@ func (s *Share) updateWindow(change func(*Window)) {
 	s.window.mutex.Lock()
 	defer s.window.mutex.Unlock()
 	previous := s.window.outstandingSize / minShareSize
-	previousHeldSize := s.window.heldSize
+	previousHeldSize, previousShareCount := s.window.heldSize, s.window.shareCount
 	change(s.window)
 	// Waking at most once for each minShareSize keeps small files cheap.
-	if s.window.outstandingSize/minShareSize != previous || s.window.heldSize != previousHeldSize {
+	if s.window.outstandingSize/minShareSize != previous || s.window.heldSize != previousHeldSize || s.window.shareCount != previousShareCount {
 		select {
 		case s.window.changed <- struct{}{}:
 		default:
@@ -136,7 +139,18 @@ func (s *Share) ReportReceived(size int64) {
 			w.bytesPerSecond = float64(w.intervalSize) / elapsed.Seconds()
 			w.intervalStart, w.intervalSize = time.Now(), 0
 		}
+		if w.options.MinShareCount > 0 && float64(s.outstandingSize)*float64(w.options.MinShareCount) <= w.bytesPerSecond*w.latency.Seconds() {
+			s.markEnding()
+		}
 	})
+}
+
+// markEnding requires s.window.mutex.
+func (s *Share) markEnding() {
+	if !s.isEnding {
+		s.isEnding = true
+		s.window.shareCount--
+	}
 }
 
 // ReportLatency records the time from the start of the request to its first byte.
@@ -161,7 +175,7 @@ func (s *Share) Release() {
 	s.updateWindow(func(w *Window) {
 		w.outstandingSize -= s.outstandingSize
 		w.heldSize -= s.size
-		w.shareCount--
+		s.markEnding()
 		s.size, s.outstandingSize = 0, 0
 	})
 }

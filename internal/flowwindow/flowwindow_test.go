@@ -46,6 +46,30 @@ func TestWindowFillsTheLink(t *testing.T) {
 	}
 }
 
+// TestMinShareCountStreamsFlow runs requests whose rate is limited for each, as by loss.
+func TestMinShareCountStreamsFlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const streamCount, roundCount, segmentSize, segmentDuration, latency = 8, 30, 256 << 10, 20 * time.Millisecond, 150 * time.Millisecond
+		window, start := New(Options{MinShareCount: streamCount, LatencyFactor: 2, HeldFactor: 2.5}), time.Now()
+		var running sync.WaitGroup
+		for range streamCount * roundCount {
+			share, err := window.Acquire(t.Context(), MaxRequestSize)
+			require.NoError(t, err)
+			running.Go(func() {
+				defer share.Release()
+				time.Sleep(latency)
+				share.ReportLatency(latency)
+				for range MaxRequestSize / segmentSize {
+					time.Sleep(segmentDuration)
+					share.ReportReceived(segmentSize)
+				}
+			})
+		}
+		running.Wait()
+		require.InEpsilon(t, roundCount*MaxRequestSize/segmentSize*segmentDuration, time.Since(start), 0.02)
+	})
+}
+
 func TestMinShareCountExceedsTheCapacity(t *testing.T) {
 	window := New(Options{MinShareCount: 8, LatencyFactor: 2, HeldFactor: 2.5})
 	for range 8 {
