@@ -30,36 +30,6 @@ type bulkConnection struct {
 	isPooled bool // it has been idle, so the server may have closed it
 }
 
-// Preconnect opens a bulk connection to target in the background, unless one is idle or already
-// being opened. The next request takes it over.
-func (d *Dialer) Preconnect(target Target) { d.PreconnectCount(target, 1) }
-
-// PreconnectCount is Preconnect for connectionCount concurrent requests.
-func (d *Dialer) PreconnectCount(target Target, connectionCount int) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for range min(connectionCount, maxIdleConnectionCount) - len(d.idleConnections[target]) - len(d.preconnections[target]) {
-		result := make(chan *bulkConnection)
-		d.preconnections[target] = append(d.preconnections[target], result)
-		go d.completePreconnection(target, result)
-	}
-}
-
-// completePreconnection sends the connection, or nil, to the request that has claimed result, or
-// else pools it.
-func (d *Dialer) completePreconnection(target Target, result chan *bulkConnection) {
-	connection, _ := d.dialBulk(d.ctx, target) // A request reports the error of its own attempt.
-	d.mutex.Lock()
-	isUnclaimed := removeElement(d.preconnections, target, result)
-	if isUnclaimed && connection != nil {
-		d.addIdleConnection(connection)
-	}
-	d.mutex.Unlock()
-	if !isUnclaimed {
-		result <- connection
-	}
-}
-
 func (d *Dialer) dialBulk(ctx context.Context, target Target) (*bulkConnection, error) {
 	secure, err := d.dialTLS(ctx, target, protocolBulk)
 	if err != nil {
@@ -76,7 +46,6 @@ func (d *Dialer) acquireConnection(ctx context.Context, target Target) (*bulkCon
 	if d.ctx.Err() != nil {
 		return nil, errDialerClosed
 	}
-	var preconnection chan *bulkConnection
 	d.mutex.Lock()
 	if idle := d.idleConnections[target]; len(idle) > 0 {
 		connection := idle[len(idle)-1]
@@ -85,30 +54,11 @@ func (d *Dialer) acquireConnection(ctx context.Context, target Target) (*bulkCon
 		_ = connection.SetReadDeadline(time.Time{})
 		return connection, nil
 	}
-	if pending := d.preconnections[target]; len(pending) > 0 {
-		preconnection = pending[0]
-		removeElement(d.preconnections, target, preconnection)
-	}
 	d.mutex.Unlock()
 
-	var connection *bulkConnection
-	if preconnection != nil {
-		select {
-		case connection = <-preconnection:
-		case <-ctx.Done():
-			go func() {
-				if connection := <-preconnection; connection != nil {
-					d.releaseConnection(connection)
-				}
-			}()
-			return nil, errcode.New(errcode.Unavailable, "connect to %s: %w", target, context.Cause(ctx))
-		}
-	}
-	if connection == nil {
-		var err error
-		if connection, err = d.dialBulk(ctx, target); err != nil {
-			return nil, err
-		}
+	connection, err := d.dialBulk(ctx, target)
+	if err != nil {
+		return nil, err
 	}
 	go connection.readReply()
 	return connection, nil

@@ -60,8 +60,6 @@ type Dialer struct {
 	rpcConnections map[laneKey]*grpc.ClientConn
 	// idleConnections holds the pooled bulk connections, the most recently used last.
 	idleConnections map[Target][]*bulkConnection
-	// preconnections holds the results of Preconnect calls that are in progress and unclaimed.
-	preconnections map[Target][]chan *bulkConnection
 }
 
 type laneKey struct {
@@ -77,7 +75,6 @@ func NewDialer(credentials *identity.Credentials, trust *identity.Trust, proxy P
 		credentials: credentials, trust: trust, proxy: proxy, ctx: ctx, cancel: cancel,
 		rpcConnections:  make(map[laneKey]*grpc.ClientConn),
 		idleConnections: make(map[Target][]*bulkConnection),
-		preconnections:  make(map[Target][]chan *bulkConnection),
 	}
 }
 

@@ -157,7 +157,6 @@ func TestSmallExchangeAfterLargeReads(t *testing.T) {
 func TestBulkBurstThroughRelay(t *testing.T) {
 	federation := transporttest.NewFederation(t, "site01", "site02")
 	target, dialer, expected := startEchoServer(federation, agentNode, nil).Target, federation.NewDialer(alice), generateBytes(300<<10)
-	dialer.PreconnectCount(target, 8)
 	var group sync.WaitGroup
 	for range 40 {
 		group.Go(func() {
