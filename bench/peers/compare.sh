@@ -6,15 +6,19 @@
 # shaped:   wall time. The peers' traffic goes through the simulator's own links.
 # unshaped: CPU time of clients plus servers, without proxies.
 #
-# Needs jq, socat, restic, rclone, minio and python3, and bin/fedstore from `make build`.
+# Each row gives wall time, CPU time, the CPU time of the machine's kernel threads, which write back
+# the page cache, and after a write the stored bytes per byte. A write ends with a sync of the file
+# system, and a restore starts with its stored files evicted from the page cache. Use an idle machine.
+#
+# Needs jq, socat, restic, rclone, minio, openssl and python3, and bin/fedstore from `make build`.
 # The environment sets FEDSTORE, TMPDIR, LARGE_MIB (default 1024), SMALL_COUNT (default 50000) and
-# RCLONE_TRANSFERS. Write times end with a sync of the file system, so use one that is otherwise idle.
+# RCLONE_TRANSFERS.
 set -euo pipefail
 
 mode=${1:-}
 [[ $mode == shaped || $mode == unshaped ]] || { echo "usage: $0 shaped|unshaped" >&2; exit 2; }
 fedstore=$(realpath "${FEDSTORE:-bin/fedstore}")
-for program in jq socat restic rclone minio python3; do
+for program in jq socat restic rclone minio openssl python3; do
 	command -v $program >/dev/null || { echo "$0: $program is not installed" >&2; exit 2; }
 done
 generator=$(realpath "$(dirname "$0")/../generate.py") work=$(mktemp -d)
@@ -45,15 +49,37 @@ get_cpu_seconds() {
 		awk -v hertz="$(getconf CLK_TCK)" '{ sum += $14 + $15 + $16 + $17 } END { print sum / hertz }'
 }
 
+get_kernel_seconds() {
+	{ cat /proc/[0-9]*/stat 2>/dev/null || true; } | sed 's/.*) //' |
+		awk -v hertz="$(getconf CLK_TCK)" '$2 == 2 { sum += $12 + $13 } END { print sum / hertz }'
+}
+
+# evict_stored_files drops the files in stored_directories from the page cache.
+evict_stored_files() {
+	python3 - "${stored_directories[@]}" <<'PYTHON'
+import os, sys
+for root in sys.argv[1:]:
+    for directory, _, names in os.walk(root):
+        for name in names:
+            try:
+                with open(os.path.join(directory, name), "rb") as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            except FileNotFoundError:
+                pass  # a server's temporary file
+PYTHON
+}
+
 # measure PEER OPERATION COMMAND... prints one row. After a read it compares output with the source.
 measure() {
-	local peer=$1 operation=$2 cpu_before times stored=- TIMEFORMAT='%R %U %S'
+	local peer=$1 operation=$2 cpu_before kernel_before times stored=- TIMEFORMAT='%R %U %S'
 	sync -f .
-	cpu_before=$(get_cpu_seconds)
+	kernel_before=$(get_kernel_seconds) cpu_before=$(get_cpu_seconds)
 	times=$({ time "${@:3}" >command.log 2>&1; } 2>&1) || { cat command.log >&2; exit 1; }
 	awk -v before="$cpu_before" -v after="$(get_cpu_seconds)" -v row="$shape $operation $peer $times" 'BEGIN {
 		split(row, field); printf "%-6s %-6s %-18s %7.2f s %7.2f CPU-s", field[1], field[2], field[3], field[4], field[5] + field[6] + after - before }'
+	awk -v before="$kernel_before" -v after="$(get_kernel_seconds)" 'BEGIN { printf " %5.2f kernel", after - before }'
 	if [[ $operation == write ]]; then
+		evict_stored_files
 		stored=$(awk -v stored="$(get_size "${stored_directories[@]}")" -v before="$stored_before" -v size="$(get_size "data/$shape")" 'BEGIN { printf "%.2fx", (stored - before) / size }')
 	else
 		diff -r "data/$shape" "output/$shape" >&2
@@ -177,18 +203,29 @@ measure_tar() {
 	stop_servers
 }
 
-copy_s3() { rclone copy "$@" --transfers 32 --checkers 32 --no-check-dest --s3-chunk-size 16M --s3-no-head --s3-no-check-bucket --use-server-modtime; }
+copy_s3() {
+	rclone copy "$@" --transfers 32 --checkers 32 --no-check-dest --s3-chunk-size 16M --s3-no-head --s3-no-check-bucket \
+		--use-server-modtime --s3-disable-checksum --s3-use-unsigned-payload true
+}
 write_minio() { copy_s3 "data/$shape" :s3:bucket && sync -f .; }
 
-# measure_minio uses one process with Reed-Solomon 8+2 over ten directories.
+# measure_minio http|https uses one process with Reed-Solomon 8+2 over ten directories.
 measure_minio() {
-	address=$(get_host site02):8400 stored_directories=(stored) stored_before=0
+	local scheme=$1 host certificates=$work/certificates-$1
+	host=$(get_host site02)
+	address=$host:8400 stored_directories=(stored) stored_before=0
+	mkdir -p "$certificates"
+	if [[ $scheme == https ]]; then
+		openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=minio -addext "subjectAltName=IP:$host" \
+			-keyout "$certificates/private.key" -out "$certificates/public.crt" 2>/dev/null
+		local -x RCLONE_CA_CERT=$certificates/public.crt
+	fi
 	export MINIO_ROOT_USER=benchmark MINIO_ROOT_PASSWORD=benchmark MINIO_STORAGE_CLASS_STANDARD=EC:2 MINIO_BROWSER=off MINIO_UPDATE=off MINIO_CI_CD=on
-	export RCLONE_S3_PROVIDER=Minio RCLONE_S3_ENDPOINT=http://$address RCLONE_S3_ACCESS_KEY_ID=benchmark RCLONE_S3_SECRET_ACCESS_KEY=benchmark
-	start_server site02 8400 minio server --quiet --certs-dir "$work/certs" --address "$address" "$work/stored/disk{1...10}"
+	export RCLONE_S3_PROVIDER=Minio RCLONE_S3_ENDPOINT=$scheme://$address RCLONE_S3_ACCESS_KEY_ID=benchmark RCLONE_S3_SECRET_ACCESS_KEY=benchmark
+	start_server site02 8400 minio server --quiet --certs-dir "$certificates" --address "$address" "$work/stored/disk{1...10}"
 	rclone mkdir :s3:bucket
-	measure minio write write_minio
-	measure minio read copy_s3 :s3:bucket "output/$shape" --fast-list --inplace
+	measure "minio-$scheme" write write_minio
+	measure "minio-$scheme" read copy_s3 :s3:bucket "output/$shape" --fast-list --inplace
 	stop_servers
 }
 
@@ -201,6 +238,8 @@ for shape in large small; do
 		measure_tar
 	else
 		measure_restic site02
-		measure_minio
+		measure_minio http
+		# TLS is a negligible part of what MinIO spends on small files.
+		if [[ $shape == large ]]; then measure_minio https; fi
 	fi
 done
