@@ -2,6 +2,6 @@
 
 package store
 
-func (osFile) writeDirectly([][]byte, int64) (cellCount int, err error) { return 0, nil }
+func (osFile) startDirectWrite([][]byte, int64) (wait func() (cellCount int, err error)) { return nil }
 
 func (osFile) Preallocate(int64) {}

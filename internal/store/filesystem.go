@@ -36,9 +36,9 @@ type file interface {
 	io.Closer
 	// Preallocate reserves space if it can, which makes writes cheaper and the file contiguous.
 	Preallocate(size int64)
-	// WriteCells writes the concatenation of cells. Page-aligned cells bypass the page cache where the
-	// file system allows it, which takes a fraction of the CPU time. They still need Sync.
-	WriteCells(cells [][]byte, offset int64) error
+	// StartWrite writes the concatenation of cells, which must not change until wait has returned.
+	// Page-aligned cells bypass the page cache where the file system allows it. They still need Sync.
+	StartWrite(cells [][]byte, offset int64) (wait func() error)
 	Sync() error
 }
 
@@ -53,15 +53,21 @@ type osFileSystem struct{}
 
 type osFile struct{ *os.File }
 
-func (f osFile) WriteCells(cells [][]byte, offset int64) error {
-	directCount, err := f.writeDirectly(cells, offset)
-	for index := 0; index < len(cells) && err == nil; index++ {
-		if index >= directCount {
-			_, err = f.WriteAt(cells[index], offset)
+func (f osFile) StartWrite(cells [][]byte, offset int64) (wait func() error) {
+	writeRest := func(writtenCount int, err error) error {
+		for index := 0; index < len(cells) && err == nil; index++ {
+			if index >= writtenCount {
+				_, err = f.WriteAt(cells[index], offset)
+			}
+			offset += int64(len(cells[index]))
 		}
-		offset += int64(len(cells[index]))
+		return err
 	}
-	return err
+	if waitForDirectWrite := f.startDirectWrite(cells, offset); waitForDirectWrite != nil {
+		return func() error { return writeRest(waitForDirectWrite()) }
+	}
+	err := writeRest(0, nil)
+	return func() error { return err }
 }
 
 func openFile(path string, flags int) (file, error) {

@@ -217,14 +217,14 @@ func (f *faultFile) WriteAt(data []byte, offset int64) (size int, err error) {
 	return size, err
 }
 
-// WriteCells fails like one write for each cell.
-func (f *faultFile) WriteCells(cells [][]byte, offset int64) error {
+// StartWrite fails like one write for each cell.
+func (f *faultFile) StartWrite(cells [][]byte, offset int64) (wait func() error) {
 	for range cells {
 		if err := f.system.runOperation(func() error { return nil }, func() { f.system.unsynced[f.path] = true }); err != nil {
-			return err
+			return func() error { return err }
 		}
 	}
-	return f.file.WriteCells(cells, offset)
+	return f.file.StartWrite(cells, offset)
 }
 
 func (f *faultFile) Sync() error {

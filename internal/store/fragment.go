@@ -174,13 +174,11 @@ func (w *fragmentWriter) createFile() (err error) {
 	return w.recordError(err)
 }
 
-// writeCells writes the cells of consecutive rows.
-func (w *fragmentWriter) writeCells(firstRow int, cells [][]byte) error {
-	if w.isRetained {
-		return nil
-	}
+// startWrite writes the cells of consecutive rows, as file.StartWrite does.
+func (w *fragmentWriter) startWrite(firstRow int, cells [][]byte) (wait func() error) {
 	geometry := w.header.Geometry
-	return w.recordError(w.file.WriteCells(cells, int64(geometry.GetHeaderSize())+int64(geometry.GetRow(firstRow).FragmentOffset)))
+	waitForFile := w.file.StartWrite(cells, int64(geometry.GetHeaderSize())+int64(geometry.GetRow(firstRow).FragmentOffset))
+	return func() error { return w.recordError(waitForFile()) }
 }
 
 // finishFragment completes the header, and makes the file and its name durable.

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fedstore/fedstore/internal/bufferpool"
 	"github.com/fedstore/fedstore/internal/erasure"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
@@ -23,10 +22,9 @@ type groupWriter struct {
 	encoder  *erasure.LocalEncoder
 	// fragments are those being written, which need not be all.
 	fragments []*fragmentWriter
-	// batch collects rows while writing has its predecessor. It is nil between two batches.
-	batch     *rowBatch
-	writing   errgroup.Group
-	isDurable bool
+	// batch collects rows while previousBatch is written. It is nil between two batches.
+	batch, previousBatch *rowBatch
+	isDurable            bool
 }
 
 // newGroupWriter removes the stripe's dead files, and creates the fragments of location that are in
@@ -163,18 +161,18 @@ func (w *groupWriter) writeRow(rowIndex int, cells []byte) error {
 	if rowIndex+1 < batch.endRow {
 		return nil
 	}
-	if err := w.writing.Wait(); err != nil {
+	if err := w.previousBatch.finishWrites(); err != nil {
 		return err
 	}
-	w.batch = nil
-	w.writing.Go(func() error { return batch.writeFragments(w.fragments) })
+	w.batch, w.previousBatch = nil, batch
+	batch.startWrites(w.fragments)
 	return nil
 }
 
 // finishGroup checks the hashes that the location expects, makes the fragments durable, and returns the
 // unsigned acknowledgement of the whole group.
 func (w *groupWriter) finishGroup() (*pb.GroupAcknowledgement, error) {
-	if err := w.writing.Wait(); err != nil {
+	if err := w.previousBatch.finishWrites(); err != nil {
 		return nil, err
 	}
 	acknowledgement := &pb.GroupAcknowledgement{
@@ -205,11 +203,7 @@ func (w *groupWriter) finishGroup() (*pb.GroupAcknowledgement, error) {
 
 // closeFiles releases the files, and removes the new ones unless finishGroup succeeded.
 func (w *groupWriter) closeFiles() {
-	_ = w.writing.Wait() // finishGroup reports the error
-	if w.batch != nil {
-		bufferpool.Put(w.batch.buffer)
-		w.batch = nil
-	}
+	_, _ = w.previousBatch.finishWrites(), w.batch.finishWrites() // finishGroup reports an error
 	for _, fragment := range w.fragments {
 		if fragment.file != nil {
 			_ = fragment.file.Close() // a durable file has nothing left to write

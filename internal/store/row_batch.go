@@ -1,13 +1,15 @@
 package store
 
 import (
+	"cmp"
+
 	"github.com/fedstore/fedstore/internal/bufferpool"
 	"github.com/fedstore/fedstore/internal/erasure"
 )
 
 const (
-	// maxBatchSize gives writes of 896 KiB to each disk with the default layout. A group holds one
-	// batch while it receives, and a second while the first is being written.
+	// maxBatchSize gives writes of 896 KiB to each disk with the default layout. A group holds two
+	// batches: it receives one while the other is written.
 	maxBatchSize     = 8 << 20
 	maxBatchRowCount = 16
 	// A short group has at least minBatchCount batches, so that its memory is reused.
@@ -22,6 +24,8 @@ type rowBatch struct {
 	// The batch has the rows from firstRow up to endRow.
 	firstRow, endRow int
 	buffer           []byte
+	waits            []func() error // one for each started write
+	writeError       error
 }
 
 func newRowBatch(geometry erasure.Geometry, firstRow int) *rowBatch {
@@ -42,14 +46,30 @@ func (b *rowBatch) getCells(rowIndex, fragmentIndex, cellCount int) []byte {
 	return b.buffer[rowOffset+fragmentIndex*cellSize:][:cellCount*cellSize]
 }
 
-// writeFragments writes the batch's cells of all fragments concurrently, and releases its buffer.
-func (b *rowBatch) writeFragments(fragments []*fragmentWriter) error {
-	defer bufferpool.Put(b.buffer)
-	return runConcurrently(fragments, func(fragment *fragmentWriter) error {
+// startWrites begins to write the batch's cells of each fragment that is not retained.
+func (b *rowBatch) startWrites(fragments []*fragmentWriter) {
+	for _, fragment := range fragments {
+		if fragment.isRetained {
+			continue
+		}
 		cells := make([][]byte, 0, maxBatchRowCount)
 		for rowIndex := b.firstRow; rowIndex < b.endRow; rowIndex++ {
 			cells = append(cells, b.getCells(rowIndex, fragment.header.FragmentIndex, 1))
 		}
-		return fragment.writeCells(b.firstRow, cells)
-	})
+		b.waits = append(b.waits, fragment.startWrite(b.firstRow, cells))
+	}
+}
+
+// finishWrites waits for all started writes, releases the buffer, and returns the first error. It
+// may be called again, and on a nil batch.
+func (b *rowBatch) finishWrites() error {
+	if b == nil {
+		return nil
+	}
+	for _, wait := range b.waits {
+		b.writeError = cmp.Or(b.writeError, wait())
+	}
+	bufferpool.Put(b.buffer)
+	b.waits, b.buffer = nil, nil
+	return b.writeError
 }
