@@ -10,8 +10,11 @@ import (
 
 const (
 	// batchSize is the most plaintext that one system call carries, in bytes. crypto/tls by itself
-	// makes one call for each 16 KiB record.
-	batchSize = 256 << 10
+	// makes one call for each 16 KiB record. A batch is one segment of an origin's response, or
+	// one row of a group in the default layout.
+	batchSize = 512 << 10
+	// copySize is the unit of copyInBatches, in bytes.
+	copySize = 256 << 10
 	// maxPlaintextSize and maxRecordSize are the payload and the wire size of a full TLS 1.3 record,
 	// in bytes.
 	maxPlaintextSize = 16 << 10
@@ -159,9 +162,9 @@ func (c *secureConnection) Close() error { return c.socket.Close() }
 // CloseWrite lets net/http deliver an error response before it closes the connection.
 func (c *secureConnection) CloseWrite() error { return c.Conn.(*tls.Conn).CloseWrite() }
 
-// copyInBatches is io.Copy with a pooled buffer of batchSize.
+// copyInBatches is io.Copy with a pooled buffer of copySize.
 func copyInBatches(destination io.Writer, source io.Reader) (int64, error) {
 	scratch := bufferPool.Get().(*buffer)
 	defer bufferPool.Put(scratch)
-	return io.CopyBuffer(struct{ io.Writer }{destination}, source, scratch[:batchSize])
+	return io.CopyBuffer(struct{ io.Writer }{destination}, source, scratch[:copySize])
 }
