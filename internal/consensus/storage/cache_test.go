@@ -36,7 +36,7 @@ func TestCachedReadsEqualUncachedOnes(t *testing.T) {
 			key, value := []byte(rapid.SampledFrom(keys).Draw(t, "key")), []byte(rapid.StringN(0, 3, -1).Draw(t, "value"))
 			if operation == 6 {
 				snapshot := store.BeginSnapshot(3, &pb.RaftAppliedState{Index: 1})
-				require.NoError(t, snapshot.addPair(append([]byte{kindMachine}, key...), value))
+				require.NoError(t, snapshot.AddChunk(appendPair(nil, append([]byte{kindMachine}, key...), value)))
 				require.NoError(t, snapshot.Finish())
 				require.NoError(t, snapshot.Install())
 			}
