@@ -60,10 +60,11 @@ func (r *Replica) runTick() {
 
 // getIdleTickCount returns how many of the next ticks may run late, together with the one after them.
 func (r *Replica) getIdleTickCount() uint64 {
-	period := uint64(pingTicks)
+	period, hasDeferredAppend := uint64(pingTicks), false
 	for _, g := range r.groups {
 		isOwnVoter := isVoter(g.getVoterSet(), r.options.RaftID)
-		if len(g.proposals.unappended) > 0 || isOwnVoter && (g.leaderID == raft.None || g.election.silentTicks+heartbeatTicks >= leaderTimeoutTicks) {
+		hasDeferredAppend = hasDeferredAppend || len(g.proposals.unappended) > 0
+		if len(g.proposals.unappended) > 0 && !g.isAppendDeferred() || isOwnVoter && (g.leaderID == raft.None || g.election.silentTicks+heartbeatTicks >= leaderTimeoutTicks) {
 			return 0
 		}
 		if isOwnVoter || g.recovery.isActive || len(g.proposals.pending) > 0 || g.reads.isAwaited() || g.reads.confirmedAt == 0 {
@@ -71,6 +72,9 @@ func (r *Replica) getIdleTickCount() uint64 {
 		}
 	}
 	idleCount := period - 1 - r.tickCount%period
+	if hasDeferredAppend {
+		idleCount = min(idleCount, smallAppendTicks-1-r.tickCount%smallAppendTicks)
+	}
 	if slices.ContainsFunc(r.peers, func(p *peer) bool { return p.outboxes[IndexLane].Envelope != nil }) {
 		return min(idleCount, deferralTicks-1-r.tickCount%deferralTicks)
 	}

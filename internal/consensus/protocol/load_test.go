@@ -14,7 +14,7 @@ import (
 // Each envelope and each sync wakes a process, which is most of the CPU time of a small command.
 func TestSteadyIndexLoadTakesFewEnvelopesAndSyncs(t *testing.T) {
 	t.Parallel()
-	const commandsPerSecond, seconds = 600, 4
+	const commandsPerSecond, seconds = 200, 12
 	options := makeOptions(14, 10, 0)
 	options.GetDelay = func(from, to uint32) time.Duration { return time.Duration(5+(from*to*7+from+to)%26) * time.Millisecond }
 	w := simulation.NewWorld(t, options)
@@ -23,7 +23,7 @@ func TestSteadyIndexLoadTakesFewEnvelopesAndSyncs(t *testing.T) {
 	var latencies []time.Duration
 	for range commandsPerSecond * seconds {
 		startedAt := w.GetTime()
-		w.Propose(w.DrawSite(), indexGroup+w.Random.Uint32N(8), nil, make([]byte, 600), func(_ *pb.RaftResult, err error) {
+		w.Propose(w.DrawSite(), indexGroup+w.Random.Uint32N(8), nil, make([]byte, 1300), func(_ *pb.RaftResult, err error) {
 			require.NoError(t, err)
 			latencies = append(latencies, w.GetTime()-startedAt)
 		})
@@ -32,6 +32,26 @@ func TestSteadyIndexLoadTakesFewEnvelopesAndSyncs(t *testing.T) {
 	slices.Sort(latencies)
 	t.Logf("%d envelopes/s, %d syncs/s, commit p50 %v, p99 %v", w.Counts["envelopes"]/seconds, w.Counts["log syncs"]/seconds, latencies[len(latencies)/2], latencies[len(latencies)*99/100])
 	// Plain Raft takes 4 envelopes and 1 sync per command and replica.
-	require.Less(t, w.Counts["envelopes"], len(latencies)*len(options.Machines))
+	require.Less(t, w.Counts["envelopes"], 8*len(latencies))
+	require.Less(t, w.Counts["log syncs"], 3*len(latencies)/2)
 	w.Finish()
+}
+
+func TestOnlyFrequentSmallIndexCommandsWaitForAnAppend(t *testing.T) {
+	t.Parallel()
+	w := simulation.NewWorld(t, makeOptions(3, 3, 2*time.Millisecond))
+	w.RunFor(5 * time.Second)
+	measureCommits := func(group uint32, count, sizeBytes int) (longest time.Duration) {
+		for range count {
+			isDone := false
+			w.Propose(1, group, nil, make([]byte, sizeBytes), func(_ *pb.RaftResult, err error) { isDone = err == nil })
+			longest = max(longest, w.RunUntil("a commit", 250*time.Millisecond, func() bool { return isDone }))
+		}
+		return longest
+	}
+	const undelayed = 25 * time.Millisecond
+	require.Less(t, measureCommits(indexGroup, 4, 100), undelayed)
+	require.Greater(t, measureCommits(indexGroup, 4, 100), undelayed)
+	require.Less(t, measureCommits(indexGroup, 20, 5000), undelayed)
+	require.Less(t, measureCommits(0, 20, 100), undelayed)
 }

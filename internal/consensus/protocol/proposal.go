@@ -23,6 +23,11 @@ const (
 	leaderlessTimeoutTicks = 120
 	// minIndexAppendBytes is the size from which index commands do not wait for an earlier append.
 	minIndexAppendBytes = 64 << 10
+	// Index commands below maxSmallCommandBytes cost less than their append does. After a burst of
+	// smallAppendBurst appends, they share one append per smallAppendTicks.
+	maxSmallCommandBytes = 4 << 10
+	smallAppendBurst     = 4
+	smallAppendTicks     = 2 * deferralTicks
 	// maxSmallResultBytes is the largest result that may travel on the control lane.
 	maxSmallResultBytes = 4 << 10
 )
@@ -52,6 +57,10 @@ type proposals struct {
 	unappendedBytes int
 	// appendTick is the tick count at the last append.
 	appendTick uint64
+	// hasLargeCommand states that unappended has a command above maxSmallCommandBytes.
+	hasLargeCommand bool
+	// smallAppendCount is the part of smallAppendBurst that is used.
+	smallAppendCount int
 }
 
 type pendingProposal struct {
@@ -119,6 +128,9 @@ func (g *group) retransmitProposals() {
 func (g *group) tickProposals() {
 	state := &g.proposals
 	g.isDirty = g.isDirty || len(state.unappended) > 0
+	if g.replica.tickCount%smallAppendTicks == 0 {
+		state.smallAppendCount = max(state.smallAppendCount-1, 0)
+	}
 	if g.leaderID == raft.None {
 		expiredCount := 0
 		for i, proposal := range state.pending {
@@ -179,6 +191,13 @@ func (g *group) receiveCommand(command *pb.RaftCommand) {
 	}
 	g.proposals.unappended, g.isDirty = append(g.proposals.unappended, &raftpb.Entry{Data: data}), true
 	g.proposals.unappendedBytes += len(data)
+	g.proposals.hasLargeCommand = g.proposals.hasLargeCommand || len(data) > maxSmallCommandBytes
+}
+
+// isAppendDeferred reports whether the queued commands wait for the next multiple of smallAppendTicks.
+func (g *group) isAppendDeferred() bool {
+	state := &g.proposals
+	return state.smallAppendCount >= smallAppendBurst && !state.hasLargeCommand && state.unappendedBytes < minIndexAppendBytes
 }
 
 // appendCommands appends the queued commands as one batch. They wait during a leader transfer. A
@@ -191,10 +210,14 @@ func (g *group) appendCommands() {
 	}
 	status := g.raft.BasicStatus()
 	isBatching := GetLane(g.id) == IndexLane && status.GetCommit() < g.log.lastIndex && state.appendTick == g.replica.tickCount && state.unappendedBytes < minIndexAppendBytes
-	if g.isLeader() && (isBatching || status.LeadTransferee != raft.None) {
+	if g.isLeader() && (isBatching || g.isAppendDeferred() || status.LeadTransferee != raft.None) {
 		return
 	}
+	if GetLane(g.id) == IndexLane && !state.hasLargeCommand && state.unappendedBytes < minIndexAppendBytes {
+		state.smallAppendCount++
+	}
 	entries := state.unappended
+	state.hasLargeCommand = false
 	state.unappended, state.unappendedBytes, state.appendTick = nil, 0, g.replica.tickCount
 	g.stepRaft(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.replica.options.RaftID, Entries: entries})
 }
