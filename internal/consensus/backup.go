@@ -31,6 +31,8 @@ func (n *Node) BackUp(send func(*pb.RaftSnapshotChunk) error) error {
 		if views = append(views, view); view.State == nil {
 			return errcode.New(errcode.Unavailable, "site %q has not received metadata group %d yet", n.config.Site, g.id)
 		}
+		// The secret would let a reader of the backup call ReportVoterSet. Restore draws a new one.
+		view.State.HistorySecret = nil
 	}
 	for group, view := range views {
 		if err := streamView(view, &pb.RaftSnapshotHeader{Group: GroupID(group)}, send); err != nil {

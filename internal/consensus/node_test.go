@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus/consensustest"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/kv"
+	"github.com/fedstore/fedstore/internal/pb"
 )
 
 func TestProposalLimitsAndRejections(t *testing.T) {
@@ -85,4 +86,17 @@ func TestBootstrapAndOpenRefuseWrongDirectories(t *testing.T) {
 	config.SiteID = 2
 	_, err = consensus.Open(config)
 	require.ErrorContains(t, err, "belongs to site ID 1, not 2")
+}
+
+func TestBackupOmitsTheHistorySecret(t *testing.T) {
+	t.Parallel()
+	headerCount := 0
+	require.NoError(t, consensustest.StartSingleNode(t, makeMachines()).BackUp(func(chunk *pb.RaftSnapshotChunk) error {
+		if header := chunk.GetHeader(); header != nil {
+			headerCount++
+			require.Empty(t, header.GetState().GetHistorySecret())
+		}
+		return nil
+	}))
+	require.EqualValues(t, groupCount, headerCount)
 }
