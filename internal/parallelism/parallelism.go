@@ -24,6 +24,9 @@ const (
 	// used at targetUtilization.
 	lowerSampleCount  = 20
 	targetUtilization = 0.4
+	// ignoredUsage CPUs are not counted. They allow for threads that are in the kernel without a
+	// processor, and keep the short peaks of a lightly loaded process from adding one.
+	ignoredUsage = 0.25
 )
 
 // controller is the decision, without clock or runtime.
@@ -36,6 +39,7 @@ type controller struct {
 
 // addSample takes the CPUs used since the last sample and returns the new number of processors.
 func (c *controller) addSample(usage float64) int {
+	usage -= ignoredUsage
 	c.peakUsage, c.sampleCount = max(c.peakUsage, usage), c.sampleCount+1
 	switch {
 	case usage > raiseUtilization*float64(c.processorCount):

@@ -16,8 +16,10 @@ func TestProcessorCountRisesAtOnceAndFallsSlowly(t *testing.T) {
 	}
 	require.Equal(t, 24, addSamples(lowerSampleCount-1, 0.1))
 	require.Equal(t, minProcessorCount, addSamples(1, 0.1))
+	require.Equal(t, 1, addSamples(lowerSampleCount, 0.8))
 	require.Equal(t, 24, addSamples(3, 100))
-	require.Equal(t, 8, addSamples(10*lowerSampleCount, 3))
+	require.Equal(t, 7, addSamples(10*lowerSampleCount, 3))
+	require.Equal(t, 1, addSamples(2*lowerSampleCount, 0.6))
 
 	state = controller{processorCount: 1, maxProcessorCount: 1}
 	require.Equal(t, 1, addSamples(lowerSampleCount, 0))
