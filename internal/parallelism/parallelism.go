@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"time"
 )
 
@@ -27,6 +28,9 @@ const (
 	// ignoredUsage CPUs are not counted. They allow for threads that are in the kernel without a
 	// processor, and keep the short peaks of a lightly loaded process from adding one.
 	ignoredUsage = 0.25
+	// More runnable goroutines per processor also raise the number. On an overloaded machine a process
+	// is not given the CPU time that would show its need.
+	maxRunnableCount = 16
 )
 
 // controller is the decision, without clock or runtime.
@@ -37,12 +41,13 @@ type controller struct {
 	sampleCount int
 }
 
-// addSample takes the CPUs used since the last sample and returns the new number of processors.
-func (c *controller) addSample(usage float64) int {
+// addSample takes the CPUs used since the last sample and the goroutines that wait for a processor.
+// It returns the new number of processors.
+func (c *controller) addSample(usage float64, runnableCount int) int {
 	usage -= ignoredUsage
 	c.peakUsage, c.sampleCount = max(c.peakUsage, usage), c.sampleCount+1
 	switch {
-	case usage > raiseUtilization*float64(c.processorCount):
+	case usage > raiseUtilization*float64(c.processorCount), runnableCount > maxRunnableCount*c.processorCount:
 		c.processorCount = min(c.processorCount*raiseFactor, c.maxProcessorCount)
 	case c.sampleCount == lowerSampleCount:
 		c.processorCount = min(c.processorCount, max(minProcessorCount, int(math.Ceil(c.peakUsage/targetUtilization))))
@@ -62,6 +67,7 @@ func Adapt(ctx context.Context) {
 	}
 	defer runtime.SetDefaultGOMAXPROCS()
 	state := controller{processorCount: runtime.GOMAXPROCS(0), maxProcessorCount: runtime.GOMAXPROCS(0)}
+	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	for lastTime := time.Now(); ; {
@@ -72,7 +78,9 @@ func Adapt(ctx context.Context) {
 		}
 		now, previousCount := time.Now(), state.processorCount
 		cpuTime, _ := getCPUTime()
-		if count := state.addSample((cpuTime - lastCPUTime).Seconds() / max(now.Sub(lastTime), sampleInterval).Seconds()); count != previousCount {
+		metrics.Read(runnable)
+		usage := (cpuTime - lastCPUTime).Seconds() / max(now.Sub(lastTime), sampleInterval).Seconds()
+		if count := state.addSample(usage, int(runnable[0].Value.Uint64())); count != previousCount {
 			runtime.GOMAXPROCS(count)
 		}
 		lastTime, lastCPUTime = now, cpuTime

@@ -10,7 +10,7 @@ func TestProcessorCountRisesAtOnceAndFallsSlowly(t *testing.T) {
 	state := controller{processorCount: 24, maxProcessorCount: 24}
 	addSamples := func(sampleCount int, usage float64) (processorCount int) {
 		for range sampleCount {
-			processorCount = state.addSample(min(usage, float64(state.processorCount)))
+			processorCount = state.addSample(min(usage, float64(state.processorCount)), 0)
 		}
 		return processorCount
 	}
@@ -20,6 +20,8 @@ func TestProcessorCountRisesAtOnceAndFallsSlowly(t *testing.T) {
 	require.Equal(t, 24, addSamples(3, 100))
 	require.Equal(t, 7, addSamples(10*lowerSampleCount, 3))
 	require.Equal(t, 1, addSamples(2*lowerSampleCount, 0.6))
+	require.Equal(t, 1, state.addSample(0.3, maxRunnableCount))
+	require.Equal(t, raiseFactor, state.addSample(0.3, maxRunnableCount+1))
 
 	state = controller{processorCount: 1, maxProcessorCount: 1}
 	require.Equal(t, 1, addSamples(lowerSampleCount, 0))

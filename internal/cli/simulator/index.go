@@ -11,7 +11,6 @@ import (
 	"github.com/fedstore/fedstore/internal/bench/indexload"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/parallelism"
 	"github.com/fedstore/fedstore/internal/sim"
 )
 
@@ -57,7 +56,6 @@ func newIndexCommand(environment *command.Environment) *cobra.Command {
 				return err
 			}
 			defer load.Close()
-			go parallelism.Adapt(subcommand.Context())
 			result, err := load.RunCase(subcommand.Context(), options.measured)
 			if err != nil {
 				return err
