@@ -37,21 +37,21 @@ func TestSteadyIndexLoadTakesFewEnvelopesAndSyncs(t *testing.T) {
 	w.Finish()
 }
 
-func TestOnlyFrequentSmallIndexCommandsWaitForAnAppend(t *testing.T) {
+func TestOnlySmallIndexCommandsOfSeveralSitesWaitForAnAppend(t *testing.T) {
 	t.Parallel()
 	w := simulation.NewWorld(t, makeOptions(3, 3, 2*time.Millisecond))
 	w.RunFor(5 * time.Second)
-	measureCommits := func(group uint32, count, sizeBytes int) (longest time.Duration) {
-		for range count {
+	measureCommits := func(group uint32, siteCount uint32, sizeBytes int) (longest time.Duration) {
+		for i := range uint32(20) {
 			isDone := false
-			w.Propose(1, group, nil, make([]byte, sizeBytes), func(_ *pb.RaftResult, err error) { isDone = err == nil })
+			w.Propose(1+i%siteCount, group, nil, make([]byte, sizeBytes), func(_ *pb.RaftResult, err error) { isDone = err == nil })
 			longest = max(longest, w.RunUntil("a commit", 250*time.Millisecond, func() bool { return isDone }))
 		}
 		return longest
 	}
 	const undelayed = 25 * time.Millisecond
-	require.Less(t, measureCommits(indexGroup, 4, 100), undelayed)
-	require.Greater(t, measureCommits(indexGroup, 4, 100), undelayed)
-	require.Less(t, measureCommits(indexGroup, 20, 5000), undelayed)
-	require.Less(t, measureCommits(0, 20, 100), undelayed)
+	require.Less(t, measureCommits(indexGroup, 1, 100), undelayed)
+	require.Greater(t, measureCommits(indexGroup, 3, 100), undelayed)
+	require.Less(t, measureCommits(indexGroup, 3, 5000), undelayed)
+	require.Less(t, measureCommits(0, 3, 100), undelayed)
 }

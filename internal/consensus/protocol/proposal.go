@@ -24,8 +24,9 @@ const (
 	// minIndexAppendBytes is the size from which index commands do not wait for an earlier append.
 	minIndexAppendBytes = 64 << 10
 	// Index commands below maxSmallCommandBytes cost less than their append does. After a burst of
-	// smallAppendBurst appends, they share one append per smallAppendTicks.
-	maxSmallCommandBytes = 4 << 10
+	// smallAppendBurst appends, they share one append per smallAppendTicks. The commands of one site
+	// alone do not use up the burst: they may be sequential, so that waiting would batch nothing.
+	maxSmallCommandBytes = 3 << 10
 	smallAppendBurst     = 4
 	smallAppendTicks     = 2 * deferralTicks
 	// maxSmallResultBytes is the largest result that may travel on the control lane.
@@ -59,6 +60,9 @@ type proposals struct {
 	appendTick uint64
 	// hasLargeCommand states that unappended has a command above maxSmallCommandBytes.
 	hasLargeCommand bool
+	// lastSiteID proposed the last command. hasProposerChanged states that it changed within unappended.
+	lastSiteID         uint32
+	hasProposerChanged bool
 	// smallAppendCount is the part of smallAppendBurst that is used.
 	smallAppendCount int
 }
@@ -189,9 +193,11 @@ func (g *group) receiveCommand(command *pb.RaftCommand) {
 	if err != nil {
 		panic(err) // the message has no field that can be invalid
 	}
-	g.proposals.unappended, g.isDirty = append(g.proposals.unappended, &raftpb.Entry{Data: data}), true
-	g.proposals.unappendedBytes += len(data)
-	g.proposals.hasLargeCommand = g.proposals.hasLargeCommand || len(data) > maxSmallCommandBytes
+	state := &g.proposals
+	state.unappended, g.isDirty = append(state.unappended, &raftpb.Entry{Data: data}), true
+	state.unappendedBytes += len(data)
+	state.hasProposerChanged, state.lastSiteID = state.hasProposerChanged || command.GetSiteId() != state.lastSiteID, command.GetSiteId()
+	state.hasLargeCommand = state.hasLargeCommand || len(data) > maxSmallCommandBytes
 }
 
 // isAppendDeferred reports whether the queued commands wait for the next multiple of smallAppendTicks.
@@ -213,11 +219,11 @@ func (g *group) appendCommands() {
 	if g.isLeader() && (isBatching || g.isAppendDeferred() || status.LeadTransferee != raft.None) {
 		return
 	}
-	if GetLane(g.id) == IndexLane && !state.hasLargeCommand && state.unappendedBytes < minIndexAppendBytes {
+	if GetLane(g.id) == IndexLane && state.hasProposerChanged && !state.hasLargeCommand && state.unappendedBytes < minIndexAppendBytes {
 		state.smallAppendCount++
 	}
 	entries := state.unappended
-	state.hasLargeCommand = false
+	state.hasLargeCommand, state.hasProposerChanged = false, false
 	state.unappended, state.unappendedBytes, state.appendTick = nil, 0, g.replica.tickCount
 	g.stepRaft(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.replica.options.RaftID, Entries: entries})
 }
