@@ -37,7 +37,7 @@ func (r *Replica) measureQuorumRoundTrip() time.Duration {
 		return 0
 	}
 	slices.Sort(roundTrips)
-	if r.hasThinLink {
+	if r.hasThinLink || r.isCongested() {
 		return thinLinkPenalty + roundTrips[getMajority(len(voters))-1]
 	}
 	return roundTrips[getMajority(len(voters))-1]

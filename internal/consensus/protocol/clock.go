@@ -41,6 +41,7 @@ func (r *Replica) runTick() {
 		g.tickProposals()
 		g.tickReads(isPingTick)
 		if isHeartbeatTick {
+			g.measureLagUnderLoad()
 			g.tickLeader()
 			g.sendRecoveryQueries()
 			g.updateRecoveryFloors()

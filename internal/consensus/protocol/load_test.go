@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
 	"github.com/fedstore/fedstore/internal/consensus/simulation"
 	"github.com/fedstore/fedstore/internal/pb"
 )
@@ -54,4 +55,29 @@ func TestOnlySmallIndexCommandsOfSeveralSitesWaitForAnAppend(t *testing.T) {
 	require.Greater(t, measureCommits(indexGroup, 3, 100), undelayed)
 	require.Less(t, measureCommits(indexGroup, 3, 5000), undelayed)
 	require.Less(t, measureCommits(0, 3, 100), undelayed)
+}
+
+func TestLeaderOnAnUndeclaredThinLinkHandsOverARescan(t *testing.T) {
+	t.Parallel()
+	options := makeOptions(7, 3, 40*time.Millisecond)
+	options.RetainedLogBytes = 32 << 20
+	w := simulation.NewWorld(t, options)
+	w.RunFor(10 * time.Second)
+	leader := protocol.GetSiteID(w.GetStatus(1, indexGroup).LeaderID)
+	publisher, batch, remainingCount := leader%7+1, make([]byte, 128<<10), 200
+	var proposeBatch func(*pb.RaftResult, error)
+	proposeBatch = func(_ *pb.RaftResult, err error) {
+		require.NoError(t, err)
+		if remainingCount--; remainingCount >= 0 {
+			w.Propose(publisher, indexGroup, nil, batch, proposeBatch)
+		}
+	}
+	w.LimitIndexRate(leader, 2_500_000)
+	for range 16 {
+		proposeBatch(nil, nil)
+	}
+	// The thin link would need 63 s.
+	t.Log("the rescan took", w.RunUntil("the rescan", 15*time.Second, func() bool { return remainingCount < 0 }))
+	w.RunFor(20 * time.Second)
+	require.Zero(t, getLeaderCounts(w, options)[leader-1])
 }

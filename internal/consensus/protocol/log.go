@@ -40,6 +40,8 @@ type raftLog struct {
 
 	cache      []*raftpb.Entry // a suffix of the log
 	cacheBytes int
+	// recentBytes have been appended since the last heartbeat tick.
+	recentBytes int
 }
 
 // loadState adopts the stored log. The applied state is ahead of it after a crash between the two
@@ -103,8 +105,17 @@ func (l *raftLog) appendEntries(entries []*raftpb.Entry) {
 		l.cache = append(l.cache, entry)
 		l.cacheBytes += getEntrySize(entry)
 		l.sizeBytes += uint64(getEntrySize(entry))
+		l.recentBytes += getEntrySize(entry)
 		l.lastIndex = entry.GetIndex()
 	}
+}
+
+// getUncommittedBytes returns the size of the cached entries after the commit index.
+func (l *raftLog) getUncommittedBytes() (sizeBytes int) {
+	for _, entry := range l.cache[len(l.cache)-min(len(l.cache), int(l.lastIndex-l.commit)):] {
+		sizeBytes += getEntrySize(entry)
+	}
+	return sizeBytes
 }
 
 // evictEntries bounds the cache. Entries that wait to be applied get the leader's bound. Evicting

@@ -25,6 +25,10 @@ type leadership struct {
 	heartbeatCount int
 	// recentCommits holds the commit index at each of the last heartbeats.
 	recentCommits [caughtUpHeartbeats]uint64
+	// recentLastIndexes holds the last index at the same times.
+	recentLastIndexes [caughtUpHeartbeats]uint64
+	// lateHeartbeats counts the successive heartbeats at which detectCongestion found a backlog.
+	lateHeartbeats int
 	// changeIndex is an index that must be applied before the next membership change.
 	changeIndex uint64
 	// stableHeartbeats counts the heartbeats since the last membership change or leader transfer.
@@ -53,10 +57,11 @@ func (g *group) tickLeader() {
 		}
 	})
 	state.distantIDs = g.findDistantVoters()
+	g.detectCongestion()
 	state.recentCommits[state.heartbeatCount%caughtUpHeartbeats] = g.log.commit
 	state.heartbeatCount++
 	state.stableHeartbeats++
-	if state.stableHeartbeats >= transferTimeoutHeartbeats && g.raft.BasicStatus().LeadTransferee != raft.None {
+	if g.isTransferOverdue() {
 		g.raft.TransferLeader(g.replica.options.RaftID) // aborts the transfer
 		state.stableHeartbeats = 0
 	}

@@ -106,7 +106,7 @@ func (g *group) chooseSource() uint32 {
 	r, state := g.replica, &g.pulling
 	var sources []*peer
 	for _, id := range g.getVoterSet().GetVoters() {
-		if p := r.getMember(id); p.isActive() && p.silentTicks <= pingTicks+heartbeatTicks && id != g.leaderID && !p.hasThinLink && state.sourceCommits[p.siteID] >= state.dueIndex {
+		if p := r.getMember(id); p.isActive() && p.silentTicks <= pingTicks+heartbeatTicks && id != g.leaderID && !p.hasThinLink && p.quorumRoundTrip < thinLinkPenalty && state.sourceCommits[p.siteID] >= state.dueIndex {
 			sources = append(sources, p)
 		}
 	}

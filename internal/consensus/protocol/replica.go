@@ -69,6 +69,7 @@ type Replica struct {
 	hasDirectory                bool // SetDirectory has been called
 	isLost                      bool // the directory lists this site as lost
 	hasThinLink                 bool
+	congestedUntilTick          uint64
 	quorumRoundTrip             time.Duration
 
 	// writes holds what follows each LogWrite that has not been reported, in order.

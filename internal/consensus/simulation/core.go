@@ -12,9 +12,6 @@ import (
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
-// retainedLogBytes is so small that a replica which misses 30 commands needs a snapshot.
-const retainedLogBytes = 4 << 10
-
 // site is a disk and the core that runs on it, if any.
 type site struct {
 	id           uint32
@@ -56,7 +53,7 @@ func (w *World) StartSite(siteID uint32) {
 	}
 	c := &core{world: w, site: s, statuses: make([]protocol.Status, groupCount), appliesDoneAt: make([]time.Duration, groupCount)}
 	options := protocol.Options{
-		IsNew: s.disk.raftID == 0, BootTable: s.disk.bootTable, Log: c, RetainedLogBytes: retainedLogBytes, UnixNanos: w.GetUnixNanos(siteID),
+		IsNew: s.disk.raftID == 0, BootTable: s.disk.bootTable, Log: c, RetainedLogBytes: w.options.RetainedLogBytes, UnixNanos: w.GetUnixNanos(siteID),
 		Random: rand.New(rand.NewPCG(w.Random.Uint64(), 0)), Logger: w.logger.With("site", siteID),
 	}
 	c.electedTerms = slices.Clone(w.history.electedTerms)

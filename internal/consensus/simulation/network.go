@@ -19,6 +19,19 @@ type network struct {
 	cuts map[route]bool
 	// arrivals has the last arrival on each lane, which keeps a lane in order without faults.
 	arrivals map[laneRoute]time.Duration
+	// uplinks has the sites whose rate is limited.
+	uplinks map[uint32]*uplink
+}
+
+// uplink carries the index lanes of a site, one envelope at a time.
+type uplink struct {
+	bytesPerSecond int
+	busyUntil      time.Duration
+}
+
+// LimitIndexRate limits what a site sends on its index lanes together.
+func (w *World) LimitIndexRate(siteID uint32, bytesPerSecond int) {
+	w.network.uplinks[siteID] = &uplink{bytesPerSecond: bytesPerSecond}
 }
 
 // CutLink silently drops what one site sends to another.
@@ -66,7 +79,12 @@ func (w *World) sendEnvelope(from uint32, send protocol.Send) {
 		return
 	}
 	lane := laneRoute{route{from, send.SiteID}, send.Lane}
-	arrival := max(w.network.arrivals[lane], w.now+w.options.GetDelay(from, send.SiteID))
+	sentAt := w.now
+	if link := w.network.uplinks[from]; link != nil && send.Lane == protocol.IndexLane {
+		link.busyUntil = max(link.busyUntil, w.now) + time.Duration(send.SizeBytes)*time.Second/time.Duration(link.bytesPerSecond)
+		sentAt = link.busyUntil
+	}
+	arrival := max(w.network.arrivals[lane], sentAt+w.options.GetDelay(from, send.SiteID))
 	w.network.arrivals[lane] = arrival
 	w.transmitMessage(lane.route, arrival-w.now, func() {
 		if c := w.getSite(send.SiteID).core; c != nil {

@@ -45,6 +45,8 @@ type Options struct {
 	VoterCount int
 	// Machines is indexed by group.
 	Machines []kv.ApplyFunc
+	// RetainedLogBytes is so small by default that a replica which misses 30 commands needs a snapshot.
+	RetainedLogBytes uint64
 	// GetDelay returns a one-way delay; the default is 20 ms.
 	GetDelay func(from, to uint32) time.Duration
 }
@@ -81,13 +83,15 @@ type World struct {
 func NewWorld(t testing.TB, options Options) *World {
 	t.Helper()
 	options.VoterCount = cmp.Or(options.VoterCount, min(options.SiteCount, 7))
+	options.RetainedLogBytes = cmp.Or(options.RetainedLogBytes, 4<<10)
 	if options.GetDelay == nil {
 		options.GetDelay = func(_, _ uint32) time.Duration { return 20 * time.Millisecond }
 	}
 	w := &World{
 		Random: rand.New(rand.NewPCG(options.Seed, 0)), Counts: map[string]int{}, t: t, options: options,
 		logger: slog.New(slog.DiscardHandler), now: time.Second, directory: &pb.Directory{Version: 1},
-		network: network{cuts: map[route]bool{}, arrivals: map[laneRoute]time.Duration{}}, history: newHistory(len(options.Machines)),
+		network: network{cuts: map[route]bool{}, arrivals: map[laneRoute]time.Duration{}, uplinks: map[uint32]*uplink{}},
+		history: newHistory(len(options.Machines)),
 	}
 	if os.Getenv("FEDSTORE_SIMULATION_LOG") != "" {
 		w.logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {

@@ -1,0 +1,55 @@
+package protocol
+
+import "go.etcd.io/raft/v3"
+
+// A site need not declare its link. A leader on a thin one commits a rescan slowly, and every other
+// command of the shard waits behind it. It then acts for a while as if it had declared a thin link.
+const (
+	// congestedHeartbeats is how long commits must lag appends by more than caughtUpHeartbeats.
+	congestedHeartbeats = 2
+	// congestionTicks is how long a replica counts as thin after that: ten minutes.
+	congestionTicks = 600 * pingTicks
+	// congestedTransferHeartbeats lets a successor receive the backlog.
+	congestedTransferHeartbeats = 40
+	// minBulkBytes is the size of entries per heartbeat, 4 Mbit/s, from which a link may fall behind.
+	minBulkBytes = 128 << 10
+)
+
+func (r *Replica) isCongested() bool { return r.tickCount < r.congestedUntilTick }
+
+// detectCongestion runs at each heartbeat of a leader, before recentCommits is updated.
+func (g *group) detectCongestion() {
+	state := &g.leadership
+	slot := state.heartbeatCount % caughtUpHeartbeats
+	isLate := g.log.commit < state.recentLastIndexes[slot]
+	state.recentLastIndexes[slot] = g.log.lastIndex
+	// A leader without a majority commits nothing, and one with a slow disk has a small backlog.
+	isCommitting := g.log.commit > state.recentCommits[slot]
+	if state.lateHeartbeats++; GetLane(g.id) != IndexLane || !isLate || !isCommitting || g.log.getUncommittedBytes() < 4*minBulkBytes {
+		state.lateHeartbeats = 0
+	}
+	if r := g.replica; state.lateHeartbeats >= congestedHeartbeats {
+		if !r.isCongested() {
+			g.logger.Warn("entries take over a second to reach a majority; handing groups to other voters")
+		}
+		r.congestedUntilTick = r.tickCount + congestionTicks
+	}
+}
+
+// isTransferOverdue reports whether a leader transfer has held commands back for too long.
+func (g *group) isTransferOverdue() bool {
+	successorID, timeout := g.raft.BasicStatus().LeadTransferee, transferTimeoutHeartbeats
+	if g.replica.isCongested() && g.replica.isMemberActive(successorID) {
+		timeout = congestedTransferHeartbeats
+	}
+	return successorID != raft.None && g.leadership.stableHeartbeats >= timeout
+}
+
+// measureLagUnderLoad starts a read at each heartbeat while a rescan arrives, so that a replica that
+// falls behind forwards its lookups without waiting for the read of the next ping tick.
+func (g *group) measureLagUnderLoad() {
+	if g.log.recentBytes >= minBulkBytes && !g.isLeader() && !g.reads.isAwaited() {
+		g.replica.StartRead(g.id)
+	}
+	g.log.recentBytes = 0
+}
