@@ -3,12 +3,14 @@ package protocol
 import "go.etcd.io/raft/v3"
 
 // A site need not declare its link. A leader on a thin one commits a rescan slowly, and every other
-// command of the shard waits behind it. It then acts for a while as if it had declared a thin link.
+// command of the shard waits behind it. A follower on one falls behind, and so do the groups that it
+// leads and the learners that pull from it. Both then act as if they had declared a thin link.
 const (
 	// congestedHeartbeats is how long commits must lag appends by more than caughtUpHeartbeats.
 	congestedHeartbeats = 2
-	// congestionTicks is how long a replica counts as thin after that: ten minutes.
-	congestionTicks = 600 * pingTicks
+	// A replica counts as thin for these times after the last sign. A follower may only be catching up.
+	leaderCongestionTicks   = 600 * pingTicks
+	followerCongestionTicks = 60 * pingTicks
 	// congestedTransferHeartbeats lets a successor receive the backlog.
 	congestedTransferHeartbeats = 40
 	// minBulkBytes is the size of entries per heartbeat, 4 Mbit/s, from which a link may fall behind.
@@ -16,6 +18,14 @@ const (
 )
 
 func (r *Replica) isCongested() bool { return r.tickCount < r.congestedUntilTick }
+
+func (g *group) markCongested(durationTicks uint64) {
+	r := g.replica
+	if !r.isCongested() {
+		g.logger.Info("index entries are more than 1 s late; leaving leadership and learners to other voters")
+	}
+	r.congestedUntilTick = max(r.congestedUntilTick, r.tickCount+durationTicks)
+}
 
 // detectCongestion runs at each heartbeat of a leader, before recentCommits is updated.
 func (g *group) detectCongestion() {
@@ -28,11 +38,8 @@ func (g *group) detectCongestion() {
 	if state.lateHeartbeats++; GetLane(g.id) != IndexLane || !isLate || !isCommitting || g.log.getUncommittedBytes() < 4*minBulkBytes {
 		state.lateHeartbeats = 0
 	}
-	if r := g.replica; state.lateHeartbeats >= congestedHeartbeats {
-		if !r.isCongested() {
-			g.logger.Warn("entries take over a second to reach a majority; handing groups to other voters")
-		}
-		r.congestedUntilTick = r.tickCount + congestionTicks
+	if state.lateHeartbeats >= congestedHeartbeats {
+		g.markCongested(leaderCongestionTicks)
 	}
 }
 
@@ -48,8 +55,14 @@ func (g *group) isTransferOverdue() bool {
 // measureLagUnderLoad starts a read at each heartbeat while a rescan arrives, so that a replica that
 // falls behind forwards its lookups without waiting for the read of the next ping tick.
 func (g *group) measureLagUnderLoad() {
-	if g.log.recentBytes >= minBulkBytes && !g.isLeader() && !g.reads.isAwaited() {
+	isBulk := g.log.recentBytes >= minBulkBytes && GetLane(g.id) == IndexLane && !g.isLeader()
+	if g.log.recentBytes = 0; !isBulk {
+		return
+	}
+	if !g.reads.isAwaited() {
 		g.replica.StartRead(g.id)
 	}
-	g.log.recentBytes = 0
+	if g.pulling.laggingPings > 0 && isVoter(g.getVoterSet(), g.replica.options.RaftID) {
+		g.markCongested(followerCongestionTicks)
+	}
 }
