@@ -10,7 +10,7 @@
 ## A recovering majority waited forever
 
 The default 100 schedules of `TestRandomFaults` passed; 5 of 20,000 did not converge. None lost an
-entry. There were three causes, fixed in `94c7aa8` and kept in `TestRecoveringMajorityElectsALeader`.
+entry. There were three causes, fixed in `94c7aa8`.
 
 | Seed | Cause | Fix |
 |---|---|---|
@@ -37,8 +37,8 @@ voter's own log. That version was never committed.
   if its own log has that entry. Enabling the fix only 30 s into the failing schedule ends the stall,
   which shows that it is the fix and not a shifted schedule.
 
-A regression seed pins a schedule only until the protocol's messages change, so these seeds are weaker
-than a scripted test. The run of 100,800 schedules is the real check.
+A regression seed pins a schedule only until the protocol's messages change, and these had stopped
+doing so. Scripts in `recovery_test.go` replace them; `consensus-mutations.md` has the evidence.
 
 ## A founder on its first disk forked
 
