@@ -11,8 +11,8 @@ const (
 	// A replica counts as thin for these times after the last sign. A follower may only be catching up.
 	leaderCongestionTicks   = 600 * pingTicks
 	followerCongestionTicks = 60 * pingTicks
-	// congestedTransferHeartbeats lets a successor receive the backlog.
-	congestedTransferHeartbeats = 40
+	// maxBacklogHeartbeats bounds the time in which a successor receives the backlog.
+	maxBacklogHeartbeats = 40
 	// minBulkBytes is the size of entries per heartbeat, 4 Mbit/s, from which a link may fall behind.
 	minBulkBytes = 128 << 10
 )
@@ -43,13 +43,21 @@ func (g *group) detectCongestion() {
 	}
 }
 
-// isTransferOverdue reports whether a leader transfer has held commands back for too long.
-func (g *group) isTransferOverdue() bool {
-	successorID, timeout := g.raft.BasicStatus().LeadTransferee, transferTimeoutHeartbeats
-	if g.replica.isCongested() && g.replica.isMemberActive(successorID) {
-		timeout = congestedTransferHeartbeats
+// tickRaft ticks a leader, and aborts a transfer that has held commands back for too long. The time
+// that a congested leader spends sending its backlog does not count.
+func (g *group) tickRaft() {
+	r, state, successorID := g.replica, &g.leadership, g.raft.BasicStatus().LeadTransferee
+	g.raft.Tick()
+	switch {
+	case successorID == raft.None || g.raft.BasicStatus().RaftState != raft.StateLeader:
+		state.backlogHeartbeats = 0
+	case r.isCongested() && r.isMemberActive(successorID) && g.getProgress(successorID).Match < g.log.lastIndex && state.backlogHeartbeats < maxBacklogHeartbeats:
+		state.backlogHeartbeats++
+		g.raft.TransferLeader(successorID) // raft aborts it after quorumCheckHeartbeats
+	case state.stableHeartbeats >= transferTimeoutHeartbeats+state.backlogHeartbeats:
+		g.raft.TransferLeader(r.options.RaftID) // aborts the transfer
+		state.stableHeartbeats = 0
 	}
-	return successorID != raft.None && g.leadership.stableHeartbeats >= timeout
 }
 
 // measureLagUnderLoad starts a read at each heartbeat while a rescan arrives, so that a replica that

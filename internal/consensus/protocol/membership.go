@@ -29,6 +29,8 @@ type leadership struct {
 	recentLastIndexes [caughtUpHeartbeats]uint64
 	// lateHeartbeats counts the successive heartbeats at which detectCongestion found a backlog.
 	lateHeartbeats int
+	// backlogHeartbeats extends the timeout of the current leader transfer.
+	backlogHeartbeats int
 	// changeIndex is an index that must be applied before the next membership change.
 	changeIndex uint64
 	// stableHeartbeats counts the heartbeats since the last membership change or leader transfer.
@@ -61,11 +63,7 @@ func (g *group) tickLeader() {
 	state.recentCommits[state.heartbeatCount%caughtUpHeartbeats] = g.log.commit
 	state.heartbeatCount++
 	state.stableHeartbeats++
-	if g.isTransferOverdue() {
-		g.raft.TransferLeader(g.replica.options.RaftID) // aborts the transfer
-		state.stableHeartbeats = 0
-	}
-	g.raft.Tick()
+	g.tickRaft()
 	g.isDirty = true
 	g.convergeMembership()
 }
