@@ -36,7 +36,9 @@ type agentConnections struct {
 	generation uint64            // the newest of the agent's credentials that has connected
 	idle       []*idleConnection // the newest last
 	lastSeen   time.Time         // of the last new connection or answer; zero after a dead connection
-	added      chan struct{}     // closed and replaced when idle grows
+	changed    chan struct{}     // closed and replaced when idle grows or an answer is recorded
+	// pendingAnswerCount connections have been taken, and will show whether the agent is alive.
+	pendingAnswerCount int
 }
 
 type idleConnection struct {
@@ -75,7 +77,7 @@ func (h *Hub) AddConnection(ctx context.Context, agent identity.Principal, conne
 	h.mutex.Lock()
 	connections := h.agents[agent.Name]
 	if connections == nil {
-		connections = &agentConnections{added: make(chan struct{})}
+		connections = &agentConnections{changed: make(chan struct{})}
 		h.agents[agent.Name] = connections
 	}
 	// Idle connections may predate a revocation. The agent that was enrolled again replaces them.
@@ -88,8 +90,7 @@ func (h *Hub) AddConnection(ctx context.Context, agent identity.Principal, conne
 	}
 	connections.idle = append(connections.idle, idle)
 	connections.lastSeen = time.Now()
-	close(connections.added)
-	connections.added = make(chan struct{})
+	connections.wakeWaiters()
 	h.mutex.Unlock()
 
 	idle.sendHeartbeats(ctx)
@@ -99,6 +100,12 @@ func (h *Hub) AddConnection(ctx context.Context, agent identity.Principal, conne
 	if index := slices.Index(connections.idle, idle); index >= 0 {
 		_ = connections.removeIdle(index).Close()
 	}
+}
+
+// wakeWaiters requires the hub's mutex.
+func (a *agentConnections) wakeWaiters() {
+	close(a.changed)
+	a.changed = make(chan struct{})
 }
 
 // removeIdle requires the hub's mutex.
@@ -165,22 +172,27 @@ func (h *Hub) Forward(ctx context.Context, agentName string, client net.Conn, cl
 	}
 }
 
-// takeConnection returns the agent's newest idle connection, or nil if the agent is absent.
+// takeConnection returns the agent's newest idle connection, or nil if the agent is absent. The
+// caller of a successful call must call recordAnswer.
 func (h *Hub) takeConnection(ctx context.Context, agentName string) *idleConnection {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	connections := h.agents[agentName]
 	for connections != nil && ctx.Err() == nil {
 		if count := len(connections.idle); count > 0 {
+			connections.pendingAnswerCount++
 			return connections.removeIdle(count - 1)
 		}
-		added, timeout := connections.added, time.Until(connections.lastSeen.Add(replacementTimeout))
+		changed, timeout := connections.changed, time.Until(connections.lastSeen.Add(replacementTimeout))
+		if connections.pendingAnswerCount > 0 {
+			timeout = answerTimeout
+		}
 		if timeout <= 0 {
 			break
 		}
 		h.mutex.Unlock()
 		select {
-		case <-added:
+		case <-changed:
 		case <-time.After(timeout):
 		case <-ctx.Done():
 		}
@@ -192,9 +204,12 @@ func (h *Hub) takeConnection(ctx context.Context, agentName string) *idleConnect
 func (h *Hub) recordAnswer(agentName string, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.agents[agentName].lastSeen = time.Now(); err != nil {
-		h.agents[agentName].lastSeen = time.Time{}
+	connections := h.agents[agentName]
+	if connections.lastSeen = time.Now(); err != nil {
+		connections.lastSeen = time.Time{}
 	}
+	connections.pendingAnswerCount--
+	connections.wakeWaiters()
 }
 
 // exchangeHello sends clientHello and returns the first bytes of the agent's answer.
