@@ -20,3 +20,22 @@ cost is 9 bytes per block and 5 per segment.
 
 **Known cost.** Compression takes about 10 CPU-seconds per GB of CSV, where a whole uncompressed read
 takes the agent 1.8. Where the link is faster than the agent's cores can compress, it slows the read.
+
+## Huffman coding when the search for matches is too slow
+
+**Problem.** On 8 cores under the background load, CSV arrived at 1.64 times the link rate.
+
+`go test ./internal/origin -run '^$' -bench Codecs -cpu 1`, numeric CSV, two runs on a loaded machine:
+
+| Codec | Ratio | Encode | Decode |
+|---|--:|--:|--:|
+| zstd, fastest level | 2.68 | 112 MB/s | 655 MB/s |
+| Huffman only, in a zstd frame without sequences | 1.98 | 457 MB/s | 1,070 to 1,200 MB/s |
+
+Neither reaches 2x alone on one core, and a mix does. The agent spends at most a quarter of its cores'
+wall time on zstd, and Huffman codes the other segments. Readers see zstd frames either way.
+
+I first meant to choose the codec by backpressure from the socket. A compressed request of 16 MiB fits in
+the buffers of the agent's and the gateway's sockets, so the agent would seldom see any; that was not
+built. The cost remains that a link faster than the agent is still fed compressed data, now at a quarter
+of the CPU time.
