@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Filling a file system needs root, so a limit on file size makes the stores' writes fail instead.
+// A limit on file size makes the stores' writes fail, also where the kernel refuses a private tmpfs.
 // Package store injects ENOSPC itself at every operation.
 func TestFullDisksRefuseWritesAndLoseNothing(t *testing.T) {
 	f := startFederation(t, 5)
