@@ -90,6 +90,8 @@ type Plan struct {
 	HasMore bool
 	// IsActive means that a scan is waiting for repairs to finish.
 	IsActive bool
+	// IsFull means that the size of a batch ended the pass, rather than the windows.
+	IsFull bool
 }
 
 // GetDelay returns how long to wait, once the commands are applied, before the next pass.
@@ -137,6 +139,7 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 		}
 		if len(p.proposals) > 0 {
 			plan.Commands = append(plan.Commands, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReserveRepairs{ReserveRepairs: &pb.ReserveRepairsCommand{Proposals: p.proposals}}})
+			plan.IsFull = plan.IsFull || len(aborts) == 0 && len(p.proposals) >= durability.MaxRepairBatchSize
 			p.proposals = nil
 		}
 		plan.HasMore = plan.HasMore || hasMore

@@ -161,19 +161,21 @@ func (r *metadataRun) countStripes() (*pb.StripeCounts, error) {
 func (r *metadataRun) runScheduler(ctx context.Context) error {
 	planner := scheduler.NewScheduler(rand.New(rand.NewPCG(1, 2)))
 	getOwnerSite := func(collectionID uint64) (string, bool) { return getOwnerSite(collectionID), true }
-	for ctx.Err() == nil {
+	planPass := func() (scheduler.Plan, error) {
 		view := r.replica.OpenView(0)
-		plan, err := planner.PlanPass(scheduler.Input{Reader: view, NowNanos: time.Now().UnixNano(), GetOwnerSite: getOwnerSite})
-		view.Close()
+		defer view.Close()
+		return planner.PlanPass(scheduler.Input{Reader: view, NowNanos: time.Now().UnixNano(), GetOwnerSite: getOwnerSite})
+	}
+	applyCommand := func(command *pb.DurabilityCommand) error {
+		_, err := r.driver.Execute(command)
+		return err
+	}
+	for ctx.Err() == nil {
+		delay, err := scheduler.RunPasses(planPass, applyCommand)
 		if err != nil {
 			return err
 		}
-		for _, command := range plan.Commands {
-			if _, err := r.driver.Execute(command); err != nil {
-				return err
-			}
-		}
-		time.Sleep(plan.GetDelay())
+		time.Sleep(delay)
 	}
 	return nil
 }

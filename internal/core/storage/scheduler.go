@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/fedstore/fedstore/internal/access/sharing"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/pb"
@@ -16,11 +14,16 @@ import (
 // runScheduler plans repairs while this core leads the durability group.
 func (s *service) runScheduler(ctx context.Context) {
 	scheduler := repair.NewScheduler(newRandom())
+	planPass := func() (repair.Plan, error) { return s.planRepairs(scheduler) }
+	applyCommand := func(command *pb.DurabilityCommand) error {
+		ctx, cancel := context.WithTimeout(ctx, passTimeout)
+		defer cancel()
+		return s.proposeAndApply(ctx, command)
+	}
 	for delay := time.Duration(0); watchdog.Sleep(ctx, delay) == nil; {
 		if s.replica.IsLeader(consensus.DurabilityGroup) {
-			plan, err := s.runSchedulerPass(ctx, scheduler)
-			if err == nil {
-				delay = plan.GetDelay()
+			var err error
+			if delay, err = repair.RunPasses(planPass, applyCommand); err == nil {
 				continue
 			}
 			if ctx.Err() == nil {
@@ -32,8 +35,11 @@ func (s *service) runScheduler(ctx context.Context) {
 	}
 }
 
-// runSchedulerPass returns once the local replica has applied the plan.
-func (s *service) runSchedulerPass(ctx context.Context, scheduler *repair.Scheduler) (repair.Plan, error) {
+// planRepairs returns an empty plan once this core has lost the leadership.
+func (s *service) planRepairs(scheduler *repair.Scheduler) (repair.Plan, error) {
+	if !s.replica.IsLeader(consensus.DurabilityGroup) {
+		return repair.Plan{}, nil
+	}
 	collections := map[uint64]*pb.Collection{}
 	getOwnerSite := func(collectionID uint64) (string, bool) {
 		collection, isCached := collections[collectionID]
@@ -45,16 +51,6 @@ func (s *service) runSchedulerPass(ctx context.Context, scheduler *repair.Schedu
 		return collection.GetAgentSite(), !collection.GetUnpublished()
 	}
 	view := s.replica.OpenView(consensus.DurabilityGroup)
-	plan, err := scheduler.PlanPass(repair.Input{Reader: view, NowNanos: time.Now().UnixNano(), GetOwnerSite: getOwnerSite})
-	view.Close()
-	if err != nil {
-		return plan, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, passTimeout)
-	defer cancel()
-	var proposals errgroup.Group
-	for _, command := range plan.Commands {
-		proposals.Go(func() error { return s.proposeAndApply(ctx, command) })
-	}
-	return plan, proposals.Wait()
+	defer view.Close()
+	return scheduler.PlanPass(repair.Input{Reader: view, NowNanos: time.Now().UnixNano(), GetOwnerSite: getOwnerSite})
 }
