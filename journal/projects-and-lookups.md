@@ -48,6 +48,8 @@ no is confirmed. A site whose index is minutes behind then forwards only what it
 The first version let a restarted core answer lookups from its disk at once. With an old disk that
 lists files for a revoked user, so a group now serves nothing until it has been confirmed once.
 
+The CPU time of lookups is in [index-cpu.md](index-cpu.md).
+
 ## Publishing
 
 The core validates a batch once and logs it prefix-compressed in the stored encoding (66 bytes for an
