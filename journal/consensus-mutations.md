@@ -37,4 +37,5 @@ fixes concern changes of voters and all four restore liveness. The safety of the
 therefore rests on random schedules and on the argument in `recovery.go`.
 
 A wrong guess: `checkPromises` first failed 2 of 4,000 schedules, in which a learner acknowledged an index
-beyond its stored log. Its flushed state covered that index, so the check was wrong, and now counts it.
+beyond its stored log, and then 1 of 12,000 with a term beyond it. The flushed state covered both, and a
+restart adopts its index and term. So the check was wrong, and now counts that state.

@@ -25,7 +25,9 @@ func (c *core) checkPromises(send protocol.Send) {
 			isPermitted = isDurable && term > c.electedTerms[group]
 		case raftpb.MsgAppResp:
 			// A flushed state can be ahead of a log whose last writes skipped their sync.
-			isDurable := log.GetTerm() > term || log.GetTerm() == term && max(log.GetLastIndex(), disk.states[group].applied.GetIndex()) >= message.GetIndex()
+			applied := disk.states[group].applied
+			storedTerm, storedIndex := max(log.GetTerm(), applied.GetTerm()), max(log.GetLastIndex(), applied.GetIndex())
+			isDurable := storedTerm > term || storedTerm == term && storedIndex >= message.GetIndex()
 			isPermitted = message.GetIndex() == 0 || isDurable && term >= c.electedTerms[group]
 		default:
 		}
