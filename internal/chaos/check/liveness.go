@@ -25,15 +25,15 @@ const ServiceCondition = "service"
 // minSuccessCounts are the least successful operations of a run, so that a federation that refuses
 // everything does not pass. The set-up alone reaches none of them.
 var minSuccessCounts = map[history.Kind]int{
-	history.Publish: 25, history.List: 25, history.LocalList: 20, history.Grant: 70, history.Revoke: 20,
-	history.AddItem: 55, history.RemoveItem: 2, history.Resolve: 200, history.Read: 200, history.Fetch: 5,
-	history.Protect: 20, history.Release: 1, history.ListCopies: 20, history.AwaitGrant: 5, history.Restore: 60,
-	history.Fault: 10, history.Manifest: 15, history.DiskSample: 100, history.ReplicaDigest: 200,
+	history.Publish: 32, history.List: 32, history.LocalList: 25, history.Grant: 88, history.Revoke: 25,
+	history.AddItem: 60, history.RemoveItem: 3, history.Resolve: 250, history.Read: 250, history.Fetch: 7,
+	history.Protect: 25, history.Release: 2, history.ListCopies: 25, history.AwaitGrant: 7, history.Restore: 75,
+	history.Fault: 13, history.Manifest: 19, history.DiskSample: 125, history.ReplicaDigest: 250,
 	history.AwaitRecovery: 5,
 }
 
 // minRefusalCount is the least number of refused fetches, without which no revocation was tested.
-const minRefusalCount = 20
+const minRefusalCount = 25
 
 // checkGrantVisibility requires each grant to be seen within GrantVisibilityLimit. No time is
 // deducted for faults, because none lasts that long.
