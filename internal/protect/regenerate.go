@@ -41,7 +41,6 @@ type regenerator struct {
 	runtime    *node.Runtime
 	openSource SourceOpener
 	keys       *keyclient.Client
-	seeds      *seedBatcher
 	limiter    *bandwidth.Limiter
 	requests   *semaphore.Weighted
 	memory     *semaphore.Weighted
@@ -56,7 +55,6 @@ func RegisterRegeneration(runtime *node.Runtime, openSource SourceOpener) {
 		requests: semaphore.NewWeighted(maxRegenerationCount), memory: semaphore.NewWeighted(maxRegenerationBytes),
 		workers: semaphore.NewWeighted(int64(getWorkerCount())),
 	}
-	r.seeds = &seedBatcher{interval: seedBatchInterval, unwrapSeeds: r.unwrapSeeds, nextBatches: map[string]*seedBatch{}}
 	runtime.Server.HandleBulk("GET /v1/regenerated-groups/{stripe}/{group}/{log_index}", r.handleRequest)
 }
 
@@ -111,26 +109,20 @@ func (r *regenerator) handleRequest(writer http.ResponseWriter, request *http.Re
 	return sendRegeneratedGroup(ctx, writer, newStripeEncoder(payload, geometry, r.workers), stripe, int(groupIndex), r.limiter.WaitToSend)
 }
 
-func (r *regenerator) unwrapSeeds(ctx context.Context, collectionName string, stripeIDs []uint64) (unwrappedSeeds, error) {
-	epoch, err := pb.NewKeysClient(r.runtime.Core).GetKeyEpoch(ctx, &pb.Empty{})
-	if err != nil {
-		return unwrappedSeeds{}, err
-	}
-	seeds, err := r.keys.GetPackSeeds(ctx, epoch, collectionName, stripeIDs)
-	if err != nil {
-		return unwrappedSeeds{}, errcode.New(errcode.Unavailable, "unwrap the seeds of stripes %v: %w", stripeIDs, err)
-	}
-	return unwrappedSeeds{epoch.GetPublicKey(), seeds}, nil
-}
-
 // openPayload unwraps the stripe's seed, and lays out its items as its writer did.
 func (r *regenerator) openPayload(ctx context.Context, manifest *pb.GetStripeResponse, name string, source content.Source, reportFailure func(*pb.FileVersion, error)) (*payload, error) {
+	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	defer cancel()
 	stripeID := manifest.GetStripe().GetId()
-	unwrapped, err := r.seeds.getSeeds(ctx, name, stripeID)
+	epoch, err := pb.NewKeysClient(r.runtime.Core).GetKeyEpoch(ctx, &pb.Empty{})
 	if err != nil {
 		return nil, err
 	}
-	seed, isEntitled := unwrapped.seeds[stripeID]
+	seeds, err := r.keys.GetPackSeeds(ctx, epoch, name, []uint64{stripeID})
+	if err != nil {
+		return nil, errcode.New(errcode.Unavailable, "unwrap the seed of stripe %d: %w", stripeID, err)
+	}
+	seed, isEntitled := seeds[stripeID]
 	if !isEntitled {
 		return nil, errcode.New(errcode.Denied, "the key holders refused the seed of stripe %d", stripeID)
 	}
@@ -138,7 +130,7 @@ func (r *regenerator) openPayload(ctx context.Context, manifest *pb.GetStripeRes
 	if plan.payloadSize != manifest.GetStripe().GetPayloadSize() {
 		return nil, errcode.New(errcode.Corrupt, "the items of stripe %d have %d bytes, expected %d", stripeID, plan.payloadSize, manifest.GetStripe().GetPayloadSize())
 	}
-	return newPayload(source, plan, stripeID, unwrapped.publicKey, seed, reportFailure)
+	return newPayload(source, plan, stripeID, epoch.GetPublicKey(), seed, reportFailure)
 }
 
 // newPlanFromItems takes every abandoned record to be all zeros, which holds if its first block failed.
