@@ -36,6 +36,13 @@ readonly origin=site01 collaborator=site14 proxy_port=7390 stream_count=8
 export RESTIC_PASSWORD=benchmark RESTIC_CACHE_DIR=$work/cache RCLONE_CONFIG=/dev/null RCLONE_LOG_LEVEL=ERROR
 
 python3 "$generator" data "${LARGE_MIB:-1024}" "${SMALL_COUNT:-50000}"
+shapes=(large small)
+if [[ $mode == unshaped ]]; then
+	# MinIO writes a few hundred small files per second, so it gets only the first 2,000.
+	shapes+=(sample)
+	mkdir data/sample
+	cp -r data/small/run000[01]? data/sample
+fi
 if [[ $mode == unshaped ]]; then printf 'link_mbit = 0\nround_trip_ms = 0\n'; fi >topology.toml
 "$fedstore" sim up --dir sim --topology topology.toml --publish-root data >/dev/null
 "$fedstore" sim status --dir sim --json >status.json
@@ -45,7 +52,7 @@ get_size() { find "$@" -type f -printf '%s\n' | awk '{ sum += $1 } END { printf 
 
 # get_cpu_seconds sums the CPU time of the processes in measured_pids and of their ended children.
 get_cpu_seconds() {
-	for pid in "${measured_pids[@]}"; do cat "/proc/$pid/stat"; done |
+	printf '/proc/%s/stat\n' "${measured_pids[@]}" | xargs cat |
 		awk -v hertz="$(getconf CLK_TCK)" '{ sum += $14 + $15 + $16 + $17 } END { print sum / hertz }'
 }
 
@@ -229,17 +236,13 @@ measure_minio() {
 	stop_servers
 }
 
-for shape in large small; do
+for shape in "${shapes[@]}"; do
 	echo "$shape: $(find "data/$shape" -type f | wc -l) files, $(get_size "data/$shape") bytes"
 	measure_fedstore
-	if [[ $mode == shaped ]]; then
-		measure_restic site02 site03 site04
-		measure_rclone
-		measure_tar
-	else
-		measure_restic site02
-		measure_minio http
-		# TLS is a negligible part of what MinIO spends on small files.
-		if [[ $shape == large ]]; then measure_minio https; fi
-	fi
+	case $mode-$shape in
+		shaped-*) measure_restic site02 site03 site04; measure_rclone; measure_tar ;;
+		unshaped-large) measure_restic site02; measure_minio http; measure_minio https ;;
+		unshaped-small) measure_restic site02 ;;
+		unshaped-sample) measure_minio http ;;
+	esac
 done
