@@ -101,3 +101,17 @@ keeps such a disk out of service. It is a limit of the placement promise, and is
 Another model checked these changes. At its request the other minimums that depend on the
 duration rose by a quarter too. The changes alter every seed's schedule, so the later passes of these
 seeds are not replays.
+
+### Campaigns of the second check
+
+| Commit | Run | Result |
+|---|---|---|
+| Before `e6bb73b` | Seeds 7001 to 7024 | 1 of 24 passed: the core's permitted exit, two agent panics, one `add-site` |
+| Before `045e5ac` | Seeds 7025 to 7048 | 19 of 24: four agent panics, one coverage minimum |
+| `045e5ac`, before a rebase | Seeds 7049 to 7064, and 12 earlier failures | 28 of 28 |
+| `c5be5ee` | Seeds 8001 to 8044 | 43 of 44: one coverage minimum |
+| `c5be5ee` | 1,700 durability schedules from 20001 | All passed |
+| `c5be5ee` | 18,000 consensus schedules from 200001 | 2 failed: 202147 and 203818 |
+
+Schedule 203818 failed a check that ignored the term of a flushed state. Its author changed the check
+(`01fc9fd`), and the reviewer confirmed in `loadState` that a restart adopts that term and index.
