@@ -2,7 +2,7 @@
 
 Figures are from a shared machine with a load average of 35 to 140, so CPU differences under about a
 third are noise. No run on a quiet machine was made. Current figures are in
-`docs/performance/protect.md`.
+`docs/performance/protect.md`. `protect-cpu.md` continues this entry, and returns to direct I/O.
 
 ## One slow site must not set the pace
 
