@@ -53,3 +53,18 @@ doing so. Scripts in `recovery_test.go` replace them; `consensus-mutations.md` h
   an earlier boot, and both histories use the same term numbers.
 - **Found on the way.** A core whose service failed closed Pebble under its running handlers, and ended
   in a panic that hid the error.
+
+## A replaced voter set blocked recovery
+
+- **Symptom.** 1 of 10,000 schedules (seed 24576) never elected a leader. No entry was lost.
+- **Cause.** A former leader's log had a voter set of term 8 that term 9 had replaced. Its position was
+  below the bound, so it counted, and its would-be voters, all learners, held one entry that no voter had.
+- **Fix.** A committed set is in every log that reaches the bound of its predecessors, so only a log that
+  ends at that bound supplies pending sets. `TestReplacedVoterSetSetsNoFloor` fails without the fix, and
+  so does the seed with only the fix removed.
+- **Left.** By reasoning, the stall remains if the set is uncommitted in that very log, its learners are
+  ahead of every voter, and a majority restarts. No schedule has shown it. `core recover` ends it.
+
+Seed 202147 also stalled, by a fault of the simulation. It emptied a disk while a change to three voters
+was still on its way, and with three voters a restart beside an emptied disk waits for `core recover`
+by design. The simulation's precondition now covers changes in flight.

@@ -111,7 +111,7 @@ func (g *group) evaluateReads() {
 
 func (g *group) findReadIndex(answers survey) (uint64, bool) {
 	getCount := func(voters []uint64) int { return getMajority(len(voters)) }
-	base, electorates := answers.getElectorates(g.getVoterSet(), nil, maxPosition)
+	base, electorates := answers.getElectorates(g.getVoterSet(), nil, acceptAnswer)
 	indexBound, isSufficient := answers.findBound(electorates, getCount, getIndexKey)
 	if !isSufficient {
 		return 0, false

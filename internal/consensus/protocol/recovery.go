@@ -82,14 +82,18 @@ func (g *group) updateRecoveryFloors() {
 		}
 		return len(voters) - getMajority(len(voters)) + 1
 	}
-	// A pending voter set decides nothing before its predecessor has committed it, so it counts only
-	// if it is within the bound that its predecessors give. Otherwise entries that reached only
-	// learners would set a floor that no voter can meet.
+	// A pending voter set decides nothing before its predecessors have committed it, and it is then in
+	// every log that reaches their bound. So only a log that ends at the bound supplies pending sets.
+	// Any other would let entries that reached only learners set a floor that no voter can meet.
 	var base *pb.RaftVoterSet
 	var electorates [][]uint64
 	var logBound position
 	for {
-		base, electorates = state.answers.getElectorates(g.getVoterSet(), g.log.voterSets, logBound)
+		var ownPending []*pb.RaftVoterSet
+		if g.log.getLastPosition() == logBound {
+			ownPending = g.log.voterSets
+		}
+		base, electorates = state.answers.getElectorates(g.getVoterSet(), ownPending, func(answer *pb.RaftAnswer) bool { return getLastKey(answer) == logBound })
 		nextBound, isSufficient := state.answers.findBound(electorates, getCount, getLastKey)
 		if !isSufficient {
 			return
@@ -98,10 +102,10 @@ func (g *group) updateRecoveryFloors() {
 			// As the only voter, this replica may have committed its whole log.
 			nextBound = slices.MaxFunc([]position{nextBound, g.log.getLastPosition()}, comparePositions)
 		}
-		if nextBound == logBound {
+		isFinal := comparePositions(nextBound, logBound) <= 0
+		if logBound = nextBound; isFinal {
 			break
 		}
-		logBound = nextBound
 	}
 	if g.isSoleVoter(base) && !g.canResumeAsSoleVoter() {
 		return

@@ -162,6 +162,34 @@ func TestVoterSetThatOnlyLearnersHoldSetsNoFloor(t *testing.T) {
 	w.EndFaults()
 }
 
+// Site 1 holds a voter set that the next leader replaced, and its would-be voters hold entries of that
+// leader that no voter has.
+func TestReplacedVoterSetSetsNoFloor(t *testing.T) {
+	t.Parallel()
+	w := newWorldWithVoters(t, 6, 3)
+	w.SetVoters(4, 5, 6)
+	w.Filter = func(_ uint32, send protocol.Send) bool {
+		if hasMembershipEntry(send) {
+			w.IsolateSites(1)
+			w.Filter = nil
+			w.ScheduleEvent(0, func() { w.SetVoters(1, 2, 3) })
+		}
+		return true
+	}
+	w.RunUntil("the voter set", 5*time.Second, func() bool { return w.Filter == nil })
+	w.RunUntil("a commit", 5*time.Second, proposeCommand(w, 2, 0))
+	w.RunFor(3 * time.Second)
+	require.Equal(t, []uint32{1, 2, 3}, getVoterSites(w, 2))
+	leader := protocol.GetSiteID(w.GetStatus(2, 0).LeaderID)
+	w.BackUpDisk(leader)
+	w.CutLink(leader, 5-leader)
+	proposeCommand(w, leader, 0)
+	w.RunFor(20 * time.Millisecond)
+	w.RestoreDisk(leader)
+	restartSites(w, 1, 2, 3)
+	w.EndFaults()
+}
+
 // All cores crash just after sites 2 and 3 have been released, and those two stay down.
 func TestRestartedVotersDoNotWaitForReleasedOnes(t *testing.T) {
 	t.Parallel()

@@ -55,6 +55,6 @@ func (r *Replica) MustDiscardState(siteID uint32, set *pb.RaftVoterSet) bool {
 		return false
 	}
 	// The restart rule suffices once it has, or must wait for, an answer with other voters.
-	base, _ := g.recovery.answers.getElectorates(own, nil, position{})
+	base, _ := g.recovery.answers.getElectorates(own, nil, acceptAnswer)
 	return !g.recovery.isActive || r.getPeer(siteID) == nil && base == own
 }

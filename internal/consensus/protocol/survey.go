@@ -94,9 +94,9 @@ func (g *group) makeAnswer(round, knownVoterSetIndex uint64) *pb.RaftAnswer {
 
 // getElectorates returns the newest voter set that is known to be committed, and every list of
 // voters whose majority can have decided something since. A later voter set takes a majority of
-// its predecessor to commit, so enough answers from each list reveal the next one. It omits
-// pending sets that follow limit in the log.
-func (s survey) getElectorates(own *pb.RaftVoterSet, ownPending []*pb.RaftVoterSet, limit position) (base *pb.RaftVoterSet, electorates [][]uint64) {
+// its predecessor to commit, so enough answers from each list reveal the next one. It takes
+// pending sets from ownPending, and from the answers that isSource accepts.
+func (s survey) getElectorates(own *pb.RaftVoterSet, ownPending []*pb.RaftVoterSet, isSource func(*pb.RaftAnswer) bool) (base *pb.RaftVoterSet, electorates [][]uint64) {
 	base = own
 	for _, answer := range s {
 		if answer.GetAppliedVoterSet().GetIndex() > base.GetIndex() {
@@ -114,7 +114,7 @@ func (s survey) getElectorates(own *pb.RaftVoterSet, ownPending []*pb.RaftVoterS
 	}
 	addPending := func(sets []*pb.RaftVoterSet) {
 		for _, set := range sets {
-			if set.GetIndex() > base.GetIndex() && comparePositions(position{set.GetTerm(), set.GetIndex()}, limit) <= 0 {
+			if set.GetIndex() > base.GetIndex() {
 				addSet(set)
 			}
 		}
@@ -122,7 +122,9 @@ func (s survey) getElectorates(own *pb.RaftVoterSet, ownPending []*pb.RaftVoterS
 	addSet(base)
 	addPending(ownPending)
 	for _, answer := range s {
-		addPending(answer.GetPendingVoterSets())
+		if isSource(answer) {
+			addPending(answer.GetPendingVoterSets())
+		}
 	}
 	return base, electorates
 }
@@ -148,6 +150,8 @@ func (s survey) findBound(electorates [][]uint64, getCount func(voters []uint64)
 	}
 	return bound, len(electorates) > 0
 }
+
+func acceptAnswer(*pb.RaftAnswer) bool { return true }
 
 func getTermKey(answer *pb.RaftAnswer) position  { return position{term: answer.GetTerm()} }
 func getIndexKey(answer *pb.RaftAnswer) position { return position{index: answer.GetLastIndex()} }

@@ -31,6 +31,10 @@ type core struct {
 	statuses []protocol.Status
 	// electedTerms has each group's last term with a leader before this boot; 0 for a new Raft ID.
 	electedTerms []uint64
+	// targetVoterCount is that of the directory that the replica has.
+	targetVoterCount int
+	// smallVoterSetIndexes has, by group, the last logged voter set below minVotersForWipe, or 0.
+	smallVoterSetIndexes map[uint32]uint64
 	// calls are the unfinished proposals and reads, oldest first.
 	calls []*call
 
@@ -56,6 +60,7 @@ func (w *World) StartSite(siteID uint32) {
 		IsNew: s.disk.raftID == 0, BootTable: s.disk.bootTable, Log: c, RetainedLogBytes: w.options.RetainedLogBytes, UnixNanos: w.GetUnixNanos(siteID),
 		Random: rand.New(rand.NewPCG(w.Random.Uint64(), 0)), Logger: w.logger.With("site", siteID),
 	}
+	c.smallVoterSetIndexes = map[uint32]uint64{}
 	c.electedTerms = slices.Clone(w.history.electedTerms)
 	if options.IsNew {
 		clear(c.electedTerms)
@@ -63,6 +68,7 @@ func (w *World) StartSite(siteID uint32) {
 	}
 	options.RaftID = s.disk.raftID
 	for group, state := range s.disk.states {
+		c.recordSmallVoterSets(uint32(group), s.disk.logs[group])
 		options.Groups = append(options.Groups, protocol.StoredGroup{Log: s.disk.logs[group], Applied: state.applied})
 		c.states, c.appliers = append(c.states, state.makeCopy()), append(c.appliers, w.newApplier(uint32(group), state))
 	}
@@ -71,7 +77,7 @@ func (w *World) StartSite(siteID uint32) {
 		w.Failf("start site %d: %v", siteID, err)
 	}
 	s.core = c
-	c.runEvent(func() { c.replica.SetDirectory(w.directory) })
+	c.runEvent(c.setDirectory)
 }
 
 // scheduleEvent runs event after delay, or after the pause that covers that time, unless the core
@@ -106,6 +112,11 @@ func (c *core) runEvent(event func()) {
 	if effects.WakeAt < c.wakeAt || c.wakeAt <= w.now {
 		c.wakeAt = effects.WakeAt
 		c.scheduleEvent(c.wakeAt-w.now, func() {})
+	}
+	for _, write := range effects.Writes {
+		if write.State != nil {
+			c.recordSmallVoterSets(write.Group, write.State)
+		}
 	}
 	if writes := effects.Writes; len(writes) > 0 {
 		c.unwrittenCount++

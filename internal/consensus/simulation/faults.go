@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
+	"github.com/fedstore/fedstore/internal/pb"
 )
 
 // minVotersForWipe is the least number of voters at which one can restart while another's disk is
@@ -92,7 +94,7 @@ func (w *World) SetVoters(siteIDs ...uint32) {
 	}
 	for _, s := range w.sites {
 		if c := s.core; c != nil {
-			c.scheduleEvent(w.DrawDuration(time.Second), func() { c.replica.SetDirectory(w.directory) })
+			c.scheduleEvent(w.DrawDuration(time.Second), c.setDirectory)
 		}
 	}
 }
@@ -103,6 +105,31 @@ func (w *World) isRepaired() bool {
 		w.damaged = nil
 	}
 	return w.damaged == nil
+}
+
+// hasSmallVoterSetInFlight reports whether an earlier directory can still take the voters below
+// minVotersForWipe, because a core follows it or has logged its change.
+func (w *World) hasSmallVoterSetInFlight() bool {
+	return slices.ContainsFunc(w.sites, func(s *site) bool {
+		return s.core.targetVoterCount < minVotersForWipe || slices.ContainsFunc(s.core.statuses, func(status protocol.Status) bool {
+			return s.core.smallVoterSetIndexes[status.Group] > status.Membership.GetVoterSet().GetIndex()
+		})
+	})
+}
+
+func (c *core) setDirectory() {
+	c.targetVoterCount = len(c.world.directory.GetVoters())
+	c.replica.SetDirectory(c.world.directory)
+}
+
+// recordSmallVoterSets updates smallVoterSetIndexes from a state of group's log.
+func (c *core) recordSmallVoterSets(group uint32, log *pb.RaftLogState) {
+	c.smallVoterSetIndexes[group] = 0
+	for _, set := range log.GetVoterSets() {
+		if len(set.GetVoters()) < minVotersForWipe {
+			c.smallVoterSetIndexes[group] = set.GetIndex()
+		}
+	}
 }
 
 // scheduleRestart starts a crashed site within milliseconds or seconds, sometimes with another clock.
@@ -161,7 +188,7 @@ func (w *World) InjectFault() {
 	case kind >= 10 && kind < 15 && w.getSite(siteID).backup != nil && isRepaired && len(w.sites) >= 3:
 		w.RestoreDisk(siteID)
 		w.scheduleRestart(siteID)
-	case kind == 15 && isRepaired && w.HasConverged() && len(w.directory.GetVoters()) >= minVotersForWipe:
+	case kind == 15 && isRepaired && w.HasConverged() && len(w.directory.GetVoters()) >= minVotersForWipe && !w.hasSmallVoterSetInFlight():
 		if s := w.getSite(siteID); s.backup != nil && w.Random.IntN(2) == 0 {
 			w.RestoreDisk(siteID)
 			s.disk.raftID, s.backup = 0, nil // the site's other disks reveal it, so it takes a new Raft ID
