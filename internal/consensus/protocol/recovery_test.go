@@ -127,9 +127,54 @@ func TestReadAsksTheVotersOfUnappliedSets(t *testing.T) {
 	w.RunUntil("the new voters", 10*time.Second, func() bool { return slices.Equal(getVoterSites(w, 4), []uint32{4, 5, 6}) })
 	w.IsolateSites(2, 3)
 	w.RunUntil("a commit", 5*time.Second, proposeCommand(w, 4, 0))
+	requireFailedRead(w, 2)
+}
+
+func requireFailedRead(w *simulation.World, siteID uint32) {
 	var readErr error
-	w.WaitLinearizable(2, 0, func(_ kv.Reader, err error) { readErr = err })
+	w.WaitLinearizable(siteID, 0, func(_ kv.Reader, err error) { readErr = err })
 	w.RunUntil("a failed read", 10*time.Second, func() bool { return readErr != nil })
+}
+
+// The incoming voters have applied a joint configuration. The outgoing ones have not, and commit alone.
+func TestReadAsksTheOutgoingVoters(t *testing.T) {
+	t.Parallel()
+	w := newWorldWithVoters(t, 6, 3)
+	w.DelayApplies(1, time.Minute)
+	w.SetVoters(4, 5, 6)
+	w.RunUntil("the joint configuration", 10*time.Second, func() bool { return len(getVoterSites(w, 4)) == 6 })
+	w.IsolateSites(4, 5, 6)
+	commitIndex := w.GetStatus(1, 0).CommitIndex
+	proposeCommand(w, 1, 0)
+	w.RunUntil("a commit", time.Second, func() bool { return w.GetStatus(1, 0).CommitIndex > commitIndex })
+	requireFailedRead(w, 4)
+}
+
+// Sites 1 and 4 commit an entry as new voters. Site 1 returns to a disk from before that change, and
+// only sites 2 and 3 answer, which have not applied it. Site 5 lacks the entry and must not be elected.
+func TestRecoveryAsksTheVotersOfUnappliedSets(t *testing.T) {
+	t.Parallel()
+	w := newWorldWithVoters(t, 5, 3)
+	w.BackUpDisk(1)
+	w.DelayApplies(2, time.Minute)
+	w.DelayApplies(3, time.Minute)
+	w.SetVoters(1, 4, 5)
+	w.RunUntil("the new voters", 10*time.Second, func() bool { return slices.Equal(getVoterSites(w, 5), []uint32{1, 4, 5}) })
+	w.IsolateSites(1, 4)
+	w.RunUntil("a commit", time.Second, proposeCommand(w, 1, 0))
+
+	w.HealLinks()
+	w.IsolateSites(4)
+	w.Filter = func(from uint32, send protocol.Send) bool {
+		if from == 5 {
+			send.Envelope.Answers = nil
+		}
+		return true
+	}
+	w.RestoreDisk(1)
+	w.StartSite(1)
+	w.RunFor(10 * time.Second)
+	require.False(t, w.GetStatus(5, 0).IsLeader)
 }
 
 // Only site 1 has the log that the recovering sites 2 and 3 require, and their term is above its own.
