@@ -32,10 +32,20 @@ takes the agent 1.8. Where the link is faster than the agent's cores can compres
 | zstd, fastest level | 2.68 | 112 MB/s | 655 MB/s |
 | Huffman only, in a zstd frame without sequences | 1.98 | 457 MB/s | 1,070 to 1,200 MB/s |
 
-Neither reaches 2x alone on one core, and a mix does. The agent spends at most a quarter of its cores'
+Neither reaches 2x alone on one core, and a mix does. The agent spends at most half of its cores'
 wall time on zstd, and Huffman codes the other segments. Readers see zstd frames either way.
+
+`bench turnaround --shape csv --size 1GiB --load` on 8 cores that other work also used (load average 70
+to 250); the link alone takes 8.6 s:
+
+| Budget for zstd | Fetch | Bytes sent |
+|---|---|---|
+| Unlimited, and an earlier commit in other respects too | 5.85 s | 248 MB |
+| A quarter of the cores | 3.94, 4.81 s | 449, 524 MB |
+| **Half** | 4.35, 4.42 s | 372, 424 MB |
+
+With a quarter, the link became the limit, at the poorer ratio.
 
 I first meant to choose the codec by backpressure from the socket. A compressed request of 16 MiB fits in
 the buffers of the agent's and the gateway's sockets, so the agent would seldom see any; that was not
-built. The cost remains that a link faster than the agent is still fed compressed data, now at a quarter
-of the CPU time.
+built. The cost remains that a link faster than the agent is still fed compressed data.

@@ -21,9 +21,9 @@ const (
 	minCompressedSegmentSize = sampleCount * sampleSize
 )
 
-// matchBudget limits the search for matches to a quarter of the cores. A token is a microsecond of
+// matchBudget limits the search for matches to half of the cores. A token is a microsecond of
 // wall time, so the search gets less when it has to wait for a core.
-var matchBudget = rate.NewLimiter(rate.Limit(runtime.GOMAXPROCS(0))*1e6/4, runtime.GOMAXPROCS(0)*1e6/4)
+var matchBudget = rate.NewLimiter(rate.Limit(runtime.GOMAXPROCS(0))*1e6/2, runtime.GOMAXPROCS(0)*1e6/2)
 
 // Pools keep the number of codecs at the number in use, and release them when the node is idle.
 var (
