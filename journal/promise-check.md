@@ -94,7 +94,7 @@ keeps such a disk out of service. It is a limit of the placement promise, and is
 |---|---|---|---|
 | 3001 | 2 whole-tree fetches, minimum 3 | Reproduced on `d8d4806`: only 6 were attempted. They were 2% of the draws of closed-loop readers, which spent the run in timeouts. Three failed during partitions, and one rightly on a changed file | Their own clients; minimum 7 |
 | 7033 | 8 local listings, minimum 10 | The same: 13 attempts | Their own clients; minimum 25; 50 s of faults instead of 40 |
-| 8038 | 22 listings of copies, minimum 25 | 41 attempts. Overlapping faults stopped three voters and restarted two, so no majority answered for about 22 of the 50 s | Their own clients; the same minimum |
+| 8038 | 22 listings of copies, minimum 25 | 41 attempts. Overlapping faults stopped three voters and restarted two, so no majority answered for about 22 of the 50 s | Their own clients; minimum 75 |
 | 7001 | `add-site` | The leaving site had issued the token, and was erased before the join | It no longer invites |
 | 23 of 7001 to 7024 | A core panicked with full disks | The promise permits that exit. The file size limit had hidden it, by also failing the write to the log | One such panic is permitted for each `fill-site` |
 

@@ -27,7 +27,7 @@ const ServiceCondition = "service"
 var minSuccessCounts = map[history.Kind]int{
 	history.Publish: 32, history.List: 32, history.LocalList: 25, history.Grant: 88, history.Revoke: 25,
 	history.AddItem: 60, history.RemoveItem: 3, history.Resolve: 250, history.Read: 250, history.Fetch: 7,
-	history.Protect: 25, history.Release: 2, history.ListCopies: 25, history.AwaitGrant: 7, history.Restore: 75,
+	history.Protect: 25, history.Release: 2, history.ListCopies: 75, history.AwaitGrant: 7, history.Restore: 75,
 	history.Fault: 13, history.Manifest: 19, history.DiskSample: 125, history.ReplicaDigest: 250,
 	history.AwaitRecovery: 5,
 }
