@@ -115,3 +115,5 @@ seeds are not replays.
 
 Schedule 203818 failed a check that ignored the term of a flushed state. Its author changed the check
 (`01fc9fd`), and the reviewer confirmed in `loadState` that a restart adopts that term and index.
+In 202147 the simulation emptied a disk while a change to three voters was in flight, which its own
+precondition excludes (`b4e86e4`, reviewed). With three voters, one empty disk and one restart need `core recover`.
