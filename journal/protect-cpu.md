@@ -12,7 +12,7 @@ There, totals vary by more than most changes gain, so those gains are read from 
 
 ## Roofline
 
-GB/s on one loaded vCPU, in pieces of 64 KiB. These are about half of the rates of an idle core.
+GB/s on one loaded vCPU, in pieces of 64 KiB. An idle core is up to twice as fast.
 
 | Data in | AES-GCM | BLAKE3 | CRC32C | `subtle.XORBytes` | Vectorized XOR of 8 cells |
 |---|--:|--:|--:|--:|--:|

@@ -56,9 +56,9 @@ get_cpu_seconds() {
 		awk -v hertz="$(getconf CLK_TCK)" '{ sum += $14 + $15 + $16 + $17 } END { print sum / hertz }'
 }
 
-get_kernel_seconds() {
-	{ cat /proc/[0-9]*/stat 2>/dev/null || true; } | sed 's/.*) //' |
-		awk -v hertz="$(getconf CLK_TCK)" '$2 == 2 { sum += $12 + $13 } END { print sum / hertz }'
+# list_kernel_ticks prints the ID and the CPU time of each kernel thread.
+list_kernel_ticks() {
+	{ cat /proc/[0-9]*/stat 2>/dev/null || true; } | sed 's/ (.*) / /' | awk '$3 == 2 { print $1, $13 + $14 }'
 }
 
 # evict_stored_files drops the files in stored_directories from the page cache.
@@ -78,13 +78,15 @@ PYTHON
 
 # measure PEER OPERATION COMMAND... prints one row. After a read it compares output with the source.
 measure() {
-	local peer=$1 operation=$2 cpu_before kernel_before times stored=- TIMEFORMAT='%R %U %S'
+	local peer=$1 operation=$2 cpu_before times stored=- TIMEFORMAT='%R %U %S'
 	sync -f .
-	kernel_before=$(get_kernel_seconds) cpu_before=$(get_cpu_seconds)
+	list_kernel_ticks >kernel-ticks
+	cpu_before=$(get_cpu_seconds)
 	times=$({ time "${@:3}" >command.log 2>&1; } 2>&1) || { cat command.log >&2; exit 1; }
 	awk -v before="$cpu_before" -v after="$(get_cpu_seconds)" -v row="$shape $operation $peer $times" 'BEGIN {
 		split(row, field); printf "%-6s %-6s %-18s %7.2f s %7.2f CPU-s", field[1], field[2], field[3], field[4], field[5] + field[6] + after - before }'
-	awk -v before="$kernel_before" -v after="$(get_kernel_seconds)" 'BEGIN { printf " %5.2f kernel", after - before }'
+	list_kernel_ticks | awk -v hertz="$(getconf CLK_TCK)" '
+		FILENAME == "kernel-ticks" { before[$1] = $2; next } { sum += $2 - before[$1] } END { printf " %5.2f kernel", sum / hertz }' kernel-ticks -
 	if [[ $operation == write ]]; then
 		evict_stored_files
 		stored=$(awk -v stored="$(get_size "${stored_directories[@]}")" -v before="$stored_before" -v size="$(get_size "data/$shape")" 'BEGIN { printf "%.2fx", (stored - before) / size }')
