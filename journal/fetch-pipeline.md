@@ -2,7 +2,7 @@
 
 Unless stated, figures are from a shared 32-core AMD EPYC VM with a load average of 20 to 150, on 14
 simulated sites with unshaped links. CPU-s are those of the client and all nodes for 1 GiB. The
-figures of a quiet machine are in [fetch performance](../docs/performance/fetch.md).
+current figures are in [fetch performance](../docs/performance/fetch.md).
 
 ## Earlier steps
 
@@ -24,7 +24,7 @@ per GiB, and each authorization cost the cores 3.5 to 4 ms: a linearizable read 
 | Change | Before | After | Runs |
 |---|---|---|---|
 | One request to a store covers 128 MiB of the stripe, not 16 (7456f76) | Restore 7.9, 7.9, 9.7 CPU-s; cores 2.2 to 2.7, stores 2.5 to 3.7 | 5.1, 5.2, 5.2; cores 0.5, stores 1.6 | 3 alternating |
-| One writer for each file, and `fallocate` on ext4 (cd857f9) | Client's system time 1.12 to 1.23 s | 0.74 to 1.02 s; its user time rose by 0.1 s | 4 alternating |
+| One writer for each file, and `fallocate` on ext4 (cd857f9) | Client's system time 1.12 to 1.23 s | 0.74 to 1.02 s; its user time rose by 0.1 s, and a later comparison of whole clients showed no net gain without such stalls as below | 4 alternating |
 | Origin helpers only while preparing is slower than writing; no separate write for a chunk's end (40a4d04) | Agent 2.04 to 2.21 | 1.71 to 1.83 | 4 each, in sequence |
 | System calls of 512 KiB, not 256 (91b1ef6) | Medians: origin 5.8, restore 6.0 | 5.2 and 5.5; the ranges overlap | 6 each, alternating in pairs |
 | Chunks of one row, held up to 1.5 windows, and a window of 1 latency, not 2 (7456f76, 40a4d04) | Client's RSS 300 to 370 MB | 160 to 245 MB | 3 and 6 |
@@ -56,7 +56,24 @@ to 50 Mbit/s after `protect`, two runs each:
 
 ### What is left
 
-PROFILE
+`perf record -a -g` of one read each, by call stack, in CPU-s:
+
+| Cost | 1 GiB, origin | 1 GiB, fragments | 5,000 files, origin | 5,000 files, fragments |
+|---|--:|--:|--:|--:|
+| AES-GCM | 0.71 | 1.19 | 0.05 | 0.10 |
+| TCP and `splice` | 1.20 | 0.73 | 0.09 | 0.06 |
+| Opening, reading, creating and writing files | 0.61 | 0.68 | 0.31 | 0.34 |
+| BLAKE3 and CRC32C | 0.53 | 0.30 | 0.09 | 0.03 |
+| `memmove`, mostly into and out of TLS records | 0.31 | 0.45 | 0.04 | 0.03 |
+| Go's scheduler | 0.31 | 0.34 | 0.08 | 0.10 |
+| The 14 cores, idle time included | 0.28 | 0.43 | 0.11 | 0.19 |
+| Page faults | 0.05 | 0.21 | 0.07 | 0.16 |
+| The rest: handshakes, garbage collection, exit; none over 0.08 where I looked | 0.55 | 0.79 | 0.34 | 0.42 |
+| Total | 4.55 | 5.12 | 1.19 | 1.43 |
+
+The first four rows alone exceed half of a peer's 4.7 CPU-s. They could shrink only with a faster AES-GCM
+inside `crypto/tls`, kernel TLS (absent from this kernel), or no TLS around ciphertext. Removing the
+`memmove` needs a record layer of our own.
 
 ## `--source auto` used fragments while the origin was up
 
