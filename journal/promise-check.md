@@ -48,13 +48,14 @@ once more with the second check's faults.
 ## The second check
 
 A second model that had written none of the system listed the promises from the brief and the docs
-before it read the checkers. docs/promises.md had all of them, but the campaign was weaker in six ways:
+before it read the checkers. docs/promises.md had all of them, but the campaign was weaker in seven ways:
 
 | Gap | Now | Found |
 |---|---|---|
 | A fetch that succeeded and omitted a file passed | Omitted paths are reads of "absent" | Nothing |
 | Grants were not tried after the promised failure | Every user tries every project | Nothing |
 | Whole trees were fetched only with `--source auto` | All three sources | Nothing |
+| `Stat`, which has its own connection and cache, was never called | **read-your-writes** checks it | Nothing |
 | No file spanned stripes | 1,030 MiB in every fifth seed | Nothing |
 | No fault aimed at the time between upload and commit | `delay-commit` | Nothing |
 | A full disk was `EFBIG`, and never hit agents or gateways | `fill-site`, on a tmpfs | The agent panicked in its stat cache, in seeds 7010, 7012, 7026, 7038, 7043 and 7044 (violations-platform.md) |

@@ -149,6 +149,18 @@ func (p *publisher) listCollection(ctx context.Context, isLinearizable bool, sum
 	})
 }
 
+// lookUpFile may run concurrently with the publisher's other methods. "Not found" is an answer.
+func (p *publisher) lookUpFile(ctx context.Context, path string) error {
+	target := client.Target{Name: p.collection, Path: path}
+	return p.recordOperation(newClientEvent(history.Lookup, p.site, target), func(event *history.Event) error {
+		entry, _, err := p.clients[p.site].Stat(ctx, target)
+		if event.Files = map[string]string{path: entry.Hash}; client.GetErrorKind(err) == client.KindNotFound {
+			return nil
+		}
+		return err
+	})
+}
+
 func getHashesByPath(entries []client.Entry) map[string]string {
 	hashes := map[string]string{}
 	for _, entry := range entries {

@@ -29,6 +29,7 @@ func (c *campaign) getClientTasks(ctx context.Context) []func(context.Context) {
 		addLoop("owner "+shared.name, 500*time.Millisecond, func(*rand.Rand) error { return shared.runOwnerRound(ctx) })
 		addLoop("owner reader "+shared.name, 300*time.Millisecond, func(random *rand.Rand) error { return shared.runOwnerReadRound(ctx, random) })
 		addLoop("local lister "+shared.name, time.Second, func(*rand.Rand) error { return shared.listCollection(ctx, false, getHashesByPath) })
+		addLoop("lookup "+shared.name, 40*time.Millisecond, func(random *rand.Rand) error { return shared.lookUpFile(ctx, drawSkewedItem(random, workPaths)) })
 		addLoop("copy lister "+shared.name, 500*time.Millisecond, func(random *rand.Rand) error { return shared.listCopies(ctx, drawItem(random, shared.members)) })
 		addLoop("visibility "+shared.name, 3*time.Second, func(random *rand.Rand) error { return shared.runVisibilityRound(ctx, random) })
 		addLoop("tree reader "+shared.name, 2*time.Second, func(random *rand.Rand) error {

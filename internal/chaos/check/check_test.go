@@ -60,6 +60,7 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 	protect, release, restore := newCollectionEvent(history.Protect, "old"), newCollectionEvent(history.Release, "old"), newCollectionEvent(history.Restore, "old")
 	copyPresent, copyAbsent := newCollectionEvent(history.ListCopies, "old"), newCollectionEvent(history.ListCopies, "")
 	emptyProjectFetch, emptyCollectionFetch := history.Event{Kind: history.Fetch, Name: "study"}, history.Event{Kind: history.Fetch, Name: "data"}
+	lookupOld := newCollectionEvent(history.Lookup, "old")
 	changedRead := withOutcome(newCollectionEvent(history.Read, "old"), history.Corrupt)
 
 	siteA := history.Event{Kind: history.Setup, Site: "a", Regions: []string{"north"}, PledgedBytes: 10}
@@ -98,6 +99,7 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 		"index goes back":              {checkPublisherOrder, events{editOld, editNew, listOld, listNew}, events{editOld, editNew, listNew, listOld}},
 		"lost change":                  {checkPublisherOrder, events{editOld, publishOld, editNew, listOld}, events{editOld, editNew, publishNew, listOld}},
 		"own write":                    {checkReadYourWrites, events{editOld, publishOld, editNew, localListOld}, events{editOld, editNew, publishNew, localListOld}},
+		"own write in a lookup":        {checkReadYourWrites, events{editOld, publishOld, editNew, lookupOld}, events{editOld, editNew, publishNew, lookupOld}},
 		"wrong bytes":                  {checkContent, events{readOld}, events{partialRead}},
 		"false change":                 {checkContent, events{editOld, editNew, changedRead}, events{editOld, changedRead}},
 		"unlisted copy":                {checkRestore, events{protect, release}, events{protect, release, protect}},

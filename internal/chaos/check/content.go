@@ -28,12 +28,12 @@ func checkContent(events []history.Event) []Violation {
 	return violations
 }
 
-// checkReadYourWrites requires a listing from any replica to show, for each path, the version of the
+// checkReadYourWrites requires a listing or lookup at any replica to show, for each path, the version of the
 // owner's last acknowledged rescan or a later one.
 func checkReadYourWrites(events []history.Event) []Violation {
 	var violations []Violation
 	changes := slices.Collect(selectEvents(events, history.Edit, history.Publish))
-	for listing := range selectEvents(events, history.LocalList) {
+	for listing := range selectEvents(events, history.LocalList, history.Lookup) {
 		if listing.Outcome != history.OK {
 			continue
 		}
@@ -54,6 +54,9 @@ func checkReadYourWrites(events []history.Event) []Violation {
 			}
 		}
 		for _, path := range slices.Concat(slices.Sorted(maps.Keys(lastPublish.Files)), slices.Sorted(maps.Keys(listing.Files))) {
+			if listing.Kind == history.Lookup && path != listing.Path {
+				continue
+			}
 			if hash := listing.Files[path]; hash != lastPublish.Files[path] && !slices.Contains(legalHashes[path], hash) {
 				violations = append(violations, newViolation([]history.Event{lastPublish, listing},
 					"%s:%s was listed as %q after the acknowledgement of %q", listing.Name, path, hash, lastPublish.Files[path]))

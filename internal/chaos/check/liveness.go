@@ -29,7 +29,7 @@ var minSuccessCounts = map[history.Kind]int{
 	history.AddItem: 60, history.RemoveItem: 3, history.Resolve: 250, history.Read: 250, history.Fetch: 7,
 	history.Protect: 25, history.Release: 2, history.ListCopies: 75, history.AwaitGrant: 7, history.Restore: 75,
 	history.Fault: 13, history.Manifest: 19, history.DiskSample: 125, history.ReplicaDigest: 250,
-	history.AwaitRecovery: 5,
+	history.AwaitRecovery: 5, history.Lookup: 1000,
 }
 
 // minRefusalCount is the least number of refused fetches, without which no revocation was tested.

@@ -25,6 +25,7 @@ const (
 	Publish       Kind = "publish"        // a rescan while the directory held Files
 	List          Kind = "list"           // a linearizable listing of collection Name gave Files
 	LocalList     Kind = "local-list"     // the same from the nearest replica
+	Lookup        Kind = "lookup"         // the same for Path alone
 	Grant         Kind = "grant"          // User was granted project Name
 	Revoke        Kind = "revoke"         // User's grant was revoked
 	AddItem       Kind = "add-item"       // Path was pinned in project Name while its hash was Hash
