@@ -67,7 +67,11 @@ func TestSmallSiteDoesNotNarrowTheLayout(t *testing.T) {
 func TestOwnerAndAvoidedSitesAreLastResorts(t *testing.T) {
 	planner := newTestPlanner(14, 10)
 	planner.AvoidSites = []string{"site02", "site03", "site04", "site05"}
-	require.ElementsMatch(t, []string{"site06", "site07", "site08", "site09", "site10", "site11", "site12", "site13", "site14"}, listSiteNames(planStripe(t, planner)))
+	others := []string{"site01", "site06", "site07", "site08", "site09", "site10", "site11", "site12", "site13", "site14"}
+	require.ElementsMatch(t, others, listSiteNames(planStripe(t, planner)))
+	// However many sites are avoided, the layout stays 8+2 and omits the worst four.
+	planner.AvoidSites = append(planner.AvoidSites, others[1:]...)
+	require.ElementsMatch(t, others, listSiteNames(planStripe(t, planner)))
 
 	planner = newTestPlanner(5, 10)
 	planner.AvoidSites = []string{"site02"}

@@ -28,7 +28,7 @@ type Planner struct {
 	Random *rand.Rand
 	// OwnerSite gets a group only when no partner can take it.
 	OwnerSite string
-	// AvoidSites, worst first, get a group only when no other placement is legal.
+	// AvoidSites, worst first, get a group only when the layout needs them.
 	AvoidSites []string
 }
 
@@ -114,9 +114,10 @@ func compareLayouts(a, b layoutChoice) int {
 	return cmp.Or(cmp.Compare(getPenalty(a), getPenalty(b)), cmp.Compare(getOverhead(a), getOverhead(b)))
 }
 
-// selectWidestLayout returns the widest layout with dataFragmentCount that leaves spare sites and
-// uses partners only, else the narrowest one if that fits, else a choice with no layout. It gives up
-// groups, down to minFastGroupCount, if that keeps the stripe off slow links.
+// selectWidestLayout returns the widest layout with dataFragmentCount that leaves spare sites,
+// else the narrowest one if that fits, else a choice with no layout. It gives up groups, down to
+// minFastGroupCount, if that keeps the stripe off links that are declared slow. AvoidSites costs no
+// group: it is one writer's estimate, and a layout is permanent.
 func (p *Planner) selectWidestLayout(stripe *pb.Stripe, dataFragmentCount int) (layoutChoice, error) {
 	// A group leaves a spare disk for local repair, unless the store has only two.
 	requiredDiskCount := dataFragmentCount + 2
@@ -143,7 +144,7 @@ func (p *Planner) selectWidestLayout(stripe *pb.Stripe, dataFragmentCount int) (
 		}
 		p.estimateDelays(candidates, fragmentBytes*uint64(dataFragmentCount), groupCount)
 		slices.SortFunc(candidates, compareCandidates)
-		hasSpares := len(candidates) >= groupCount+spareSiteCount && candidates[groupCount-1].penalty == 0
+		hasSpares := len(candidates) >= groupCount+spareSiteCount
 		if hasSpares || groupCount == minGroupCount && len(candidates) >= groupCount {
 			choice := layoutChoice{layout: layout, fragmentBytes: fragmentBytes, candidates: candidates[:groupCount], unselected: candidates[groupCount:]}
 			if candidates[groupCount-1].delaySeconds == 0 {
