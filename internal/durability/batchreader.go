@@ -6,6 +6,9 @@ import (
 	"github.com/fedstore/fedstore/internal/kv"
 )
 
+// maxStepCount is the distance up to which stepping is cheaper than a seek in every level.
+const maxStepCount = 8
+
 // BatchReader reads runs of neighbouring manifests through one iterator, because a point read opens
 // a table at every level of the database. It is slower for scattered or recently written manifests.
 //
@@ -15,6 +18,8 @@ type BatchReader struct {
 	kv.Reader
 	iterator kv.Iterator
 	readIDs  map[uint64]bool
+	// currentID is that of the iterator's manifest, or 0.
+	currentID uint64
 }
 
 // NewBatchReader returns a reader that the caller must close.
@@ -32,12 +37,31 @@ func (r *BatchReader) Get(key []byte) (value []byte, found bool, err error) {
 			return nil, false, err
 		}
 	}
-	if r.iterator.SeekGE(key) && bytes.Equal(r.iterator.Key(), key) {
+	if r.moveTo(key) && bytes.Equal(r.iterator.Key(), key) {
 		if value := r.iterator.Value(); len(value) > 0 {
 			return bytes.Clone(value), true, nil
 		}
 	}
 	return r.Reader.Get(key) // tells an absent key from a failure, and retries on another disk
+}
+
+// moveTo positions the iterator at the first key that is at least key, and reports whether there is one.
+func (r *BatchReader) moveTo(key []byte) (isValid bool) {
+	stripeID := decodeNumber(key, 0)
+	isNear := r.currentID != 0 && r.currentID < stripeID && stripeID-r.currentID <= maxStepCount
+	for {
+		if isNear {
+			isValid = r.iterator.Next()
+		} else {
+			isValid = r.iterator.SeekGE(key)
+		}
+		if r.currentID = 0; !isValid {
+			return false
+		}
+		if r.currentID = decodeNumber(r.iterator.Key(), 0); r.currentID >= stripeID {
+			return true
+		}
+	}
 }
 
 // Close releases the iterator. Get has already reported its errors.

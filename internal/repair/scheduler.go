@@ -31,7 +31,7 @@ const (
 	// stripes share an owner, so this keeps many owners busy, and one full link blocks only its segment.
 	segmentCount = 32
 	// maxProposalsPerTurn is the number of stripes that a segment schedules before the next one does.
-	maxProposalsPerTurn = 16
+	maxProposalsPerTurn = 64
 	// maxCostPerPass bounds the work of a priority in one pass to about 100 ms. An index entry costs
 	// 1 and a manifest manifestCost.
 	maxCostPerPass = 400_000
