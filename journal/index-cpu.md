@@ -82,3 +82,31 @@ This one disables only the choice of a source in `maintainPulls`. 14 sites at 20
 
 The leader's uplink bounds the rescan, and it carries 13 copies or 6: the ratio of the times is 2.1.
 Lookups are slow where a replica lags by more than 400 ms and forwards them.
+
+## Results on a quiet machine
+
+The cores used 2.1, 2.3 and 2.5 CPUs against etcd's 6.9, 6.4 and 7.0. Without the warm-up, one run used
+3.9, which is above half; etcd used 6.9 and 7.1 without it. The price is the p99 of a change, 260 ms
+instead of about 130.
+
+Two figures still miss their targets.
+
+- **Paths that are hashes take 121 bytes per entry.** 64 hexadecimal digits share no prefix, and the
+  tables' compressor has no entropy coder. With one, their 32 random bytes and the value's 46 would
+  leave about 90. That was not tried: it would slow every read of a block.
+- **Behind undeclared thin links, others' changes were visible after 1.3, 1.5 and 4.6 s** (p99; 2, 4 and
+  4 million files; the first two runs precede 18adfa2). In the last run changes themselves took 4.3 s to
+  commit, which matches a thin voter that leads the busy shard until it hands over. The cause is a
+  link, so there is no CPU profile.
+
+## The agent's tests
+
+| Requirement | Tests |
+|---|---|
+| Notifications; scheduled, paced rescans | `TestNotificationsUpdateTheIndex`, `TestScheduledScanFindsChangesWithoutNotifications`, `TestScheduledScanIsPacedAndReadsNothing` |
+| Empty mount point, unreadable directory, I/O error | `TestEmptiedRootIsReportedAndDeletesNothing`, `TestUnmountDeletesNothing`, `TestReadErrorDeletesNothing`, `TestIOErrorDeletesNothing` (which injects the error below the scan, not in a file system) |
+| A growing file | `TestGrowingFileIsSkippedAndRetried`, `TestGrowingFileDelaysOnlyItself` |
+| Same size and mtime; a changed type | `TestOverwriteWithSameSizeAndMtimeIsNeverServed`, `TestScanEqualsReferenceAfterRandomChanges` |
+| Loops, hard links, FIFOs, case, normalization, sparse files | `TestEveryKindOfEntryRoundTrips`, `TestSparseFileIsServedWithItsHoles` |
+| Nothing outside the root | `TestReplacedPathIsNotFollowedOrBlockedOn`, `TestBothOpenMethodsRefuseLinksAndEscapes` |
+| Old or empty state; started twice | `TestRestartWithOldStateReconciles`, `TestRestartWithEmptyStateServesAndSendsOnlyDifferences`, `TestTwoProcessesOfOneAgentConverge` |
