@@ -17,10 +17,14 @@ tools; it fixed duplicates and names and found no bug. The tools found no bug th
 | `unprotect` bypassed package `client` and recorded no log position, against "a profile reads its own writes" | `client.Unprotect` | `TestCommands/reverted_file`, without forced lag |
 | If the full copy of an audit segment was damaged and the other was shorter, `audit` omitted records without saying so, and a restart overwrote the intact copy | Only a copy of full size counts as complete; a mirror is extended, not replaced | `TestShorterCopyNeitherHidesDamageNorIsOverwritten` |
 | `core backup` ignored a failed sync of its directory | Reported | None |
+| A backup held the history's secret, with which its reader could replace the directory of a sole voter | Omitted; a restore draws a new one anyway | `TestBackupOmitsTheHistorySecret`; fails without the fix |
 
 The two faults of `protect` have one cause: "a copy exists" was taken for "nothing needs saving". The
-fault campaign could not find them, because it never writes the same content twice and never exceeds
+fault campaign could not find them, because its contents are random and it never exceeds
 the tolerance. Uploading a reverted file again is wasteful, but reuses the path of released copies.
+
+The review missed one fault in code that it had read: a disabled user could still run `unprotect`. The
+work on revoking credentials found and fixed it.
 
 ## Layout
 
@@ -28,7 +32,7 @@ the tolerance. Uploading a reverted file again is wasteful, but reuses the path 
 |---|---|
 | `watchdog` had three jobs in one file, and `storage/retention.go` two | Split |
 | The client and the agent each had a stoppable ticker | `watchdog.RepeatUntilStopped` |
-| `durability.HasCopy` was used only by the simulation | Removed; `deadcode` now reports nothing outside tests |
+| `durability.HasCopy` was used only by the simulation | Removed; `deadcode -test` now reports only examples |
 | `watchdog`, `errcode` and `console` had no tests of their own | Added. `node` and `profile` are covered only by the tests on real processes |
 | The abbreviation `rt`; a comment garbled by an earlier renaming | Corrected |
 | Tests without assertions | None: the seven without a direct one assert through their helpers |
@@ -44,11 +48,33 @@ the tolerance. Uploading a reverted file again is wasteful, but reuses the path 
 | One user's stalled downloads can take all 4 GiB of a gateway's buffers for two minutes | Users are authenticated members of that site |
 | Path prefix compression is written twice, in `index` and `durability` | Two stored formats that should be free to change separately |
 
+## The work on speed
+
+The reviewer also read most of the product's diff from `62e583c` to `42674a2`, asking of each change what it
+skips, caches or reorders. It found none that gives up a promise. This is from reading, not from tests.
+
+| Change | Why it holds |
+|---|---|
+| Direct, asynchronous writes of fragments | Every write is awaited before its buffer is reused, and the sync still precedes the acknowledgement |
+| Cached reads and the lookup connection | Applying a command invalidates the cache, and access is resolved for each request |
+| Announced key requests | The authorization begins within the reader's call, and lasts at most 1 s |
+| One stream for several chunks | A section that is not read to its end closes the stream, so no later one starts at a wrong offset |
+| Parallel tables of a snapshot | Key order is still checked, and all tables are installed in one step |
+| Planning repairs while a batch is applied | The state machine still validates each proposal |
+| Pending voter sets only from the log at the recovery's bound | That log holds every committed set. This is an argument, not a proof |
+
+One change may cost availability. Since the writer's findings no longer narrow a layout, `protect`
+should fail if its agent cannot reach more sites than are spare while the cores can. This was not run.
+
+Changes to tests were read too, and accepted. Longer faults and more clients in the fault campaign had
+made its minimum counts easier to reach, so those were raised. The consensus simulation now counts a
+flushed term as durable, which matches what a restart loads.
+
 ## Not read
 
-`consensus`, `threshold`, `erasure`, `pack`, `keyclient`, `stripereader`, `storeclient`, `flowwindow`,
-`kv`, `config`, `cli/setup`, the repair scheduler's scan and policy, the simulator, the benchmarks, the
-fault campaign, the console's templates, and most tests.
+`threshold`, `storeclient`, `kv`, `config`, the simulator, the benchmarks, the console's templates and
+most tests. Of `consensus`, `erasure`, `flowwindow`, `cli/setup`, the repair scheduler and the fault
+campaign, little more than the diff above was read.
 
 ## The check that manifests never fork
 
