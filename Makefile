@@ -25,7 +25,7 @@ dist: ## Build static release archives, with checksums, in dist/
 	cd dist && sha256sum *.tar.gz > SHA256SUMS
 
 test: ## Run all tests, including those on federations of real processes
-	go test -timeout 120m ./...
+	go test -count=1 -timeout 120m ./...
 
 skew: ## Run the tests on real processes with ten minutes of clock skew between sites
 	test/skew/build.sh bin/fedstore-skew
