@@ -41,3 +41,28 @@ declared link rates, and a record of each site's CPU use and stored bytes.
 - A second federation of seven sites filled its 8 GiB volumes during the 3 GB writes, which was a
   mistake in sizing. Six of its writers ended with exit code 6 and named the cause or the site, and
   its figures are not used.
+
+## The main job, power loss and site loss, measured again
+
+On `158a4d3`, after the stores had moved to direct I/O, and then on `5739f14`.
+
+- **Stripes silently narrowed to 2+2.** With no fault at all, the main job's stripes were 8+2, 7+2,
+  4+2 and finally 2+2: 20 of 87 stripes stored 2.25 times their payload. Real TCP flows that share an
+  uplink are uneven, so every stripe found some site "slow", the writer avoided it for five minutes,
+  and the planner narrowed the code rather than use an avoided site. The simulator's proxy shares a
+  link exactly, so it had never happened there. It came to light only because `fsck` counted 72
+  fragments per stripe; the first runs on machines may have had it too. A layout is permanent and the
+  estimate is not, so avoided sites are now last resorts within the full layout (`5739f14`). By itself
+  that took protect from 47.6 to 41.8 s for large files and from 35.7 to 27.3 s for small ones (one run
+  each), and all 44 stripes were 8+2. A higher threshold for "slow" was rejected without a trial: a
+  site at a twentieth of the rate is only twice as slow as its share of the uplink.
+- **Power loss again found nothing**, now with direct I/O: 30 datasets came back byte-exact.
+- **Full volumes.** In the first site loss, five small stripes stayed degraded, because the narrowed
+  stripes had filled every site that was legal for them. `status` said so, and they still read back
+  after two more losses.
+- The fetch of 200,000 files fell from 35.5 s to 23.9 and 25.5 s; see fetch-pipeline.md. Plain TCP was
+  also faster on this day, 118 against 103 MB/s.
+
+Mistakes in the measurement: `awk` saturated the byte counters at 2^31 in the second site loss, so the
+bytes per lost byte are from the first. Two turnaround runs of 200,000 files were cut off by a
+270 s limit that included generating and deleting the files, and their output was lost in a pipe.
