@@ -42,6 +42,26 @@ to 50 Mbit/s after `protect`, two runs each:
 | Two | 8.9, 9.0 s | 8.8, 9.0 s |
 | Four, of which two and three hold groups of the two stripes | 20.1, 20.6 s | 10.1, 10.4 s |
 
+### All changes together
+
+An idle VM, 62e583c against 42674a2 in three alternating runs of three reads. The later commit also has
+other changes to the cores and stores.
+
+| Medians and ranges | Before | After |
+|---|---|---|
+| 1 GiB from the origin, CPU-s | 5.2 (5.1 to 14.3) | 5.0 (4.6 to 5.2) |
+| The same, wall time | 0.44 s (0.39 to 2.2) | 0.48 s (0.42 to 0.57) |
+| 1 GiB from fragments, CPU-s | 7.7 (7.0 to 10.8) | 5.3 (4.8 to 6.3) |
+| 5,000 files from the origin, CPU-s | 0.99 (0.92 to 1.21) | 0.99 (0.85 to 1.12) |
+| 5,000 files from fragments, CPU-s | 1.33 (1.15 to 1.47) | 1.13 (1.03 to 1.32) |
+| Restore on 4 cores, from the page cache | 1.25 to 1.47 GB/s | 1.53 to 1.82 GB/s |
+| The first restore on 4 cores; stores now bypass the page cache when they write | 1.19 to 1.41 GB/s | 1.21 to 1.38 GB/s |
+| CSV on 8 cores under load; the load itself became cheaper too | 3.6, 4.6, 4.8 s | 2.7, 3.4, 3.4 s |
+
+The gains on the origin path that the loaded machine showed mostly vanish on an idle one, and its wall
+time with 32 cores is slightly worse. `cat` and S3 reach a fifth of the Go client's rate in
+`test/reads`. Both write to a pipe there, which I suspect but did not profile.
+
 ### Tried and dropped, without a commit
 
 | Idea | Result |
