@@ -9,8 +9,7 @@ site, and so can a repair whose predecessor's fragments are still on disk.
 reservation, reassignment, repair and commit (`a3cea54`). Planning only at the leader was not enough:
 its view is also stale by the time that the entry applies. A retired group stays in the manifest until
 its store confirms the deletion, so the limits hold for the bytes on disk. The price is that a site
-with an old fragment on a failed disk is ineligible for that stripe until the disk returns or is
-removed. `test/planted/stale-placement.patch` removes the validation, to show that the checks notice.
+with an old fragment on a failed disk is ineligible for that stripe; see below. `test/planted/stale-placement.patch` removes the validation, to show that the checks notice.
 
 Planning a stripe takes 44–46 µs (`BenchmarkPlanStripe`, three runs).
 
@@ -20,6 +19,52 @@ The writer first learned of a slow site only from a slow upload, and then moved 
 declares its link, and the planner narrows the code as far as 6+2 to leave it out of large stripes
 (`dd3da77`). The rule lapses when that site's pledge is 20 points emptier than the mean, or it would
 never fill. The gain of this change by itself was not recorded.
+
+## Concurrent reservations
+
+With every site writing one stripe at once, one run on 28 machines had 65% of the throughput per site
+of 14. A stripe is as slow as its busiest site, so `TestConcurrentReservationsSpreadEvenly` counts the
+groups there (the mean is 10), for three successive rounds of the real planner and state machine:
+
+| Sites | Reservations that a planner has not seen | Planner alone | With alternatives (`1509693`) |
+|--:|--:|---|---|
+| 14 | 0 | 11, 12, 11 | 11, 12, 11 |
+| 14 | all | 12, 13, 13 | 11, 11, 12 |
+| 28 | 0 | 11, 11, 11 | 10, 10, 10 |
+| 28 | 4 | 13, 14, 14 | 10, 10, 10 |
+| 28 | 14 | 16, 22, 24 | 10, 10, 10 |
+| 28 | all | 14, 27, 27 | 10, 10, 10 |
+
+Planners with one view all fill the same emptiest sites, which leaves a larger imbalance for the next
+round. The planner's noise of two groups did not cover it. The planner still decides layout, eligible
+sites and disks; the state machine only takes the emptiest. Planning inside the state machine would
+tie log replay to the planner's version, and rejecting stale plans would serialize writers.
+
+This is not proven to be the cause of the slow run: a second run on 28 machines, before the change, had
+7 to 13 groups a site and no slowdown. A site that is much emptier than the rest still gets a group of
+every stripe until it has caught up.
+
+## Deletions on a failed disk
+
+A site stayed ineligible for a stripe until an administrator removed the disk. Three options:
+
+- **Move the old group back to that site,** and give the lost group to the site that this frees. No
+  limit is ever broken. Not built: after the promised failure most sites have a failed disk, so the
+  freed site is usually tied to the same group too.
+- **Remove the disk automatically.** A disk that was only detached would then have to be erased.
+- **Quarantine** (`6d49c2a`), which was chosen. With no other legal target, and after the grace period,
+  the manifest forgets the retired group while the deletion stays queued. The state machine keeps the
+  disk failed until its queue is empty.
+
+A dead disk cannot be told from a detached one, and cannot be erased. So no design both repairs without
+an operator and keeps the limit for every byte in the building: between a disk's return and its purge,
+its dead fragment is beside the new group. The limit holds for all disks in service, and
+docs/promises.md says so. The simulation checks it, and now converges without `disk replace`.
+
+A returning disk was also listed as a fault, for taking writes before its full reconciliation. It is
+not one: both limits concern one stripe, and a write first removes that stripe's dead files from every
+working disk, under the stripe's lock (`TestWriteReconcilesItsStripeOnEveryDisk`). Waiting would report
+every disk as failed during a listing of all manifests after each restart.
 
 ## Mistakes
 

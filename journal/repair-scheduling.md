@@ -1,7 +1,7 @@
 # Scheduling repairs
 
-Written from the commits and the code, by a helper that did not write them. The current figures are in
-`docs/performance/repair.md`; the gain of each change by itself was not recorded.
+The first two sections were written from the commits and the code, by a helper that did not write them.
+The current figures are in `docs/performance/repair.md`.
 
 **Problem.** A lost site leaves a million stripes to repair over slow links. The scheduler must take
 the least margin first, survive a change of leader, hold no list of stripes, and keep each link to its
@@ -22,11 +22,60 @@ budget.
 - Outcomes are batched for 300 ms. Nearly every repair had been its own log entry, which cost the
   leader's uplink a quarter of its repair budget (`8474d5d`).
 
-## Targets missed
+## One read for a double loss
 
-| Target | Measured | Cause |
-|---|---|---|
-| 5,000 repaired stripes/s at a million | 3,957 | Not profiled; the machine was shared for part of the one run |
-| No link over its budget by more than 10% | 12% over the whole repair, and 33% over 5 s, at 10 Mbit/s | Probably the Raft log, which the budget does not cover; at 40 Mbit/s it was 8% at most |
-| Lookup p99 at most doubles | 1.89 to 4.37 ms | Not investigated; all 14 sites share one disk |
-| At most 1.3 times the budgets' time | 1.08–1.27 for one site, 1.55 for two | Not investigated |
+With the originals gone, both targets asked the owner and then each read k groups. Making one target
+the supplier from the start would cost three transfers for two groups when the originals are intact.
+Now the first refusal requeues both groups as one decode (`d65f057`): 1.55 times the budgets' time
+became 1.12 and 1.14, and 7.22 bytes per lost byte became 4.94 and 5.27. A store asks for this only if
+k groups are readable; otherwise it would forever cancel the one regeneration that can succeed.
+
+## The budget
+
+At 10 Mbit/s a link ran at 98% to 119% of its budget, and at 123% to 135% for 5 s. I expected the log.
+Counting envelopes by lane showed two causes: the log took 180 KB/s of the leader's 1,250, and
+linearizable reads took 80 KB/s of every voter, because each regeneration asks five key holders.
+
+| Change | Times the budgets' time | Busiest link; worst 5 s | Lookup p99, before and during (ms) |
+|---|---|---|---|
+| None (`62e583c`) | 1.29, 1.24, 1.19 | 98%, 105%, 119%; 123%, 130%, 135% | 4.89 to 61.38, 1.84 to 2.69, 1.93 to 5.76 |
+| Raft traffic and framing charged; outcomes batched for up to 1 s (`72c6acf`) | 1.26, 1.32, 1.25 | 97%, 94%, 99%; 110%, 110%, 111% | 2.00 to 28.66, 1.75 to 2.67, 1.78 to 2.88 |
+| Also one call to the key holders per 400 ms (`03ac8a8`, removed in `1637514`) | 1.35, 1.27, 1.30 | 95%, 94%, 89%; 106%, 108%, 108% | 1.88 to 4.76, 1.80 to 4.60, 2.27 to 27.60 |
+
+The first two rows alternated on a dedicated VM. The three runs with a p99 above 27 ms were those whose
+VM waited longest for its host. Nothing was changed for lookups, so their improvement is not established.
+Batching the seeds saved 4% of the bytes, but its delay left the links idle.
+
+The peaks that remain, up to 118%, are on downlinks. I attribute them to budget that is acquired when a
+request is sent, while up to 64 MiB are outstanding, and to supplied groups, which reach the socket
+buffer before their grant. That was not measured.
+
+## Why decoding exceeds k
+
+A decode requests exactly k slices for each lost one. All traffic exceeded that by 22.7 KB a stripe at
+1 MiB and by 93 KB at 16 MiB: 18 KB and 0.45%. TLS records account for 0.13%; the rest is requests,
+handshakes, the log and heartbeats, which I did not separate. k is this code's floor for data bytes, so
+no transport can reach it. Per byte lost from the disks, which includes local parity, it is 7.2.
+
+## A million stripes
+
+Apply is one thread, so its CPU time for each stripe is the roofline: 127 µs at 200,000 stripes and
+178 µs at 400,000 (before the last change), on a machine whose cores were all busy. Each comparison ran
+side by side, once.
+
+| Change | Stripes | Result |
+|---|--:|---|
+| One iterator for all reads of manifests and hashes | 150,000 | 4,993/s became 4,685/s. A point read stops at the memtable; a seek visits every level |
+| The iterator only for planning and reserving (`bfd5f89`) | 150,000 | 4,076/s became 4,874/s |
+| Planning while the previous batch is applied (`e500d7b`) | | Not measured by itself |
+| Stepping in place of seeking, and runs of 64 (`42674a2`) | 200,000 | 5,017/s became 5,219/s; the reader's CPU fell from 9.3 to 3.4 s |
+| Four compactions, started earlier (not committed) | 200,000 | 5,219/s became 5,156/s |
+
+Profile of apply at 400,000 stripes, 71 s in all: seeks 17.7 s, point reads 16.9 s (10.2 s of them for
+hashes), encoding and writing messages 9.5 s, decoding manifests 8.5 s, validation 4.1 s. Compaction took
+another 94 s, and planning 52 s. Reads grow with the database. The next steps would be a digest for each
+group in place of the read of 2.9 KB of hashes, and one deletion key for a group in place of nine; both
+change the format.
+
+At a million stripes, a run before `42674a2` gave 2,667/s at a load average of 50 to 135, and one after
+it 4,455/s at 10 to 120.
