@@ -31,13 +31,15 @@ run_case() {
 
 case $dimension in
 entries)
-	for count in ${*:-1000000 10000000 50000000}; do
+	(($#)) || set -- 1000000 10000000 50000000
+	for count; do
 		start_sites 3
 		run_case "$count entries" --case rescan --large-file-count "$count" --agent-count 429 --file-count 4290 --lookup-rate 4300 --duration 1s
 	done
 	;;
 sites)
-	for count in ${*:-14 28 50}; do
+	(($#)) || set -- 14 28 50
+	for count; do
 		start_sites "$count"
 		run_case "$count sites, idle" --lookup-rate 0 --change-rate 0 --duration 5s
 		run_case "$count sites, reconnect" --case reconnect --agent-count 2000 --file-count 900000
