@@ -118,3 +118,18 @@ Schedule 203818 failed a check that ignored the term of a flushed state. Its aut
 (`01fc9fd`), and the reviewer confirmed in `loadState` that a restart adopts that term and index.
 In 202147 the simulation emptied a disk while a change to three voters was in flight, which its own
 precondition excludes (`b4e86e4`, reviewed). With three voters, one empty disk and one restart need `core recover`.
+
+### The final check
+
+The promises were listed again from the docs of `0e5429d`, which added three limits to docs/promises.md
+and the check of `Stat`. That commit passed 56 of 56 new seeds (9001 to 9056), 100,800 consensus
+schedules and 9,100 durability schedules, each run once. The campaign had 2,475 faults of 32 kinds, 40,595
+verified reads, 14,821 grants, 8,062 revocations, 3,136 protects and 11,261 restores;
+docs/fault-campaign.md has the counts by kind.
+
+Still open:
+
+- The worst seed came close to several coverage minimums (9 whole-tree fetches against 7, 28 protects
+  against 25). A schedule with long spells without a majority will sometimes miss one.
+- The campaign's grace period is 24 h, so it never quarantines a disk. Only the simulation and one test do.
+- The campaign reaches the stores' direct I/O only with the large file, and never with a power loss.
