@@ -125,7 +125,7 @@ The promises were listed again from the docs of `0e5429d`, which added three lim
 and the check of `Stat`. That commit passed 56 of 56 new seeds (9001 to 9056), 100,800 consensus
 schedules and 9,100 durability schedules, each run once. The campaign had 2,475 faults of 32 kinds, 40,595
 verified reads, 14,821 grants, 8,062 revocations, 3,136 protects and 11,261 restores;
-docs/fault-campaign.md has the counts by kind.
+docs/fault-campaign.md has the counts by kind. `make planted` caught all 8 bugs on it.
 
 Still open:
 
