@@ -92,3 +92,14 @@ instructions, and `crypto/tls` accepts no other. The cores add 0.3 s for each se
 five fixed-base multiplications, 2.0 the rest of the agent with `publish`, 1.2 the stores, and 2.6 the
 cores, where each of 14 replicas records every file twice. restic has neither keys for each file nor
 replicated metadata. Half of its time is less than those two items alone.
+
+## Result
+
+Quiet, at d8f648f, three runs of `bench/peers/compare.sh unshaped`: 1 GiB takes 6.9 to 7.6 CPU-s with
+`publish`, which is 0.71 to 0.80 of the peers'. Small files take 7.6 to 8.0, 1.48 times restic's. The
+target of half is missed in both. The small-file ratio at 20,000 files was 1.9 before, in one loaded
+run; the earlier quiet 1.4 was for 5,000 files, where restic's key derivation weighs more.
+
+The comparison changed too. MinIO's client no longer hashes a file before its upload, which took its
+write from 11.2 to 10.5 CPU-s (loaded, one run each). restic's `--pack-size 64` saved nothing and slowed
+its restore, so it keeps the default. Restores start from a cold page cache for every system.
