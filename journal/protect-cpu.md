@@ -103,3 +103,6 @@ run; the earlier quiet 1.4 was for 5,000 files, where restic's key derivation we
 The comparison changed too. MinIO's client no longer hashes a file before its upload, which took its
 write from 11.2 to 10.5 CPU-s (loaded, one run each). restic's `--pack-size 64` saved nothing and slowed
 its restore, so it keeps the default. Restores start from a cold page cache for every system.
+
+The same three runs on the loaded machine, whose host takes back free memory, gave 8.67, 8.01 and 8.76
+for 1 GiB, and 9.95, 8.55 and 9.19 for small files against restic's 6.35, 7.72 and 6.66.
