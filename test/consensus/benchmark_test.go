@@ -105,6 +105,7 @@ func BenchmarkEmptyReplicaJoins(b *testing.B) {
 	time.Sleep(2 * time.Second)
 	expected, err := getReplicaStatus(b, federation, origin)
 	require.NoError(b, err)
+	// The share of the link counts the bytes and the time from when access has arrived.
 	startedAt, startBytes := time.Now(), getSites(b, federation)[index].ReceivedBytes
 	require.NoError(b, federation.StartTarget(b.Context(), learner+"-core"))
 	var accessDuration time.Duration
@@ -115,7 +116,7 @@ func BenchmarkEmptyReplicaJoins(b *testing.B) {
 			continue // the core does not listen yet
 		}
 		if isBehind = false; accessDuration == 0 && actual.Groups[0].AppliedIndex >= expected.Groups[0].AppliedIndex {
-			accessDuration = time.Since(startedAt)
+			accessDuration, startBytes = time.Since(startedAt), getSites(b, federation)[index].ReceivedBytes
 		}
 		for i, group := range actual.Groups {
 			isBehind = isBehind || group.AppliedIndex < expected.Groups[i].AppliedIndex
