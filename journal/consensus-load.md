@@ -35,11 +35,17 @@ The receiver wrote its tables on one goroutine. It now writes six tables of 8 Mi
 snapshots may take 95% of the sender's link instead of 90%. With three sites, a voter then received
 274 MB at a steady 880 Mbit/s (the limiter was still at 90%), and half of that in the next run.
 
-`BenchmarkEmptyReplicaJoins`, in percent of the link:
+`BenchmarkEmptyReplicaJoins`, seconds from the core's start until it has 6 million entries (2.2 s at the link's rate):
 
 | Machine | One writer | Six writers |
 |---|---|---|
-| Shared | 22, 56, 42, 53 | 43, 79, 67, 62, 44, 38, 83 |
+| Quiet, alternating | 5.4, 5.3, 5.2 | 5.0, 4.9, 3.9 |
+| Shared | 14.3, 6.1, 6.4, 5.8 | 7.3, 4.4, 5.0, 5.1, 7.5, 7.3, 4.0, 4.6, 4.8 |
+
+**The benchmark's share of the link was too high**, as a run with 116% showed: it counted bytes from the
+start, but time from the arrival of `access`. With both from that arrival, two runs on the shared machine
+gave 82% and 58%, so the target of 80% is not met reliably. The first 1 to 2 s go to the core's start,
+the peers' reconnection and its admission as a learner.
 
 The transfer needs about five cores, so it follows the machine's load. Its profile: zstd at the sender 36%,
 writing tables 16%, the sender's scan 10%, decompression 4%.
