@@ -77,5 +77,8 @@ another 94 s, and planning 52 s. Reads grow with the database. The next steps wo
 group in place of the read of 2.9 KB of hashes, and one deletion key for a group in place of nine; both
 change the format.
 
-At a million stripes, a run before `42674a2` gave 2,667/s at a load average of 50 to 135, and one after
-it 4,455/s at 10 to 120.
+At a million stripes, a run before `42674a2` gave 2,667/s at a load average of 50 to 135, and two after
+it 4,455/s and 2,575/s at 7 to 120. The target of 5,000 is missed, and a gain over the earlier 3,957 is
+not established at this size. The spread is unexplained; the disk was shared. Two runs on a dedicated
+VM were cut by my timeouts of 480 and 720 s, because loading alone takes 340 to 500 s and the final check
+about 140 s. The second suggests that other work is not the only cause. No profile was taken at a million.
