@@ -133,3 +133,16 @@ Still open:
   against 25). A schedule with long spells without a majority will sometimes miss one.
 - The campaign's grace period is 24 h, so it never quarantines a disk. Only the simulation and one test do.
 - The campaign reaches the stores' direct I/O only with the large file, and never with a power loss.
+
+## Two racy tests, after the last check
+
+Both changes are to tests alone.
+
+- `TestProtectReplacesACopyLostBeyondTolerance` timed out on two cores, with no unreadable stripe. It
+  wiped six disks one after another under running stores, and repair won the race. With 700 ms between
+  the wipes the symptom appeared on 32 cores too, and the file did read back, so `status` was right. The
+  stores are now paused during the wipes; the assertions are unchanged.
+- `TestSmallReadAnnouncesItsKeyUnlessTheLatestSeedWasGranted` failed under the race detector. The fake
+  answered the seed request instantly, sometimes before the reader had decided whether to announce.
+  Its reply now waits for the first request to a store; the assertions are unchanged. A sleep in the
+  fake deadlocked, because virtual time stands still while a goroutine waits for a mutex.

@@ -31,6 +31,9 @@ var (
 // fakeFederation serves real origin responses and real encrypted stripes from memory. Collection 1
 // is at site "origin", and collection 2 at site "other", whose agent never fails.
 type fakeFederation struct {
+	// groupRequested, if not nil, delays seeds until a group is requested, as a round trip would.
+	groupRequested chan struct{}
+
 	source contenttest.Source
 	// entries are in path order.
 	entries []*pb.Entry
@@ -126,6 +129,12 @@ func (f *fakeFederation) getFragmentSizes() (requestedSize, payloadSize int64) {
 
 // beginCall counts and authorizes a call.
 func (f *fakeFederation) beginCall(call string, file *pb.FileVersion) error {
+	if call == "group" {
+		select {
+		case f.groupRequested <- struct{}{}:
+		default:
+		}
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.callCounts[call]++; f.authorize == nil {
@@ -219,6 +228,9 @@ func (f *fakeFederation) OpenGroup(ctx context.Context, _ *pb.Group, request *pb
 }
 
 func (f *fakeFederation) GetPackSeeds(_ context.Context, _ *pb.KeyEpoch, _ string, stripeIDs []uint64) (map[uint64]pack.Seed, error) {
+	if f.groupRequested != nil {
+		<-f.groupRequested
+	}
 	if err := f.beginCall("seeds", nil); err != nil || f.refusesSeeds {
 		return nil, err
 	}

@@ -449,7 +449,7 @@ func TestSmallReadAnnouncesItsKeyUnlessTheLatestSeedWasGranted(t *testing.T) {
 			refusesSeeds                bool
 			announcementCount, keyCount int
 		}{{true, 1, 1}, {false, 1, 0}, {false, 0, 0}, {true, 0, 1}, {true, 1, 1}} {
-			f.refusesSeeds, f.callCounts = step.refusesSeeds, map[string]int{}
+			f.refusesSeeds, f.callCounts, f.groupRequested = step.refusesSeeds, map[string]int{}, make(chan struct{}, 1)
 			var actual bytes.Buffer
 			_, err := engine.ReadRange(t.Context(), resolveFile(t, engine, "large"), SourceDurable, 5*content.BlockSize, 4096, &actual)
 			require.NoError(t, err)

@@ -24,10 +24,21 @@ func TestProtectReplacesACopyLostBeyondTolerance(t *testing.T) {
 		}
 	}
 	fragments := simtest.DecodeLines[stripe](t, federation.RunAsAdmin(t, origin, "stripe", "list", "--json"))[0].Fragments
+	// Running stores would repair the first group before the third is lost.
+	var stores []string
+	for _, fragment := range fragments {
+		if fragment.Index == 0 {
+			stores = append(stores, fragment.Site+"-store")
+			require.NoError(t, federation.PauseTarget(t.Context(), fragment.Site+"-store"))
+		}
+	}
 	for _, fragment := range fragments {
 		if fragment.Group < 3 && fragment.Index < 2 {
 			require.NoError(t, federation.WipeDisk(fragment.Site, fragment.Disk))
 		}
+	}
+	for _, store := range stores {
+		require.NoError(t, federation.ResumeTarget(t.Context(), store))
 	}
 	simtest.WaitUntil(t, func() error {
 		var status struct{ Stripes struct{ Unreadable int } }
