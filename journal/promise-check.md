@@ -146,3 +146,7 @@ Both changes are to tests alone.
   answered the seed request instantly, sometimes before the reader had decided whether to announce.
   Its reply now waits for the first request to a store; the assertions are unchanged. A sleep in the
   fake deadlocked, because virtual time stands still while a goroutine waits for a mutex.
+
+The first test still timed out once after that, with one of the three groups rebuilt. The likely cause is
+that its changed file had one byte, so the owner could regenerate a group that lacked it. That file now
+fills four fifths of the stripe. A second helper accepted the first two changes, and has not seen this one.

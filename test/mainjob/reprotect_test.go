@@ -14,8 +14,8 @@ func TestProtectReplacesACopyLostBeyondTolerance(t *testing.T) {
 	t.Parallel()
 	federation := simtest.Start(t, sim.NewTopology(5))
 	expected := simtest.GenerateBytes(1, 1<<20)
-	shareCollection(t, federation, federation.WriteFiles(t, "data", map[string][]byte{"kept": expected, "changed": {1}}), []string{"data:"})
-	// One changed original keeps the agent from regenerating the stripe.
+	shareCollection(t, federation, federation.WriteFiles(t, "data", map[string][]byte{"kept": expected, "changed": simtest.GenerateBytes(2, 4<<20)}), []string{"data:"})
+	// The changed original has bytes in every group, so the agent can regenerate none.
 	federation.WriteFiles(t, "data", map[string][]byte{"changed": {2, 3}})
 	type stripe struct {
 		Fragments []struct {
