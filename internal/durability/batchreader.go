@@ -2,6 +2,7 @@ package durability
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/fedstore/fedstore/internal/kv"
 )
@@ -9,64 +10,73 @@ import (
 // maxStepCount is the distance up to which stepping is cheaper than a seek in every level.
 const maxStepCount = 8
 
-// BatchReader reads runs of neighbouring manifests through one iterator, because a point read opens
-// a table at every level of the database. It is slower for scattered or recently written manifests.
-//
-// Only the first read of a manifest uses the iterator, so a caller that reads each one before it
-// writes it observes its own writes.
+// BatchReader reads the records of neighbouring stripes through iterators, because a point read opens
+// a table at every level of the database. It is slower for scattered or recently written records, and
+// may miss writes that follow its creation.
 type BatchReader struct {
 	kv.Reader
-	iterator kv.Iterator
-	readIDs  map[uint64]bool
-	// currentID is that of the iterator's manifest, or 0.
-	currentID uint64
+	// cursors is indexed by the part of a key before the stripe ID.
+	cursors map[string]*stripeCursor
 }
 
 // NewBatchReader returns a reader that the caller must close.
 func NewBatchReader(reader kv.Reader) *BatchReader {
-	return &BatchReader{Reader: reader, readIDs: map[uint64]bool{}}
+	return &BatchReader{Reader: reader, cursors: map[string]*stripeCursor{}}
 }
 
 // Get implements kv.Reader.
 func (r *BatchReader) Get(key []byte) (value []byte, found bool, err error) {
-	if key[0] != prefixStripe || r.readIDs[decodeNumber(key, 0)] {
+	if key[0] != prefixStripe && key[0] != prefixHashes && key[0] != prefixStoreGroup {
 		return r.Reader.Get(key)
 	}
-	if r.readIDs[decodeNumber(key, 0)] = true; r.iterator == nil {
-		if r.iterator, err = r.NewIterator(encodeKey(prefixStripe), encodeKey(prefixStripe+1)); err != nil {
+	prefix := key[:len(key)-8]
+	cursor := r.cursors[string(prefix)]
+	if cursor == nil {
+		cursor = &stripeCursor{}
+		if cursor.Iterator, err = r.NewIterator(prefix, kv.GetPrefixEnd(prefix)); err != nil {
 			return nil, false, err
 		}
+		r.cursors[string(prefix)] = cursor
 	}
-	if r.moveTo(key) && bytes.Equal(r.iterator.Key(), key) {
-		if value := r.iterator.Value(); len(value) > 0 {
+	if cursor.moveTo(key) && bytes.Equal(cursor.Key(), key) {
+		if value := cursor.Value(); len(value) > 0 {
 			return bytes.Clone(value), true, nil
 		}
 	}
 	return r.Reader.Get(key) // tells an absent key from a failure, and retries on another disk
 }
 
-// moveTo positions the iterator at the first key that is at least key, and reports whether there is one.
-func (r *BatchReader) moveTo(key []byte) (isValid bool) {
-	stripeID := decodeNumber(key, 0)
-	isNear := r.currentID != 0 && r.currentID < stripeID && stripeID-r.currentID <= maxStepCount
-	for {
-		if isNear {
-			isValid = r.iterator.Next()
-		} else {
-			isValid = r.iterator.SeekGE(key)
-		}
-		if r.currentID = 0; !isValid {
-			return false
-		}
-		if r.currentID = decodeNumber(r.iterator.Key(), 0); r.currentID >= stripeID {
-			return true
-		}
+// Close releases the iterators. Get has already reported their errors.
+func (r *BatchReader) Close() {
+	for _, cursor := range r.cursors {
+		_ = cursor.Close()
 	}
 }
 
-// Close releases the iterator. Get has already reported its errors.
-func (r *BatchReader) Close() {
-	if r.iterator != nil {
-		_ = r.iterator.Close()
+// stripeCursor iterates over keys that differ only in the stripe ID at their end.
+type stripeCursor struct {
+	kv.Iterator
+	// stripeID is that of the current key, or 0.
+	stripeID uint64
+}
+
+func decodeFinalNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+// moveTo positions the cursor at the first key that is at least key, and reports whether there is one.
+func (c *stripeCursor) moveTo(key []byte) (isValid bool) {
+	stripeID := decodeFinalNumber(key)
+	isNear := c.stripeID != 0 && c.stripeID < stripeID && stripeID-c.stripeID <= maxStepCount
+	for {
+		if isNear {
+			isValid = c.Next()
+		} else {
+			isValid = c.SeekGE(key)
+		}
+		if c.stripeID = 0; !isValid {
+			return false
+		}
+		if c.stripeID = decodeFinalNumber(c.Key()); c.stripeID >= stripeID {
+			return true
+		}
 	}
 }

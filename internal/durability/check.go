@@ -23,6 +23,7 @@ type Checker struct {
 	ReportProgress func() error
 	StripeCount    uint64
 
+	indexReader *BatchReader
 	// expected accumulates the counters that the manifests imply.
 	expected *transaction
 	// referenceBalance is the sum, over all extents, of a hash of the stripe ID, less the same sum
@@ -52,6 +53,8 @@ func (c *Checker) Run() error {
 		return err
 	}
 	c.expected = &transaction{header: &pb.DurabilityHeader{LastStoreId: header.LastStoreId}, table: clearCounters(actual), changedSites: map[string]bool{}}
+	c.indexReader = NewBatchReader(c.Reader)
+	defer c.indexReader.Close()
 	if err := ScanStripes(c.Reader, 0, c.checkStripe); err != nil {
 		return err
 	}
@@ -120,7 +123,7 @@ func (c *Checker) checkStripe(stripe *pb.Stripe) error {
 		if group.Damaged {
 			store.DamagedGroupCount++
 		}
-		value, _, err := c.Reader.Get(encodeKey(prefixStoreGroup, uint64(store.Id), stripe.Id))
+		value, _, err := c.indexReader.Get(encodeKey(prefixStoreGroup, uint64(store.Id), stripe.Id))
 		if err != nil {
 			return err
 		}

@@ -35,21 +35,30 @@ func Apply(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 		// Not a rejection: newer replicas apply the command, so this one must stop rather than diverge.
 		return nil, fmt.Errorf("durability entry %d has format version %d; this build supports up to %d", entry.Index, command.FormatVersion, FormatVersion)
 	}
+	result, err := ApplyCommands(tx, entry, command)
+	if err != nil {
+		return nil, err
+	}
+	return proto.MarshalOptions{Deterministic: true}.Marshal(result)
+}
+
+// ApplyCommands applies decoded commands at the index and time of entry, and returns the last one's result.
+func ApplyCommands(tx kv.Writer, entry kv.LogEntry, commands ...*pb.DurabilityCommand) (*pb.DurabilityResult, error) {
 	t, err := beginTransaction(tx, entry)
 	if err != nil {
 		return nil, err
 	}
-	if err := t.executeCommand(command); err != nil {
-		var rejection *errcode.Error
-		if t.hasWritten && errors.As(err, &rejection) {
-			return nil, fmt.Errorf("durability entry %d was rejected after it wrote: %s", entry.Index, err.Error())
+	for _, command := range commands {
+		t.result.Reset()
+		if err := t.executeCommand(command); err != nil {
+			var rejection *errcode.Error
+			if t.hasWritten && errors.As(err, &rejection) {
+				return nil, fmt.Errorf("durability entry %d was rejected after it wrote: %s", entry.Index, err.Error())
+			}
+			return nil, err
 		}
-		return nil, err
 	}
-	if err := t.flushTable(); err != nil {
-		return nil, err
-	}
-	return proto.MarshalOptions{Deterministic: true}.Marshal(t.result)
+	return t.result, t.flushTable()
 }
 
 func (t *transaction) executeCommand(command *pb.DurabilityCommand) error {

@@ -52,13 +52,14 @@ func GetStripeWithoutHashes(reader kv.Reader, stripeID uint64) (*pb.Stripe, erro
 
 // ScanStripes calls visit for each stripe with an ID above startAfter, in order.
 func ScanStripes(reader kv.Reader, startAfter uint64, visit func(*pb.Stripe) error) error {
-	lower := append(encodeKey(prefixStripe, startAfter), 0)
+	lower, hashReader := append(encodeKey(prefixStripe, startAfter), 0), NewBatchReader(reader)
+	defer hashReader.Close()
 	return kv.ScanRange(reader, lower, []byte{prefixStripe + 1}, func(key, value []byte) error {
 		stripe, err := decodeStripe(decodeNumber(key, 0), value)
 		if err != nil {
 			return err
 		}
-		if found, err := LoadHashes(reader, stripe, stripe.Groups...); !found {
+		if found, err := LoadHashes(hashReader, stripe, stripe.Groups...); !found {
 			return err
 		}
 		return visit(stripe)

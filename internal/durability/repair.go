@@ -48,9 +48,13 @@ func (t *transaction) reserveRepairs(command *pb.ReserveRepairsCommand) error {
 	if err := checkRepairBatchSize(len(command.Proposals)); err != nil {
 		return err
 	}
-	reader := NewBatchReader(t.tx)
-	defer reader.Close()
+	batchReader, isWritten := NewBatchReader(t.tx), map[uint64]bool{}
+	defer batchReader.Close()
 	for _, proposal := range command.Proposals {
+		var reader kv.Reader = batchReader
+		if isWritten[proposal.StripeId] {
+			reader = t.tx
+		}
 		stripe, fragmentBytes, err := loadCommittedStripe(reader, proposal.StripeId)
 		if err != nil {
 			return err
@@ -70,6 +74,7 @@ func (t *transaction) reserveRepairs(command *pb.ReserveRepairsCommand) error {
 		if err := t.saveStripe(stripe); err != nil {
 			return err
 		}
+		isWritten[stripe.Id] = true
 		t.result.AcceptedCount++
 	}
 	return nil

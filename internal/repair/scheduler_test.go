@@ -283,3 +283,16 @@ func TestUnconfirmedDeletionDelaysRepairOnlyForTheGracePeriod(t *testing.T) {
 	checker := durability.Checker{Reader: f.Reader, ReportViolation: func(problem string) { t.Error(problem) }}
 	require.NoError(t, checker.Run())
 }
+
+func TestRepeatedProposalInOneBatchIsReservedOnce(t *testing.T) {
+	f := newFixture(t, 20)
+	f.setState(2, lost)
+	plan, err := f.scheduler.PlanPass(repair.Input{Reader: f.Reader, NowNanos: int64(f.now), GetOwnerSite: func(uint64) (string, bool) { return "site01", true }})
+	require.NoError(t, err)
+	command := plan.Commands[0].GetReserveRepairs()
+	expectedCount := len(command.Proposals)
+	command.Proposals = slices.Repeat(command.Proposals, 2)
+	result, err := f.Execute(plan.Commands[0])
+	require.NoError(t, err)
+	require.EqualValues(t, expectedCount, result.AcceptedCount)
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,10 +32,10 @@ const (
 // loader commits stripes with the state machine's own commands, but keeps those out of the log,
 // where a million of them would take 7 GB.
 type loader struct {
-	batches chan [][]byte
+	batches chan []*pb.DurabilityCommand
 }
 
-func newLoader() *loader { return &loader{batches: make(chan [][]byte, 4)} }
+func newLoader() *loader { return &loader{batches: make(chan []*pb.DurabilityCommand, 4)} }
 
 func getOwnerSite(collectionID uint64) string {
 	return fmt.Sprintf("site%02d", 1+collectionID%(metadataSiteCount-1))
@@ -45,10 +46,8 @@ func (l *loader) applyEntry(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 		return durability.Apply(tx, entry)
 	}
 	buffer := &writeBuffer{Writer: tx, values: map[string][]byte{}}
-	for _, command := range <-l.batches {
-		if _, err := durability.Apply(buffer, kv.LogEntry{Index: loadGeneration, TimeNanos: entry.TimeNanos, Command: command}); err != nil {
-			return nil, fmt.Errorf("load stripes: %s", err.Error())
-		}
+	if _, err := durability.ApplyCommands(buffer, kv.LogEntry{Index: loadGeneration, TimeNanos: entry.TimeNanos}, <-l.batches...); err != nil {
+		return nil, fmt.Errorf("load stripes: %s", err.Error())
 	}
 	return nil, buffer.flushWrites()
 }
@@ -91,9 +90,12 @@ func (l *loader) loadStripes(ctx context.Context, driver *durabilitytest.Driver,
 }
 
 // planBatch returns the commands that reserve and commit stripeCount stripes from firstID.
-func planBatch(planner *placement.Planner, collectionID, firstID uint64, stripeCount int) ([][]byte, error) {
+func planBatch(planner *placement.Planner, collectionID, firstID uint64, stripeCount int) ([]*pb.DurabilityCommand, error) {
 	reservation := &pb.ReserveStripesCommand{}
-	commands := []*pb.DurabilityCommand{{SessionId: 1, Command: &pb.DurabilityCommand_ReserveStripes{ReserveStripes: reservation}}}
+	commands := make([]*pb.DurabilityCommand, 1+stripeCount)
+	commands[0] = &pb.DurabilityCommand{SessionId: 1, Command: &pb.DurabilityCommand_ReserveStripes{ReserveStripes: reservation}}
+	var committers sync.WaitGroup
+	defer committers.Wait()
 	planner.OwnerSite = getOwnerSite(collectionID)
 	for stripeID := firstID; stripeID < firstID+uint64(stripeCount); stripeID++ {
 		path := fmt.Appendf(nil, "run%07d.dat", stripeID)
@@ -106,16 +108,10 @@ func planBatch(planner *placement.Planner, collectionID, firstID uint64, stripeC
 		for _, group := range stripe.Groups {
 			group.Generation = loadGeneration
 		}
-		reservation.Stripes, commands = append(reservation.Stripes, stripe), append(commands, durabilitytest.NewCommitCommand(stripe, items))
+		reservation.Stripes = append(reservation.Stripes, stripe)
+		committers.Go(func() { commands[1+stripeID-firstID] = durabilitytest.NewCommitCommand(stripe, items) })
 	}
-	encoded := make([][]byte, len(commands))
-	for i, command := range commands {
-		var err error
-		if encoded[i], err = durability.EncodeCommand(command); err != nil {
-			return nil, err
-		}
-	}
-	return encoded, nil
+	return commands, nil
 }
 
 // writeBuffer passes on only the last write of each key. Its iterators do not see the buffered

@@ -48,10 +48,11 @@ func (r MetadataResult) String() string {
 		r.StripeCount, r.Seconds, r.StripesPerSecond, r.FirstRepairSeconds, r.StatusMS, humanize.IBytes(r.PeakHeapBytes), 100*r.MinTargetShare, 100*r.MaxTargetShare)
 }
 
-// metadataRun is one replica with the durability state machine as its only group.
+// metadataRun is one replica that uses only its durability group.
 type metadataRun struct {
-	replica *consensus.Node
-	driver  *durabilitytest.Driver
+	replica     *consensus.Node
+	driver      *durabilitytest.Driver
+	reportEvent func(string)
 }
 
 // RunMetadataOnly loses a site that has a group of each of stripeCount stripes of 1 GiB, and repairs
@@ -59,11 +60,11 @@ type metadataRun struct {
 // Stores are modelled: they acknowledge each task at once, and move no bytes.
 func RunMetadataOnly(ctx context.Context, directory string, stripeCount int, reportEvent func(string)) (result MetadataResult, err error) {
 	loader := newLoader()
-	config := consensus.Config{Site: "site01", SiteID: 1, Directories: []string{directory}, Machines: []kv.ApplyFunc{loader.applyEntry}, Logger: slog.New(slog.DiscardHandler)}
+	config := consensus.Config{Site: "site01", SiteID: 1, Directories: []string{directory}, Machines: []kv.ApplyFunc{consensus.DurabilityGroup: loader.applyEntry}, Logger: slog.New(slog.DiscardHandler)}
 	if err := consensus.Bootstrap(config, nil); err != nil {
 		return result, err
 	}
-	run := &metadataRun{}
+	run := &metadataRun{reportEvent: reportEvent}
 	if run.replica, err = consensus.Open(config); err != nil {
 		return result, err
 	}
@@ -74,12 +75,12 @@ func RunMetadataOnly(ctx context.Context, directory string, stripeCount int, rep
 		cancel()
 		err = errors.Join(err, <-stopped, run.replica.Close())
 	}()
-	run.driver = durabilitytest.NewDriver(run.replica.GetReader(0), func(command []byte) ([]byte, error) {
-		outcome, err := run.replica.Propose(ctx, consensus.Proposal{Command: command})
+	run.driver = durabilitytest.NewDriver(run.replica.GetReader(consensus.DurabilityGroup), func(command []byte) ([]byte, error) {
+		outcome, err := run.replica.Propose(ctx, consensus.Proposal{Group: consensus.DurabilityGroup, Command: command})
 		if err != nil {
 			return nil, err
 		}
-		return outcome.Value, run.replica.WaitApplied(ctx, 0, outcome.Index)
+		return outcome.Value, run.replica.WaitApplied(ctx, consensus.DurabilityGroup, outcome.Index)
 	})
 	if err := run.driver.AddSites(metadataSiteCount, metadataDiskCount); err != nil {
 		return result, err
@@ -132,6 +133,7 @@ func (r *metadataRun) repairSite(ctx context.Context, lostSite *pb.Site) (result
 		result.PeakHeapBytes = max(result.PeakHeapBytes, heap[0].Value.Uint64())
 	}
 	result.Seconds = time.Since(start).Seconds()
+	r.reportEvent(fmt.Sprintf("repaired %d stripes in %.0f s; checking the metadata", result.StripeCount-int(counts.GetDegraded()), result.Seconds))
 	cancel()
 	if loopErr := loops.Wait(); err != nil || counts.Degraded > 0 {
 		return result, errors.Join(err, loopErr)
@@ -141,7 +143,7 @@ func (r *metadataRun) repairSite(ctx context.Context, lostSite *pb.Site) (result
 		share := float64(count) / float64(result.StripeCount)
 		result.MinTargetShare, result.MaxTargetShare = min(result.MinTargetShare, share), max(result.MaxTargetShare, share)
 	}
-	view := r.replica.OpenView(0)
+	view := r.replica.OpenView(consensus.DurabilityGroup)
 	defer view.Close()
 	checker := durability.Checker{Reader: view, ReportViolation: func(problem string) { err = cmp.Or(err, errors.New(problem)) }}
 	checkErr := checker.Run()
@@ -149,7 +151,7 @@ func (r *metadataRun) repairSite(ctx context.Context, lostSite *pb.Site) (result
 }
 
 func (r *metadataRun) countStripes() (*pb.StripeCounts, error) {
-	view := r.replica.OpenView(0)
+	view := r.replica.OpenView(consensus.DurabilityGroup)
 	defer view.Close()
 	table, err := durability.LoadSiteTable(view)
 	if err != nil {
@@ -162,7 +164,7 @@ func (r *metadataRun) runScheduler(ctx context.Context) error {
 	planner := scheduler.NewScheduler(rand.New(rand.NewPCG(1, 2)))
 	getOwnerSite := func(collectionID uint64) (string, bool) { return getOwnerSite(collectionID), true }
 	planPass := func() (scheduler.Plan, error) {
-		view := r.replica.OpenView(0)
+		view := r.replica.OpenView(consensus.DurabilityGroup)
 		defer view.Close()
 		return planner.PlanPass(scheduler.Input{Reader: view, NowNanos: time.Now().UnixNano(), GetOwnerSite: getOwnerSite})
 	}
@@ -184,7 +186,7 @@ func (r *metadataRun) runScheduler(ctx context.Context) error {
 func (r *metadataRun) runStore(ctx context.Context, site string, repairCount *int) error {
 	var cursor []byte
 	for ctx.Err() == nil {
-		view, command := r.replica.OpenView(0), &pb.FinishRepairsCommand{}
+		view, command := r.replica.OpenView(consensus.DurabilityGroup), &pb.FinishRepairsCommand{}
 		table, err := durability.LoadSiteTable(view)
 		if err == nil {
 			cursor, err = durability.ScanRepairs(view, table.GetStore(site, durabilitytest.StoreName), cursor, func(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
@@ -203,7 +205,7 @@ func (r *metadataRun) runStore(ctx context.Context, site string, repairCount *in
 		switch *repairCount += len(command.Outcomes); {
 		case err != nil:
 		case len(command.Outcomes) == 0:
-			err = r.replica.WaitApplied(ctx, 0, view.AppliedIndex+1)
+			err = r.replica.WaitApplied(ctx, consensus.DurabilityGroup, view.AppliedIndex+1)
 		default:
 			_, err = r.driver.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_FinishRepairs{FinishRepairs: command}})
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/pack"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/placement"
+	"github.com/fedstore/fedstore/internal/threshold"
 )
 
 // The region, store name and publisher of everything that a Driver creates.
@@ -83,8 +84,9 @@ func (d *Driver) AddSites(siteCount, diskCount int) error {
 			return err
 		}
 		store := &pb.StorageStore{Name: StoreName, Address: site.Name + ".invalid:7402"}
-		for i := range diskCount {
-			store.Disks = append(store.Disks, &pb.StorageDisk{Id: uint64(1000*siteID + i), CapacityBytes: 1 << 56})
+		diskIDs := rand.NewPCG(uint64(siteID), 0) // of 53 bits, like those of real disks
+		for range diskCount {
+			store.Disks = append(store.Disks, &pb.StorageDisk{Id: diskIDs.Uint64() >> 11, CapacityBytes: 1 << 56})
 		}
 		if err := d.UpdateStore(site.Name, store); err != nil {
 			return err
@@ -174,7 +176,9 @@ func NewAcknowledgement(stripeID uint64, groupIndex int, group *pb.Group) *pb.Gr
 
 // NewCommitCommand returns the commit of a reserved stripe with every group acknowledged.
 func NewCommitCommand(stripe *pb.Stripe, items []*pb.PackItem) *pb.DurabilityCommand {
-	command := &pb.CommitStripeCommand{StripeId: stripe.Id, PackCapsule: []byte("capsule"), Items: durability.EncodeItems(stripe.CollectionId, items)}
+	capsule := make([]byte, threshold.CapsuleSize)
+	_, _ = rand.NewChaCha8(content.Sum(binary.BigEndian.AppendUint64(nil, stripe.Id))).Read(capsule)
+	command := &pb.CommitStripeCommand{StripeId: stripe.Id, PackCapsule: capsule, Items: durability.EncodeItems(stripe.CollectionId, items)}
 	for groupIndex, group := range stripe.Groups {
 		acknowledgement := NewAcknowledgement(stripe.Id, groupIndex, group)
 		command.Acknowledgements = append(command.Acknowledgements, acknowledgement)
