@@ -163,15 +163,21 @@ func TestEveryCallChecksThePeerRole(t *testing.T) {
 	f := newFixture(t)
 	f.registerCollection("data")
 	stat := &pb.StatRequest{Name: "data"}
-	asAlice := metadata.AppendToOutgoingContext(f.ctx, callerHeader, alice.Site, callerHeader, string(alice.Role), callerHeader, alice.Name)
+	withoutGeneration := metadata.AppendToOutgoingContext(f.ctx, callerHeader, alice.Site, callerHeader, string(alice.Role), callerHeader, alice.Name)
+	asAlice := metadata.AppendToOutgoingContext(withoutGeneration, callerHeader, "0")
 	for _, principal := range []identity.Principal{newPrincipal(identity.RoleAdmin, "alice"), storeNode, gatewayNode} {
 		_, err := f.connectClients(principal).Stat(asAlice, stat)
 		requireCode(t, errcode.Denied, err)
 	}
 	_, err := f.connectClients(carol).Stat(asAlice, stat)
 	requireCode(t, errcode.NotFound, err)
-	_, err = f.connectClients(newPrincipal(identity.RoleCore, "core")).Stat(asAlice, stat)
+	coreClient := f.connectClients(newPrincipal(identity.RoleCore, "core"))
+	_, err = coreClient.Stat(asAlice, stat)
 	require.NoError(t, err)
+	_, err = coreClient.Stat(withoutGeneration, stat)
+	requireCode(t, errcode.Denied, err)
+	_, err = coreClient.Stat(metadata.AppendToOutgoingContext(withoutGeneration, callerHeader, "x"), stat)
+	requireCode(t, errcode.Invalid, err)
 	_, err = f.connectClients(aliceAgent).Stat(f.ctx, stat)
 	require.NoError(t, err)
 

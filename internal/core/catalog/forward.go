@@ -55,13 +55,14 @@ func (s *server) beginRequest(ctx context.Context, roles ...identity.Role) (*req
 		return &request{server: s, caller: caller, canForward: true}, nil
 	}
 	fields := metadata.ValueFromIncomingContext(ctx, callerHeader)
-	if _, coreErr := transport.RequirePeer(ctx, identity.RoleCore); coreErr != nil || len(fields) < 3 || !slices.Contains(roles, identity.Role(fields[1])) {
+	if _, coreErr := transport.RequirePeer(ctx, identity.RoleCore); coreErr != nil || len(fields) != 4 || !slices.Contains(roles, identity.Role(fields[1])) {
 		return nil, err
 	}
-	caller = identity.Principal{Site: fields[0], Role: identity.Role(fields[1]), Name: fields[2]}
-	if len(fields) > 3 {
-		caller.Generation, _ = strconv.ParseUint(fields[3], 10, 64) // A syntax error gives the oldest.
+	generation, err := strconv.ParseUint(fields[3], 10, 64)
+	if err != nil {
+		return nil, errcode.New(errcode.Invalid, "the generation in header %s: %w", callerHeader, err)
 	}
+	caller = identity.Principal{Site: fields[0], Role: identity.Role(fields[1]), Name: fields[2], Generation: generation}
 	return &request{server: s, caller: caller}, nil
 }
 
