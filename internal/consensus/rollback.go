@@ -10,6 +10,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 // A founder whose disks go back to a time before other sites joined takes itself for the only
@@ -46,10 +47,8 @@ func (n *Node) loadAccessState() (*pb.RaftAppliedState, error) {
 // reportVoterSetIfSilent calls ReportVoterSet at the lane's site if that sends nothing, although it
 // accepted a connection at connectedAt.
 func (l *lane) reportVoterSetIfSilent(ctx context.Context, connectedAt time.Time) {
-	select {
-	case <-ctx.Done():
+	if watchdog.Sleep(ctx, silenceReportDelay) != nil {
 		return
-	case <-time.After(silenceReportDelay):
 	}
 	n := l.node
 	state, err := n.loadAccessState()

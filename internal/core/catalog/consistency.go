@@ -137,9 +137,11 @@ func (r *request) preferLeader(ctx context.Context, shards []consensus.GroupID) 
 		if leader == "" || time.Since(r.replica.GetPeers()[leader].LastHeard) >= maxLeaderSilence {
 			continue
 		}
-		confirmCtx, cancel := context.WithTimeout(ctx, maxLeaderSilence)
-		isBehind = isBehind || r.confirmGroups(confirmCtx, group) != nil
-		cancel()
+		if !isBehind {
+			confirmCtx, cancel := context.WithTimeout(ctx, maxLeaderSilence)
+			isBehind = r.confirmGroups(confirmCtx, group) != nil
+			cancel()
+		}
 		if isBehind {
 			return &laggingError{group: group, leader: leader, isOptional: true}
 		}
