@@ -65,7 +65,9 @@ The first measurement at 50 million entries, a SIGKILL one second after a rescan
 against a target of 10. A second restart of the same core took 0.5 s. The guess was the mirror's
 comparison of its two disks; `strace` showed new tables being written instead. Pebble's `Open` starts
 the compaction that is due and then waits for it before it scans for obsolete files. A scheduler that
-grants nothing until `Open` has returned brought the restart to 1.2 s.
+grants nothing until `Open` has returned brought the restart to 1.2 s. It first wrapped a scheduler that
+Pebble exports only for tests. The default one has no exported constructor, and its zero value has a nil
+condition variable, so the interface is now implemented directly, with the same behaviour.
 
 ## Plain learners against learners that pull
 
