@@ -68,3 +68,20 @@ doing so. Scripts in `recovery_test.go` replace them; `consensus-mutations.md` h
 Seed 202147 also stalled, by a fault of the simulation. It emptied a disk while a change to three voters
 was still on its way, and with three voters a restart beside an emptied disk waits for `core recover`
 by design. The simulation's precondition now covers changes in flight.
+
+## A start on full disks erased the replica
+
+- **Symptom.** The known fault was only that a core with two full disks ended in a panic. A test that fills
+  both disks at every third operation and then restarts found worse: after one start on full disks, the
+  next start had an empty store. A federation of one would have lost everything; in a larger one the core
+  rejoins as a learner.
+- **Cause.** The mirror removed a failed member's label before it had labelled another. A full disk permits
+  the removal but not the new label, so both labels went, and directories without labels are emptied. The
+  fault campaign missed it because it frees the space before it restarts the core.
+- **Fix.** A label is removed only after a newer one is written. A source that is only full is no longer
+  given up for a stale member.
+- **The panic.** Replacing Pebble's `Fatalf` is not enough: it also panics directly when it rotates or
+  writes its log, and retries a failed flush forever, also inside `Open`. The file system that Pebble sees
+  now ends the process at a write that fails on every disk. The campaign permits no panic, and requires the
+  error line of a core that exits during `fill-site`.
+- **Cost.** A core with room for its log but not for a compaction now exits, where it used to retry.

@@ -6,9 +6,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 
 	"github.com/fedstore/fedstore/internal/chaos/history"
 )
+
+var fullDisksPattern = regexp.MustCompile(`(?m)^fedstore: .*metadata.*no space left on device`)
 
 // getTmpfsSites returns the sites whose disks share one tmpfs: an owner's and another.
 func (c *campaign) getTmpfsSites() []string {
@@ -37,13 +41,21 @@ func (c *campaign) moveSiteToTmpfs(ctx context.Context, site string) error {
 }
 
 // fillSite uses up the file system of all disks of a site, so that its writes fail with ENOSPC. Only
-// the core may exit; it is then started again.
+// the core may exit, with an error that matches fullDisksPattern; it is then started again.
 func (c *campaign) fillSite(ctx context.Context, random *rand.Rand, event *history.Event) error {
 	getFillerPath := func(site string) string { return filepath.Join(c.getSiteDirectory(site), "filler") }
+	var logOffset int
 	return c.holdProcessFault(ctx, random, event, processFault{shuffleItems(random, c.getTmpfsSites()), 1, "",
-		func(_ context.Context, site string) error { return allocateFreeSpace(getFillerPath(site)) },
+		func(_ context.Context, site string) error {
+			logOffset = len(c.readLog(site + "-core"))
+			return allocateFreeSpace(getFillerPath(site))
+		},
 		func(ctx context.Context, site string) error {
-			return errors.Join(os.Remove(getFillerPath(site)), c.restartTarget(ctx, site+"-core"))
+			core := site + "-core"
+			if slices.Contains(c.findStoppedProcesses()[site], core) && !fullDisksPattern.Match(c.readLog(core)[logOffset:]) {
+				c.recordExit(site, core)
+			}
+			return errors.Join(os.Remove(getFillerPath(site)), c.restartTarget(ctx, core))
 		},
 	})
 }

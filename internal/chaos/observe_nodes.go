@@ -29,6 +29,17 @@ func (c *campaign) getLogPaths() []string {
 	return paths
 }
 
+func (c *campaign) readLog(process string) []byte {
+	log, _ := os.ReadFile(filepath.Join(c.federation.Directory, "logs", process+".log"))
+	return log
+}
+
+// recordExit records an unexpected end of process, with the end of its log.
+func (c *campaign) recordExit(site, process string) {
+	log := c.readLog(process)
+	c.recorder.Record(history.Event{Kind: history.Crash, Start: c.recorder.GetTime(), Site: site, Name: process, Error: string(log[max(0, len(log)-300):])})
+}
+
 func (c *campaign) findStoppedProcesses() map[string][]string {
 	status, _ := c.federation.GetStatus()
 	processes := map[string][]string{}
@@ -51,8 +62,7 @@ func (c *campaign) observeProcesses(ctx context.Context) {
 				for _, process := range c.findStoppedProcesses()[site] {
 					if !crashedProcesses[process] {
 						crashedProcesses[process] = true
-						log, _ := os.ReadFile(filepath.Join(c.federation.Directory, "logs", process+".log"))
-						c.recorder.Record(history.Event{Kind: history.Crash, Start: c.recorder.GetTime(), Site: site, Name: process, Error: string(log[max(0, len(log)-300):])})
+						c.recordExit(site, process)
 					}
 					_ = c.federation.StartTarget(ctx, process) // The next pass tries again.
 				}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -54,7 +53,6 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	if !started {
 		err = errcode.New(errcode.Invalid, "%w; see '%s --help'", err, subcommand.CommandPath())
 	}
-	// errors.Join separates its errors with line feeds.
-	environment.PrintMessage("fedstore: %s", strings.ReplaceAll(err.Error(), "\n", "; "))
+	environment.PrintMessage("fedstore: %s", errcode.FormatLine(err))
 	return errcode.GetExitCode(err)
 }

@@ -15,6 +15,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -86,8 +88,19 @@ func openStore(config *Config) (*storage.Store, error) {
 func (c *Config) getStoreOptions() storage.Options {
 	return storage.Options{
 		FS: vfs.Default, Directories: c.Directories, SpareDirectories: c.SpareDirectories,
-		SiteID: c.SiteID, CacheBytes: c.CacheBytes, Logger: cmp.Or(c.Logger, slog.Default()),
+		SiteID: c.SiteID, CacheBytes: c.CacheBytes, Logger: cmp.Or(c.Logger, slog.Default()), Abort: exitProcess,
 	}
+}
+
+var exitOnce sync.Once
+
+// exitProcess ends the process like a failed command. An orderly stop would deadlock, because the
+// caller holds locks of the database.
+func exitProcess(cause error) {
+	exitOnce.Do(func() {
+		fmt.Fprintln(os.Stderr, "fedstore:", errcode.FormatLine(cause))
+		os.Exit(errcode.GetExitCode(cause))
+	})
 }
 
 // createStore fills empty directories, one group at a time, with a history whose only voter is this

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -92,6 +93,9 @@ func FromFailure(failure *pb.Failure) error {
 	}
 	return New(Code(failure.GetCode()), "%s", failure.GetMessage())
 }
+
+// FormatLine returns the text of err without the line feeds of errors.Join.
+func FormatLine(err error) string { return strings.ReplaceAll(err.Error(), "\n", "; ") }
 
 // GetExitCode returns the process exit code for err.
 func GetExitCode(err error) int {

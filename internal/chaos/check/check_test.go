@@ -119,7 +119,7 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 		"diverged replicas":            {checkReplicas, events{newDigest(1, "x"), newDigest(2, "y")}, events{newDigest(1, "x"), newDigest(1, "y")}},
 		"late grant":                   {checkGrantVisibility, events{withInterval(grantWait, 1, 31)}, events{withInterval(grantWait, 1, 32)}},
 		"late recovery":                {checkRecovery, events{withInterval(serviceWait, 1, 61)}, events{withInterval(serviceWait, 1, 62)}},
-		"second crash on full disks":   {checkCrashes, events{fill, coreCrash}, events{fill, coreCrash, coreCrash}},
+		"core crash on full disks":     {checkCrashes, events{fill}, events{fill, coreCrash}},
 		"agent crash on full disks":    {checkCrashes, events{fill}, events{fill, agentCrash}},
 		"crash":                        {checkCrashes, nil, events{{Kind: history.Crash}}},
 	} {

@@ -61,21 +61,10 @@ func checkRecovery(events []history.Event) []Violation {
 	return violations
 }
 
-// checkCrashes permits one panic of a core for each time that all its disks were full, and no other crash.
+// checkCrashes permits no crash.
 func checkCrashes(events []history.Event) []Violation {
-	permittedCounts := map[string]int{}
-	for event := range selectEvents(events, history.Fault) {
-		if event.Detail == "fill-site" {
-			permittedCounts[event.Sites[0]+"-core"]++
-		}
-	}
 	var violations []Violation
 	for event := range selectEvents(events, history.Crash) {
-		// A crash with a Site was observed outside any fault of that site.
-		if cause, _, _ := strings.Cut(event.Error, "\n"); event.Site == "" && permittedCounts[event.Name] > 0 && strings.Contains(cause, "no space left on device") {
-			permittedCounts[event.Name]--
-			continue
-		}
 		violations = append(violations, newEventViolation(event, "process %s crashed", event.Name))
 	}
 	return violations

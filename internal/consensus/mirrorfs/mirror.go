@@ -122,14 +122,24 @@ func (f *FS) setMembers(members []*member) error {
 		if err := f.writeLabel(m.root); err != nil && len(members) == 1 {
 			return fmt.Errorf("label the last metadata directory %q: %w", m.root, err)
 		} else if err != nil {
-			f.releaseMember(m, err)
-			return f.setMembers(slices.Delete(slices.Clone(members), i, i+1))
+			return f.setMembersExcept(members, i, err)
 		}
 	}
 	f.members.Store(&members)
 	return nil
 }
 
+// setMembersExcept is setMembers without members[failedIndex], which it releases on success.
+func (f *FS) setMembersExcept(members []*member, failedIndex int, cause error) error {
+	err := f.setMembers(slices.Delete(slices.Clone(members), failedIndex, failedIndex+1))
+	if err == nil {
+		f.releaseMember(members[failedIndex], cause)
+	}
+	return err
+}
+
+// releaseMember removes the label of m. Another member must have one, because Open empties the
+// directories if it finds no label, and a full disk permits a removal but no new label.
 func (f *FS) releaseMember(m *member, cause error) {
 	f.logger.Error("a metadata disk failed; continuing on the others", "directory", m.root, "error", cause)
 	_ = f.base.Remove(f.base.PathJoin(m.root, labelName)) // the newer labels supersede it anyway
@@ -209,8 +219,7 @@ func (f *FS) renewStamp(maxAge time.Duration) error {
 			err = f.writeLabel(m.root)
 		}
 		if err != nil {
-			f.releaseMember(m, err)
-			return f.setMembers(slices.Delete(slices.Clone(members), i, i+1))
+			return f.setMembersExcept(members, i, err)
 		}
 	}
 	return nil

@@ -7,10 +7,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/consensus/mirrorfs"
@@ -91,6 +94,32 @@ func TestRestoredCopyOfOneDiskIsRecognizedAsStale(t *testing.T) {
 	require.NoError(t, os.Rename(backup, roots[0]))
 	require.NoError(t, openMirror(t, roots).Close())
 	requireCopies(t, roots, "1.log", "old new")
+}
+
+func TestFullDiskIsNotReplacedByAStaleOne(t *testing.T) {
+	roots := makeRoots(t)
+	mirror := openMirror(t, roots)
+	log := writeFile(t, mirror, "1.log", "old")
+	disk := filepath.Dir(roots[1])
+	require.NoError(t, os.Rename(disk, disk+".unplugged"))
+	require.NoError(t, mirror.CheckMembers())
+	appendContent(t, log, " new")
+	require.NoError(t, mirror.Close())
+	require.NoError(t, os.Rename(disk+".unplugged", disk))
+
+	options := makeOptions(roots, nil)
+	options.Base = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.HasPrefix(operation.Path, roots[0]) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	_, err := mirrorfs.Open(options)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	mirror = openMirror(t, roots)
+	require.NoError(t, mirror.Check())
+	requireCopies(t, roots, "1.log", "old new")
+	require.NoError(t, mirror.Close())
 }
 
 func TestSpareStandsInUntilTheDiskReturns(t *testing.T) {

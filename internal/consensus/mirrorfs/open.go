@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -38,21 +39,37 @@ func Open(options Options) (*FS, error) {
 	f.label.Stamp = f.readWitnesses()
 	witnessedGeneration := f.label.Stamp
 	candidates, err := f.lockCandidates()
+	failures := map[*member]error{}
 	for remaining := candidates; err == nil; remaining = remaining[1:] {
-		if err = f.adoptSource(remaining[0], remaining[1:]); err == nil {
-			f.isStale = remaining[0].label.Stamp != 0 && remaining[0].label.Generation < witnessedGeneration
+		source := remaining[0]
+		if err = f.adoptSource(source, remaining[1:], failures); err == nil {
+			for failed, cause := range failures {
+				if !f.isMember(failed.root) {
+					f.releaseMember(failed, cause)
+				}
+			}
+			f.isStale = source.label.Stamp != 0 && source.label.Generation < witnessedGeneration
 			return f, nil
 		}
-		// A stale mirror is still a better start than none: the restart rule covers old disks.
-		if len(remaining) > 1 && (remaining[1].label.Stamp > 0 || remaining[0].label.Stamp == 0) {
-			f.releaseMember(remaining[0].member, err)
-			err = nil
+		if len(remaining) > 1 && f.canReplaceSource(source, remaining[1], err) {
+			failures[source.member], err = err, nil
 		}
 	}
 	for _, c := range candidates {
 		_ = c.lock.Close()
 	}
 	return nil, err
+}
+
+// canReplaceSource reports whether Open may start from next after source has failed with cause.
+func (f *FS) canReplaceSource(source, next candidate, cause error) bool {
+	if source.label.Stamp == 0 {
+		return true
+	}
+	// A stale mirror is a better start than none, because the restart rule covers old disks. A source
+	// that is only full is intact, so the core waits for space instead.
+	isFull := errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT)
+	return next.label.Stamp > 0 && !f.lacksLabel(next.root) && (!isFull || next.label.Generation == source.label.Generation)
 }
 
 // lockCandidates returns the usable roots, the newest first. They are locked also after an error.
@@ -83,8 +100,9 @@ func (f *FS) lockCandidates() (candidates []candidate, err error) {
 	return candidates, nil
 }
 
-// adoptSource copies source to targets and makes those that succeed the members.
-func (f *FS) adoptSource(source candidate, targets []candidate) error {
+// adoptSource copies source to targets and makes those that succeed the members. It adds the other
+// targets to failures.
+func (f *FS) adoptSource(source candidate, targets []candidate, failures map[*member]error) error {
 	f.label.Stamp = max(f.label.Stamp, source.label.Stamp)
 	if source.label.Stamp == 0 {
 		if err := f.clearRoot(source.root); err != nil {
@@ -107,7 +125,7 @@ func (f *FS) adoptSource(source candidate, targets []candidate) error {
 		if errors.Is(err, errSource) {
 			return err
 		} else if err != nil {
-			f.releaseMember(target.member, err)
+			failures[target.member] = err
 		} else {
 			members = append(members, target.member)
 		}

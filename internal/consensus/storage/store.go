@@ -75,6 +75,8 @@ type Options struct {
 	SiteID                        uint32
 	CacheBytes                    int64
 	Logger                        *slog.Logger
+	// Abort ends the process, because a write may or may not be durable. It must not return.
+	Abort func(cause error)
 }
 
 // Store is safe for concurrent use, except that the writes to one group's state, and those to the
@@ -131,14 +133,14 @@ func MoveAside(options Options, suffix string) (moved []string, err error) {
 // Open opens the store, or creates it if the directories hold none.
 func Open(options Options) (*Store, error) {
 	mirror, err := openMirror(options)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		s := &Store{Mirror: mirror, options: options}
+		if err = s.openDatabases(); err == nil {
+			return s, nil
+		}
+		err = errors.Join(err, s.Close())
 	}
-	s := &Store{Mirror: mirror, options: options}
-	if err := s.openDatabases(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open the metadata in %q: %w", options.Directories, err), s.Close())
-	}
-	return s, nil
+	return nil, fmt.Errorf("open the metadata in %q: %w", options.Directories, err)
 }
 
 func (s *Store) openDatabases() (err error) {
@@ -170,7 +172,7 @@ func (s *Store) openDatabases() (err error) {
 func (s *Store) makeDatabaseOptions(cache *pebble.Cache, memtableBytes uint64, maxCompactionCount int) *pebble.Options {
 	logger := s.options.Logger
 	options := &pebble.Options{
-		FS:                          s.Mirror,
+		FS:                          failStopFS{s.Mirror, s},
 		Cache:                       cache,
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
 		MemTableSize:                memtableBytes,
@@ -272,7 +274,7 @@ func (l pebbleLogger) Errorf(format string, values ...any) {
 	l.logger.Error("metadata storage failed", "error", fmt.Sprintf(format, values...))
 }
 
-// Fatalf must not return: Pebble calls it when a write may or may not be durable.
+// Fatalf must not return. With failStopFS, no failed write reaches it.
 func (pebbleLogger) Fatalf(format string, values ...any) {
 	panic("metadata storage failed: " + fmt.Sprintf(format, values...))
 }
