@@ -13,7 +13,7 @@ import (
 )
 
 type disk struct {
-	ID, Path, State string
+	ID, Store, Path, State string
 	UsedBytes       int `json:"used_bytes"`
 }
 

@@ -29,6 +29,8 @@ type diskJSON struct {
 	State         string `json:"state"`
 	CapacityBytes uint64 `json:"capacity_bytes"`
 	UsedBytes     uint64 `json:"used_bytes"`
+	// hasFailed also holds for a failed disk in the state "evacuating".
+	hasFailed bool
 }
 
 func getDiskState(site *pb.StorageSite, store *pb.StorageStore, disk *pb.StorageDisk) string {
@@ -47,7 +49,7 @@ func getDiskState(site *pb.StorageSite, store *pb.StorageStore, disk *pb.Storage
 }
 
 func newDiskJSON(site *pb.StorageSite, store *pb.StorageStore, disk *pb.StorageDisk) diskJSON {
-	return diskJSON{disk.Id, site.Name, store.Name, disk.Path, getDiskState(site, store, disk), disk.CapacityBytes, disk.UsedBytes}
+	return diskJSON{disk.Id, site.Name, store.Name, disk.Path, getDiskState(site, store, disk), disk.CapacityBytes, disk.UsedBytes, disk.Failed}
 }
 
 // listDisks returns the disks of the named site, or of every site if name is empty.
@@ -114,13 +116,13 @@ func newDiskAddCommand(environment *command.Environment) *cobra.Command {
 	var configPath string
 	addCommand := newCommand(environment, "add PATH", "Label a disk on this machine and add it to a store", cobra.ExactArgs(1),
 		func(ctx context.Context, s session, arguments []string) error {
-			disk, err := s.addDisk(ctx, arguments[0], configPath)
+			disk, err := s.addDisk(ctx, arguments[0], configPath, "")
 			if err != nil {
 				return err
 			}
 			return s.printDisk(disk)
 		})
-	addCommand.Flags().StringVar(&configPath, "config", "", configFlagUsage+"; not needed for a path that the store already has")
+	addCommand.Flags().StringVar(&configPath, "config", "", configFlagUsage+"; not needed for a path that only this store has")
 	return addCommand
 }
 
@@ -132,8 +134,9 @@ func (s session) loadStoreConfig(configPath string) (*config.Node, error) {
 	return node, err
 }
 
-// addDisk returns once a store has reported the disk at path as working.
-func (s session) addDisk(ctx context.Context, path, configPath string) (disk diskJSON, err error) {
+// addDisk returns once a store has reported the disk at path as working. That store is the one of
+// configPath, else storeName, else the only one that has path.
+func (s session) addDisk(ctx context.Context, path, configPath, storeName string) (disk diskJSON, err error) {
 	if path, err = filepath.Abs(path); err != nil {
 		return diskJSON{}, err
 	}
@@ -143,15 +146,21 @@ func (s session) addDisk(ctx context.Context, path, configPath string) (disk dis
 	}
 	var node *config.Node
 	if configPath != "" {
-		node, err = s.loadStoreConfig(configPath)
-	} else if !slices.ContainsFunc(disks, func(disk diskJSON) bool { return disk.Path == path }) {
-		err = errcode.New(errcode.Invalid, "no store of %s has a disk at %q; name the store's configuration with --config", s.Principal.Site, path)
+		if node, err = s.loadStoreConfig(configPath); err != nil {
+			return diskJSON{}, err
+		}
+		storeName = node.Name
 	}
-	if err != nil {
-		return diskJSON{}, err
+	// Stores on different machines may have the same paths.
+	disks = slices.DeleteFunc(disks, func(disk diskJSON) bool { return disk.Path != path || storeName != "" && disk.Store != storeName })
+	if node == nil && len(disks) == 0 {
+		return diskJSON{}, errcode.New(errcode.Invalid, "%q is a new path; name the store's configuration with --config", path)
+	}
+	if slices.ContainsFunc(disks, func(disk diskJSON) bool { return disk.Store != disks[0].Store }) {
+		return diskJSON{}, errcode.New(errcode.Invalid, "several stores of %s have a disk at %q; name the store's configuration with --config", s.Principal.Site, path)
 	}
 	for _, disk := range disks {
-		if disk.Path == path && disk.State != "failed" && (node == nil || node.Name == disk.Store) {
+		if !disk.hasFailed {
 			return disk, nil
 		}
 	}
@@ -273,7 +282,7 @@ func newDiskReplaceCommand(environment *command.Environment) *cobra.Command {
 			if old.ID == 0 {
 				return errcode.New(errcode.NotFound, "site %s has no disk %d; 'fedstore disk list' shows the IDs", s.Principal.Site, diskID)
 			}
-			added, err := s.addDisk(ctx, append(arguments, old.Path)[1], configPath)
+			added, err := s.addDisk(ctx, append(arguments, old.Path)[1], configPath, old.Store)
 			if err != nil {
 				return err
 			}
