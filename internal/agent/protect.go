@@ -121,7 +121,7 @@ func (a *agent) listUnsavedFiles(ctx context.Context, request *pb.ProtectRequest
 			if errcode.Get(err) == errcode.NotFound && len(request.Path) == 0 && len(target.path) > 0 {
 				return
 			}
-			if (err != nil || target.selectEntry(request, entry)) && !yield(entry.GetFile(), err) {
+			if (err != nil || target.selectEntry(request, entry, a.runtime.Trust.GetDirectory())) && !yield(entry.GetFile(), err) {
 				return
 			}
 		}
@@ -130,13 +130,13 @@ func (a *agent) listUnsavedFiles(ctx context.Context, request *pb.ProtectRequest
 
 // selectEntry reports whether the job of t saves entry, and notes what else the request needs for it. A
 // copy that has not been released keeps its region, also when it is saved again.
-func (t *protectTarget) selectEntry(request *pb.ProtectRequest, entry *pb.Entry) bool {
+func (t *protectTarget) selectEntry(request *pb.ProtectRequest, entry *pb.Entry, directory *pb.Directory) bool {
 	hasCopy := entry.Region != "" && entry.DeleteAfterNs == 0
 	if t.copyRegion != "" {
 		return hasCopy && !entry.Durable && entry.Region == t.copyRegion
 	}
 	if hasCopy {
-		t.conflict = cmp.Or(t.conflict, checkExistingCopy(request, t.collection, entry))
+		t.conflict = cmp.Or(t.conflict, checkExistingCopy(request, t.collection, entry, directory))
 	}
 	switch {
 	case entry.Durable:
@@ -175,8 +175,15 @@ func (a *agent) extendRetention(ctx context.Context, request *pb.ProtectRequest,
 }
 
 // checkExistingCopy returns an error unless the durable copy of entry satisfies request.
-func checkExistingCopy(request *pb.ProtectRequest, collection *pb.Collection, entry *pb.Entry) error {
-	if request.Region != "" && request.Region != entry.Region && request.Region != collection.Region {
+func checkExistingCopy(request *pb.ProtectRequest, collection *pb.Collection, entry *pb.Entry, directory *pb.Directory) error {
+	if request.Region == "" || request.Region == entry.Region {
+		return nil
+	}
+	// The collection may have had another region when the copy was saved.
+	exceedsRequest := slices.ContainsFunc(directory.GetSites(), func(site *pb.Site) bool {
+		return slices.Contains(site.Regions, entry.Region) && !slices.Contains(site.Regions, request.Region)
+	})
+	if exceedsRequest || request.Region != collection.Region {
 		return errcode.New(errcode.Placement, "%q is already saved in region %q and cannot move to region %q", entry.Path, entry.Region, request.Region)
 	}
 	return nil

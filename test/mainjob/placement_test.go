@@ -54,6 +54,28 @@ func TestImpossiblePlacementIsRefused(t *testing.T) {
 	require.Contains(t, string(federation.RunAsUser(t, origin, "stat", "data:file", "--json").Stdout), `"region":"north"`)
 }
 
+func TestProtectDoesNotConfirmARegionThatAnEarlierCopyExceeds(t *testing.T) {
+	t.Parallel()
+	topology := sim.NewTopology(6)
+	for index := range 4 {
+		topology.Sites[index].Regions = []string{"valley", "north"}
+	}
+	federation := simtest.Start(t, topology)
+	source := federation.WriteFiles(t, "data", map[string][]byte{"wide": {1}, "narrow": {2}})
+	federation.RunAsUser(t, origin, "publish", source, "--name", "data")
+	federation.RunAsUser(t, origin, "protect", "data:narrow", "--region", "north")
+	federation.RunAsUser(t, origin, "protect", "data:", "--region", "valley")
+
+	federation.RunAsUser(t, origin, "publish", source, "--name", "data", "--region", "north")
+	federation.RunAsUser(t, origin, "protect", "data:narrow", "--region", "north")
+	result := federation.RequireExit(t, 6, federation.GetUserProfile(origin), "protect", "data:", "--region", "north")
+	require.Contains(t, string(result.Stderr), `"wide" is already saved in region "valley"`)
+
+	federation.RunAsUser(t, origin, "unprotect", "data:wide")
+	federation.RunAsUser(t, origin, "protect", "data:", "--region", "north")
+	require.NotContains(t, string(federation.RunAsAdmin(t, origin, "stripe", "list", "--json").Stdout), `"region":"valley"`)
+}
+
 func TestSmallFederationRefusesDurableWrites(t *testing.T) {
 	t.Parallel()
 	federation := simtest.Start(t, sim.NewTopology(4))
