@@ -7,21 +7,18 @@
 # LARGE_MIB (1024), SMALL_COUNT (5000), READ_COUNT (3) and CLIENT_CORES (a CPU list; default all) are
 # read from the environment. Only the first read of fragments comes from the disks.
 set -euo pipefail
-binary=$(realpath "$1") directory=$(mktemp -d)
-trap '"$binary" sim down --dir "$directory/sim" >/dev/null 2>&1; rm -rf "$directory"' EXIT
-python3 "$(dirname "$0")/generate.py" "$directory/data" "${LARGE_MIB:-1024}" "${SMALL_COUNT:-5000}"
-cd "$directory"
-printf 'link_mbit = 0\nround_trip_ms = 0\n' >topology.toml
-"$binary" sim up --dir sim --topology topology.toml --publish-root data >/dev/null 2>&1
-run_as_owner() { "$binary" --profile sim/profiles/site01-user "$@" >/dev/null 2>&1; }
-get_cpu_seconds() { "$binary" sim status --dir sim --json | jq -c '[.sites[].processes[]] | group_by(.role) | map({(.[0].role): (map(.cpu_seconds) | add)}) | add'; }
+# shellcheck source=bench/simulation.sh
+source "$(dirname "$0")/simulation.sh"
+select_binary "$1"
+cd "$work_directory"
+python3 "$bench_directory/generate.py" data "${LARGE_MIB:-1024}" "${SMALL_COUNT:-5000}"
+print_unshaped_links | start_simulation
+get_cpu_seconds() { run_simulator status --json | jq -c '[.sites[].processes[]] | group_by(.role) | map({(.[0].role): (map(.cpu_seconds) | add)}) | add'; }
 
 for shape in large small; do
-  run_as_owner publish "data/$shape" --name $shape
-  run_as_owner protect $shape:
-  run_as_owner project create $shape-study
-  run_as_owner project add $shape-study $shape:
-  run_as_owner grant $shape-study researcher@site14
+  run_as site01-user publish "data/$shape" --name $shape >/dev/null
+  run_as site01-user protect $shape: >/dev/null
+  share_collection $shape
 done
 TIMEFORMAT='[%R, %U, %S]'
 for shape in large small; do
@@ -29,7 +26,7 @@ for shape in large small; do
     for _ in $(seq "${READ_COUNT:-3}"); do
       sync -f .
       output=$(mktemp -d -p .) before=$(get_cpu_seconds)
-      times=$({ time ${CLIENT_CORES:+taskset -c $CLIENT_CORES} "$binary" --profile sim/profiles/site14-user fetch $shape-study: "$output" --source $source >/dev/null 2>&1; } 2>&1)
+      times=$({ time ${CLIENT_CORES:+taskset -c $CLIENT_CORES} "$fedstore" --profile sim/profiles/site14-user fetch $shape-study: "$output" --source $source >/dev/null 2>&1; } 2>&1)
       after=$(get_cpu_seconds)
       diff -r "data/$shape" "$output/$shape"
       find "$output" -type f -size +1M -delete # ext4 is slow to reuse the inodes of many deleted files.

@@ -8,39 +8,28 @@
 set -euo pipefail
 dimension=${1:?expected entries or sites}
 shift
-cd "$(dirname "$0")/.."
-work=$(mktemp -d)
-trap '"$work/fedstore" sim down --dir "$work/sim" >/dev/null 2>&1; rm -rf "$work"' EXIT
-CGO_ENABLED=0 go build -o "$work/fedstore" ./cmd/fedstore
-
-# start_sites replaces the simulation with one of $1 sites.
-start_sites() {
-	if [ -d "$work/sim" ]; then
-		"$work/fedstore" sim down --dir "$work/sim" >/dev/null
-		rm -rf "$work/sim"
-	fi
-	printf '[[site]]\nname = "site%02d"\n' $(seq "$1") >"$work/topology.toml"
-	"$work/fedstore" sim up --dir "$work/sim" --publish-root "$work" --topology "$work/topology.toml" >/dev/null
-}
+# shellcheck source=bench/simulation.sh
+source "$(dirname "$0")/simulation.sh"
+build_binary
 
 # run_case prints the label $1 and the result of `bench index` with the other arguments.
 run_case() {
 	printf '%s ' "$1"
-	"$work/fedstore" bench index --dir "$work/sim" --json "${@:2}"
+	"$fedstore" bench index --dir "$work_directory/sim" --json "${@:2}"
 }
 
 case $dimension in
 entries)
 	(($#)) || set -- 1000000 10000000 50000000
 	for count; do
-		start_sites 3
+		print_sites 3 | start_simulation
 		run_case "$count entries" --case rescan --large-file-count "$count" --agent-count 429 --file-count 4290 --lookup-rate 4300 --duration 1s
 	done
 	;;
 sites)
 	(($#)) || set -- 14 28 50
 	for count; do
-		start_sites "$count"
+		print_sites "$count" | start_simulation
 		run_case "$count sites, idle" --lookup-rate 0 --change-rate 0 --duration 5s
 		run_case "$count sites, reconnect" --case reconnect --agent-count 2000 --file-count 900000
 	done

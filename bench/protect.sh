@@ -6,14 +6,16 @@
 #   FAULT  kill, pause or partition: applied to the site of the last group after FAULT_SECONDS
 # SIZE_MIB (1000), FAULT_SECONDS (4) and AGENT_CORES (a CPU list; default all) are read from the environment.
 set -euo pipefail
-binary=$(realpath "$1") links=$2 fault=${3:-}
-directory=$(mktemp -d)
-trap '"$binary" sim down --dir "$directory/sim" >/dev/null 2>&1; rm -rf "$directory"' EXIT
+# shellcheck source=bench/simulation.sh
+source "$(dirname "$0")/simulation.sh"
+select_binary "$1"
+links=$2 fault=${3:-}
+cd "$work_directory"
 
-write_topology() {
+print_topology() {
   case $links in
     shaped) ;;
-    unshaped) printf 'link_mbit = 0\nround_trip_ms = 0\n' ;;
+    unshaped) print_unshaped_links ;;
     uneven) echo 'hide_link_rates = true' ;;
     *) echo "LINKS is '$links'; expected shaped, unshaped or uneven" >&2; exit 2 ;;
   esac
@@ -23,30 +25,29 @@ write_topology() {
   done
   if [[ $links == uneven ]]; then printf '[[link]]\nsites = ["site01", "site%s"]\nround_trip_ms = 150\n' 04 06 09; fi
 }
-run_as() { "$binary" --profile "$directory/sim/profiles/site01-$1" "${@:2}"; }
-get_status() { "$binary" sim status --dir "$directory/sim" --json; }
+get_status() { run_simulator status --json; }
 
-write_topology >"$directory/topology.toml"
-mkdir "$directory/data"
-head -c "${SIZE_MIB:-1000}M" /dev/urandom >"$directory/data/file"
-sync "$directory/data/file"
-"$binary" sim up --dir "$directory/sim" --topology "$directory/topology.toml" --publish-root "$directory/data" >/dev/null 2>&1
-run_as user publish "$directory/data" --name data >/dev/null 2>&1
+topology=$(print_topology)
+mkdir data
+head -c "${SIZE_MIB:-1000}M" /dev/urandom >data/file
+sync data/file
+start_simulation <<<"$topology"
+run_as site01-user publish data --name data >/dev/null
 if [[ -n ${AGENT_CORES:-} ]]; then
   taskset -a -p -c "$AGENT_CORES" "$(get_status | jq '.sites[0].processes[] | select(.role == "agent").pid')" >/dev/null
 fi
 if [[ -n $fault ]]; then
   (
     sleep "${FAULT_SECONDS:-4}"
-    site=$(run_as admin stripe list --reserved --json | jq -rs 'map(select(.state == "reserved"))[0].fragments[-1].site')
-    "$binary" sim fault --dir "$directory/sim" "$fault" "$site" >/dev/null
+    site=$(run_as site01-admin stripe list --reserved --json | jq -rs 'map(select(.state == "reserved"))[0].fragments[-1].site')
+    run_simulator fault "$fault" "$site" >/dev/null
   ) &
 fi
 before=$(get_status) start=$(date +%s.%N)
-result=$(run_as user protect data: --json)
+result=$(run_as site01-user protect data: --json)
 end=$(date +%s.%N) after=$(get_status)
 wait
-run_as user cat data:file --source durable | cmp - "$directory/data/file"
+run_as site01-user cat data:file --source durable | cmp - data/file
 jq -nr --argjson before "$before" --argjson after "$after" --argjson result "$result" --argjson start "$start" --argjson finish "$end" '
   def round_cents: . * 100 | round / 100;
   def get_cpu($role): [.sites[].processes[] | select(.role == $role).cpu_seconds] | add;

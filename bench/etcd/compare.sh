@@ -5,26 +5,21 @@
 #   compare.sh load [RUN_COUNT]   14 sites with shaped links; 20,000 lookups/s and 5,000 changes/s
 #   compare.sh peak [RUN_COUNT]   5 sites with unshaped links, as etcd has; closed loops
 #
-# Both run the load for WARM_UP (5s) before they are measured for DURATION (10s).
+# Both run the load for WARM_UP (5s) before they are measured for DURATION (10s), with
+# AGENT_COUNT (2000) publishers of FILE_COUNT (900000) files.
 set -euo pipefail
 case_name=${1:?expected load or peak} run_count=${2:-3} duration=${DURATION:-10s}
-cd "$(dirname "$0")"
-work=$(mktemp -d)
-trap '"$work/fedstore" sim down --dir "$work/sim" >/dev/null 2>&1; rm -rf "$work"' EXIT
-go build -o "$work/etcd" .
-CGO_ENABLED=0 go build -C ../.. -o "$work/fedstore" ./cmd/fedstore
+# shellcheck source=bench/simulation.sh
+source "$(dirname "$0")/../simulation.sh"
+build_binary
+go build -C "$bench_directory/etcd" -o "$work_directory/etcd" .
 
-topology=()
-if [ "$case_name" = peak ]; then
-	printf 'round_trip_ms = 0\nlink_mbit = 0\n' >"$work/topology.toml"
-	printf '[[site]]\nname = "site0%d"\n' 1 2 3 4 5 >>"$work/topology.toml"
-	topology=(--topology "$work/topology.toml")
-fi
-options=(--case "$case_name" --agent-count 2000 --file-count 900000 --warm-up "${WARM_UP:-5s}" --duration "$duration")
+topology=
+if [ "$case_name" = peak ]; then topology=$(print_unshaped_links && print_sites 5); fi
+options=(--case "$case_name" --agent-count "${AGENT_COUNT:-2000}" --file-count "${FILE_COUNT:-900000}" --warm-up "${WARM_UP:-5s}" --duration "$duration")
 for _ in $(seq "$run_count"); do
-	echo "etcd $("$work/etcd" "${options[@]}")"
-	"$work/fedstore" sim up --dir "$work/sim" --publish-root "$work" "${topology[@]}" >/dev/null
-	echo "fedstore $("$work/fedstore" bench index --dir "$work/sim" "${options[@]}" --json)"
-	"$work/fedstore" sim down --dir "$work/sim" >/dev/null
-	rm -rf "$work/sim"
+	echo "etcd $("$work_directory/etcd" "${options[@]}")"
+	start_simulation <<<"$topology"
+	echo "fedstore $("$fedstore" bench index --dir "$work_directory/sim" "${options[@]}" --json)"
+	remove_simulation
 done

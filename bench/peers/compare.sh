@@ -10,32 +10,28 @@
 # the page cache, and after a write the stored bytes per byte. A write ends with a sync of the file
 # system, and a restore starts with its stored files evicted from the page cache. Use an idle machine.
 #
-# Needs jq, socat, restic, rclone, minio, openssl and python3, and bin/fedstore from `make build`.
+# Needs jq, socat, restic, rclone (1.60 is too old), minio, openssl and python3, and `make build`.
 # The environment sets FEDSTORE, TMPDIR, LARGE_MIB (default 1024), SMALL_COUNT (default 50000) and
 # RCLONE_TRANSFERS.
 set -euo pipefail
 
 mode=${1:-}
 [[ $mode == shaped || $mode == unshaped ]] || { echo "usage: $0 shaped|unshaped" >&2; exit 2; }
-fedstore=$(realpath "${FEDSTORE:-bin/fedstore}")
 for program in jq socat restic rclone minio openssl python3; do
 	command -v $program >/dev/null || { echo "$0: $program is not installed" >&2; exit 2; }
 done
-generator=$(realpath "$(dirname "$0")/../generate.py") work=$(mktemp -d)
-cd "$work"
+# shellcheck source=bench/simulation.sh
+source "$(dirname "$0")/../simulation.sh"
+select_binary "${FEDSTORE:-bin/fedstore}"
+cd "$work_directory"
 server_pids=() forwarder_pids=()
 stop_processes() { if (($#)); then kill "$@" 2>/dev/null || true; wait "$@" 2>/dev/null || true; fi; }
-clean_up() {
-	stop_processes "${server_pids[@]}" "${forwarder_pids[@]}"
-	"$fedstore" sim down --dir sim >/dev/null 2>&1 || true
-	rm -rf "$work"
-}
-trap clean_up EXIT
+trap 'stop_processes "${server_pids[@]}" "${forwarder_pids[@]}"; remove_work_directory' EXIT
 
 readonly origin=site01 collaborator=site14 proxy_port=7390 stream_count=8
-export RESTIC_PASSWORD=benchmark RESTIC_CACHE_DIR=$work/cache RCLONE_CONFIG=/dev/null RCLONE_LOG_LEVEL=ERROR
+export RESTIC_PASSWORD=benchmark RESTIC_CACHE_DIR=$work_directory/cache RCLONE_CONFIG=/dev/null RCLONE_LOG_LEVEL=ERROR
 
-python3 "$generator" data "${LARGE_MIB:-1024}" "${SMALL_COUNT:-50000}"
+python3 "$bench_directory/generate.py" data "${LARGE_MIB:-1024}" "${SMALL_COUNT:-50000}"
 shapes=(large small)
 if [[ $mode == unshaped ]]; then
 	# MinIO writes a few hundred small files per second, so it gets only the first 2,000.
@@ -43,11 +39,9 @@ if [[ $mode == unshaped ]]; then
 	mkdir data/sample
 	cp -r data/small/run000[01]? data/sample
 fi
-if [[ $mode == unshaped ]]; then printf 'link_mbit = 0\nround_trip_ms = 0\n'; fi >topology.toml
-"$fedstore" sim up --dir sim --topology topology.toml --publish-root data >/dev/null
-"$fedstore" sim status --dir sim --json >status.json
+if [[ $mode == unshaped ]]; then print_unshaped_links; fi | start_simulation
+run_simulator status --json >status.json
 get_host() { jq -r --arg site "$1" '.sites[] | select(.name == $site) | .host' status.json; }
-run_as() { "$fedstore" --profile "sim/profiles/$1-user" "${@:2}"; }
 get_size() { find "$@" -type f -printf '%s\n' | awk '{ sum += $1 } END { printf "%.0f\n", sum }'; }
 
 # get_cpu_seconds sums the CPU time of the processes in measured_pids and of their ended children.
@@ -134,18 +128,16 @@ connect_sites() {
 	wait_for_port "$host" "$3"
 }
 
-write_fedstore() { run_as $origin publish "data/$shape" --name "$shape" && run_as $origin protect "$shape:" && sync -f .; }
+write_fedstore() { run_as $origin-user publish "data/$shape" --name "$shape" && run_as $origin-user protect "$shape:" && sync -f .; }
 
 measure_fedstore() {
 	mapfile -t measured_pids < <(jq '.sites[].processes[].pid' status.json)
 	mapfile -t stored_directories < <(jq -r '.sites[].disks[] | select(.holds == "fragments") | .path' status.json)
 	stored_before=$(get_size "${stored_directories[@]}")
 	measure fedstore write write_fedstore
-	run_as $origin project create "$shape-study" >/dev/null
-	run_as $origin project add "$shape-study" "$shape:" >/dev/null
-	run_as $origin grant "$shape-study" "researcher@$collaborator" >/dev/null
-	measure fedstore-origin read run_as $collaborator fetch "$shape-study:" output --source origin
-	measure fedstore-fragments read run_as $collaborator fetch "$shape-study:" output --source durable
+	share_collection "$shape"
+	measure fedstore-origin read run_as $collaborator-user fetch "$shape-study:" output --source origin
+	measure fedstore-fragments read run_as $collaborator-user fetch "$shape-study:" output --source durable
 }
 
 # wait_for_all waits for each process ID, and fails if one failed.
@@ -203,7 +195,7 @@ measure_tar() {
 	addresses=()
 	for ((index = 0; index < stream_count; index++)); do
 		start_server $origin $((8300 + index)) socat "TCP-LISTEN:$((8300 + index)),bind=$(get_host $origin),fork,reuseaddr" \
-			"EXEC:tar -c -b 512 -C data -T $work/list.$index,nofork"
+			"EXEC:tar -c -b 512 -C data -T $work_directory/list.$index,nofork"
 		connect_sites $collaborator $origin $((8300 + index))
 		addresses+=("$address")
 	done
@@ -220,7 +212,7 @@ write_minio() { copy_s3 "data/$shape" :s3:bucket && sync -f .; }
 
 # measure_minio http|https uses one process with Reed-Solomon 8+2 over ten directories.
 measure_minio() {
-	local scheme=$1 host certificates=$work/certificates-$1
+	local scheme=$1 host certificates=$work_directory/certificates-$1
 	host=$(get_host site02)
 	address=$host:8400 stored_directories=(stored) stored_before=0
 	mkdir -p "$certificates"
@@ -231,7 +223,7 @@ measure_minio() {
 	fi
 	export MINIO_ROOT_USER=benchmark MINIO_ROOT_PASSWORD=benchmark MINIO_STORAGE_CLASS_STANDARD=EC:2 MINIO_BROWSER=off MINIO_UPDATE=off MINIO_CI_CD=on
 	export RCLONE_S3_PROVIDER=Minio RCLONE_S3_ENDPOINT=$scheme://$address RCLONE_S3_ACCESS_KEY_ID=benchmark RCLONE_S3_SECRET_ACCESS_KEY=benchmark
-	start_server site02 8400 minio server --quiet --certs-dir "$certificates" --address "$address" "$work/stored/disk{1...10}"
+	start_server site02 8400 minio server --quiet --certs-dir "$certificates" --address "$address" "$work_directory/stored/disk{1...10}"
 	rclone mkdir :s3:bucket
 	measure "minio-$scheme" write write_minio
 	measure "minio-$scheme" read copy_s3 :s3:bucket "output/$shape" --fast-list --inplace
