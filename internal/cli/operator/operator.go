@@ -25,7 +25,7 @@ const (
 
 // AddCommands adds the commands to root.
 func AddCommands(root *cobra.Command, environment *command.Environment) {
-	root.AddCommand(newStatusCommand(environment), newFsckCommand(environment), newUnprotectCommand(environment))
+	root.AddCommand(newStatusCommand(environment), newFsckCommand(environment))
 	command.GetGroup(root, "stripe", "Inspect the stripes of durable copies").AddCommand(newStripeListCommand(environment))
 	command.GetGroup(root, "site", "Admit and manage sites").AddCommand(newSiteListCommand(environment), newSiteLeaveCommand(environment))
 	command.GetGroup(root, "disk", "Manage the fragment disks of your site").AddCommand(

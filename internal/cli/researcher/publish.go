@@ -3,14 +3,11 @@ package researcher
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/client"
-	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/errcode"
 )
 
 func (c commands) newPublishCommand() *cobra.Command {
@@ -55,29 +52,4 @@ func (c commands) newUnpublishCommand() *cobra.Command {
 			}
 			return c.PrintResult(map[string]any{"name": arguments[0]}, "Unpublished "+arguments[0])
 		})
-}
-
-func (c commands) newProtectCommand() *cobra.Command {
-	var options client.ProtectOptions
-	protect := c.newTargetCommand("protect NAME:PATH", "Save durable copies at partner sites; again, save only what is new", 1,
-		func(ctx context.Context, user *client.Client, target client.Target, _ []string) error {
-			if !options.RetainUntil.IsZero() && options.RetainUntil.Before(time.Now()) {
-				return errcode.New(errcode.Invalid, "--retain-until %s is in the past, so it would retain nothing", command.FormatTime(options.RetainUntil))
-			}
-			progress := c.startProgress("protect")
-			options.ReportFailure = progress.messages.printFailure
-			options.ReportProgress = func(result client.ProtectResult) {
-				progress.updateProgress(min(result.SentBytes, result.PlannedBytes), result.PlannedBytes, formatCount(result.FileCount, "file")+" saved")
-			}
-			result, err := user.Protect(ctx, target, options)
-			progress.removeBar()
-			return c.printOutcome(err, result.FileCount+result.FailedCount > 0, map[string]any{
-				"file_count": result.FileCount, "total_bytes": result.TotalBytes, "stripe_count": result.StripeCount,
-				"stored_bytes": result.StoredBytes, "failed_count": result.FailedCount,
-			}, fmt.Sprintf("Saved %s, %s, in %s with %s of fragments", formatCount(result.FileCount, "new file"),
-				humanize.IBytes(result.TotalBytes), formatCount(result.StripeCount, "stripe"), humanize.IBytes(result.StoredBytes)))
-		})
-	protect.Flags().StringVar(&options.Region, "region", "", "narrow the collection's legal region")
-	protect.Flags().Var((*command.Time)(&options.RetainUntil), "retain-until", "refuse to release the copies before this date")
-	return protect
 }

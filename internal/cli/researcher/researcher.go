@@ -23,7 +23,7 @@ type commands struct {
 func AddCommands(root *cobra.Command, environment *command.Environment) {
 	c := commands{environment}
 	root.AddCommand(
-		c.newPublishCommand(), c.newUnpublishCommand(), c.newProtectCommand(),
+		c.newPublishCommand(), c.newUnpublishCommand(), c.newProtectCommand(), c.newUnprotectCommand(),
 		c.newListCommand(), c.newStatCommand(), c.newFindCommand(),
 		c.newGrantCommand(), c.newRevokeCommand(), c.newTransferCommand(), c.newAuditCommand(),
 		c.newFetchCommand(), c.newCatCommand(),

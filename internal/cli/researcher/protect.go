@@ -1,0 +1,76 @@
+package researcher
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/errcode"
+)
+
+func (c commands) newProtectCommand() *cobra.Command {
+	var options client.ProtectOptions
+	protect := c.newTargetCommand("protect NAME:PATH", "Save durable copies at partner sites; again, save only what is new", 1,
+		func(ctx context.Context, user *client.Client, target client.Target, _ []string) error {
+			if !options.RetainUntil.IsZero() && options.RetainUntil.Before(time.Now()) {
+				return errcode.New(errcode.Invalid, "--retain-until %s is in the past, so it would retain nothing", command.FormatTime(options.RetainUntil))
+			}
+			progress := c.startProgress("protect")
+			options.ReportFailure = progress.messages.printFailure
+			options.ReportProgress = func(result client.ProtectResult) {
+				progress.updateProgress(min(result.SentBytes, result.PlannedBytes), result.PlannedBytes, formatCount(result.FileCount, "file")+" saved")
+			}
+			result, err := user.Protect(ctx, target, options)
+			progress.removeBar()
+			return c.printOutcome(err, result.FileCount+result.FailedCount > 0, map[string]any{
+				"file_count": result.FileCount, "total_bytes": result.TotalBytes, "stripe_count": result.StripeCount,
+				"stored_bytes": result.StoredBytes, "failed_count": result.FailedCount,
+			}, fmt.Sprintf("Saved %s, %s, in %s with %s of fragments", formatCount(result.FileCount, "new file"),
+				humanize.IBytes(result.TotalBytes), formatCount(result.StripeCount, "stripe"), humanize.IBytes(result.StoredBytes)))
+		})
+	protect.Flags().StringVar(&options.Region, "region", "", "narrow the collection's legal region")
+	protect.Flags().Var((*command.Time)(&options.RetainUntil), "retain-until", "refuse to release the copies before this date")
+	return protect
+}
+
+type unprotectJSON struct {
+	FileCount   uint64 `json:"file_count"`
+	TotalBytes  uint64 `json:"total_bytes"`
+	FailedCount uint64 `json:"failed_count"`
+	// DeleteAfter is null after --undo, and if nothing was released.
+	DeleteAfter *string `json:"delete_after"`
+}
+
+func (c commands) newUnprotectCommand() *cobra.Command {
+	options := client.UnprotectOptions{ReportFailure: c.printFailure}
+	unprotect := c.newTargetCommand("unprotect COLLECTION:PATH", "Release the durable copies of every version of a file or subtree, after the retention period", 1,
+		func(ctx context.Context, user *client.Client, target client.Target, _ []string) error {
+			counts, err := user.Unprotect(ctx, target, options)
+			value, text := formatUnprotectResult(counts, options.Undo)
+			return c.printOutcome(err, counts.FileCount+counts.FailedCount > 0, value, text)
+		})
+	unprotect.Flags().BoolVar(&options.Undo, "undo", false, "keep copies that were released and have not been deleted yet")
+	return unprotect
+}
+
+func formatUnprotectResult(counts client.UnprotectResult, isUndo bool) (unprotectJSON, string) {
+	result := unprotectJSON{FileCount: counts.FileCount, TotalBytes: counts.TotalBytes, FailedCount: counts.FailedCount}
+	if !counts.DeleteAfter.IsZero() {
+		result.DeleteAfter = new(counts.DeleteAfter.UTC().Format(time.RFC3339))
+	}
+	text := fmt.Sprintf("file versions: %d (%s)", result.FileCount, humanize.IBytes(result.TotalBytes))
+	switch {
+	case isUndo:
+		text = "kept " + text
+	case result.DeleteAfter != nil:
+		text = fmt.Sprintf("released %s; they stay recoverable, and 'unprotect --undo' keeps them, until %s", text, *result.DeleteAfter)
+	default:
+		text = "released " + text
+	}
+	return result, text
+}
