@@ -189,7 +189,7 @@ func TestKeyFollowsMembership(t *testing.T) {
 	// A restart keeps the share, and empty disks cause a resharing.
 	f.startGateway("site03", f.gateways["site03"].Runtime.State)
 	f.startGateway("site04", nil)
-	healed := f.waitForEpoch(full, f.sites)
+	reshared := f.waitForEpoch(full, f.sites)
 
 	// While a holder is down but not lost, the attempt waits and the epoch serves.
 	f.gateways["site13"].Stop()
@@ -198,11 +198,11 @@ func TestKeyFollowsMembership(t *testing.T) {
 		view := f.replica.OpenView(consensus.AccessGroup)
 		defer view.Close()
 		state, err := keyepoch.GetState(view)
-		return err == nil && len(state.GetAttempt().GetParticipants()) == 12 && state.GetCurrent().GetEpoch() == healed.GetEpoch()
+		return err == nil && len(state.GetAttempt().GetParticipants()) == 12 && state.GetCurrent().GetEpoch() == reshared.GetEpoch()
 	}, time.Minute, 10*time.Millisecond)
-	f.requireKeys(healed, capsule)
+	f.requireKeys(reshared, capsule)
 	f.loseSite("site13")
-	reduced := f.waitForEpoch(healed, f.sites[:12])
+	reduced := f.waitForEpoch(reshared, f.sites[:12])
 	require.EqualValues(t, 5, reduced.GetThreshold())
 
 	for _, site := range f.sites[5:12] {

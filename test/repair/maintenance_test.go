@@ -14,7 +14,7 @@ import (
 
 type disk struct {
 	ID, Store, Path, State string
-	UsedBytes       int `json:"used_bytes"`
+	UsedBytes              int `json:"used_bytes"`
 }
 
 func listDisks(t *testing.T, federation *simtest.Federation, site string) []disk {

@@ -39,8 +39,8 @@ func readCells(path string) ([]byte, error) {
 }
 
 // recordFragments returns a function that waits until the files of the present manifests, wherever
-// they then are, have their present content. It looks at the disks only, so it triggers no healing.
-func (f *federation) recordFragments() (waitUntilHealed func()) {
+// they then are, have their present content. It looks at the disks only, so it triggers no correction.
+func (f *federation) recordFragments() (waitUntilCorrected func()) {
 	expected := map[[3]uint64][]byte{}
 	for _, listed := range f.listStripes() {
 		for _, stored := range listed.Fragments {
@@ -55,7 +55,7 @@ func (f *federation) recordFragments() (waitUntilHealed func()) {
 				for _, stored := range listed.Fragments {
 					path := f.getFragmentPath(listed.ID, stored)
 					if cells, err := readCells(path); err != nil || !bytes.Equal(cells, expected[[3]uint64{listed.ID, uint64(stored.Group), uint64(stored.Index)}]) {
-						return errors.Join(fmt.Errorf("%s is not healed", path), err)
+						return errors.Join(fmt.Errorf("%s is not corrected", path), err)
 					}
 				}
 			}
@@ -71,12 +71,12 @@ func (f *federation) flipBit(path string, offsetFromEnd int) {
 	require.NoError(f.t, os.WriteFile(path, data, 0o600))
 }
 
-func TestScrubHealsWithoutARead(t *testing.T) {
+func TestScrubCorrectsDamageWithoutARead(t *testing.T) {
 	f := startFederation(t, 7)
 	files := generateFiles(1)
 	f.protectFiles(origin, "data", files)
 	f.startReads("data", "small", files["small"])
-	before, waitUntilHealed := f.listStripes()[0], f.recordFragments()
+	before, waitUntilCorrected := f.listStripes()[0], f.recordFragments()
 	getPath := func(groupIndex, fragmentIndex int) string {
 		return f.getFragmentPath(before.ID, before.getGroup(groupIndex)[fragmentIndex])
 	}
@@ -84,12 +84,12 @@ func TestScrubHealsWithoutARead(t *testing.T) {
 		site := before.getGroup(groupIndex)[0].Site
 		f.restartStore(site, func() { f.setScrubInterval(site, "1s") })
 	}
-	// Local parity heals one bad cell in each row, even if the cells are in different fragments.
+	// Local parity corrects one bad cell in each row, even if the cells are in different fragments.
 	f.flipBit(getPath(0, 0), 1)
 	f.flipBit(getPath(0, 1), 2*erasure.MaxCellSize)
 	require.NoError(t, os.Truncate(getPath(1, 1), 100_000))
 	require.NoError(t, os.Truncate(getPath(2, len(before.getGroup(2))-1), 10))
-	waitUntilHealed()
+	waitUntilCorrected()
 	require.Equal(t, []stripe{before}, f.listStripes())
 
 	// Two bad cells in one row need other sites.
@@ -97,7 +97,7 @@ func TestScrubHealsWithoutARead(t *testing.T) {
 		f.flipBit(getPath(3, 0), 1)
 		f.flipBit(getPath(3, 1), 1)
 	})
-	waitUntilHealed()
+	waitUntilCorrected()
 	f.waitUntilConsistent()
 	f.requireRestorable(origin, "data", files)
 }
@@ -121,7 +121,7 @@ func TestStoreRestoredFromBackupIsReconciled(t *testing.T) {
 		f.protectFiles(origin, fmt.Sprint("new", index), generateFiles(byte(index+2)))
 	}
 	orphanPath := f.getFragmentPath(first.ID+1000, first.Fragments[0])
-	waitUntilHealed := f.recordFragments()
+	waitUntilCorrected := f.recordFragments()
 	f.restartStore(site.Name, func() {
 		for _, disk := range site.Disks {
 			if directory := filepath.Join(disk.Path, "fragments"); disk.Holds == "fragments" {
@@ -131,7 +131,7 @@ func TestStoreRestoredFromBackupIsReconciled(t *testing.T) {
 		}
 		require.NoError(t, os.Link(f.getFragmentPath(first.ID, first.Fragments[0]), orphanPath))
 	})
-	waitUntilHealed()
+	waitUntilCorrected()
 	require.NoFileExists(t, orphanPath)
 	f.waitUntilConsistent()
 }
@@ -183,7 +183,7 @@ func TestEveryRepairMethod(t *testing.T) {
 	directory := f.protectFiles(origin, "changed", changed)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "large"), simtest.GenerateBytes(9, len(changed["large"])), 0o600))
 	f.startReads("intact", "small", intact["small"])
-	waitUntilHealed := f.recordFragments()
+	waitUntilCorrected := f.recordFragments()
 	// Both stripes have at least four groups at the seven partners, so they share a site.
 	stripes := f.listStripes()
 	shared := stripes[0].Fragments[slices.IndexFunc(stripes[0].Fragments, func(first fragment) bool {
@@ -191,12 +191,12 @@ func TestEveryRepairMethod(t *testing.T) {
 	})]
 
 	require.NoError(t, f.WipeDisk(shared.Site, shared.Disk))
-	waitUntilHealed()
+	waitUntilCorrected()
 
 	require.NoError(t, f.DestroyTarget(t.Context(), shared.Site))
 	f.waitForSiteState(shared.Site, "unreachable")
 	f.RunAsAdmin(t, origin, "site", "declare-lost", shared.Site)
-	waitUntilHealed()
+	waitUntilCorrected()
 
 	// With the collection unpublished, a double loss of whole groups is decoded once.
 	f.RunAsUser(t, origin, "unpublish", "intact")
@@ -208,7 +208,7 @@ func TestEveryRepairMethod(t *testing.T) {
 			}
 		})
 	}
-	waitUntilHealed()
+	waitUntilCorrected()
 	f.waitUntilConsistent()
 	f.requireRestorable(origin, "changed", changed, "--at", time.Now().UTC().Format(time.RFC3339))
 }
