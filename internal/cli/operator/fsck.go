@@ -51,7 +51,7 @@ func newFsckCommand(environment *command.Environment) *cobra.Command {
 			checks.Go(func() { run.checkManifests(ctx) })
 			for _, site := range sites {
 				for _, store := range site.Stores {
-					if site.State != pb.SiteState_SITE_STATE_LOST {
+					if site.State != pb.SiteState_SITE_STATE_LOST && len(store.Disks) > 0 {
 						checks.Go(func() { run.checkStore(ctx, site, store) })
 					}
 				}
