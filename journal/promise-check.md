@@ -149,4 +149,19 @@ Both changes are to tests alone.
 
 The first test still timed out once after that, with one of the three groups rebuilt. The likely cause is
 that its changed file had one byte, so the owner could regenerate a group that lacked it. That file now
-fills four fifths of the stripe. A second helper accepted the first two changes, and has not seen this one.
+fills four fifths of the stripe. A second model accepted the first two changes.
+
+A third model, which had written neither the test nor the product, reviewed that last change (`602879c`).
+**The test is at least as strict, and can still fail.** No assertion, timeout or fault changed. The layout is
+`2+2 x 8+1`, with rows of 1 MiB, so the 4 MiB of the changed file reach every group. Before, the owner could
+regenerate the second data group, which could also have let the final read pass without a new copy. The
+test passed 10 of 10 runs on five loaded cores, and failed at its final read, with exit code 4, under each
+of two temporary mutations:
+
+- The listing for `protect` ignores `IsCopyLost` (`catalog/join.go`).
+- The commit keeps the extents of the lost copy (`durability/copies.go`).
+
+## No panic on full disks
+
+The campaign no longer permits a panic for each `fill-site` (violations-consensus.md). Seed 9104 fails
+with the binary of `602879c`, on two panics of a core. Seeds 9101 to 9104 passed on `f18158b`, one run each.

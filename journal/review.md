@@ -89,3 +89,29 @@ either. The review confirmed the premise, and found three ways for a fork to pas
 
 Listings are linearizable and sequential, so the strict check is that a fragment's placement never
 goes back. The campaign now checks that, and the reviewer read that version too.
+
+## A further review
+
+Another model read the write protocol, deletion and reconciliation, quarantine, authorization, the restart
+rule, the mirror, `threshold` apart from its curve arithmetic and sessions, and the operators' commands. Each
+test below failed before its fix.
+
+| Finding | Action | Test |
+|---|---|---|
+| A start on full metadata disks erased the replica | See violations-consensus.md | `TestFullDisksAtAnyOperationLoseNothing` |
+| After `publish --region north`, `protect --region north` succeeded for copies that lay in the former, wider region | Exit code 6 | `TestProtectDoesNotConfirmARegionThatAnEarlierCopyExceeds` |
+| With two stores that use the same paths, as in the operator's guide, `disk replace` reported the other store's disk as the replacement and left the new one unlabelled | Only the old disk's store counts | `TestDiskIsReplacedWhenAnotherStoreHasTheSamePath` |
+| A failed disk whose `disk remove` was waiting for space counted as working, so it could not be replaced | The failure is checked, not the displayed state | `TestFailedDiskIsReplacedWhileItsRemovalWaits` |
+| After a store was emptied and stopped, `fsck` exited with code 4 for good | It omits a store without disks | `TestCheckOmitsAStoppedStoreWithoutDisks` |
+
+None was in a state machine. All lie outside what the fault campaign does: it has one store per site, fixed
+regions, and no restart while disks are full.
+
+A plain `protect` still succeeds when earlier copies lie outside the collection's new region. Refusing that
+by comparing the regions' sites would also refuse legal copies, once a site joins only the narrower of two
+regions. The promises state the limit.
+
+The duplicate finder listed 56 pairs once generated code, `.proto` files and import blocks were left out. None
+was shared logic: they are command definitions, field lists and the first lines of tests and handlers. It missed
+the two real cases, the benchmark scripts' set-up and `unprotect`'s own target parsing and output; both are
+merged. `deadcode -test` reports only examples.
