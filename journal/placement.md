@@ -46,20 +46,27 @@ every stripe until it has caught up.
 
 ## Deletions on a failed disk
 
-A site stayed ineligible for a stripe until an administrator removed the disk. Three options:
+A site stayed ineligible for a stripe until an administrator removed the disk. A dead disk cannot be told
+from a detached one, and cannot be erased. So no design both always repairs without an operator and keeps
+the limit for every byte in the building.
 
-- **Move the old group back to that site,** and give the lost group to the site that this frees. No
-  limit is ever broken. Not built: after the promised failure most sites have a failed disk, so the
-  freed site is usually tied to the same group too.
-- **Remove the disk automatically.** A disk that was only detached would then have to be erased.
-- **Quarantine** (`6d49c2a`), which was chosen. With no other legal target, and after the grace period,
-  the manifest forgets the retired group while the deletion stays queued. The state machine keeps the
-  disk failed until its queue is empty.
+| Option | Placement limit | Operator |
+|---|---|---|
+| Remove the disk automatically; not built | Broken by a disk that was only detached | Must erase that disk |
+| Quarantine (`6d49c2a`): after the grace period the manifest forgets the retired group, and the disk stays failed until it has confirmed its deletions | Broken between the disk's return and its purge | Never needed |
+| Exchange: move the old group back to that site, and give the lost group to the site that this frees | Holds | Needed only if no legal placement exists |
 
-A dead disk cannot be told from a detached one, and cannot be erased. So no design both repairs without
-an operator and keeps the limit for every byte in the building: between a disk's return and its purge,
-its dead fragment is beside the new group. The limit holds for all disks in service, and
-docs/promises.md says so. The simulation checks it, and now converges without `disk replace`.
+I first chose quarantine, guessing that the freed site would usually be restricted to the same group too.
+It needed an exemption in the promise and in the simulation's check of the disks. That was the wrong trade:
+the promise says "ever", and an administrator replaces a failed disk anyway. The commit "Keep the placement
+limit for failed disks too" removes quarantine and both exemptions, and adds the exchange. It costs one more
+copy of a group, and does not wait for the grace period.
+
+With enough disks and space, one move at a time suffices. If a legal placement exists while a group has no
+target, some unrestricted site holds a group whose restricted site is empty. The simulation, whose recovery
+removes no disk, converged in 12,000 schedules on the lossy log. Without the exchange, seed 1309 stalls.
+Those runs had a modelled administrator for stripes with no legal placement at all; it never acted, so it was
+not kept. A unit test covers that case.
 
 A returning disk was also listed as a fault, for taking writes before its full reconciliation. It is
 not one: both limits concern one stripe, and a write first removes that stripe's dead files from every

@@ -83,11 +83,8 @@ The unchanged product passed 10,000 under the stricter model.
 - **Seed 44.** A failed disk was removed with a dead fragment on it, and its site got another group. The
   exemption covered every removed disk. A disk that never failed must now be empty when it is removed.
 - **Seed 1309.** Repair waited for a deletion on a wiped disk, and recovery was given `disk replace`.
-  That hid every stall that an administrator can end. Quarantine (`6d49c2a`) fixed the stall, and
-  recovery again has no administrator.
-
-Quarantine has its own exemption, which was reviewed: it needs the state's flag, and a further check
-keeps such a disk out of service. It is a limit of the placement promise, and is stated as one.
+  That hid every stall that an administrator can end. Quarantine (`6d49c2a`) fixed the stall, but needed
+  an exemption of its own. An exchange of groups has replaced both; see `placement.md`.
 
 ### Failures of the harness
 

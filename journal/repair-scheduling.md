@@ -55,3 +55,30 @@ it 4,455/s and 2,575/s at 7 to 120. The target of 5,000 is missed, and a gain ov
 not established at this size. The spread is unexplained; the disk was shared. Two runs on a dedicated
 VM were cut by my timeouts of 480 and 720 s, because loading alone takes 340 to 500 s and the final check
 about 140 s. The second suggests that other work is not the only cause. No profile was taken at a million.
+
+### The benchmark used the wrong database
+
+To see the levels at a million stripes, I printed Pebble's metrics for the durability database. It was
+empty. The benchmark ran its state machine as group 0, so everything above was measured in the database of
+`access`: a memtable of 4 MiB and one compaction, where a core gives durability 32 MiB and two. That is why
+"four compactions" changed nothing. I had blamed the shared disk and the size of the hashes.
+
+`50e2e2c` corrects the group. **The gain is a correction of the measurement, not a faster product.** The
+same commit makes the data harder: disk IDs were small consecutive numbers and every capsule the same seven
+bytes, and both are now random and of the real size. The earlier heap of 75 MiB came from a build with cgo,
+whose block cache is outside the Go heap; the release build counts it.
+
+| Machine | Stripes/s at a million |
+|---|--:|
+| 10 cores at a load average of 40, profiled | 8,276 |
+| Three idle 8-core VMs | 8,691, 9,289, 9,291 |
+
+Apply was busy for 119 of 121 s. In µs for each stripe: decoding the manifest twice 19, reading the hashes
+17, memtable insertion 16, encoding and writing the manifest 13, reading it 12, nine deletion keys 11,
+validation 8. The profile is flat, and each format change above would save at most 15% of a rate that is
+already a thousand times what the links carry. Neither was built.
+
+Two changes made the run short enough to profile. The loader applies decoded commands in one transaction
+for each batch: 340 to 500 s became 113 to 138 s. `fsck` steps through the hashes and each store's index
+in place of eleven point reads for each stripe: about 140 s became 45 s. Neither pair of figures is from
+alternating runs, and both include the change of database.

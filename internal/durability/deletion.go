@@ -78,7 +78,7 @@ func (t *transaction) deleteStripe(stripe *pb.Stripe) error {
 	return t.deleteKey(encodeKey(prefixSessionStripe, stripe.SessionId, stripe.Id))
 }
 
-// ListDeletions returns up to maxCount queued deletions of the working and purging disks of store.
+// ListDeletions returns up to maxCount queued deletions of the working disks of store.
 func ListDeletions(reader kv.Reader, store *pb.StorageStore, maxCount int) ([]*pb.FragmentDeletion, error) {
 	storePrefix := encodeKey(prefixDeletion, uint64(store.GetId()))
 	iterator, err := reader.NewIterator(storePrefix, kv.GetPrefixEnd(storePrefix))
@@ -100,7 +100,7 @@ func ListDeletions(reader kv.Reader, store *pb.StorageStore, maxCount int) ([]*p
 		if len(deletions) > 0 && deletions[len(deletions)-1].DiskId != deletion.DiskId {
 			diskDeletionCount = 0
 		}
-		if disk := placement.GetDisk(store, deletion.DiskId); disk == nil || disk.Failed && !disk.Purging || diskDeletionCount == maxCountPerDisk {
+		if disk := placement.GetDisk(store, deletion.DiskId); disk == nil || disk.Failed || diskDeletionCount == maxCountPerDisk {
 			valid = iterator.SeekGE(kv.GetPrefixEnd(encodeKey(prefixDeletion, uint64(store.GetId()), deletion.DiskId)))
 			continue
 		}

@@ -83,7 +83,6 @@ func (t *transaction) reserveRepairs(command *pb.ReserveRepairsCommand) error {
 // reserveProposal adds the placements of proposal to stripe and returns them, unless one is illegal
 // or was planned from another generation.
 func (t *transaction) reserveProposal(stripe *pb.Stripe, proposal *pb.RepairProposal, fragmentBytes uint64) (reserved []*pb.GroupPlacement) {
-	var blockingDisks []*pb.StorageDisk
 	for _, proposed := range proposal.Placements {
 		pending := &pb.GroupPlacement{
 			GroupIndex: proposed.GroupIndex, Group: newPlacement(proposed.Group, t.entry.Index), LogIndex: t.entry.Index,
@@ -91,9 +90,6 @@ func (t *transaction) reserveProposal(stripe *pb.Stripe, proposal *pb.RepairProp
 		}
 		if pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL {
 			pending.Group.Generation = proposed.Group.GetGeneration()
-		}
-		if proposal.MayQuarantine {
-			blockingDisks = append(blockingDisks, placement.AbandonDeletions(t.table, stripe, pending)...)
 		}
 		isCurrent := int(proposed.GroupIndex) < len(stripe.Groups) && stripe.Groups[proposed.GroupIndex].Generation == proposed.Group.GetGeneration()
 		if !isCurrent || lacksSupplier(stripe, pending) || placement.ReserveRepair(t.table, stripe, pending, fragmentBytes) != nil {
@@ -104,9 +100,6 @@ func (t *transaction) reserveProposal(stripe *pb.Stripe, proposal *pb.RepairProp
 			return nil
 		}
 		reserved = append(reserved, pending)
-	}
-	for _, disk := range blockingDisks {
-		disk.Quarantined = true
 	}
 	return reserved
 }

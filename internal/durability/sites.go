@@ -56,7 +56,7 @@ func (t *transaction) syncSites(command *pb.SyncSitesCommand) error {
 }
 
 // updateStore marks a store down, or records its address, key and disks. A known disk that the
-// command omits has failed, and a quarantined one stays failed until its deletions are confirmed.
+// command omits has failed.
 func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 	site, update := t.table.GetSite(command.Site), command.Store
 	if site == nil {
@@ -86,7 +86,7 @@ func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 	}
 	store.Address, store.PublicKey = update.Address, update.PublicKey
 	for _, disk := range store.Disks {
-		if disk.Purging = false; !disk.Failed {
+		if !disk.Failed {
 			disk.Failed, disk.FailedSinceNs = true, t.entry.TimeNanos
 		}
 	}
@@ -106,13 +106,6 @@ func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 			store.Disks = append(store.Disks, disk)
 		}
 		disk.Path, disk.CapacityBytes, disk.Failed, disk.Full = diskUpdate.Path, diskUpdate.CapacityBytes, diskUpdate.Failed, diskUpdate.Full
-		if disk.Quarantined && !disk.Failed {
-			hasDeletions, err := hasQueuedDeletions(t.tx, store, disk)
-			if err != nil {
-				return err
-			}
-			disk.Quarantined, disk.Purging, disk.Failed = hasDeletions, hasDeletions, hasDeletions
-		}
 		if !disk.Failed {
 			disk.FailedSinceNs = 0
 		}
@@ -126,16 +119,12 @@ func IsDiskEmpty(reader kv.Reader, store *pb.StorageStore, disk *pb.StorageDisk)
 	if disk.UsedBytes > 0 || disk.Failed {
 		return disk.UsedBytes == 0, nil
 	}
-	hasDeletions, err := hasQueuedDeletions(reader, store, disk)
-	return !hasDeletions, err
-}
-
-func hasQueuedDeletions(reader kv.Reader, store *pb.StorageStore, disk *pb.StorageDisk) (found bool, err error) {
-	err = kv.ScanPrefix(reader, encodeKey(prefixDeletion, uint64(store.Id), disk.Id), func(_, _ []byte) error {
-		found = true
+	isEmpty := true
+	err := kv.ScanPrefix(reader, encodeKey(prefixDeletion, uint64(store.Id), disk.Id), func(_, _ []byte) error {
+		isEmpty = false
 		return kv.ErrStopScan
 	})
-	return found, err
+	return isEmpty, err
 }
 
 // changeDisk starts, cancels or completes the removal of a disk. A disk that moved between stores

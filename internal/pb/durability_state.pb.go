@@ -266,12 +266,7 @@ type StorageDisk struct {
 	Full          bool  `protobuf:"varint,6,opt,name=full,proto3" json:"full,omitempty"`
 	FailedSinceNs int64 `protobuf:"varint,7,opt,name=failed_since_ns,json=failedSinceNs,proto3" json:"failed_since_ns,omitempty"`
 	// An administrator is removing the disk. It takes no new fragments.
-	Evacuating bool `protobuf:"varint,8,opt,name=evacuating,proto3" json:"evacuating,omitempty"`
-	// Repair stopped waiting for deletions on this failed disk, and its site may hold other groups of
-	// those stripes. The disk stays failed until it has confirmed all its deletions.
-	Quarantined bool `protobuf:"varint,9,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
-	// A quarantined disk works again, and its store is given its deletions.
-	Purging       bool `protobuf:"varint,10,opt,name=purging,proto3" json:"purging,omitempty"`
+	Evacuating    bool `protobuf:"varint,8,opt,name=evacuating,proto3" json:"evacuating,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,20 +353,6 @@ func (x *StorageDisk) GetFailedSinceNs() int64 {
 func (x *StorageDisk) GetEvacuating() bool {
 	if x != nil {
 		return x.Evacuating
-	}
-	return false
-}
-
-func (x *StorageDisk) GetQuarantined() bool {
-	if x != nil {
-		return x.Quarantined
-	}
-	return false
-}
-
-func (x *StorageDisk) GetPurging() bool {
-	if x != nil {
-		return x.Purging
 	}
 	return false
 }
@@ -1395,9 +1376,7 @@ type RepairProposal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StripeId uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
 	// group.generation is that of the placement to replace.
-	Placements []*GroupPlacement `protobuf:"bytes,2,rep,name=placements,proto3" json:"placements,omitempty"`
-	// Allows targets whose only unconfirmed deletions are on failed disks, and quarantines those disks.
-	MayQuarantine bool `protobuf:"varint,3,opt,name=may_quarantine,json=mayQuarantine,proto3" json:"may_quarantine,omitempty"`
+	Placements    []*GroupPlacement `protobuf:"bytes,2,rep,name=placements,proto3" json:"placements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1444,13 +1423,6 @@ func (x *RepairProposal) GetPlacements() []*GroupPlacement {
 		return x.Placements
 	}
 	return nil
-}
-
-func (x *RepairProposal) GetMayQuarantine() bool {
-	if x != nil {
-		return x.MayQuarantine
-	}
-	return false
 }
 
 // ReserveRepairsCommand skips the proposals that are outdated or illegal.
@@ -2208,7 +2180,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x14repaired_group_count\x18\t \x01(\x04R\x12repairedGroupCount\x12%\n" +
 	"\x0erepaired_bytes\x18\n" +
 	" \x01(\x04R\rrepairedBytes\x128\n" +
-	"\brestores\x18\v \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\"\xa7\x02\n" +
+	"\brestores\x18\v \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\"\xf7\x01\n" +
 	"\vStorageDisk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -2220,10 +2192,9 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0ffailed_since_ns\x18\a \x01(\x03R\rfailedSinceNs\x12\x1e\n" +
 	"\n" +
 	"evacuating\x18\b \x01(\bR\n" +
-	"evacuating\x12 \n" +
-	"\vquarantined\x18\t \x01(\bR\vquarantined\x12\x18\n" +
-	"\apurging\x18\n" +
-	" \x01(\bR\apurging\"\x9c\x04\n" +
+	"evacuatingJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\v\"\x9c\x04\n" +
 	"\fStorageStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2304,13 +2275,12 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\"\x15\n" +
 	"\x13RenewSessionCommand\"G\n" +
 	"\x11EndSessionCommand\x122\n" +
-	"\x15expired_renewal_index\x18\x01 \x01(\x04R\x13expiredRenewalIndex\"\x91\x01\n" +
+	"\x15expired_renewal_index\x18\x01 \x01(\x04R\x13expiredRenewalIndex\"p\n" +
 	"\x0eRepairProposal\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12;\n" +
 	"\n" +
 	"placements\x18\x02 \x03(\v2\x1b.fedstore.v1.GroupPlacementR\n" +
-	"placements\x12%\n" +
-	"\x0emay_quarantine\x18\x03 \x01(\bR\rmayQuarantine\"R\n" +
+	"placementsJ\x04\b\x03\x10\x04\"R\n" +
 	"\x15ReserveRepairsCommand\x129\n" +
 	"\tproposals\x18\x01 \x03(\v2\x1b.fedstore.v1.RepairProposalR\tproposals\"\xd6\x01\n" +
 	"\fRepairResult\x12\x1b\n" +

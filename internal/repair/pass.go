@@ -95,18 +95,17 @@ func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []durabili
 	if err != nil {
 		return false, err
 	}
-	job.margin = margin
 	groupIndexes = slices.DeleteFunc(groupIndexes, func(groupIndex int) bool { return placement.GetPendingGroup(job.stripe, uint32(groupIndex)) != nil })
 	switch level {
 	case priorityNoMargin, priorityOneMargin:
-		isBlocked = p.scheduleRebuilds(job, groupIndexes)
+		isBlocked = p.scheduleRebuilds(job, groupIndexes, margin)
 	case priorityMove:
 		isBlocked = p.scheduleMoves(job, groupIndexes)
 	default:
 		isBlocked = p.scheduleLocalMoves(job, groupIndexes)
 	}
 	if len(job.placements) > 0 {
-		p.proposals = append(p.proposals, &pb.RepairProposal{StripeId: stripeID, Placements: job.placements, MayQuarantine: job.mayQuarantine})
+		p.proposals = append(p.proposals, &pb.RepairProposal{StripeId: stripeID, Placements: job.placements})
 	}
 	return isBlocked, nil
 }
@@ -132,9 +131,6 @@ type job struct {
 	// ownerSite is nil if the owner cannot regenerate.
 	ownerSite  *pb.StorageSite
 	placements []*pb.GroupPlacement
-	margin     int
-	// mayQuarantine is set once a target needs deletions on failed disks to be abandoned.
-	mayQuarantine bool
 }
 
 func (p *pass) loadJob(stripeID uint64) (*job, error) {
@@ -164,9 +160,6 @@ func (p *pass) reservePlacement(job *job, pending *pb.GroupPlacement) bool {
 	if pending.Group.Generation = math.MaxUint64; pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL {
 		pending.Group.Generation = generation
 	}
-	if job.mayQuarantine {
-		placement.AbandonDeletions(p.table, job.stripe, pending)
-	}
 	if placement.ReserveRepair(p.table, job.stripe, pending, job.fragmentBytes) != nil {
 		return false
 	}
@@ -179,23 +172,24 @@ func (p *pass) reservePlacement(job *job, pending *pb.GroupPlacement) bool {
 
 // scheduleRebuilds prefers regeneration by the owner. Otherwise the first target decodes, and
 // supplies the second group of a double loss from the same read.
-func (p *pass) scheduleRebuilds(job *job, groupIndexes []int) (isBlocked bool) {
+func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlocked bool) {
 	method, maxLoad := pb.RepairMethod_REPAIR_METHOD_DECODE, 1.0
 	switch {
-	case len(groupIndexes) == 0 || job.ownerSite == nil && job.margin < 0:
+	case len(groupIndexes) == 0 || job.ownerSite == nil && margin < 0:
 		return false
 	case job.ownerSite == nil:
 	case canSend(job.ownerSite):
 		method = pb.RepairMethod_REPAIR_METHOD_REGENERATE
-	case !p.mayDecodeInstead || job.margin < 0:
+	case !p.mayDecodeInstead || margin < 0:
 		return true
-	case job.margin > 0:
+	case margin > 0:
 		maxLoad = 0.25
 	}
 	var supplierGroupIndex uint32
 	for _, groupIndex := range groupIndexes {
 		target, load := p.selectTarget(job, groupIndex)
 		if target == nil {
+			isBlocked = p.scheduleExchange(job, groupIndex) || isBlocked
 			continue
 		}
 		// The groups of a stripe are scheduled together, so only the first waits for a window.
@@ -210,7 +204,7 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int) (isBlocked bool) {
 			method, supplierGroupIndex = pb.RepairMethod_REPAIR_METHOD_SUPPLIED, pending.GroupIndex
 		}
 	}
-	return false
+	return isBlocked
 }
 
 func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool) {
@@ -219,14 +213,31 @@ func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool) {
 		if source.State != pb.SiteState_SITE_STATE_DRAINING && !isOverPledge(source) && p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes) != nil {
 			continue // a spare disk takes the fragment, at no cost to the links
 		}
-		target, load := p.selectTarget(job, groupIndex)
-		if target != nil && (load >= 1 || !canSend(source)) {
-			isBlocked = true
-		} else if target != nil {
-			p.reservePlacement(job, &pb.GroupPlacement{GroupIndex: uint32(groupIndex), Group: target, Method: pb.RepairMethod_REPAIR_METHOD_COPY})
+		if target, _ := p.selectTarget(job, groupIndex); target != nil {
+			isBlocked = p.scheduleCopy(job, groupIndex, target) || isBlocked
+		} else {
+			isBlocked = p.scheduleExchange(job, groupIndex) || isBlocked
 		}
 	}
 	return isBlocked
+}
+
+// scheduleExchange frees a site for a group with no legal target. A later scan uses that site.
+func (p *pass) scheduleExchange(job *job, blockedIndex int) (isBlocked bool) {
+	if len(job.stripe.PendingGroups) > 0 {
+		return false
+	}
+	groupIndex, target := p.planner.PlanExchange(job.stripe, blockedIndex, job.fragmentBytes)
+	return target != nil && p.scheduleCopy(job, groupIndex, target)
+}
+
+func (p *pass) scheduleCopy(job *job, groupIndex int, target *pb.Group) (isBlocked bool) {
+	load := getReceiveLoad(p.table.GetSite(target.Site), p.table.GetStore(target.Site, target.Store))
+	if load >= 1 || !canSend(p.table.GetSite(job.stripe.Groups[groupIndex].Site)) {
+		return true
+	}
+	p.reservePlacement(job, &pb.GroupPlacement{GroupIndex: uint32(groupIndex), Group: target, Method: pb.RepairMethod_REPAIR_METHOD_COPY})
+	return false
 }
 
 func (p *pass) scheduleLocalMoves(job *job, groupIndexes []int) (isBlocked bool) {
@@ -246,30 +257,12 @@ func (p *pass) scheduleLocalMoves(job *job, groupIndexes []int) (isBlocked bool)
 
 // selectTarget returns the legal target whose window is least full, and that fraction, or nil.
 func (p *pass) selectTarget(job *job, groupIndex int) (best *pb.Group, bestLoad float64) {
-	for _, target := range p.listTargets(job, groupIndex) {
+	for _, target := range p.planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes) {
 		if load := getReceiveLoad(p.table.GetSite(target.Site), p.table.GetStore(target.Site, target.Store)); best == nil || load < bestLoad {
 			best, bestLoad = target, load
 		}
 	}
 	return best, bestLoad
-}
-
-// listTargets returns the legal targets. If there is none, it returns those that only a deletion on
-// a disk that has failed for too long keeps ineligible.
-func (p *pass) listTargets(job *job, groupIndex int) []*pb.Group {
-	targets := p.planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes)
-	if len(targets) > 0 || len(job.stripe.RetiredGroups) == 0 {
-		return targets
-	}
-	mayReturn := func(disk *pb.StorageDisk) bool { return !p.hasElapsed(disk.FailedSinceNs, p.getDelay(job.margin)) }
-	stripe := proto.CloneOf(job.stripe)
-	stripe.RetiredGroups = slices.DeleteFunc(stripe.RetiredGroups, func(retired *pb.GroupPlacement) bool {
-		disks := placement.ListBlockingDisks(p.table, retired)
-		return int(retired.GroupIndex) != groupIndex && len(disks) > 0 && !slices.ContainsFunc(disks, mayReturn)
-	})
-	targets = p.planner.ListReplacements(stripe, groupIndex, job.fragmentBytes)
-	job.mayQuarantine = job.mayQuarantine || len(targets) > 0
-	return targets
 }
 
 // getReceiveLoad returns the used fraction of the window of store, whose site's link it shares.

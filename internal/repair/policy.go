@@ -38,17 +38,12 @@ func (p policy) hasElapsed(sinceNanos int64, duration time.Duration) bool {
 	return time.Duration(p.nowNanos-sinceNanos) >= duration
 }
 
-// getDelay returns how long a stripe with margin waits for a store or a disk to return.
-func (p policy) getDelay(margin int) time.Duration {
-	if margin <= 0 {
-		return min(p.gracePeriod, maxUrgentDelay)
-	}
-	return p.gracePeriod
-}
-
 // isOverdue reports whether the groups of an offline store are to be rebuilt for a stripe with margin.
 func (p policy) isOverdue(site *pb.StorageSite, store *pb.StorageStore, margin int) bool {
-	delay := p.getDelay(margin)
+	delay := p.gracePeriod
+	if margin <= 0 {
+		delay = min(delay, maxUrgentDelay)
+	}
 	switch site.State {
 	case pb.SiteState_SITE_STATE_LOST:
 		return true

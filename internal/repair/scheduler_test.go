@@ -233,57 +233,6 @@ func TestOutdatedRepairCommandsChangeNothing(t *testing.T) {
 	require.Equal(t, stripe.Groups[0].Fragments[8].Hash, current.Groups[0].Fragments[8].Hash)
 }
 
-func TestUnconfirmedDeletionDelaysRepairOnlyForTheGracePeriod(t *testing.T) {
-	f := newFixture(t, 1)
-	f.now = 1000 * time.Second // near the time of the driver's log
-	stripe, err := durability.GetStripe(f.Reader, 1)
-	require.NoError(t, err)
-	setState := func(site string, state pb.SiteState) { f.setState(int(f.loadTable().GetSite(site).Id), state) }
-	site, diskID := stripe.Groups[0].Site, stripe.Groups[0].Fragments[0].DiskId
-	loadStore := func() *pb.StorageStore { return f.loadTable().GetStore(site, durabilitytest.StoreName) }
-	reportDisk := func(hasFailed bool) *pb.StorageDisk {
-		store := loadStore()
-		placement.GetDisk(store, diskID).Failed = hasFailed
-		require.NoError(t, f.UpdateStore(site, store))
-		return placement.GetDisk(loadStore(), diskID)
-	}
-	confirmDeletions := func() int {
-		deletions, err := durability.ListDeletions(f.Reader, loadStore(), durability.MaxDeletionBatchSize)
-		require.NoError(t, err)
-		_, err = f.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ConfirmDeletions{
-			ConfirmDeletions: &pb.ConfirmDeletionsCommand{Site: site, Store: durabilitytest.StoreName, Deletions: deletions},
-		}})
-		require.NoError(t, err)
-		return len(deletions)
-	}
-
-	// Group 0 leaves its site, which returns with a failed disk.
-	setState(site, lost)
-	require.Len(t, f.repairAll(), 1)
-	reportDisk(true)
-	setState(site, pb.SiteState_SITE_STATE_UP)
-	require.Equal(t, 8, confirmDeletions())
-	f.now += gracePeriod / 2
-	for _, group := range stripe.Groups[1:4] {
-		setState(group.Site, lost)
-		require.NotEqual(t, site, f.repairAll()[0].Group.Site)
-	}
-	setState(stripe.Groups[4].Site, lost)
-	require.Empty(t, f.repairAll(), "the disk may still return")
-	require.False(t, placement.GetDisk(loadStore(), diskID).Quarantined)
-
-	f.now += gracePeriod
-	require.Equal(t, site, f.repairAll()[0].Group.Site)
-	require.Zero(t, f.countStripes().Degraded)
-	require.Zero(t, confirmDeletions())
-	require.True(t, reportDisk(false).Failed, "the disk still holds a fragment of group 0")
-	require.Equal(t, 1, confirmDeletions())
-	returned := reportDisk(false)
-	require.False(t, returned.Failed || returned.Quarantined || returned.Purging)
-	checker := durability.Checker{Reader: f.Reader, ReportViolation: func(problem string) { t.Error(problem) }}
-	require.NoError(t, checker.Run())
-}
-
 func TestRepeatedProposalInOneBatchIsReservedOnce(t *testing.T) {
 	f := newFixture(t, 20)
 	f.setState(2, lost)

@@ -130,7 +130,7 @@ func formatStatus(status *pb.FederationStatus) string {
 	} else if repair.PendingGroupCount > 0 {
 		fmt.Fprintf(&text, "Repair:         %d groups in progress, %s left\n", repair.PendingGroupCount, humanize.IBytes(repair.RemainingBytes))
 	} else if repair.RemainingBytes > 0 {
-		fmt.Fprintf(&text, "Repair:         %s left, none in progress; it needs a legal site or a spare disk with free space\n", humanize.IBytes(repair.RemainingBytes))
+		fmt.Fprintf(&text, "Repair:         %s left, none in progress; it needs a legal site or a spare disk with free space, or the replacement of a failed disk\n", humanize.IBytes(repair.RemainingBytes))
 	}
 	if status.KeyEpoch == 0 {
 		text.WriteString("Federation key: not generated\n")

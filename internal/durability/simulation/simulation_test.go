@@ -149,7 +149,7 @@ func TestSchedulesOnLossyLog(t *testing.T) {
 		"file saved", "group reassigned", "stripe aborted", "stale plan refused", "stale acknowledgement refused", "late write accepted", "copy deleted",
 		"fragment deleted", "repair committed", "repair written: local", "repair written: copy", "repair written: regenerate", "repair written: decode",
 		"repair written: supplied", "fault: site is destroyed", "fault: site returns", "fault: disk is wiped", "fault: fragments are corrupted",
-		"write beside a quarantined disk", "shared decode requested",
+		"shared decode requested",
 	} {
 		require.Positive(t, totals[kind], kind)
 	}

@@ -17,8 +17,6 @@ type store struct {
 	disks       []*disk
 	isStopped   bool
 	isDestroyed bool
-	// hasQuarantineHistory is set once the store has written beside another group on a quarantined disk.
-	hasQuarantineHistory bool
 	// deletionLogIndex is the position of the last listing of deletions. No write uses an older view.
 	deletionLogIndex uint64
 	delayedWrites    []func() *pb.GroupAcknowledgement
@@ -95,7 +93,7 @@ func (w *Workload) writeGroup(s *store, stripeID uint64, groupIndex int, group *
 }
 
 // writeFragment checks the placement rules on the site's disks, working or not. A disk that an
-// administrator has removed is no longer the site's, and checkDisksInService covers a quarantined one.
+// administrator has removed is no longer the site's.
 func (w *Workload) writeFragment(s *store, target *disk, stripeID uint64, file fragmentFile) bool {
 	if target.hasFailed {
 		return false
@@ -105,13 +103,8 @@ func (w *Workload) writeFragment(s *store, target *disk, stripeID uint64, file f
 	}
 	for _, other := range s.disks {
 		existing, found := other.files[stripeID]
-		if !found || existing.groupIndex == file.groupIndex && (other != target || existing.fragmentIndex == file.fragmentIndex) {
-			continue
-		}
-		if known := loadStore(w.log.GetCurrentView(), s); other != target && placement.GetDisk(known, other.id).GetQuarantined() {
-			w.Counts["write beside a quarantined disk"]++
-			s.hasQuarantineHistory = true
-		} else if !placement.IsDiskRemoved(known, other.id) {
+		if found && (existing.groupIndex != file.groupIndex || other == target && existing.fragmentIndex != file.fragmentIndex) &&
+			!placement.IsDiskRemoved(loadStore(w.log.GetCurrentView(), s), other.id) {
 			w.reportViolation("%s writes %+v of stripe %d to disk %d while disk %d holds %+v", s.site.Name, file, stripeID, target.id, other.id, existing)
 		}
 	}
@@ -119,30 +112,7 @@ func (w *Workload) writeFragment(s *store, target *disk, stripeID uint64, file f
 	return true
 }
 
-// checkDisksInService requires that a quarantined disk counts as failed, and that the others hold at
-// most one group of each stripe.
-func (w *Workload) checkDisksInService(s *store) {
-	groupIndexes := map[uint64]int{}
-	for _, known := range loadStore(w.log.GetCurrentView(), s).GetDisks() {
-		if known.Quarantined && known.Failed {
-			continue
-		}
-		if known.Quarantined {
-			w.reportViolation("disk %d of %s is in service while it is quarantined", known.Id, s.site.Name)
-		}
-		for stripeID, file := range s.getDisk(known.Id).files {
-			if groupIndex, found := groupIndexes[stripeID]; found && groupIndex != file.groupIndex {
-				w.reportViolation("the disks of %s hold several groups of stripe %d", s.site.Name, stripeID)
-			}
-			groupIndexes[stripeID] = file.groupIndex
-		}
-	}
-}
-
 func (w *Workload) stepStore(s *store) {
-	if s.hasQuarantineHistory {
-		w.checkDisksInService(s)
-	}
 	known := requireValue(durability.LoadSiteTable(w.log.GetStaleView())).GetStore(s.site.Name, durabilitytest.StoreName)
 	w.reportStore(s, known)
 	if s.isStopped || known == nil {

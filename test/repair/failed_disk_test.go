@@ -8,11 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedstore/fedstore/internal/sim"
 	"github.com/fedstore/fedstore/internal/sim/simtest"
 )
 
-func TestFailedDiskDoesNotBlockRepairAndIsPurgedOnReturn(t *testing.T) {
+func TestSiteWithADetachedDiskGetsOnlyItsOldGroup(t *testing.T) {
 	t.Parallel()
 	topology := newTopology(7)
 	topology.RepairGracePeriod = "5s"
@@ -33,21 +32,26 @@ func TestFailedDiskDoesNotBlockRepairAndIsPurgedOnReturn(t *testing.T) {
 	waitForStatus(t, federation, func(s status) bool { return s.getSite(site).UsedBytes == 0 })
 	federation.RunAsAdmin(t, site, "site", "set", site, "--pledge", "1GiB")
 
-	// Four sites remain in the region, so the stripe needs this one for another group.
+	// Four sites remain in the region, so the stripe needs this one again.
 	for _, lost := range holders[1:3] {
 		require.NoError(t, federation.DestroyTarget(t.Context(), lost.Name))
 	}
 	waitForStatus(t, federation, func(s status) bool { return s.getSite(site).UsedBytes > 0 && s.Stripes.ByMargin[2] == 1 })
 	require.Len(t, readHeaders(detachedPath), 1)
+	var groupIndexes []int
+	for _, attached := range disks {
+		for _, header := range readHeaders(attached.Path) {
+			groupIndexes = append(groupIndexes, header.GroupIndex)
+		}
+	}
+	for _, detached := range readHeaders(detachedPath) {
+		require.Equal(t, slices.Repeat([]int{detached.GroupIndex}, 3), groupIndexes)
+	}
 
 	require.NoError(t, os.Rename(detachedPath, diskPath))
-	waitForStatus(t, federation, func(status) bool { return listDisks(t, federation, site)[diskIndex].State == "up" })
-	require.Empty(t, readHeaders(diskPath), "the disk is in service only without its old fragment")
-	simulation, err := federation.GetStatus()
-	require.NoError(t, err)
-	fragmentCount, err := checkSiteDisks(simulation.Sites[slices.IndexFunc(simulation.Sites, func(s sim.SiteStatus) bool { return s.Name == site })])
-	require.NoError(t, err)
-	require.Equal(t, 3, fragmentCount)
+	waitForStatus(t, federation, func(status) bool {
+		return listDisks(t, federation, site)[diskIndex].State == "up" && len(readHeaders(diskPath)) == 0
+	})
 	waitUntilClean(t, federation)
 	requireRestorable(t, federation, "data", files)
 }
