@@ -46,7 +46,7 @@ func (d *LossDetector) isStripeLost(stripeID uint64) (bool, error) {
 	lostGroupCount := 0
 	for _, group := range stripe.GetGroups() {
 		isSiteLost := d.Table.GetSite(group.Site).GetState() == pb.SiteState_SITE_STATE_LOST
-		if isSiteLost || group.Damaged || placement.CountFailedDisks(d.Table.GetStore(group.Site, group.Store), group) > 1 {
+		if isSiteLost || d.Table.IsDamaged(group) {
 			lostGroupCount++
 		}
 	}

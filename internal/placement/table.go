@@ -81,8 +81,12 @@ func CountFailedDisks(store *pb.StorageStore, group *pb.Group) int {
 
 // IsReadable reports whether the store of group is expected to serve it, with or without local parity.
 func (t *Table) IsReadable(group *pb.Group) bool {
-	store := t.GetStore(group.Site, group.Store)
-	return !group.Damaged && IsStoreOnline(t.GetSite(group.Site), store) && CountFailedDisks(store, group) <= 1
+	return IsStoreOnline(t.GetSite(group.Site), t.GetStore(group.Site, group.Store)) && !t.IsDamaged(group)
+}
+
+// IsDamaged reports whether group has lost more than its local parity can rebuild.
+func (t *Table) IsDamaged(group *pb.Group) bool {
+	return group.Damaged || CountFailedDisks(t.GetStore(group.Site, group.Store), group) > 1
 }
 
 // Annotate sets store_address and unavailable in the current and pending groups of stripe.
