@@ -84,7 +84,7 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 		corrections:   correctionQueue{stripeIDs: make(chan uint64, maxQueuedCorrectionCount)},
 		scrubInterval: runtime.Config.GetScrubInterval(), configPath: runtime.Config.Path, metrics: newMetrics(runtime.Metrics),
 	}
-	s.fetcher = rebuild.NewFetcher(runtime.Dialer, runtime.Trust, s.limiter)
+	s.fetcher = rebuild.NewFetcher(runtime.Principal.Site, runtime.Dialer, runtime.Trust, s.limiter)
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })
 	if err := s.disks.openDisks(runtime.Config.Disks); err != nil {
 		return nil, err

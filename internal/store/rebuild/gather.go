@@ -170,10 +170,11 @@ func (t *transfer) newShortageError() error {
 
 // readSlice sets c.slices[groupIndex] if it succeeds.
 func (t *transfer) readSlice(ctx context.Context, c *chunk, groupIndex int) error {
-	if err := t.waitToReceive(ctx, c.size); err != nil {
+	group := t.Stripe.GetGroups()[groupIndex]
+	release, err := t.window.AcquireBytes(ctx, group.GetSite(), c.size)
+	if err != nil {
 		return err
 	}
-	group := t.Stripe.GetGroups()[groupIndex]
 	ctx, stop := t.watchSite(ctx, group.GetSite(), &watchdog.Clock{})
 	defer stop()
 	response, err := storeclient.ReadGroup(ctx, t.dialer, group, &pb.ReadGroupRequest{
@@ -181,9 +182,10 @@ func (t *transfer) readSlice(ctx context.Context, c *chunk, groupIndex int) erro
 		Ranges: []*pb.ByteRange{{Offset: c.offset, Length: uint64(c.size)}},
 	})
 	if err != nil {
-		t.prepaidBytes.Add(int64(c.size))
+		release(c.size)
 		return err
 	}
+	defer release(0)
 	defer response.Close()
 	transport.PromiseFullReads(response)
 	buffer := bufferpool.Get(c.size)

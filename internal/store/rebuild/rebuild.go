@@ -6,24 +6,19 @@
 package rebuild
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/fedstore/fedstore/internal/bufferpool"
 	"github.com/fedstore/fedstore/internal/erasure"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/placement"
 	"github.com/fedstore/fedstore/internal/repair/bandwidth"
-	"github.com/fedstore/fedstore/internal/storeclient"
 	"github.com/fedstore/fedstore/internal/transport"
 	"github.com/fedstore/fedstore/internal/watchdog"
 )
@@ -35,8 +30,6 @@ const (
 	// the requests of other stores, which are at most about maxQueuedBytes.
 	baseSilenceTimeout = 30 * time.Second
 	maxQueuedBytes     = 512 << 20
-	// socketBufferSize is how far a sender can run ahead of the reader of a stream.
-	socketBufferSize = 4 << 20
 )
 
 // ErrSharedDecode reports that regeneration failed for one group of a double loss. The caller asks
@@ -48,18 +41,18 @@ type Fetcher struct {
 	dialer  *transport.Dialer
 	trust   *identity.Trust
 	limiter *bandwidth.Limiter
+	window  *bandwidth.ReceiveWindow
 	memory  *semaphore.Weighted
-	// unusedBytes is receive budget that a transfer acquired in vain. The next transfer takes it.
-	unusedBytes atomic.Int64
 
 	mutex sync.Mutex
 	// requestedBytes has the bytes outstanding at each site, which steers reads away from slow ones.
 	requestedBytes map[string]int
 }
 
-// NewFetcher returns a Fetcher that draws on limiter.
-func NewFetcher(dialer *transport.Dialer, trust *identity.Trust, limiter *bandwidth.Limiter) *Fetcher {
-	return &Fetcher{dialer: dialer, trust: trust, limiter: limiter, memory: semaphore.NewWeighted(maxBufferedBytes), requestedBytes: map[string]int{}}
+// NewFetcher returns a Fetcher for a store of site, which draws on limiter.
+func NewFetcher(site string, dialer *transport.Dialer, trust *identity.Trust, limiter *bandwidth.Limiter) *Fetcher {
+	window := bandwidth.NewReceiveWindow(limiter.WaitToReceive, func() uint64 { return placement.GetRepairBudget(trust.GetSite(site)) })
+	return &Fetcher{dialer: dialer, trust: trust, limiter: limiter, window: window, memory: semaphore.NewWeighted(maxBufferedBytes), requestedBytes: map[string]int{}}
 }
 
 // Request describes one repair.
@@ -86,8 +79,6 @@ type transfer struct {
 	// nextRow is the first row that has not been written, and writeError the error of WriteRow.
 	nextRow    int
 	writeError error
-	// prepaidBytes is receive budget that has been acquired but not used.
-	prepaidBytes atomic.Int64
 	// failures has the error of each group that could not be read.
 	failures sync.Map
 }
@@ -99,8 +90,6 @@ func (f *Fetcher) FetchGroup(ctx context.Context, request Request) (waitForSuppl
 	if t.geometry, err = erasure.GetStripeGeometry(request.Stripe); err != nil {
 		return func() (*pb.GroupAcknowledgement, error) { return nil, err }, err
 	}
-	t.prepaidBytes.Store(f.unusedBytes.Swap(0))
-	defer func() { f.keepUnusedBytes(t.prepaidBytes.Load()) }()
 	if request.Supplied != nil {
 		t.supply = t.startSupply(ctx)
 	}
@@ -119,13 +108,6 @@ func (f *Fetcher) FetchGroup(ctx context.Context, request Request) (waitForSuppl
 		}
 	}
 	return t.supply.finishUpload(err), err
-}
-
-// keepUnusedBytes keeps at most one piece, which bounds the burst that follows a series of refusals.
-func (f *Fetcher) keepUnusedBytes(byteCount int64) {
-	if byteCount > 0 && f.unusedBytes.Add(byteCount) > bandwidth.PieceSize {
-		f.unusedBytes.Store(bandwidth.PieceSize)
-	}
 }
 
 // shouldShareDecode reports whether one read of the whole stripe for two groups is possible, and
@@ -151,15 +133,6 @@ func (t *transfer) getSliceSize(rowIndex int) int {
 	return t.geometry.GetRow(rowIndex).CellSize * t.geometry.GetDataFragmentCount()
 }
 
-// waitToReceive uses up prepaid budget before it asks for more.
-func (t *transfer) waitToReceive(ctx context.Context, byteCount int) error {
-	if t.prepaidBytes.Add(-int64(byteCount)) >= 0 {
-		return nil
-	}
-	t.prepaidBytes.Add(int64(byteCount))
-	return t.limiter.WaitToReceive(ctx, byteCount)
-}
-
 // watchSite returns a context that ends when site is known to be down, or clock has been idle too long.
 func (f *Fetcher) watchSite(ctx context.Context, site string, clock *watchdog.Clock) (context.Context, context.CancelFunc) {
 	budget := placement.GetRepairBudget(f.trust.GetSite(site))
@@ -182,51 +155,4 @@ func (f *Fetcher) watchSite(ctx context.Context, site string, clock *watchdog.Cl
 		cancel(nil)
 		stopClock()
 	}
-}
-
-// receiveRegenerated streams the group from the owner's agent. Socket buffers take bytes before they
-// are read, so the receive budget is acquired that far ahead.
-func (t *transfer) receiveRegenerated(ctx context.Context) error {
-	inheritedBytes := t.prepaidBytes.Load()
-	pacer := bandwidth.NewPacer(func(ctx context.Context, byteCount int) error {
-		missingBytes := max(0, int64(byteCount)-inheritedBytes)
-		if inheritedBytes -= int64(byteCount) - missingBytes; missingBytes == 0 {
-			return nil
-		}
-		t.prepaidBytes.Add(missingBytes)
-		return t.limiter.WaitToReceive(ctx, int(missingBytes))
-	}, t.geometry.GetGroupSize())
-	if err := pacer.WaitForBytes(ctx, socketBufferSize); err != nil {
-		return err
-	}
-	var clock watchdog.Clock
-	ctx, stop := t.watchSite(ctx, t.Owner.GetSite(), &clock)
-	defer stop()
-	var response io.ReadCloser
-	err := errcode.New(errcode.Unavailable, "site %q has no gateway", t.Owner.GetSite())
-	for _, target := range transport.GetAgentTargets(t.trust.GetSite(t.Owner.GetSite()), t.Owner.GetName()) {
-		response, err = storeclient.RegenerateGroup(ctx, t.dialer, target, t.Stripe.GetId(), t.groupIndex, t.Pending.GetLogIndex())
-		if errcode.Get(err) != errcode.Unavailable {
-			break
-		}
-	}
-	if err != nil {
-		return err
-	}
-	defer response.Close()
-	transport.PromiseFullReads(response)
-	buffer := bufferpool.Get(t.getSliceSize(0))
-	defer bufferpool.Put(buffer)
-	for t.nextRow < t.geometry.GetRowCount() {
-		cells := buffer[:t.getSliceSize(t.nextRow)]
-		if _, err := io.ReadFull(response, cells); err != nil {
-			return err
-		}
-		t.prepaidBytes.Add(-int64(len(cells)))
-		clock.ReportProgress()
-		if err := cmp.Or(t.writeRow(cells), pacer.WaitForBytes(ctx, len(cells))); err != nil {
-			return err
-		}
-	}
-	return nil
 }
