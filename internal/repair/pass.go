@@ -41,6 +41,8 @@ type pass struct {
 	cost             int64
 	// changedStripes have pending groups that input.Reader does not show yet.
 	changedStripes map[uint64]*pb.Stripe
+	// candidateCounts has the number of groups for which a store was a legal target.
+	candidateCounts map[*pb.StorageStore]uint64
 }
 
 func newPass(input Input, random *rand.Rand) (*pass, error) {
@@ -55,7 +57,7 @@ func newPass(input Input, random *rand.Rand) (*pass, error) {
 	return &pass{
 		policy: policy{nowNanos: input.NowNanos, gracePeriod: time.Duration(header.RepairGracePeriodNs)},
 		input:  input, header: header, table: table, planner: placement.Planner{Table: table, Random: random},
-		changedStripes: map[uint64]*pb.Stripe{},
+		changedStripes: map[uint64]*pb.Stripe{}, candidateCounts: map[*pb.StorageStore]uint64{},
 	}, nil
 }
 
@@ -255,11 +257,18 @@ func (p *pass) scheduleLocalMoves(job *job, groupIndexes []int) (isBlocked bool)
 	return isBlocked
 }
 
-// selectTarget returns the legal target whose window is least full, and that fraction, or nil.
+// selectTarget returns the legal target whose window is least full, and that fraction, or nil. Among
+// equals it prefers the one that is legal for the fewest of the remaining stripes.
 func (p *pass) selectTarget(job *job, groupIndex int) (best *pb.Group, bestLoad float64) {
+	current, bestCount := job.stripe.Groups[groupIndex], uint64(0)
+	source := p.table.GetStore(current.Site, current.Store)
 	for _, target := range p.planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes) {
-		if load := getReceiveLoad(p.table.GetSite(target.Site), p.table.GetStore(target.Site, target.Store)); best == nil || load < bestLoad {
-			best, bestLoad = target, load
+		store := p.table.GetStore(target.Site, target.Store)
+		p.candidateCounts[store]++
+		// The stripes of source that store cannot take later: it has a group of them, or they were visited.
+		excludedCount := durability.GetSharedStripeCount(source, store) + p.candidateCounts[store]
+		if load := getReceiveLoad(p.table.GetSite(target.Site), store); best == nil || load < bestLoad || load == bestLoad && excludedCount > bestCount {
+			best, bestLoad, bestCount = target, load, excludedCount
 		}
 	}
 	return best, bestLoad

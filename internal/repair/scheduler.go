@@ -43,8 +43,9 @@ const (
 	delayPerCostNs = 5000
 	// activePassInterval batches the reservations, and is a small part of a window.
 	activePassInterval = 100 * time.Millisecond
-	// IdlePassInterval separates the passes while there is no work.
-	IdlePassInterval = 250 * time.Millisecond
+	// IdlePassInterval separates the passes while there is no work. Such a pass reads only the site
+	// table, and its interval delays the start of every repair.
+	IdlePassInterval = 100 * time.Millisecond
 )
 
 // Scheduler plans repairs. Its memory does not depend on the number of stripes.

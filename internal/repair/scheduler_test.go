@@ -245,3 +245,22 @@ func TestRepeatedProposalInOneBatchIsReservedOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, expectedCount, result.AcceptedCount)
 }
+
+func TestOnePassGivesNoTargetMoreThanItsShare(t *testing.T) {
+	for lostSiteNumber := 2; lostSiteNumber <= 14; lostSiteNumber++ {
+		f := newFixture(t, 0)
+		for i := range 88 {
+			_, err := f.SaveFiles(&pb.FileVersion{CollectionId: 1, Path: fmt.Append(nil, i), Hash: make([]byte, 32), Size: 1 << 20})
+			require.NoError(t, err)
+		}
+		f.setState(lostSiteNumber, lost)
+		tasks, countBySite := f.runPass(0), map[string]int{}
+		require.Len(t, tasks, int(f.countStripes().Degraded))
+		for _, task := range tasks {
+			countBySite[task.Group.Site]++
+		}
+		for site, count := range countBySite {
+			require.LessOrEqual(t, count, (len(tasks)+11)/12, "%s after the loss of site %d", site, lostSiteNumber)
+		}
+	}
+}
