@@ -583,6 +583,159 @@ func (x *ListStoreGroupsResponse) GetLogIndex() uint64 {
 	return 0
 }
 
+// Regeneration names a pending group whose method is REPAIR_METHOD_REGENERATE.
+type Regeneration struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	StripeId   uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
+	GroupIndex uint32                 `protobuf:"varint,2,opt,name=group_index,json=groupIndex,proto3" json:"group_index,omitempty"`
+	// log_index of the pending group.
+	LogIndex      uint64 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Regeneration) Reset() {
+	*x = Regeneration{}
+	mi := &file_fedstore_v1_repair_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Regeneration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Regeneration) ProtoMessage() {}
+
+func (x *Regeneration) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_repair_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Regeneration.ProtoReflect.Descriptor instead.
+func (*Regeneration) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Regeneration) GetStripeId() uint64 {
+	if x != nil {
+		return x.StripeId
+	}
+	return 0
+}
+
+func (x *Regeneration) GetGroupIndex() uint32 {
+	if x != nil {
+		return x.GroupIndex
+	}
+	return 0
+}
+
+func (x *Regeneration) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+// PrepareRegenerationsRequest tells an agent which groups the calling store is about to request.
+type PrepareRegenerationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 32.
+	Regenerations []*Regeneration `protobuf:"bytes,1,rep,name=regenerations,proto3" json:"regenerations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareRegenerationsRequest) Reset() {
+	*x = PrepareRegenerationsRequest{}
+	mi := &file_fedstore_v1_repair_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareRegenerationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareRegenerationsRequest) ProtoMessage() {}
+
+func (x *PrepareRegenerationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_repair_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareRegenerationsRequest.ProtoReflect.Descriptor instead.
+func (*PrepareRegenerationsRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PrepareRegenerationsRequest) GetRegenerations() []*Regeneration {
+	if x != nil {
+		return x.Regenerations
+	}
+	return nil
+}
+
+type PrepareRegenerationsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Indexes of the regenerations whose originals have changed or cannot be read. The others may still fail.
+	RefusedIndexes []uint32 `protobuf:"varint,1,rep,packed,name=refused_indexes,json=refusedIndexes,proto3" json:"refused_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PrepareRegenerationsResponse) Reset() {
+	*x = PrepareRegenerationsResponse{}
+	mi := &file_fedstore_v1_repair_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareRegenerationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareRegenerationsResponse) ProtoMessage() {}
+
+func (x *PrepareRegenerationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_repair_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareRegenerationsResponse.ProtoReflect.Descriptor instead.
+func (*PrepareRegenerationsResponse) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PrepareRegenerationsResponse) GetRefusedIndexes() []uint32 {
+	if x != nil {
+		return x.RefusedIndexes
+	}
+	return nil
+}
+
 type AcquireBandwidthRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Repair bytes that the caller is about to send to, or request from, other sites.
@@ -594,7 +747,7 @@ type AcquireBandwidthRequest struct {
 
 func (x *AcquireBandwidthRequest) Reset() {
 	*x = AcquireBandwidthRequest{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[10]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +759,7 @@ func (x *AcquireBandwidthRequest) String() string {
 func (*AcquireBandwidthRequest) ProtoMessage() {}
 
 func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[10]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +772,7 @@ func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBandwidthRequest.ProtoReflect.Descriptor instead.
 func (*AcquireBandwidthRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AcquireBandwidthRequest) GetSendBytes() uint64 {
@@ -646,7 +799,7 @@ type AcquireBandwidthResponse struct {
 
 func (x *AcquireBandwidthResponse) Reset() {
 	*x = AcquireBandwidthResponse{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[11]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +811,7 @@ func (x *AcquireBandwidthResponse) String() string {
 func (*AcquireBandwidthResponse) ProtoMessage() {}
 
 func (x *AcquireBandwidthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[11]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +824,7 @@ func (x *AcquireBandwidthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBandwidthResponse.ProtoReflect.Descriptor instead.
 func (*AcquireBandwidthResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AcquireBandwidthResponse) GetDelayNs() int64 {
@@ -689,7 +842,7 @@ type CheckStoreRequest struct {
 
 func (x *CheckStoreRequest) Reset() {
 	*x = CheckStoreRequest{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[12]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +854,7 @@ func (x *CheckStoreRequest) String() string {
 func (*CheckStoreRequest) ProtoMessage() {}
 
 func (x *CheckStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[12]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +867,7 @@ func (x *CheckStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoreRequest.ProtoReflect.Descriptor instead.
 func (*CheckStoreRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{15}
 }
 
 // CheckStoreProgress has cumulative counts of fragments; the last message is the result.
@@ -738,7 +891,7 @@ type CheckStoreProgress struct {
 
 func (x *CheckStoreProgress) Reset() {
 	*x = CheckStoreProgress{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[13]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +903,7 @@ func (x *CheckStoreProgress) String() string {
 func (*CheckStoreProgress) ProtoMessage() {}
 
 func (x *CheckStoreProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[13]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +916,7 @@ func (x *CheckStoreProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoreProgress.ProtoReflect.Descriptor instead.
 func (*CheckStoreProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckStoreProgress) GetCheckedCount() uint64 {
@@ -862,7 +1015,16 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\v2\x12.fedstore.v1.GroupR\x05group\"g\n" +
 	"\x17ListStoreGroupsResponse\x12/\n" +
 	"\x06groups\x18\x01 \x03(\v2\x17.fedstore.v1.StoreGroupR\x06groups\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"]\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"i\n" +
+	"\fRegeneration\x12\x1b\n" +
+	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
+	"\vgroup_index\x18\x02 \x01(\rR\n" +
+	"groupIndex\x12\x1b\n" +
+	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\"^\n" +
+	"\x1bPrepareRegenerationsRequest\x12?\n" +
+	"\rregenerations\x18\x01 \x03(\v2\x19.fedstore.v1.RegenerationR\rregenerations\"G\n" +
+	"\x1cPrepareRegenerationsResponse\x12'\n" +
+	"\x0frefused_indexes\x18\x01 \x03(\rR\x0erefusedIndexes\"]\n" +
 	"\x17AcquireBandwidthRequest\x12\x1d\n" +
 	"\n" +
 	"send_bytes\x18\x01 \x01(\x04R\tsendBytes\x12#\n" +
@@ -900,57 +1062,61 @@ func file_fedstore_v1_repair_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_repair_proto_rawDescData
 }
 
-var file_fedstore_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_fedstore_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_fedstore_v1_repair_proto_goTypes = []any{
-	(*ListRepairsRequest)(nil),       // 0: fedstore.v1.ListRepairsRequest
-	(*RepairTask)(nil),               // 1: fedstore.v1.RepairTask
-	(*ListRepairsResponse)(nil),      // 2: fedstore.v1.ListRepairsResponse
-	(*RepairOutcome)(nil),            // 3: fedstore.v1.RepairOutcome
-	(*FinishRepairsRequest)(nil),     // 4: fedstore.v1.FinishRepairsRequest
-	(*DamagedGroup)(nil),             // 5: fedstore.v1.DamagedGroup
-	(*ReportDamageRequest)(nil),      // 6: fedstore.v1.ReportDamageRequest
-	(*ListStoreGroupsRequest)(nil),   // 7: fedstore.v1.ListStoreGroupsRequest
-	(*StoreGroup)(nil),               // 8: fedstore.v1.StoreGroup
-	(*ListStoreGroupsResponse)(nil),  // 9: fedstore.v1.ListStoreGroupsResponse
-	(*AcquireBandwidthRequest)(nil),  // 10: fedstore.v1.AcquireBandwidthRequest
-	(*AcquireBandwidthResponse)(nil), // 11: fedstore.v1.AcquireBandwidthResponse
-	(*CheckStoreRequest)(nil),        // 12: fedstore.v1.CheckStoreRequest
-	(*CheckStoreProgress)(nil),       // 13: fedstore.v1.CheckStoreProgress
-	(*Stripe)(nil),                   // 14: fedstore.v1.Stripe
-	(*GroupPlacement)(nil),           // 15: fedstore.v1.GroupPlacement
-	(*Subject)(nil),                  // 16: fedstore.v1.Subject
-	(*GroupAcknowledgement)(nil),     // 17: fedstore.v1.GroupAcknowledgement
-	(*Group)(nil),                    // 18: fedstore.v1.Group
-	(*Empty)(nil),                    // 19: fedstore.v1.Empty
+	(*ListRepairsRequest)(nil),           // 0: fedstore.v1.ListRepairsRequest
+	(*RepairTask)(nil),                   // 1: fedstore.v1.RepairTask
+	(*ListRepairsResponse)(nil),          // 2: fedstore.v1.ListRepairsResponse
+	(*RepairOutcome)(nil),                // 3: fedstore.v1.RepairOutcome
+	(*FinishRepairsRequest)(nil),         // 4: fedstore.v1.FinishRepairsRequest
+	(*DamagedGroup)(nil),                 // 5: fedstore.v1.DamagedGroup
+	(*ReportDamageRequest)(nil),          // 6: fedstore.v1.ReportDamageRequest
+	(*ListStoreGroupsRequest)(nil),       // 7: fedstore.v1.ListStoreGroupsRequest
+	(*StoreGroup)(nil),                   // 8: fedstore.v1.StoreGroup
+	(*ListStoreGroupsResponse)(nil),      // 9: fedstore.v1.ListStoreGroupsResponse
+	(*Regeneration)(nil),                 // 10: fedstore.v1.Regeneration
+	(*PrepareRegenerationsRequest)(nil),  // 11: fedstore.v1.PrepareRegenerationsRequest
+	(*PrepareRegenerationsResponse)(nil), // 12: fedstore.v1.PrepareRegenerationsResponse
+	(*AcquireBandwidthRequest)(nil),      // 13: fedstore.v1.AcquireBandwidthRequest
+	(*AcquireBandwidthResponse)(nil),     // 14: fedstore.v1.AcquireBandwidthResponse
+	(*CheckStoreRequest)(nil),            // 15: fedstore.v1.CheckStoreRequest
+	(*CheckStoreProgress)(nil),           // 16: fedstore.v1.CheckStoreProgress
+	(*Stripe)(nil),                       // 17: fedstore.v1.Stripe
+	(*GroupPlacement)(nil),               // 18: fedstore.v1.GroupPlacement
+	(*Subject)(nil),                      // 19: fedstore.v1.Subject
+	(*GroupAcknowledgement)(nil),         // 20: fedstore.v1.GroupAcknowledgement
+	(*Group)(nil),                        // 21: fedstore.v1.Group
+	(*Empty)(nil),                        // 22: fedstore.v1.Empty
 }
 var file_fedstore_v1_repair_proto_depIdxs = []int32{
-	14, // 0: fedstore.v1.RepairTask.stripe:type_name -> fedstore.v1.Stripe
-	15, // 1: fedstore.v1.RepairTask.placements:type_name -> fedstore.v1.GroupPlacement
-	16, // 2: fedstore.v1.RepairTask.owner:type_name -> fedstore.v1.Subject
+	17, // 0: fedstore.v1.RepairTask.stripe:type_name -> fedstore.v1.Stripe
+	18, // 1: fedstore.v1.RepairTask.placements:type_name -> fedstore.v1.GroupPlacement
+	19, // 2: fedstore.v1.RepairTask.owner:type_name -> fedstore.v1.Subject
 	1,  // 3: fedstore.v1.ListRepairsResponse.tasks:type_name -> fedstore.v1.RepairTask
-	17, // 4: fedstore.v1.RepairOutcome.acknowledgement:type_name -> fedstore.v1.GroupAcknowledgement
+	20, // 4: fedstore.v1.RepairOutcome.acknowledgement:type_name -> fedstore.v1.GroupAcknowledgement
 	3,  // 5: fedstore.v1.FinishRepairsRequest.outcomes:type_name -> fedstore.v1.RepairOutcome
 	5,  // 6: fedstore.v1.ReportDamageRequest.groups:type_name -> fedstore.v1.DamagedGroup
-	14, // 7: fedstore.v1.StoreGroup.stripe:type_name -> fedstore.v1.Stripe
-	18, // 8: fedstore.v1.StoreGroup.group:type_name -> fedstore.v1.Group
+	17, // 7: fedstore.v1.StoreGroup.stripe:type_name -> fedstore.v1.Stripe
+	21, // 8: fedstore.v1.StoreGroup.group:type_name -> fedstore.v1.Group
 	8,  // 9: fedstore.v1.ListStoreGroupsResponse.groups:type_name -> fedstore.v1.StoreGroup
-	0,  // 10: fedstore.v1.Repair.ListRepairs:input_type -> fedstore.v1.ListRepairsRequest
-	4,  // 11: fedstore.v1.Repair.FinishRepairs:input_type -> fedstore.v1.FinishRepairsRequest
-	6,  // 12: fedstore.v1.Repair.ReportDamage:input_type -> fedstore.v1.ReportDamageRequest
-	7,  // 13: fedstore.v1.Repair.ListStoreGroups:input_type -> fedstore.v1.ListStoreGroupsRequest
-	10, // 14: fedstore.v1.Repair.AcquireBandwidth:input_type -> fedstore.v1.AcquireBandwidthRequest
-	12, // 15: fedstore.v1.StoreMaintenance.CheckStore:input_type -> fedstore.v1.CheckStoreRequest
-	2,  // 16: fedstore.v1.Repair.ListRepairs:output_type -> fedstore.v1.ListRepairsResponse
-	19, // 17: fedstore.v1.Repair.FinishRepairs:output_type -> fedstore.v1.Empty
-	19, // 18: fedstore.v1.Repair.ReportDamage:output_type -> fedstore.v1.Empty
-	9,  // 19: fedstore.v1.Repair.ListStoreGroups:output_type -> fedstore.v1.ListStoreGroupsResponse
-	11, // 20: fedstore.v1.Repair.AcquireBandwidth:output_type -> fedstore.v1.AcquireBandwidthResponse
-	13, // 21: fedstore.v1.StoreMaintenance.CheckStore:output_type -> fedstore.v1.CheckStoreProgress
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 10: fedstore.v1.PrepareRegenerationsRequest.regenerations:type_name -> fedstore.v1.Regeneration
+	0,  // 11: fedstore.v1.Repair.ListRepairs:input_type -> fedstore.v1.ListRepairsRequest
+	4,  // 12: fedstore.v1.Repair.FinishRepairs:input_type -> fedstore.v1.FinishRepairsRequest
+	6,  // 13: fedstore.v1.Repair.ReportDamage:input_type -> fedstore.v1.ReportDamageRequest
+	7,  // 14: fedstore.v1.Repair.ListStoreGroups:input_type -> fedstore.v1.ListStoreGroupsRequest
+	13, // 15: fedstore.v1.Repair.AcquireBandwidth:input_type -> fedstore.v1.AcquireBandwidthRequest
+	15, // 16: fedstore.v1.StoreMaintenance.CheckStore:input_type -> fedstore.v1.CheckStoreRequest
+	2,  // 17: fedstore.v1.Repair.ListRepairs:output_type -> fedstore.v1.ListRepairsResponse
+	22, // 18: fedstore.v1.Repair.FinishRepairs:output_type -> fedstore.v1.Empty
+	22, // 19: fedstore.v1.Repair.ReportDamage:output_type -> fedstore.v1.Empty
+	9,  // 20: fedstore.v1.Repair.ListStoreGroups:output_type -> fedstore.v1.ListStoreGroupsResponse
+	14, // 21: fedstore.v1.Repair.AcquireBandwidth:output_type -> fedstore.v1.AcquireBandwidthResponse
+	16, // 22: fedstore.v1.StoreMaintenance.CheckStore:output_type -> fedstore.v1.CheckStoreProgress
+	17, // [17:23] is the sub-list for method output_type
+	11, // [11:17] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_repair_proto_init() }
@@ -967,7 +1133,7 @@ func file_fedstore_v1_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_repair_proto_rawDesc), len(file_fedstore_v1_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -111,11 +111,7 @@ func (p *payload) fillRecord(ctx context.Context, r *record, target []byte, targ
 	encoder := recordEncoder{payload: p, record: r}
 	defer encoder.closeReader()
 	fileSize, targetEnd := r.file.version.GetSize(), targetOffset+uint64(len(target))
-	blockIndex := r.extent.FirstBlock
-	if segmentsOffset, segmentSize := pack.GetSegmentRange(fileSize, r.extent, blockIndex); targetOffset > segmentsOffset {
-		blockIndex += (targetOffset - segmentsOffset) / uint64(segmentSize)
-	}
-	for ; blockIndex < r.extent.FirstBlock+r.extent.BlockCount; blockIndex++ {
+	for blockIndex := getBlockIndex(fileSize, r.extent, targetOffset); blockIndex < r.extent.FirstBlock+r.extent.BlockCount; blockIndex++ {
 		// The capsule is encoded with the first block, so that a record that fails at once is all zero.
 		offset, size := pack.GetSegmentRange(fileSize, r.extent, blockIndex)
 		if blockIndex == r.extent.FirstBlock {
@@ -139,6 +135,12 @@ func (p *payload) fillRecord(ctx context.Context, r *record, target []byte, targ
 		}
 	}
 	return nil
+}
+
+// getBlockIndex returns the block of extent whose segment has payloadOffset, or the first for an earlier offset.
+func getBlockIndex(fileSize uint64, extent *pb.Extent, payloadOffset uint64) uint64 {
+	segmentsOffset, segmentSize := pack.GetSegmentRange(fileSize, extent, extent.FirstBlock)
+	return extent.FirstBlock + (max(payloadOffset, segmentsOffset)-segmentsOffset)/uint64(segmentSize)
 }
 
 // abandonRecord accounts for a record with a zeroed block.

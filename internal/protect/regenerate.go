@@ -38,23 +38,27 @@ type SourceOpener func(ctx context.Context, collectionID uint64) (collection *pb
 
 // regenerator encodes lost groups again from the originals, for the stores that repair them.
 type regenerator struct {
-	runtime    *node.Runtime
-	openSource SourceOpener
-	keys       *keyclient.Client
-	limiter    *bandwidth.Limiter
-	requests   *semaphore.Weighted
-	memory     *semaphore.Weighted
-	workers    *semaphore.Weighted
+	runtime      *node.Runtime
+	openSource   SourceOpener
+	keys         *keyclient.Client
+	limiter      *bandwidth.Limiter
+	seeds        *seedCache
+	preparations *semaphore.Weighted
+	requests     *semaphore.Weighted
+	memory       *semaphore.Weighted
+	workers      *semaphore.Weighted
 }
 
-// RegisterRegeneration serves regenerated groups on runtime.Server. The agent keeps no seed: it
-// unwraps each for one request. No byte leaves before the whole group has matched the manifest's hashes.
+// RegisterRegeneration serves regenerated groups on runtime.Server. The agent stores no seed.
+// No byte leaves before the whole group has matched the manifest's hashes.
 func RegisterRegeneration(runtime *node.Runtime, openSource SourceOpener) {
 	r := &regenerator{
 		runtime: runtime, openSource: openSource, keys: keyclient.New(runtime.Dialer, runtime.Trust), limiter: bandwidth.NewLimiter(runtime.Core),
 		requests: semaphore.NewWeighted(maxRegenerationCount), memory: semaphore.NewWeighted(maxRegenerationBytes),
-		workers: semaphore.NewWeighted(int64(getWorkerCount())),
+		workers: semaphore.NewWeighted(int64(getWorkerCount())), preparations: semaphore.NewWeighted(maxPreparationCount),
 	}
+	r.seeds = newSeedCache(r.unwrapSeeds)
+	runtime.Server.HandleBulk("POST /v1/regenerations", r.handlePreparation)
 	runtime.Server.HandleBulk("GET /v1/regenerated-groups/{stripe}/{group}/{log_index}", r.handleRequest)
 }
 
@@ -73,28 +77,16 @@ func (r *regenerator) handleRequest(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	defer r.requests.Release(1)
-	manifest, err := callCore(ctx, pb.NewDurabilityClient(r.runtime.Core).GetStripe, &pb.GetStripeRequest{StripeId: stripeID, MinLogIndex: numbers[2], IncludeItems: true})
+	opened, err := r.openStripe(ctx, peer, &pb.Regeneration{StripeId: stripeID, GroupIndex: groupIndex, LogIndex: numbers[2]})
 	if err != nil {
 		return err
 	}
-	stripe := manifest.GetStripe()
-	if target := placement.GetPendingGroup(stripe, groupIndex).GetGroup(); target.GetSite() != peer.Site || target.GetStore() != peer.Name {
-		return errcode.New(errcode.Denied, "store %s is not repairing group %d of stripe %d", peer.GetAddress(), groupIndex, stripeID)
-	}
-	geometry, err := erasure.GetStripeGeometry(stripe)
-	if err != nil {
-		return err
-	}
-	collection, source, closeSource, err := r.openSource(ctx, stripe.GetCollectionId())
-	if err != nil {
-		return err
-	}
-	defer closeSource()
+	defer opened.closeSource()
+	stripe, geometry := opened.stripe, opened.geometry
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	payload, err := r.openPayload(ctx, manifest, collection.GetName(), source, func(_ *pb.FileVersion, err error) {
-		// The store is no reader of the collection, so it learns neither the path nor the hash.
-		r.runtime.Logger.Info("cannot regenerate a group", "stripe_id", stripeID, "error", err)
+	payload, err := r.openPayload(ctx, opened, func(_ *pb.FileVersion, err error) {
+		r.logRefusal(stripeID, err)
 		cancel(errcode.New(errcode.Corrupt, "an original of stripe %d has changed or cannot be read", stripeID))
 	})
 	if err != nil {
@@ -109,28 +101,72 @@ func (r *regenerator) handleRequest(writer http.ResponseWriter, request *http.Re
 	return sendRegeneratedGroup(ctx, writer, newStripeEncoder(payload, geometry, r.workers), stripe, int(groupIndex), r.limiter.WaitToSend)
 }
 
-// openPayload unwraps the stripe's seed, and lays out its items as its writer did.
-func (r *regenerator) openPayload(ctx context.Context, manifest *pb.GetStripeResponse, name string, source content.Source, reportFailure func(*pb.FileVersion, error)) (*payload, error) {
-	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
-	defer cancel()
-	stripeID := manifest.GetStripe().GetId()
-	epoch, err := pb.NewKeysClient(r.runtime.Core).GetKeyEpoch(ctx, &pb.Empty{})
+// openedStripe is a manifest with the source of its originals.
+type openedStripe struct {
+	stripe         *pb.Stripe
+	items          []*pb.PackItem
+	geometry       erasure.Geometry
+	collectionName string
+	source         content.Source
+	closeSource    func()
+}
+
+// openStripe returns errcode.Denied unless peer is the target of regeneration.
+func (r *regenerator) openStripe(ctx context.Context, peer identity.Principal, regeneration *pb.Regeneration) (*openedStripe, error) {
+	stripeID, groupIndex := regeneration.GetStripeId(), regeneration.GetGroupIndex()
+	manifest, err := callCore(ctx, pb.NewDurabilityClient(r.runtime.Core).GetStripe, &pb.GetStripeRequest{StripeId: stripeID, MinLogIndex: regeneration.GetLogIndex(), IncludeItems: true})
 	if err != nil {
 		return nil, err
 	}
-	seeds, err := r.keys.GetPackSeeds(ctx, epoch, name, []uint64{stripeID})
-	if err != nil {
-		return nil, errcode.New(errcode.Unavailable, "unwrap the seed of stripe %d: %w", stripeID, err)
+	stripe := manifest.GetStripe()
+	if target := placement.GetPendingGroup(stripe, groupIndex).GetGroup(); target.GetSite() != peer.Site || target.GetStore() != peer.Name {
+		return nil, errcode.New(errcode.Denied, "store %s is not repairing group %d of stripe %d", peer.GetAddress(), groupIndex, stripeID)
 	}
-	seed, isEntitled := seeds[stripeID]
+	geometry, err := erasure.GetStripeGeometry(stripe)
+	if err != nil {
+		return nil, err
+	}
+	collection, source, closeSource, err := r.openSource(ctx, stripe.GetCollectionId())
+	if err != nil {
+		return nil, err
+	}
+	return &openedStripe{stripe, manifest.GetItems(), geometry, collection.GetName(), source, closeSource}, nil
+}
+
+// logRefusal keeps the cause at the agent. The store is no reader of the collection, so it learns
+// neither the path nor the hash.
+func (r *regenerator) logRefusal(stripeID uint64, err error) {
+	r.runtime.Logger.Info("cannot regenerate a group", "stripe_id", stripeID, "error", err)
+}
+
+func (r *regenerator) unwrapSeeds(ctx context.Context, collectionName string, stripeIDs []uint64) (unwrappedSeeds, error) {
+	epoch, err := pb.NewKeysClient(r.runtime.Core).GetKeyEpoch(ctx, &pb.Empty{})
+	if err != nil {
+		return unwrappedSeeds{}, err
+	}
+	seeds, err := r.keys.GetPackSeeds(ctx, epoch, collectionName, stripeIDs)
+	if err != nil {
+		return unwrappedSeeds{}, errcode.New(errcode.Unavailable, "unwrap the seeds of %d stripes: %w", len(stripeIDs), err)
+	}
+	return unwrappedSeeds{epoch.GetPublicKey(), seeds}, nil
+}
+
+// openPayload obtains the stripe's seed, and lays out its items as its writer did.
+func (r *regenerator) openPayload(ctx context.Context, opened *openedStripe, reportFailure func(*pb.FileVersion, error)) (*payload, error) {
+	stripeID := opened.stripe.GetId()
+	unwrapped, err := r.seeds.getSeeds(ctx, opened.collectionName, stripeID)
+	if err != nil {
+		return nil, err
+	}
+	seed, isEntitled := unwrapped.seeds[stripeID]
 	if !isEntitled {
 		return nil, errcode.New(errcode.Denied, "the key holders refused the seed of stripe %d", stripeID)
 	}
-	plan := newPlanFromItems(manifest.GetItems())
-	if plan.payloadSize != manifest.GetStripe().GetPayloadSize() {
-		return nil, errcode.New(errcode.Corrupt, "the items of stripe %d have %d bytes, expected %d", stripeID, plan.payloadSize, manifest.GetStripe().GetPayloadSize())
+	plan := newPlanFromItems(opened.items)
+	if plan.payloadSize != opened.stripe.GetPayloadSize() {
+		return nil, errcode.New(errcode.Corrupt, "the items of stripe %d have %d bytes, expected %d", stripeID, plan.payloadSize, opened.stripe.GetPayloadSize())
 	}
-	return newPayload(source, plan, stripeID, epoch.GetPublicKey(), seed, reportFailure)
+	return newPayload(opened.source, plan, stripeID, unwrapped.publicKey, seed, reportFailure)
 }
 
 // newPlanFromItems takes every abandoned record to be all zeros, which holds if its first block failed.

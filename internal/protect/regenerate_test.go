@@ -43,6 +43,7 @@ func TestRegenerationSendsTheSameGroupOrNoByte(t *testing.T) {
 		actual, err := regenerateGroup(groupIndex, seed)
 		require.NoError(t, err)
 		require.True(t, string(expected) == string(actual), "group %d differs", groupIndex)
+		require.NoError(t, verifyFirstBlock(t.Context(), f.source, items, geometry, groupIndex))
 	}
 	sent, err := regenerateGroup(0, pack.NewSeed())
 	require.Equal(t, errcode.Corrupt, errcode.Get(err))
@@ -57,4 +58,9 @@ func TestRegenerationSendsTheSameGroupOrNoByte(t *testing.T) {
 	}
 	_, err = regenerateGroup(0, seed)
 	require.NoError(t, err)
+
+	// A preparation refuses only the group that starts in a changed block.
+	f.contents["3"][2*geometry.GetRow(0).CellSize*geometry.GetDataFragmentCount()-10_000]++
+	require.Equal(t, errcode.Corrupt, errcode.Get(verifyFirstBlock(t.Context(), f.source, items, geometry, 2)))
+	require.NoError(t, verifyFirstBlock(t.Context(), f.source, items, geometry, 0))
 }

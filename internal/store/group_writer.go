@@ -24,12 +24,25 @@ type groupWriter struct {
 	fragments []*fragmentWriter
 	// batch collects rows while previousBatch is written. It is nil between two batches.
 	batch, previousBatch *rowBatch
-	isDurable            bool
+	hasFiles, isDurable  bool
 }
 
 // newGroupWriter removes the stripe's dead files, and creates the fragments of location that are in
 // fragmentIndexes, or all if that is nil. location is one of the placements of view.
 func newGroupWriter(ctx context.Context, disks *diskSet, view *stripeView, location groupLocation, fragmentIndexes []int) (*groupWriter, error) {
+	writer, err := newLazyGroupWriter(ctx, disks, view, location, fragmentIndexes)
+	if err != nil {
+		return nil, err
+	}
+	if err := writer.createFiles(); err != nil {
+		writer.closeFiles()
+		return nil, err
+	}
+	return writer, nil
+}
+
+// newLazyGroupWriter is newGroupWriter for a stream that may start late: its first row creates the files.
+func newLazyGroupWriter(ctx context.Context, disks *diskSet, view *stripeView, location groupLocation, fragmentIndexes []int) (*groupWriter, error) {
 	writer := &groupWriter{location: location, encoder: erasure.NewLocalEncoder(location.geometry)}
 	seenDisks := map[uint64]bool{}
 	for fragmentIndex, fragment := range location.group.GetFragments() {
@@ -56,19 +69,25 @@ func newGroupWriter(ctx context.Context, disks *diskSet, view *stripeView, locat
 	if err == nil {
 		err = runConcurrently(writer.fragments, func(fragment *fragmentWriter) error { return writer.resolveExistingFile(ctx, fragment, view) })
 	}
-	if err == nil {
-		err = runConcurrently(writer.fragments, func(fragment *fragmentWriter) error {
-			if fragment.isRetained {
-				return nil
-			}
-			return fragment.createFile()
-		})
-	}
 	if err != nil {
 		writer.closeFiles()
 		return nil, err
 	}
 	return writer, nil
+}
+
+// createFiles has an effect only at its first call.
+func (w *groupWriter) createFiles() error {
+	if w.hasFiles {
+		return nil
+	}
+	w.hasFiles = true
+	return runConcurrently(w.fragments, func(fragment *fragmentWriter) error {
+		if fragment.isRetained {
+			return nil
+		}
+		return fragment.createFile()
+	})
 }
 
 // refusePreservedGroup returns Conflict if the store must keep fragments of another group than groupIndex.
@@ -150,6 +169,9 @@ func (w *groupWriter) getRowTarget(rowIndex int) []byte {
 
 // writeRow takes the r cells of each row in order. The error may be that of an earlier row.
 func (w *groupWriter) writeRow(rowIndex int, cells []byte) error {
+	if err := w.createFiles(); err != nil {
+		return err
+	}
 	copy(w.getRowTarget(rowIndex), cells)
 	batch := w.batch
 	copy(batch.getCells(rowIndex, w.location.geometry.GetDataFragmentCount(), 1), w.encoder.AddRow(cells))

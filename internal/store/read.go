@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strconv"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/pb"
@@ -19,12 +17,8 @@ import (
 	"github.com/fedstore/fedstore/internal/transport"
 )
 
-const (
-	// maxReadRequestSize fits storeclient.MaxRangeCount ranges of 14 bytes and the longest path.
-	maxReadRequestSize = 1 << 20
-	// gatherSize is below a cell, so whole cells bypass the buffer.
-	gatherSize = 32 << 10
-)
+// gatherSize is below a cell, so whole cells bypass the buffer.
+const gatherSize = 32 << 10
 
 // handleRead serves ranges of a group stream.
 func (s *server) handleRead(writer http.ResponseWriter, httpRequest *http.Request) error {
@@ -34,12 +28,8 @@ func (s *server) handleRead(writer http.ResponseWriter, httpRequest *http.Reques
 		return err
 	}
 	request := &pb.ReadGroupRequest{}
-	encoded, err := io.ReadAll(http.MaxBytesReader(writer, httpRequest.Body, maxReadRequestSize))
-	if err == nil {
-		err = proto.Unmarshal(encoded, request)
-	}
-	if err != nil {
-		return errcode.New(errcode.Invalid, "decode read request: %w", err)
+	if err := storeclient.ReadRequest(writer, httpRequest, request); err != nil {
+		return err
 	}
 	stripe, err := s.authorizeRead(ctx, peer, request)
 	if err != nil {

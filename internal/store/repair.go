@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,13 +23,18 @@ import (
 const (
 	// Repairs of small groups are bound by round trips or syncs, so several run at a time. Those
 	// inside the store never wait for those that need the link.
-	maxRemoteRepairCount = 32
+	maxRemoteRepairCount = 64
 	maxLocalRepairCount  = 8
+	// A decode chooses its sources, and checks that it is not superseded, when it starts. It takes one slot
+	// for each decodeSlotDuration of budget that it reads, so that it starts about 2 s before its turn.
+	decodeSlotDuration = 2 * time.Second / maxRemoteRepairCount
+	maxDecodeSlotCount = 8
 	// maxOutcomeCount is one below the core's limit, since the last task may add two.
 	maxOutcomeCount = 1023
 	// Each batch of outcomes is a log entry that every site receives and syncs. Batches are
 	// maxOutcomeInterval apart, or as little as minOutcomeInterval if the store is running out of tasks.
-	minOutcomeInterval = 200 * time.Millisecond
+	// The outcome of the last task does not wait.
+	minOutcomeInterval = 500 * time.Millisecond
 	maxOutcomeInterval = time.Second
 	// repairPollTimeout is longer than the core holds a poll.
 	repairPollTimeout = 45 * time.Second
@@ -56,35 +62,53 @@ func (s *server) runRepairs(ctx context.Context) {
 			continue
 		}
 		cursor, failureCount = response.GetCursor(), 0
-		for _, task := range response.GetTasks() {
-			if len(task.GetPlacements()) == 0 {
-				continue
-			}
+		tasks := slices.DeleteFunc(response.GetTasks(), func(task *pb.RepairTask) bool { return len(task.GetPlacements()) == 0 })
+		preparations := s.fetcher.NewPreparations(ctx, tasks)
+		for taskIndex, task := range tasks {
 			slots := remoteSlots
 			if task.GetPlacements()[0].GetMethod() == pb.RepairMethod_REPAIR_METHOD_LOCAL {
 				slots = localSlots
 			}
 			taskCount.Add(1)
 			running.Go(func() {
-				defer taskCount.Add(-1)
-				s.runRepair(ctx, task, slots, outcomes)
+				results := s.runRepair(ctx, task, preparations[taskIndex], slots)
+				taskCount.Add(-1)
+				if ctx.Err() != nil {
+					return // the task is listed again after a restart
+				}
+				select {
+				case outcomes <- results:
+				case <-ctx.Done():
+				}
 			})
 		}
 	}
 }
 
-func (s *server) runRepair(ctx context.Context, task *pb.RepairTask, slots *semaphore.Weighted, outcomes chan<- []*pb.RepairOutcome) {
-	if slots.Acquire(ctx, 1) != nil {
-		return
+// getSlotCount returns the share of the store's concurrency that task takes.
+func (s *server) getSlotCount(task *pb.RepairTask, isRefused bool) int64 {
+	if !isRefused && task.GetPlacements()[0].GetMethod() != pb.RepairMethod_REPAIR_METHOD_DECODE {
+		return 1
 	}
-	var results []*pb.RepairOutcome
+	seconds := float64(task.GetStripe().GetPayloadSize()) / float64(s.fetcher.GetBudget())
+	return int64(min(1+seconds/decodeSlotDuration.Seconds(), maxDecodeSlotCount))
+}
+
+// runRepair returns the outcomes of task, which are invalid once ctx has ended.
+func (s *server) runRepair(ctx context.Context, task *pb.RepairTask, preparation *rebuild.Preparation, slots *semaphore.Weighted) (results []*pb.RepairOutcome) {
 	for _, pending := range task.GetPlacements() {
 		results = append(results, &pb.RepairOutcome{StripeId: task.GetStripe().GetId(), GroupIndex: pending.GetGroupIndex(), LogIndex: pending.GetLogIndex()})
 	}
-	err := s.executeRepair(ctx, task, results)
-	slots.Release(1)
+	var err error
+	isRefused := preparation.WaitForOwner()
+	if slotCount := s.getSlotCount(task, isRefused); isRefused && rebuild.CanShareDecode(task.GetStripe(), task.GetPlacements()[0]) {
+		results[0].RequestsSharedDecode = true
+	} else if slots.Acquire(ctx, slotCount) == nil {
+		err = s.executeRepair(ctx, rebuild.Request{Owner: task.GetOwner(), IsRefused: isRefused}, results)
+		slots.Release(slotCount)
+	}
 	if ctx.Err() != nil {
-		return // the task is listed again after a restart
+		return nil
 	}
 	method, result := strings.TrimPrefix(task.GetPlacements()[0].GetMethod().String(), "REPAIR_METHOD_"), "failed"
 	if results[0].Acknowledgement != nil {
@@ -95,28 +119,38 @@ func (s *server) runRepair(ctx context.Context, task *pb.RepairTask, slots *sema
 	s.metrics.repairs.WithLabelValues(strings.ToLower(method), result).Inc()
 	if err != nil {
 		s.logger.Warn("repair failed", "stripe_id", task.GetStripe().GetId(), "group_index", results[0].GroupIndex, "error", err)
-		if watchdog.Sleep(ctx, failureReportDelay) != nil {
-			return
-		}
+		_ = watchdog.Sleep(ctx, failureReportDelay)
 	}
-	select {
-	case outcomes <- results:
-	case <-ctx.Done():
+	return results
+}
+
+// collectOutcomes returns the next batch, or nil once ctx has ended. taskCount is the number of
+// unfinished tasks.
+func collectOutcomes(ctx context.Context, outcomes <-chan []*pb.RepairOutcome, taskCount *atomic.Int64) (batch []*pb.RepairOutcome) {
+	start, minTimer, maxTimer := time.Now(), time.After(minOutcomeInterval), time.After(maxOutcomeInterval)
+	for {
+		select {
+		case results := <-outcomes:
+			batch = append(batch, results...)
+		case <-minTimer:
+		case <-maxTimer:
+		case <-ctx.Done():
+			return nil
+		}
+		elapsed, unfinishedCount := time.Since(start), int(taskCount.Load())
+		isDue := unfinishedCount == 0 || elapsed >= maxOutcomeInterval || elapsed >= minOutcomeInterval && len(batch) >= unfinishedCount
+		if len(batch) >= maxOutcomeCount || isDue && len(batch) > 0 && len(outcomes) == 0 {
+			return batch
+		}
 	}
 }
 
-// sendOutcomes commits, in one batch, whatever has finished since the previous commit. taskCount is
-// the number of unfinished tasks.
+// sendOutcomes commits the batches of collectOutcomes until ctx ends.
 func (s *server) sendOutcomes(ctx context.Context, outcomes <-chan []*pb.RepairOutcome, taskCount *atomic.Int64) {
 	for {
-		request := &pb.FinishRepairsRequest{}
-		select {
-		case request.Outcomes = <-outcomes:
-		case <-ctx.Done():
+		request := &pb.FinishRepairsRequest{Outcomes: collectOutcomes(ctx, outcomes, taskCount)}
+		if request.Outcomes == nil {
 			return
-		}
-		for len(outcomes) > 0 && len(request.Outcomes) < maxOutcomeCount {
-			request.Outcomes = append(request.Outcomes, <-outcomes...)
 		}
 		for failureCount := 1; ; failureCount++ {
 			callContext, cancel := context.WithTimeout(ctx, coreTimeout)
@@ -130,16 +164,12 @@ func (s *server) sendOutcomes(ctx context.Context, outcomes <-chan []*pb.RepairO
 			}
 			_ = watchdog.WaitBeforeRetry(ctx, failureCount)
 		}
-		for start := time.Now(); len(outcomes) < maxOutcomeCount/2 && time.Since(start) < maxOutcomeInterval; {
-			if watchdog.Sleep(ctx, minOutcomeInterval) != nil || int64(len(outcomes)) >= taskCount.Load() {
-				break
-			}
-		}
 	}
 }
 
-// executeRepair sets the acknowledgement of each of results that it completes.
-func (s *server) executeRepair(ctx context.Context, task *pb.RepairTask, results []*pb.RepairOutcome) error {
+// executeRepair sets the acknowledgement of each of results that it completes. request has only
+// the fields about the owner.
+func (s *server) executeRepair(ctx context.Context, request rebuild.Request, results []*pb.RepairOutcome) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stripeID, logIndex := results[0].StripeId, results[0].LogIndex
@@ -167,12 +197,12 @@ func (s *server) executeRepair(ctx context.Context, task *pb.RepairTask, results
 		return err
 	}
 
-	group, err := newGroupWriter(ctx, s.disks, view, location, nil)
+	group, err := newLazyGroupWriter(ctx, s.disks, view, location, nil)
 	if err != nil {
 		return err
 	}
 	defer group.closeFiles()
-	request := rebuild.Request{Stripe: view.stripe, Pending: view.pending, Owner: task.GetOwner(), WriteRow: group.writeRow}
+	request.Stripe, request.Pending, request.WriteRow = view.stripe, view.pending, group.writeRow
 	if len(results) > 1 {
 		if supplied := placement.GetPendingGroup(view.stripe, results[1].GroupIndex); supplied.GetLogIndex() == results[1].LogIndex {
 			request.Supplied = supplied

@@ -5,10 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"strconv"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/erasure"
 	"github.com/fedstore/fedstore/internal/errcode"
@@ -80,7 +77,7 @@ func (s *server) handleUpload(writer http.ResponseWriter, httpRequest *http.Requ
 	if err != nil {
 		return err
 	}
-	return writeMessage(writer, acknowledgement)
+	return storeclient.WriteResponse(writer, acknowledgement)
 }
 
 // acknowledgeGroup makes a group durable and signs its acknowledgement.
@@ -180,15 +177,5 @@ func (s *server) handleUploadStatus(writer http.ResponseWriter, request *http.Re
 	if lock == nil || lock.uploader != peer {
 		return errcode.New(errcode.NotFound, "%s has no upload of stripe %d in progress", peer.GetAddress(), stripeID)
 	}
-	return writeMessage(writer, &pb.UploadStatus{Generation: lock.logIndex, WrittenBytes: lock.writtenBytes.Load()})
-}
-
-func writeMessage(writer http.ResponseWriter, message proto.Message) error {
-	encoded, err := proto.Marshal(message)
-	if err != nil {
-		return err
-	}
-	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
-	_, err = writer.Write(encoded)
-	return err
+	return storeclient.WriteResponse(writer, &pb.UploadStatus{Generation: lock.logIndex, WrittenBytes: lock.writtenBytes.Load()})
 }

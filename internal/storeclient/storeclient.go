@@ -21,6 +21,10 @@ import (
 const (
 	// MaxRangeCount bounds the ranges of one read: one for each record of a full stripe, twice over.
 	MaxRangeCount = 16384
+	// MaxPreparedCount bounds the regenerations of one PrepareRegenerations.
+	MaxPreparedCount = 32
+	// maxRequestSize fits MaxRangeCount ranges of 14 bytes and the longest path.
+	maxRequestSize = 1 << 20
 	// maxResponseSize bounds a protobuf response. An acknowledgement of the widest layout is 1 KiB.
 	maxResponseSize = 64 << 10
 )
@@ -85,6 +89,47 @@ func RegenerateGroup(ctx context.Context, dialer *transport.Dialer, target trans
 		return nil, fmt.Errorf("regenerate group %d of stripe %d at %s: %w", groupIndex, stripeID, target, err)
 	}
 	return response, nil
+}
+
+// PrepareRegenerations announces calls of RegenerateGroup to the agent at target. It returns, once the
+// agent is ready for them, the indexes of those that it would refuse.
+func PrepareRegenerations(ctx context.Context, dialer *transport.Dialer, target transport.Target, regenerations []*pb.Regeneration) (refusedIndexes []uint32, err error) {
+	encoded, err := proto.Marshal(&pb.PrepareRegenerationsRequest{Regenerations: regenerations})
+	if err != nil {
+		return nil, errcode.New(errcode.Invalid, "encode %d regenerations: %w", len(regenerations), err)
+	}
+	result := &pb.PrepareRegenerationsResponse{}
+	response, err := dialer.DoBulk(ctx, target, http.MethodPost, "/v1/regenerations", bytes.NewReader(encoded), int64(len(encoded)))
+	if err == nil {
+		err = readMessage(response, result)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("prepare %d regenerations at %s: %w", len(regenerations), target, err)
+	}
+	return result.RefusedIndexes, nil
+}
+
+// ReadRequest decodes the body of one of this package's requests.
+func ReadRequest(writer http.ResponseWriter, request *http.Request, message proto.Message) error {
+	encoded, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestSize))
+	if err == nil {
+		err = proto.Unmarshal(encoded, message)
+	}
+	if err != nil {
+		return errcode.New(errcode.Invalid, "decode the request for %s: %w", request.URL.Path, err)
+	}
+	return nil
+}
+
+// WriteResponse answers one of this package's requests with message.
+func WriteResponse(writer http.ResponseWriter, message proto.Message) error {
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
+	_, err = writer.Write(encoded)
+	return err
 }
 
 // ParsePathNumbers returns the named decimal wildcards of the path of one of this package's requests.

@@ -15,12 +15,14 @@ import (
 const (
 	// maxGrantBytes is the largest payload, and so exceeds every group.
 	maxGrantBytes = 1 << 30
-	// maxBudgetCredit is how much unused time a link may catch up on. It absorbs the delays of its callers.
-	maxBudgetCredit = 100 * time.Millisecond
+	// A link may catch up on this much unused time. An uplink's requests come from many stores, at
+	// irregular times. A downlink's burst adds to that of bandwidth.ReceiveWindow.
+	maxSendCredit    = 200 * time.Millisecond
+	maxReceiveCredit = 100 * time.Millisecond
 	// maxBudgetDebt bounds how long after a burst of consensus traffic repair is slowed.
 	maxBudgetDebt = 5 * time.Second
 	// A grant is charged grantOverheadBytes for its requests, and one part in framingDivisor for TLS records.
-	grantOverheadBytes = 2 << 10
+	grantOverheadBytes = 1 << 10
 	framingDivisor     = 512
 )
 
@@ -82,8 +84,11 @@ func (b *budgetTable) reserveBytes(direction linkDirection, byteCount, bytesPerS
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	link := b.getLink(direction)
-	start := link.freeAt
-	if earliest := now.Add(-maxBudgetCredit); start.Before(earliest) {
+	start, credit := link.freeAt, maxReceiveCredit
+	if direction.isSending {
+		credit = maxSendCredit
+	}
+	if earliest := now.Add(-credit); start.Before(earliest) {
 		start = earliest
 	}
 	duration := getTransferTime(byteCount+byteCount/framingDivisor+grantOverheadBytes, bytesPerSecond)

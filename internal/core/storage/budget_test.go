@@ -19,11 +19,11 @@ func TestBudgetIsSharedPerLinkAndDirection(t *testing.T) {
 	var budgets budgetTable
 	now := time.Now()
 	require.Zero(t, budgets.reserveBytes(testUplink, testGrantBytes, testBudget, now))
-	require.Equal(t, time.Second-maxBudgetCredit, budgets.reserveBytes(testUplink, testGrantBytes, testBudget, now))
+	require.Equal(t, time.Second-maxSendCredit, budgets.reserveBytes(testUplink, testGrantBytes, testBudget, now))
 	require.Zero(t, budgets.reserveBytes(linkDirection{site: "site01"}, testGrantBytes, testBudget, now))
 	later := now.Add(time.Hour)
 	require.Zero(t, budgets.reserveBytes(testUplink, testGrantBytes, testBudget, later))
-	require.Equal(t, time.Second-maxBudgetCredit, budgets.reserveBytes(testUplink, 1, testBudget, later), "idle time earns no burst")
+	require.Equal(t, time.Second-maxSendCredit, budgets.reserveBytes(testUplink, 1, testBudget, later), "idle time earns no burst")
 }
 
 func TestConsensusTrafficTakesAtMostHalfOfTheBudget(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 
 const (
 	// windowDuration of the budget may be requested and unanswered. Delayed responses can arrive
-	// together, so this is the burst of a downlink: 6% of five seconds. It exceeds a round trip.
-	windowDuration = 300 * time.Millisecond
+	// together, so this is the burst of a downlink: 4% of five seconds. It exceeds a round trip.
+	windowDuration = 200 * time.Millisecond
 	// minWindowRequestCount requests overlap even if each exceeds the window.
-	minWindowRequestCount = 3
+	minWindowRequestCount = 4
 	// responseTimeout removes an unanswered request from the window, so that a slow or paused
 	// sender does not block the others.
 	responseTimeout = time.Second

@@ -17,10 +17,14 @@ import (
 	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
-// maxChunkCount bounds the chunks that one repair has in flight: 100 MB/s of copying at 150 ms.
-const maxChunkCount = 16
+const (
+	// maxChunkCount bounds the chunks that one repair has in flight: 100 MB/s of copying at 150 ms.
+	maxChunkCount = 16
+	// minChunksPerSecond of the budget make several requests fit the receive window, unless a row is larger.
+	minChunksPerSecond = 20
+)
 
-// chunk is whole rows at the same offset of several group streams, about one budget piece of each.
+// chunk is whole rows at the same offset of several group streams, at most about one budget piece of each.
 type chunk struct {
 	offset uint64
 	size   int
@@ -38,7 +42,7 @@ func (t *transfer) fetchChunks(ctx context.Context, sourceCount int, fill func(c
 	getWeight := func(c *chunk) int64 { return int64(c.size * sourceCount) }
 	chunks := make(chan *chunk, maxChunkCount)
 	firstOffset, groupSize := t.geometry.GetRow(t.nextRow).GroupOffset, t.geometry.GetGroupSize()
-	chunkSize := uint64(t.getSliceSize(0) * max(1, bandwidth.PieceSize/t.getSliceSize(0)))
+	chunkSize := uint64(t.getSliceSize(0) * max(1, int(min(bandwidth.PieceSize, t.GetBudget()/minChunksPerSecond))/t.getSliceSize(0)))
 	go func() {
 		defer close(chunks)
 		for offset := firstOffset; offset < groupSize; offset += chunkSize {

@@ -38,6 +38,7 @@ var ErrSharedDecode = errors.New("regeneration failed, and two groups of the str
 
 // Fetcher is shared by all repairs of a store. It is safe for concurrent use.
 type Fetcher struct {
+	site    string
 	dialer  *transport.Dialer
 	trust   *identity.Trust
 	limiter *bandwidth.Limiter
@@ -51,9 +52,13 @@ type Fetcher struct {
 
 // NewFetcher returns a Fetcher for a store of site, which draws on limiter.
 func NewFetcher(site string, dialer *transport.Dialer, trust *identity.Trust, limiter *bandwidth.Limiter) *Fetcher {
-	window := bandwidth.NewReceiveWindow(limiter.WaitToReceive, func() uint64 { return placement.GetRepairBudget(trust.GetSite(site)) })
-	return &Fetcher{dialer: dialer, trust: trust, limiter: limiter, window: window, memory: semaphore.NewWeighted(maxBufferedBytes), requestedBytes: map[string]int{}}
+	f := &Fetcher{site: site, dialer: dialer, trust: trust, limiter: limiter, memory: semaphore.NewWeighted(maxBufferedBytes), requestedBytes: map[string]int{}}
+	f.window = bandwidth.NewReceiveWindow(limiter.WaitToReceive, f.GetBudget)
+	return f
 }
+
+// GetBudget returns the repair budget of the store's site, in bytes per second.
+func (f *Fetcher) GetBudget() uint64 { return placement.GetRepairBudget(f.trust.GetSite(f.site)) }
 
 // Request describes one repair.
 type Request struct {
@@ -65,6 +70,8 @@ type Request struct {
 	Supplied *pb.GroupPlacement
 	// Owner is the agent that regenerates.
 	Owner *pb.Subject
+	// IsRefused is the result of Preparation.WaitForOwner.
+	IsRefused bool
 	// WriteRow receives the r cells of each row of Pending, in order. They are valid during the call.
 	WriteRow func(rowIndex int, cells []byte) error
 }
@@ -113,13 +120,19 @@ func (f *Fetcher) FetchGroup(ctx context.Context, request Request) (waitForSuppl
 // shouldShareDecode reports whether one read of the whole stripe for two groups is possible, and
 // cheaper than a read of the remaining rows for each.
 func (t *transfer) shouldShareDecode() bool {
-	readableCount := 0
-	for _, group := range t.Stripe.GetGroups() {
-		if !group.GetUnavailable() {
-			readableCount++
+	return 2*t.nextRow < t.geometry.GetRowCount() && CanShareDecode(t.Stripe, t.Pending)
+}
+
+// CanShareDecode reports whether k groups of the annotated stripe are readable, and another group than
+// pending awaits regeneration.
+func CanShareDecode(stripe *pb.Stripe, pending *pb.GroupPlacement) bool {
+	unavailableCount := 0
+	for _, group := range stripe.GetGroups() {
+		if group.GetUnavailable() {
+			unavailableCount++
 		}
 	}
-	return 2*t.nextRow < t.geometry.GetRowCount() && readableCount >= t.geometry.GetDataGroupCount() && placement.GetOtherRegeneration(t.Stripe, t.Pending) != nil
+	return unavailableCount <= erasure.GlobalParityCount && placement.GetOtherRegeneration(stripe, pending) != nil
 }
 
 func (t *transfer) writeRow(cells []byte) error {
