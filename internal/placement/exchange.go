@@ -13,12 +13,19 @@ import (
 // present site for blockedIndex. PlanExchange returns such a move, or a nil target. It does not charge
 // the table.
 func (p *Planner) PlanExchange(stripe *pb.Stripe, blockedIndex int, fragmentBytes uint64) (groupIndex int, target *pb.Group) {
-	isRestricted := map[string]bool{}
-	for _, placement := range listPlacements(stripe, p.Table) {
+	isRestricted, placements := map[string]bool{}, listPlacements(stripe, p.Table)
+	for _, placement := range placements {
 		store := p.Table.GetStore(placement.group.Site, placement.group.Store)
 		if slices.ContainsFunc(placement.group.Fragments, func(fragment *pb.Fragment) bool { return GetDisk(store, fragment.DiskId).GetFailed() }) {
 			isRestricted[placement.group.Site] = true
 		}
+	}
+	// A site that is about to confirm a deletion, as after an exchange, may then be a target.
+	if slices.ContainsFunc(placements, func(placement groupPlacement) bool {
+		site := p.Table.GetSite(placement.group.Site)
+		return placement.retired && !isRestricted[site.Name] && IsStoreOnline(site, getStore(site, placement.group.Store))
+	}) {
+		return 0, nil
 	}
 	for _, retired := range stripe.RetiredGroups {
 		// A group moves only from an unrestricted site to a restricted one, so exchanges cannot cycle.
@@ -32,7 +39,10 @@ func (p *Planner) PlanExchange(stripe *pb.Stripe, blockedIndex int, fragmentByte
 			}
 			exchanged := proto.CloneOf(stripe)
 			exchanged.Groups[groupIndex] = target
-			if len(p.ListReplacements(exchanged, blockedIndex, fragmentBytes)) > 0 {
+			p.Table.AddUsage(current, -int64(fragmentBytes))
+			hasTarget := len(p.ListReplacements(exchanged, blockedIndex, fragmentBytes)) > 0
+			p.Table.AddUsage(current, int64(fragmentBytes))
+			if hasTarget {
 				return groupIndex, target
 			}
 		}

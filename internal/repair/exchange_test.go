@@ -38,6 +38,12 @@ func (f *fixture) confirmDeletions(site string) int {
 	return len(deletions)
 }
 
+func (f *fixture) returnWithFailedDisk(former *pb.Group) {
+	f.setFirstDiskFailed(former, true)
+	f.setHolderState(former, pb.SiteState_SITE_STATE_UP)
+	require.Equal(f.t, 8, f.confirmDeletions(former.Site))
+}
+
 // newRestrictedFixture returns one stripe whose only spare site has a fragment of former, an earlier
 // placement of group 0, on a failed disk.
 func newRestrictedFixture(t *testing.T) (f *fixture, former *pb.Group) {
@@ -48,9 +54,7 @@ func newRestrictedFixture(t *testing.T) (f *fixture, former *pb.Group) {
 		f.setHolderState(f.getGroup(groupIndex), lost)
 		require.Len(t, f.repairAll(), 1)
 	}
-	f.setFirstDiskFailed(former, true)
-	f.setHolderState(former, pb.SiteState_SITE_STATE_UP)
-	require.Equal(t, 8, f.confirmDeletions(former.Site))
+	f.returnWithFailedDisk(former)
 	require.Empty(t, f.repairAll(), "a stripe with full redundancy needs no exchange")
 	return f, former
 }
@@ -84,4 +88,44 @@ func TestStripeStaysDegradedWhileTwoSitesAreRestrictedToOneGroup(t *testing.T) {
 	require.Equal(t, 1, f.confirmDeletions(former.Site))
 	require.Len(t, f.repairAll(), 1)
 	require.Equal(t, former.Site, f.getGroup(4).Site)
+}
+
+func TestExchangeFreesASiteWhosePledgeIsFull(t *testing.T) {
+	f, former := newRestrictedFixture(t)
+	freed := f.loadTable().GetSite(f.getGroup(0).Site)
+	f.Directory.Sites[freed.Id-1].PledgeBytes = freed.UsedBytes
+	f.setHolderState(f.getGroup(4), lost)
+	require.Len(t, f.repairAll(), 1)
+	require.Equal(t, former.Site, f.getGroup(0).Site)
+	f.confirmDeletions(freed.Name)
+	f.now += time.Hour
+	f.repairAll()
+	require.Zero(t, f.countStripes().Degraded)
+}
+
+func TestNoSecondExchangeWhileTheFreedSiteDeletes(t *testing.T) {
+	f := newFixture(t, 1)
+	f.now = 1000 * time.Second
+	formers := []*pb.Group{f.getGroup(0), f.getGroup(1)}
+	for groupIndex := range 4 {
+		f.setHolderState(f.getGroup(groupIndex), lost)
+		f.repairAll()
+	}
+	for _, former := range formers {
+		f.returnWithFailedDisk(former)
+	}
+	f.setHolderState(f.getGroup(4), lost)
+	require.Len(t, f.repairAll(), 1)
+}
+
+func TestDrainingSiteWithNoTargetRebuildsAFailedDisk(t *testing.T) {
+	f := newFixture(t, 1)
+	for groupIndex := range 4 {
+		f.setHolderState(f.getGroup(groupIndex), lost)
+		f.repairAll()
+	}
+	f.setHolderState(f.getGroup(4), pb.SiteState_SITE_STATE_DRAINING)
+	f.setFirstDiskFailed(f.getGroup(4), true)
+	require.Equal(t, map[pb.RepairMethod]int{pb.RepairMethod_REPAIR_METHOD_LOCAL: 1}, countMethods(f.repairAll()))
+	require.Zero(t, f.countStripes().Degraded)
 }

@@ -85,7 +85,7 @@ func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []durabili
 	}
 	var groupIndexes []int
 	for _, group := range groups {
-		if p.getPriority(group, margin) == level || level == priorityMove && p.getNeed(group, margin) == needLocalMove && group.CountDisks(p.mustVacate) > 0 {
+		if p.isServedBy(level, group, margin) {
 			groupIndexes = append(groupIndexes, group.GetGroupIndex())
 		}
 	}
@@ -112,17 +112,18 @@ func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []durabili
 	return isBlocked, nil
 }
 
-// getPriority returns the level of the scan that serves group, or priorityCount if it needs nothing.
-func (p *pass) getPriority(group durability.IndexedGroup, margin int) priority {
+// isServedBy reports whether the scan of level serves group. A drain can take days or have no target,
+// so the fragments of a failed disk do not wait for it.
+func (p *pass) isServedBy(level priority, group durability.IndexedGroup, margin int) bool {
 	switch p.getNeed(group, margin) {
 	case needRebuild:
-		return priority(max(margin, 0))
+		return level == priority(max(margin, 0))
 	case needMove:
-		return priorityMove
+		return level == priorityMove || level == priorityLocal && group.CountDisks(isUnusable) > 0
 	case needLocalMove:
-		return priorityLocal
+		return level == priorityLocal || level == priorityMove && group.CountDisks(p.mustVacate) > 0
 	default:
-		return priorityCount
+		return false
 	}
 }
 
