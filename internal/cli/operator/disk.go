@@ -31,6 +31,7 @@ type diskJSON struct {
 	UsedBytes     uint64 `json:"used_bytes"`
 	// hasFailed also holds for a failed disk in the state "evacuating".
 	hasFailed bool
+	siteState pb.SiteState
 }
 
 func getDiskState(site *pb.StorageSite, store *pb.StorageStore, disk *pb.StorageDisk) string {
@@ -49,7 +50,7 @@ func getDiskState(site *pb.StorageSite, store *pb.StorageStore, disk *pb.Storage
 }
 
 func newDiskJSON(site *pb.StorageSite, store *pb.StorageStore, disk *pb.StorageDisk) diskJSON {
-	return diskJSON{disk.Id, site.Name, store.Name, disk.Path, getDiskState(site, store, disk), disk.CapacityBytes, disk.UsedBytes, disk.Failed}
+	return diskJSON{disk.Id, site.Name, store.Name, disk.Path, getDiskState(site, store, disk), disk.CapacityBytes, disk.UsedBytes, disk.Failed, site.State}
 }
 
 // listDisks returns the disks of the named site, or of every site if name is empty.
@@ -175,7 +176,8 @@ func (s session) addDisk(ctx context.Context, path, configPath, storeName string
 		}
 	}
 	err = s.waitUntilDone(ctx, func() (blocker, error) {
-		if disk, err = s.findDisk(ctx, diskID); err != nil || disk.State == "up" || disk.State == "full" {
+		// A working disk is "offline" while its site is away.
+		if disk, err = s.findDisk(ctx, diskID); err != nil || slices.Contains([]string{"up", "full", "offline"}, disk.State) {
 			return blocker{}, err
 		}
 		if disk.State == "removed" {
@@ -249,7 +251,7 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 		if disk.State != "evacuating" {
 			return blocker{}, errcode.New(errcode.Conflict, "the removal of disk %d was cancelled", diskID)
 		}
-		return blocker{fmt.Sprintf("disk %d holds %s of fragments", diskID, humanize.IBytes(disk.UsedBytes)), disk.UsedBytes}, nil
+		return newFragmentBlocker(fmt.Sprint("disk ", diskID), disk.UsedBytes, disk.Site, disk.siteState), nil
 	})
 	if err != nil || configPath == "" {
 		return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 
@@ -57,6 +58,11 @@ func newFsckCommand(environment *command.Environment) *cobra.Command {
 				}
 			}
 			checks.Wait()
+			for _, site := range sites {
+				if site.State == pb.SiteState_SITE_STATE_LOST && site.UsedBytes > 0 {
+					s.PrintMessage("the counts omit %s of fragments at lost site %s; 'fedstore status' counts the degraded and unreadable stripes", humanize.IBytes(site.UsedBytes), site.Name)
+				}
+			}
 			return run.printResult()
 		})
 	fsckCommand.Flags().StringVar(&siteName, "site", "", "check only the disks of this site")

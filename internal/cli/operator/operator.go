@@ -4,9 +4,11 @@ package operator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
@@ -108,6 +110,15 @@ func receiveAll[T any](ctx context.Context, timeout time.Duration, open func(con
 type blocker struct {
 	description string
 	byteCount   uint64
+}
+
+// newFragmentBlocker describes the fragments that have yet to leave holder, a site or one of its disks.
+func newFragmentBlocker(holder string, usedBytes uint64, site string, state pb.SiteState) blocker {
+	description := fmt.Sprintf("%s holds %s of fragments", holder, humanize.IBytes(usedBytes))
+	if state == pb.SiteState_SITE_STATE_AWAY {
+		description += fmt.Sprintf(", which move only after the site's absence; 'fedstore site resume %s' ends it", site)
+	}
+	return blocker{description, usedBytes}
 }
 
 // waitUntilDone polls getBlocker until it returns the zero value, and fails after --timeout without progress.

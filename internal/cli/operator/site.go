@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/internal/access/membership"
@@ -66,7 +65,7 @@ func getLeaveBlocker(status *pb.FederationStatus, site *pb.SiteStatus) (blocker,
 	case site.State == pb.SiteState_SITE_STATE_UP:
 		return blocker{}, errcode.New(errcode.Conflict, "site %s was resumed, so it is not leaving", site.Name)
 	case site.UsedBytes > 0:
-		return blocker{fmt.Sprintf("%s holds %s of fragments", site.Name, humanize.IBytes(site.UsedBytes)), site.UsedBytes}, nil
+		return newFragmentBlocker(site.Name, site.UsedBytes, site.Name, site.State), nil
 	case slices.Contains(status.Voters, site.Name):
 		return blocker{description: site.Name + " is handing over its vote"}, nil
 	case slices.Contains(status.KeyHolders, site.Name):

@@ -1,0 +1,39 @@
+package repair_test
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/sim/simtest"
+)
+
+func TestCommandsExplainAnAbsentOrLostSite(t *testing.T) {
+	t.Parallel()
+	const site = "site02"
+	topology := newTopology(5)
+	topology.Sites[4].Regions = []string{"elsewhere"}
+	federation := simtest.Start(t, topology)
+	saveFiles(t, federation, "data", 1, 300<<10)
+	admin, disks := federation.GetAdminProfile(site), listDisks(t, federation, site)
+	used := disks[slices.IndexFunc(disks, func(listed disk) bool { return listed.UsedBytes > 0 })]
+	siteDirectory := filepath.Dir(used.Path)
+
+	federation.RunAsAdmin(t, site, "site", "away", site, "--for", "1h")
+	assert.NoError(t, federation.RunJSON(t.Context(), admin, &struct{}{},
+		"disk", "add", filepath.Join(siteDirectory, "disk-new"), "--config", filepath.Join(siteDirectory, "config", "store.toml")))
+	for _, arguments := range [][]string{{"disk", "remove", used.ID}, {"site", "leave", site}} {
+		result := federation.RequireExit(t, 4, admin, append(arguments, "--timeout", "3s")...)
+		assert.Contains(t, string(result.Stderr), "'fedstore site resume site02'", arguments)
+	}
+	federation.RunAsAdmin(t, site, "site", "resume", site)
+	federation.RunAsAdmin(t, site, "disk", "remove", used.ID)
+
+	// The region has no other site, so the manifest keeps the lost site's fragments.
+	require.NoError(t, federation.DestroyTarget(t.Context(), site))
+	federation.RunAsAdmin(t, owner, "site", "declare-lost", site)
+	assert.Contains(t, string(federation.RunAsAdmin(t, owner, "fsck").Stderr), "lost site site02")
+}
