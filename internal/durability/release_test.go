@@ -1,6 +1,8 @@
 package durability_test
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -78,6 +80,36 @@ func TestRestoreDeletesNothingThatTheLostHistoryMayHaveSaved(t *testing.T) {
 	require.False(t, durability.IsPreserved(header.Restores, backupIndex, true))
 	require.True(t, durability.IsPreserved(header.Restores, backupIndex+1, true))
 	require.False(t, durability.IsPreserved(header.Restores, firstIndex+1, false))
+}
+
+func TestCheckerFindsOneBadIndexEntry(t *testing.T) {
+	f := newFixture(t, 5, 2)
+	for index := range 12 {
+		_, err := f.SaveFiles(newFile(fmt.Sprint(index), 1))
+		require.NoError(t, err)
+	}
+	entries := map[string][]byte{}
+	require.NoError(t, kv.ScanPrefix(f.state, []byte("g"), func(key, value []byte) error {
+		entries[string(key)] = bytes.Clone(value)
+		return nil
+	}))
+	require.Len(t, entries, 12*4)
+	for text, value := range entries {
+		key := []byte(text)
+		require.NoError(t, f.state.Delete(key))
+		require.Contains(t, f.listViolations()[0], "does not match group")
+		require.NoError(t, f.state.Set(key, flipLastByte(value)))
+		require.Contains(t, f.listViolations()[0], "does not match group")
+		require.NoError(t, f.state.Set(key, value))
+		require.NoError(t, f.state.Set(flipLastByte(key), value))
+		require.Contains(t, f.listViolations()[0], "indexed groups")
+		require.NoError(t, f.state.Delete(flipLastByte(key)))
+		require.Empty(t, f.listViolations())
+	}
+}
+
+func flipLastByte(data []byte) []byte {
+	return append(bytes.Clone(data[:len(data)-1]), ^data[len(data)-1])
 }
 
 func TestCheckerFindsDamagedState(t *testing.T) {

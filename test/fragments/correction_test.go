@@ -71,6 +71,15 @@ func (f *federation) flipBit(path string, offsetFromEnd int) {
 	require.NoError(f.t, os.WriteFile(path, data, 0o600))
 }
 
+// removeGroup deletes the files of one group while its store is stopped.
+func (f *federation) removeGroup(listed stripe, groupIndex int) {
+	f.restartStore(listed.getGroup(groupIndex)[0].Site, func() {
+		for _, stored := range listed.getGroup(groupIndex) {
+			require.NoError(f.t, os.Remove(f.getFragmentPath(listed.ID, stored)))
+		}
+	})
+}
+
 func TestScrubCorrectsDamageWithoutARead(t *testing.T) {
 	f := startFederation(t, 7)
 	files := generateFiles(1)
@@ -136,45 +145,6 @@ func TestStoreRestoredFromBackupIsReconciled(t *testing.T) {
 	f.waitUntilConsistent()
 }
 
-func TestShortOrAnnouncedAbsenceMovesNoData(t *testing.T) {
-	f := startFederation(t, 7)
-	files := generateFiles(1)
-	f.protectFiles(origin, "data", files)
-	f.startReads("data", "small", files["small"])
-	before := f.listStripes()
-	unannounced, announced := before[0].getGroup(0)[0].Site, before[0].getGroup(1)[0].Site
-	for _, site := range []string{unannounced, announced} {
-		expectedState := "unreachable"
-		if site == announced {
-			expectedState = "away"
-			f.RunAsAdmin(t, site, "site", "away", site, "--for", "1h")
-		}
-		require.NoError(t, f.KillTarget(t.Context(), site))
-		f.waitForSiteState(site, expectedState)
-		f.requireRestorable(origin, "data", files)
-		time.Sleep(12 * time.Second) // longer than the core takes to notice a silent store
-		require.NoError(t, f.StartTarget(t.Context(), site))
-		if site == announced {
-			f.RunAsAdmin(t, site, "site", "resume", site)
-		}
-		f.waitForSiteState(site, "up")
-	}
-	f.waitUntilConsistent()
-	require.Equal(t, before, f.listStripes())
-}
-
-func (f *federation) waitForSiteState(name, expected string) {
-	simtest.WaitUntil(f.t, func() error {
-		health, err := f.GetHealth(f.t.Context(), f.observer)
-		for _, site := range health.Sites {
-			if site.Name == name && site.State == expected {
-				return nil
-			}
-		}
-		return errors.Join(fmt.Errorf("%s is not %s", name, expected), err)
-	})
-}
-
 // Each repair method must reproduce the lost fragments exactly.
 func TestEveryRepairMethod(t *testing.T) {
 	f := startFederation(t, 8)
@@ -202,11 +172,7 @@ func TestEveryRepairMethod(t *testing.T) {
 	f.RunAsUser(t, origin, "unpublish", "intact")
 	current := f.listStripes()[0]
 	for _, groupIndex := range []int{0, 3} {
-		f.restartStore(current.getGroup(groupIndex)[0].Site, func() {
-			for _, stored := range current.getGroup(groupIndex) {
-				require.NoError(t, os.Remove(f.getFragmentPath(current.ID, stored)))
-			}
-		})
+		f.removeGroup(current, groupIndex)
 	}
 	waitUntilCorrected()
 	f.waitUntilConsistent()

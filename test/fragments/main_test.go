@@ -26,6 +26,7 @@ type fragment struct {
 	Group, Index int
 	Site, Disk   string
 	Size         uint64
+	Generation   uint64
 }
 
 type stripe struct {
@@ -42,15 +43,23 @@ type federation struct {
 	observer string
 }
 
-// startFederation starts sites with five fragment disks each.
-func startFederation(t *testing.T, siteCount int) *federation {
-	t.Parallel()
+// newTopology returns sites with five fragment disks each.
+func newTopology(siteCount int) sim.Topology {
 	topology := sim.NewTopology(siteCount)
 	topology.RoundTripMS = new(10.0)
 	for index := range topology.Sites {
 		topology.Sites[index].DiskCount = new(5)
 	}
+	return topology
+}
+
+func startTopology(t *testing.T, topology sim.Topology) *federation {
+	t.Parallel()
 	return &federation{simtest.Start(t, topology), t, origin}
+}
+
+func startFederation(t *testing.T, siteCount int) *federation {
+	return startTopology(t, newTopology(siteCount))
 }
 
 func (f *federation) getSite(name string) sim.SiteStatus {
@@ -147,16 +156,31 @@ func (f *federation) waitUntilConsistent() {
 	})
 }
 
-// startReads fetches collection name from the origin repeatedly until the test ends. It reads no fragment.
+// startReads reads a file from the origin repeatedly until the test ends. It reads no fragment.
 func (f *federation) startReads(name, path string, expected []byte) {
 	var reading sync.WaitGroup
-	f.t.Cleanup(reading.Wait)
+	successCount := 0
+	f.t.Cleanup(func() {
+		reading.Wait()
+		require.Positive(f.t, successCount, "successful background reads")
+	})
 	reading.Go(func() {
 		for ctx := f.t.Context(); ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
-			result, err := f.RunCommand(ctx, f.GetUserProfile(origin), "cat", name+":"+path)
-			if err == nil && result.ExitCode == 0 && !bytes.Equal(result.Stdout, expected) {
+			result, err := f.RunCommand(ctx, f.GetUserProfile(origin), "cat", name+":"+path, "--source", "origin")
+			if err != nil {
+				continue
+			}
+			if successCount++; !bytes.Equal(result.Stdout, expected) {
 				f.t.Errorf("cat %s:%s returned wrong bytes", name, path)
 			}
 		}
 	})
+}
+
+// startBackgroundReads protects the collection "background", starts reads of it, and returns its files.
+func (f *federation) startBackgroundReads() map[string][]byte {
+	files := map[string][]byte{"file": simtest.GenerateBytes(1, 100_000)}
+	f.protectFiles(origin, "background", files)
+	f.startReads("background", "file", files["file"])
+	return files
 }

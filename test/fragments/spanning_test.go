@@ -14,9 +14,7 @@ import (
 func TestWriterIsKilledWithPartOfAFileCommitted(t *testing.T) {
 	const writer = "site02"
 	f := startFederation(t, 5)
-	background := map[string][]byte{"file": simtest.GenerateBytes(1, 100_000)}
-	f.protectFiles(origin, "background", background)
-	f.startReads("background", "file", background["file"])
+	background := f.startBackgroundReads()
 	known := f.listStripes()
 
 	// The file is sparse. Its short second stripe commits while the first needs minutes on the link.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,6 +62,24 @@ func (f *federation) waitForFragments(reserved stripe, isReached func(*erasure.H
 	}
 }
 
+// requireCommittedFragments requires a complete file for every fragment that a manifest names. Unlike
+// fsck, it starts no correction. It returns the number of reserved stripes, which it skips.
+func (f *federation) requireCommittedFragments() (reservedCount int) {
+	for _, listed := range f.listStripes() {
+		if listed.State != "committed" {
+			reservedCount++
+			continue
+		}
+		for _, stored := range listed.Fragments {
+			// An expiry may have deleted the stripe since the listing.
+			if _, err := readCells(f.getFragmentPath(listed.ID, stored)); err != nil {
+				require.NotContains(f.t, f.listStripes(), listed, err)
+			}
+		}
+	}
+	return reservedCount
+}
+
 // Each step holds the job with a slow link or paused nodes, stops the agent, and then removes the hold.
 var protocolSteps = map[string]func(f *federation, startJob func(smallFileCount int), stopAgent func()){
 	"reserved": func(f *federation, startJob func(int), stopAgent func()) {
@@ -76,6 +95,20 @@ var protocolSteps = map[string]func(f *federation, startJob func(smallFileCount 
 		startJob(0)
 		f.waitForFragments(f.waitForNewStripe(known, "reserved"), func(*erasure.Header) bool { return true })
 		stopAgent()
+	},
+	"reassigned": func(f *federation, startJob func(int), stopAgent func()) {
+		known := f.listStripes()
+		startJob(0)
+		reserved := f.waitForNewStripe(known, "reserved")
+		f.restartStore(reserved.Fragments[0].Site, func() {
+			simtest.WaitUntil(f.t, func() error {
+				if slices.ContainsFunc(f.listStripes(), func(listed stripe) bool { return listed.Fragments[0] == reserved.Fragments[0] }) {
+					return fmt.Errorf("group 0 of stripe %d has not been reassigned", reserved.ID)
+				}
+				return nil
+			})
+			stopAgent()
+		})
 	},
 	"acknowledged": func(f *federation, startJob func(int), stopAgent func()) {
 		known := f.listStripes()
@@ -97,21 +130,18 @@ var protocolSteps = map[string]func(f *federation, startJob func(smallFileCount 
 
 func TestInterruptedWritersLeaveNothingBehind(t *testing.T) {
 	t.Parallel()
-	for _, fault := range []string{"killed", "paused"} {
+	for _, fault := range []string{"killed", "paused", "paused briefly"} {
 		t.Run(fault, func(t *testing.T) { testInterruptedWriters(startFederation(t, 7), fault) })
 	}
 }
 
 func testInterruptedWriters(f *federation, fault string) {
 	t := f.t
-	background := map[string][]byte{"file": simtest.GenerateBytes(1, 100_000)}
-	f.protectFiles(origin, "background", background)
-	f.startReads("background", "file", background["file"])
+	f.startBackgroundReads()
 
 	var writers []*interruptedWriter
-	for index, step := range []string{"partly committed", "uploading", "acknowledged", "reserved"} {
+	for index, step := range []string{"partly committed", "uploading", "acknowledged", "reserved", "reassigned"} {
 		writer := &interruptedWriter{site: fmt.Sprintf("site%02d", index+2), files: map[string][]byte{"z": simtest.GenerateBytes(byte(index), 6<<20)}}
-		writers = append(writers, writer)
 		protocolSteps[step](f, func(smallFileCount int) {
 			for index := range smallFileCount {
 				writer.files[fmt.Sprint(index)] = []byte{byte(index)}
@@ -129,9 +159,23 @@ func testInterruptedWriters(f *federation, fault string) {
 			}
 			require.NoError(t, f.SetLinkRate(writer.site, 1000))
 		})
+		f.requireCommittedFragments()
+		if fault == "paused briefly" {
+			require.NoError(t, f.ResumeTarget(t.Context(), f.getProcess(writer.site, "agent").Name))
+			require.NoError(t, writer.command.Wait(), step)
+			f.requireRestorable(writer.site, writer.site, writer.files)
+		} else {
+			writers = append(writers, writer)
+		}
 	}
 
 	// The sessions expire, and only then do the writers continue or restart.
+	simtest.WaitUntil(t, func() error {
+		if reservedCount := f.requireCommittedFragments(); reservedCount > 0 {
+			return fmt.Errorf("%d stripes are reserved", reservedCount)
+		}
+		return nil
+	})
 	f.waitUntilConsistent()
 	for _, writer := range writers {
 		if agent := f.getProcess(writer.site, "agent").Name; fault == "killed" {
@@ -141,13 +185,21 @@ func testInterruptedWriters(f *federation, fault string) {
 		}
 	}
 	for _, writer := range writers {
-		if writer.command.Wait() == nil {
+		err := writer.command.Wait()
+		if f.requireCommittedFragments(); err == nil {
 			f.requireRestorable(writer.site, writer.site, writer.files)
 		}
 		f.RunAsUser(t, writer.site, "protect", writer.site+":")
 		f.requireRestorable(writer.site, writer.site, writer.files)
 	}
 	f.waitUntilConsistent()
+	var health struct {
+		Repair struct {
+			RepairedGroupCount int `json:"repaired_group_count"`
+		}
+	}
+	require.NoError(t, f.RunAsAdmin(t, origin, "status", "--json").DecodeJSON(&health))
+	require.Zero(t, health.Repair.RepairedGroupCount, "a repair would hide fragments that were missing between two samples")
 
 	fragmentCount := 0
 	for _, listed := range f.listStripes() {

@@ -18,6 +18,7 @@ func TestSiteWithADetachedDiskGetsOnlyItsOldGroup(t *testing.T) {
 	topology.Sites[6].Regions = []string{"elsewhere"}
 	federation := simtest.Start(t, topology)
 	files := saveFiles(t, federation, "data", 1, 300<<10)
+	startTraffic(t, federation, "data:file0", files["file0"])
 	holders := slices.DeleteFunc(getStatus(t, federation).Sites, func(site siteStatus) bool { return site.UsedBytes == 0 })
 	require.Len(t, holders, 4)
 	site := holders[0].Name
@@ -52,6 +53,7 @@ func TestSiteWithADetachedDiskGetsOnlyItsOldGroup(t *testing.T) {
 	waitForStatus(t, federation, func(status) bool {
 		return listDisks(t, federation, site)[diskIndex].State == "up" && len(readHeaders(diskPath)) == 0
 	})
+	require.Len(t, readHeaders(filepath.Dir(diskPath)), 3)
 	waitUntilClean(t, federation)
 	requireRestorable(t, federation, "data", files)
 }
