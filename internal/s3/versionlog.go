@@ -1,11 +1,9 @@
 package s3
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,14 +15,11 @@ import (
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/statedir"
 )
 
 const (
 	versionLogDirectory = "s3-versions"
-	// A record is the digest of (access key ID, bucket, path), then the digest of the content hash.
-	digestSize = 16
-	// shardCount keeps the file that a request reads to 500 KB for each million records.
+	// shardCount keeps the file that the first request for an object reads to 500 KB for each million records.
 	shardCount = 64
 	// A file is named DAY.SHARD, for the access keys that expire on that day.
 	dayLayout = "20060102"
@@ -39,18 +34,22 @@ const (
 // Each metadata disk has a copy, and a version counts if any copy has it. Records are searched for
 // rather than parsed, so a torn one hides no other. It is safe for concurrent use.
 type VersionLog struct {
-	directories []string
+	disks []*versionDisk
 	// prunedDay is the day, since the Unix epoch, on which expired files were last removed.
 	prunedDay atomic.Int64
 }
 
-type versionRecord [2 * digestSize]byte
+// versionDisk is the copy of the log on one metadata disk.
+type versionDisk struct {
+	directory string
+	shards    [shardCount]versionShard
+}
 
 // NewVersionLog returns the log kept under stateDirectories, without touching them.
 func NewVersionLog(stateDirectories []string) *VersionLog {
 	log := &VersionLog{}
 	for _, directory := range stateDirectories {
-		log.directories = append(log.directories, filepath.Join(directory, versionLogDirectory))
+		log.disks = append(log.disks, &versionDisk{directory: filepath.Join(directory, versionLogDirectory)})
 	}
 	return log
 }
@@ -62,17 +61,17 @@ func (l *VersionLog) recordVersions(key accessKey, bucket string, files ...clien
 		return false, nil
 	}
 	l.removeExpiredFiles(time.Now())
-	recordsByFileName := map[string][]versionRecord{}
+	day, recordsByShard := key.expiry.UTC().Format(dayLayout), map[byte][]versionRecord{}
 	for _, file := range files {
 		object, version := sha256.Sum256([]byte(key.id+"/"+bucket+"/"+file.Path)), sha256.Sum256([]byte(file.Hash))
-		name := fmt.Sprintf("%s.%02d", key.expiry.UTC().Format(dayLayout), object[0]%shardCount)
-		recordsByFileName[name] = append(recordsByFileName[name], versionRecord(slices.Concat(object[:digestSize], version[:digestSize])))
+		shardIndex := object[0] % shardCount
+		recordsByShard[shardIndex] = append(recordsByShard[shardIndex], versionRecord(slices.Concat(object[:digestSize], version[:digestSize])))
 	}
 	var isOtherFound atomic.Bool
-	failures := make([]error, len(l.directories))
+	failures := make([]error, len(l.disks))
 	var disks sync.WaitGroup
-	for i, directory := range l.directories {
-		disks.Go(func() { failures[i] = updateDirectory(directory, recordsByFileName, &isOtherFound) })
+	for i, disk := range l.disks {
+		disks.Go(func() { failures[i] = disk.addRecords(day, recordsByShard, &isOtherFound) })
 	}
 	disks.Wait()
 	if !slices.Contains(failures, nil) {
@@ -81,63 +80,19 @@ func (l *VersionLog) recordVersions(key accessKey, bucket string, files ...clien
 	return isOtherFound.Load(), nil
 }
 
-func updateDirectory(directory string, recordsByFileName map[string][]versionRecord, isOtherFound *atomic.Bool) error {
-	if err := statedir.CreateDirectory(directory); err != nil {
-		return err
-	}
+// addRecords makes the records of each shard durable in that shard's file of day.
+func (d *versionDisk) addRecords(day string, recordsByShard map[byte][]versionRecord, isOtherFound *atomic.Bool) error {
 	var group errgroup.Group
-	for name, records := range recordsByFileName {
+	for shardIndex, records := range recordsByShard {
 		group.Go(func() error {
-			// content counts even after an error: a disk that has become read-only may hold the only copy.
-			content, err := appendMissingRecords(filepath.Join(directory, name), records)
-			if slices.ContainsFunc(records, func(record versionRecord) bool { return containsOtherVersion(content, record) }) {
+			hasOtherVersion, err := d.shards[shardIndex].addRecords(filepath.Join(d.directory, fmt.Sprintf("%s.%02d", day, shardIndex)), records)
+			if hasOtherVersion {
 				isOtherFound.Store(true)
 			}
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return statedir.SyncDirectory(directory)
-}
-
-// appendMissingRecords returns the content of path as of a time when it held records, so of two
-// concurrent calls at least one sees the records of the other. It syncs even if it appends nothing,
-// because the call that appended the same records may not have finished.
-func appendMissingRecords(path string, records []versionRecord) ([]byte, error) {
-	content, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return content, err
-	}
-	var missing []byte
-	for _, record := range records {
-		if !bytes.Contains(content, record[:]) {
-			missing = append(missing, record[:]...)
-		}
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return content, err
-	}
-	if len(missing) > 0 {
-		if _, err = file.Write(missing); err == nil {
-			content, err = os.ReadFile(path)
-		}
-	}
-	return content, errors.Join(err, file.Sync(), file.Close())
-}
-
-func containsOtherVersion(content []byte, record versionRecord) bool {
-	for {
-		var isFound bool
-		if _, content, isFound = bytes.Cut(content, record[:digestSize]); !isFound {
-			return false
-		}
-		if !bytes.HasPrefix(content, record[digestSize:]) {
-			return true
-		}
-	}
+	return group.Wait()
 }
 
 // removeExpiredFiles does its work once a day. A failure only leaves files for the next day.
@@ -146,11 +101,11 @@ func (l *VersionLog) removeExpiredFiles(now time.Time) {
 		return
 	}
 	firstRetainedName := now.Add(-expiredRetention).UTC().Format(dayLayout)
-	for _, directory := range l.directories {
-		entries, _ := os.ReadDir(directory)
+	for _, disk := range l.disks {
+		entries, _ := os.ReadDir(disk.directory)
 		for _, entry := range entries {
 			if entry.Name() < firstRetainedName {
-				_ = os.Remove(filepath.Join(directory, entry.Name()))
+				_ = os.Remove(filepath.Join(disk.directory, entry.Name()))
 			}
 		}
 	}
