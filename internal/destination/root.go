@@ -1,4 +1,4 @@
-// Package destination writes fetched files beneath an output directory.
+// Package destination writes fetched files beneath an output directory, or one file to a pipe.
 //
 // A file gets its final name only when it is complete. No write follows a symbolic link or leaves
 // the output directory: every directory is opened relative to its parent, and every operation

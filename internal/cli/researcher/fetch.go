@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/destination"
 )
 
 func addSourceFlags(subcommand *cobra.Command, source *client.Source, at *command.Time) {
@@ -55,7 +56,9 @@ func (c commands) newCatCommand() *cobra.Command {
 			if !cat.Flags().Changed("length") {
 				length = client.ToEnd
 			}
-			_, err = file.WriteRange(ctx, c.Stdout, offset, length)
+			output, release := destination.NewStreamWriter(c.Stdout)
+			defer release()
+			_, err = file.WriteRange(ctx, output, offset, length)
 			return err
 		})
 	addSourceFlags(cat, &options.Source, (*command.Time)(&options.At))
