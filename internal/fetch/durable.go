@@ -123,14 +123,14 @@ func (t *stripeTask) restoreBlocks() error {
 	slices.SortFunc(t.records, compareRecords)
 	var segments []segment
 	var ranges []stripereader.Range
-	hasSeed := t.seeds.getSeed(t.stripeID) != nil
+	hasKeys := t.seeds.getSeed(t.stripeID) != nil || t.loadFileKey()
 	for _, next := range t.records {
 		for nextBlock := next.extent.GetFirstBlock(); next.file.canUse(&next.file.durableErr); {
 			firstBlock, blockCount := next.file.findMissingRun(nextBlock, next.getEndBlock())
 			if blockCount == 0 {
 				break
 			}
-			if nextBlock == next.extent.GetFirstBlock() && firstBlock > nextBlock && !hasSeed {
+			if nextBlock == next.extent.GetFirstBlock() && firstBlock > nextBlock && !hasKeys {
 				segments, ranges = append(segments, segment{record: next, hasCapsule: true}), append(ranges, next.getCapsuleRange())
 			}
 			for nextBlock = firstBlock; nextBlock < firstBlock+blockCount; nextBlock++ {
@@ -143,12 +143,14 @@ func (t *stripeTask) restoreBlocks() error {
 			}
 		}
 	}
-	if !hasSeed && len(t.files) == 1 && len(t.records) == 1 && len(ranges) <= maxAnnouncedRangeCount {
+	if !hasKeys && len(t.files) == 1 && len(t.records) == 1 && len(ranges) <= maxAnnouncedRangeCount {
 		ctx, cancel := context.WithTimeout(t.ctx, keyRequestTimeout)
 		defer cancel()
 		t.announceKeyRequest(ctx)
 	}
-	return t.stripes.Read(t.ctx, t.newRequest(ranges, func(batch *stripereader.Batch) error { return t.decryptBatch(batch, segments) }))
+	request := t.newRequest(ranges, func(batch *stripereader.Batch) error { return t.decryptBatch(batch, segments) })
+	request.ReportAdmission = t.reportAdmission
+	return t.stripes.Read(t.ctx, request)
 }
 
 func (t *stripeTask) newRequest(ranges []stripereader.Range, visit func(*stripereader.Batch) error) stripereader.Request {

@@ -105,4 +105,7 @@ type transfer struct {
 	// abandonedAgents holds each agentID that has caused a timeout and has not answered since.
 	abandonedAgents sync.Map
 	seeds           seedCache
+	// fileKeys, if set, maps each *pb.Extent to its *pack.Key, for jobs that share the records of one
+	// file. Like seeds, it bypasses no revocation.
+	fileKeys *sync.Map
 }

@@ -478,7 +478,7 @@ func TestReadRangeWritesAVerifiedPrefixAndWaitsForItsWriter(t *testing.T) {
 		_, err := engine.ReadRange(t.Context(), version, SourceAuto, 0, math.MaxUint64, output)
 		require.Equal(t, errcode.Corrupt, errcode.Get(err))
 		require.True(t, bytes.HasPrefix(f.data["large"], output.Bytes()))
-		require.GreaterOrEqual(t, output.Len(), firstPartBlockCount*content.BlockSize)
+		require.GreaterOrEqual(t, output.Len(), firstOriginPartBlockCount*content.BlockSize)
 
 		f.authorize = func(string, *pb.FileVersion) error { return errRevoked }
 		_, err = engine.ReadRange(t.Context(), version, SourceAuto, 0, 0, io.Discard)

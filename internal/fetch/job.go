@@ -32,6 +32,8 @@ type job struct {
 	keyEpoch  *pb.KeyEpoch
 	// reportFailure is called once for each file that fails.
 	reportFailure func(f *file, err error)
+	// reportAdmission, if set, is called whenever a window has admitted all requests to an agent or a stripe.
+	reportAdmission func()
 	// hasAdvanced is set when a block is delivered, and cleared before each pass.
 	hasAdvanced      atomic.Bool
 	denialRetryCount int

@@ -49,7 +49,7 @@ func (c *seedCache) putSeed(stripeID uint64, seed *pack.Seed) {
 func (j *job) planSeedRequests(tasks []*stripeTask) {
 	var unknown []*stripeTask
 	for _, task := range tasks {
-		if seed := j.seeds.getSeed(task.stripeID); seed != nil {
+		if seed := j.seeds.getSeed(task.stripeID); seed != nil || task.loadFileKey() {
 			task.getSeed = func() (*pack.Seed, error) { return seed, nil }
 		} else {
 			unknown = append(unknown, task)
@@ -78,6 +78,18 @@ func (j *job) planSeedRequests(tasks []*stripeTask) {
 			}
 		}
 	}
+}
+
+// loadFileKey reports whether an earlier job has obtained the key of t's only record, and sets it.
+func (t *stripeTask) loadFileKey() bool {
+	if t.fileKeys == nil || len(t.records) != 1 {
+		return false
+	}
+	key, isFound := t.fileKeys.Load(t.records[0].extent)
+	if isFound {
+		t.records[0].key.Store(key.(*pack.Key))
+	}
+	return isFound
 }
 
 // announcedKey is a request for a record's key that waits for the capsule.
@@ -199,7 +211,9 @@ func (t *stripeTask) unwrapCapsules(batch *stripereader.Batch, rangeIndexes []in
 	for i, result := range results {
 		switch current := getRecord(rangeIndexes[i]); errcode.Get(result.Err) {
 		case errcode.OK:
-			current.key.Store(&result.Key)
+			if current.key.Store(&result.Key); t.fileKeys != nil {
+				t.fileKeys.Store(current.extent, &result.Key)
+			}
 		case errcode.Corrupt:
 			damaged = append(damaged, rangeIndexes[i])
 		default:

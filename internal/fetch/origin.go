@@ -56,6 +56,8 @@ type agentState struct {
 	failureCount atomic.Int64
 	// receivedSize counts the bytes of all responses.
 	receivedSize atomic.Int64
+	// rangeReadCount is the number of running calls of ReadRange that could use several streams.
+	rangeReadCount atomic.Int64
 }
 
 // agentFailure records that an agent was unavailable.
@@ -129,10 +131,10 @@ type originBatch struct {
 
 func getRunWeight(size uint64) int64 { return max(int64(size), minRunWeight) }
 
-// getBatchSize divides totalSize bytes so that all streams are busy until the end.
-func getBatchSize(totalSize int64) int64 {
-	roundCount := totalSize/(originStreamCount*maxBatchSize) + 1
-	return max(totalSize/(originStreamCount*roundCount)+1, minBatchSize)
+// getBatchSize divides totalSize bytes so that streamCount streams are busy until the end.
+func getBatchSize(totalSize, streamCount int64) int64 {
+	roundCount := totalSize/(streamCount*maxBatchSize) + 1
+	return max(totalSize/(streamCount*roundCount)+1, minBatchSize)
 }
 
 // splitBatches divides the missing blocks of files into requests.
@@ -143,7 +145,7 @@ func (j *job) splitBatches(files []*file) iter.Seq[*originBatch] {
 		for _, f := range files {
 			totalSize += getRunWeight(min(f.missingCount*content.BlockSize, f.entry.GetFile().GetSize()))
 		}
-		batchSize = getBatchSize(totalSize)
+		batchSize = getBatchSize(totalSize, originStreamCount)
 	}
 	return func(yield func(*originBatch) bool) {
 		batch := &originBatch{}
@@ -209,6 +211,9 @@ func (j *job) readAgent(agent *agentState, files []*file) {
 				cancel(err)
 			}
 		})
+	}
+	if j.reportAdmission != nil && len(files) > 0 {
+		j.reportAdmission()
 	}
 	running.Wait()
 	if ctx.Err() != nil && j.ctx.Err() == nil {

@@ -104,12 +104,12 @@ func (s *stripeRead) splitChunks() iter.Seq[*chunk] {
 }
 
 // splitRuns returns each run with the sum of its weights.
-func (s *stripeRead) splitRuns() iter.Seq2[[]*chunk, int] {
+func splitRuns(chunks iter.Seq[*chunk], maxWeight int) iter.Seq2[[]*chunk, int] {
 	return func(yield func([]*chunk, int) bool) {
 		var run []*chunk
 		weight := 0
-		for next := range s.splitChunks() {
-			if len(run) == maxRunChunkCount || weight >= maxRunWeight {
+		for next := range chunks {
+			if len(run) == maxRunChunkCount || weight >= maxWeight {
 				if !yield(run, weight) {
 					return
 				}

@@ -9,6 +9,7 @@ package stripereader
 import (
 	"context"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -53,6 +54,9 @@ type Request struct {
 	Visit func(*Batch) error
 	// ReportProgress, if set, is called whenever bytes arrive.
 	ReportProgress func()
+	// ReportAdmission, if set, is called once, when no chunk waits for the window any more. Its caller
+	// makes no progress meanwhile, so the read uses short runs instead of waiting for those of others.
+	ReportAdmission func()
 	// SilenceTimeout is the time without a byte after which a group counts as failed.
 	SilenceTimeout time.Duration
 	// Nested is set for a small read made from within Visit. It is exempt from the Reader's
@@ -102,10 +106,13 @@ func (r *Reader) Read(ctx context.Context, request Request) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s.abort = cancel
-	for run, weight := range s.splitRuns() {
+	for run, weight := range splitRuns(s.splitChunks(), maxRunWeight) {
 		if s.startRun(ctx, run, weight); ctx.Err() != nil {
 			break
 		}
+	}
+	if request.ReportAdmission != nil {
+		request.ReportAdmission()
 	}
 	s.running.Wait()
 	if ctx.Err() != nil {
@@ -114,14 +121,25 @@ func (r *Reader) Read(ctx context.Context, request Request) error {
 	return s.rangeError
 }
 
-// startRun starts each chunk as soon as the window admits it, until ctx ends.
+// startRun starts chunks within the bound of maxLongRunCount.
 func (s *stripeRead) startRun(ctx context.Context, chunks []*chunk, weight int) {
 	if weight > maxShortRunWeight && !s.Nested {
-		if s.reader.longRuns.Acquire(ctx, 1) != nil {
+		if s.ReportAdmission != nil && !s.reader.longRuns.TryAcquire(1) {
+			for shortRun := range splitRuns(slices.Values(chunks), maxShortRunWeight) {
+				s.startChunks(ctx, shortRun)
+			}
+			return
+		}
+		if s.ReportAdmission == nil && s.reader.longRuns.Acquire(ctx, 1) != nil {
 			return
 		}
 		defer s.reader.longRuns.Release(1)
 	}
+	s.startChunks(ctx, chunks)
+}
+
+// startChunks starts each chunk of a run as soon as the window admits it, until ctx ends.
+func (s *stripeRead) startChunks(ctx context.Context, chunks []*chunk) {
 	for i, next := range chunks {
 		var share *flowwindow.Share
 		if !s.Nested {

@@ -293,3 +293,27 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	_, err := readRanges(New(), stripe, payload, []Range{{0, 1}})
 	require.ErrorContains(t, err, "version")
 }
+
+func TestOrderedReadDoesNotWaitForTheLongRunsOfOthers(t *testing.T) {
+	payload := newPayload(maxShortRunWeight + 5<<20)
+	stripe := stripetest.Encode(1, defaultLayout, payload)
+	synctest.Test(t, func(t *testing.T) {
+		reader, ranges := New(), coverPayload(len(payload))
+		require.True(t, reader.longRuns.TryAcquire(maxLongRunCount))
+		var admissionCount, correctCount atomic.Int32
+		require.NoError(t, reader.Read(t.Context(), Request{
+			Stripe: stripe.Manifest, Ranges: ranges, Open: stripe.Open, SilenceTimeout: 10 * time.Second,
+			ReportAdmission: func() { admissionCount.Add(1) },
+			Visit: func(batch *Batch) error {
+				for _, rangeIndex := range batch.Indexes {
+					if bytes.Equal(batch.GetData(rangeIndex), payload[ranges[rangeIndex].Offset:ranges[rangeIndex].getEnd()]) {
+						correctCount.Add(1)
+					}
+				}
+				return nil
+			},
+		}))
+		require.EqualValues(t, 1, admissionCount.Load())
+		require.EqualValues(t, len(ranges), correctCount.Load())
+	})
+}

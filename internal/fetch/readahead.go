@@ -1,0 +1,207 @@
+package fetch
+
+import (
+	"context"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/bufferpool"
+	"github.com/fedstore/fedstore/internal/content"
+	"github.com/fedstore/fedstore/internal/erasure"
+	"github.com/fedstore/fedstore/internal/pack"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+const (
+	// maxPendingBlockCount bounds the blocks that are requested but not yet written to 128 MiB.
+	maxPendingBlockCount = originStreamCount * maxOriginPartBlockCount
+	// The parts from an origin run in parallel. Their size doubles from the first to the largest, which
+	// staggers their ends so that the link stays full.
+	firstOriginPartBlockCount = 16
+	maxOriginPartBlockCount   = maxBatchSize / content.BlockSize
+	// A part from fragments costs an authorization at each of k stores, so it is as large as
+	// maxPendingBlockCount allows, within these bounds.
+	minFragmentPartBlockCount = maxOriginPartBlockCount
+	maxFragmentPartBlockCount = maxPendingBlockCount / 2
+	// backlogFactor defers the next part while the writer needs this many times longer for the blocks
+	// that are ready than the latest part took.
+	backlogFactor = 2
+	// writeTimeBlockCount is the number of blocks over which the writer's speed is averaged.
+	writeTimeBlockCount = 32
+)
+
+// readAhead returns a run of one version's blocks in order. It divides them into parts, each a job, and
+// starts a part only after a window has admitted the previous one, so blocks arrive nearly in order. A
+// job never waits for the writer, so a stalled writer holds no share of a window.
+//
+// It is not safe for concurrent use.
+type readAhead struct {
+	*transfer
+	version *Version
+	// template has no blocks. It says which sources a new part can use.
+	template *file
+	running  sync.WaitGroup
+	// The blocks [nextBlock, plannedBlock) are in parts, and [nextBlock, readyBlock) have arrived.
+	nextBlock, readyBlock, plannedBlock, endBlock uint64
+	parts                                         []*part
+	// originPartBlockCount doubles with each part, up to originPartLimit.
+	originPartBlockCount, originPartLimit uint64
+	// blockWriteTime is a moving average.
+	blockWriteTime time.Duration
+}
+
+// part holds the blocks of one job until the writer takes them.
+type part struct {
+	firstBlock, endBlock uint64
+	// Each channel receives its block once, in a pooled buffer.
+	blocks []chan []byte
+	// admitted is closed when no request of the job's first pass waits for a window any more.
+	admitted chan struct{}
+	// failure receives the job's error, after which no more blocks arrive.
+	failure   chan error
+	startTime time.Time
+	// duration is 0 until the job has ended.
+	duration atomic.Int64
+}
+
+func (p *part) WriteBlock(blockIndex uint64, data []byte) error {
+	p.blocks[blockIndex-p.firstBlock] <- append(bufferpool.Get(len(data))[:0], data...)
+	return nil
+}
+
+func (*part) Commit(context.Context) error { return nil }
+func (*part) Suspend()                     {}
+func (*part) Discard()                     {}
+
+// waitForBlock returns block r.nextBlock in a pooled buffer, and advances. A block that arrived before
+// a failure is still returned.
+func (r *readAhead) waitForBlock(ctx context.Context) ([]byte, error) {
+	for {
+		admitted := r.startParts(ctx)
+		first := r.parts[0]
+		block := first.blocks[r.nextBlock-first.firstBlock]
+		select {
+		case <-admitted:
+		case err := <-first.failure:
+			if len(block) == 0 {
+				return nil, err
+			}
+			first.failure <- err
+		case data := <-block:
+			if r.nextBlock++; r.nextBlock == first.endBlock {
+				r.parts = r.parts[1:]
+			}
+			return data, nil
+		}
+	}
+}
+
+func (r *readAhead) recordWriteTime(duration time.Duration) {
+	r.blockWriteTime += (duration - r.blockWriteTime) / writeTimeBlockCount
+}
+
+// startParts starts the parts that are due. If the next one waits for the admission of the latest, it
+// returns that part's channel, and otherwise nil.
+func (r *readAhead) startParts(ctx context.Context) <-chan struct{} {
+	for r.plannedBlock < r.endBlock {
+		if len(r.parts) > 0 {
+			latest := r.parts[len(r.parts)-1]
+			select {
+			case <-latest.admitted:
+			default:
+				return latest.admitted
+			}
+			if r.getBacklogTime() > backlogFactor*latest.getDuration() {
+				break
+			}
+		}
+		endBlock := r.planPartEnd()
+		if endBlock-r.nextBlock > maxPendingBlockCount {
+			break
+		}
+		r.startPart(ctx, endBlock)
+	}
+	return nil
+}
+
+// getDuration returns the time that p's job has taken so far.
+func (p *part) getDuration() time.Duration {
+	if duration := p.duration.Load(); duration > 0 {
+		return time.Duration(duration)
+	}
+	return time.Since(p.startTime)
+}
+
+// getBacklogTime estimates how long the writer is busy if no further block arrives.
+func (r *readAhead) getBacklogTime() time.Duration {
+	r.readyBlock = max(r.readyBlock, r.nextBlock)
+	for _, p := range r.parts {
+		for r.readyBlock >= p.firstBlock && r.readyBlock < p.endBlock && len(p.blocks[r.readyBlock-p.firstBlock]) > 0 {
+			r.readyBlock++
+		}
+	}
+	return time.Duration(r.readyBlock-r.nextBlock) * r.blockWriteTime
+}
+
+// planPartEnd returns the end of the part that starts at r.plannedBlock.
+func (r *readAhead) planPartEnd() uint64 {
+	if r.expectsOrigin() {
+		return min(r.plannedBlock+min(r.originPartBlockCount, r.originPartLimit), r.endBlock)
+	}
+	extents := r.version.Entry.GetExtents()
+	extent := extents[sort.Search(len(extents), func(i int) bool { return extents[i].GetFirstBlock() > r.plannedBlock })-1]
+	freeCount := maxPendingBlockCount - (r.plannedBlock - r.nextBlock)
+	endBlock := r.plannedBlock + min(max(freeCount, minFragmentPartBlockCount), maxFragmentPartBlockCount)
+	if limit := min(extent.GetFirstBlock()+extent.GetBlockCount(), r.endBlock); endBlock >= limit {
+		return limit
+	}
+	if rowStart := r.version.getRowStart(extent, endBlock); rowStart > r.plannedBlock {
+		return rowStart
+	}
+	return endBlock
+}
+
+// expectsOrigin reports whether the next part will be requested from the origin first.
+func (r *readAhead) expectsOrigin() bool {
+	f := r.template
+	return !f.hasFallback() || f.originErr == nil && !r.isAvoided(f.getAgentID())
+}
+
+// getRowStart returns the first block of extent that starts in the same row of the stripe as blockIndex.
+// Parts that end there do not both have to read a whole row to decode their shares of it.
+func (v *Version) getRowStart(extent *pb.Extent, blockIndex uint64) uint64 {
+	geometry, err := erasure.GetStripeGeometry(v.manifests[extent.GetStripeId()])
+	offset, _ := pack.GetSegmentRange(v.Entry.GetFile().GetSize(), extent, blockIndex)
+	if err != nil || offset >= geometry.GetPayloadSize() {
+		return blockIndex // The read of the part reports an invalid manifest.
+	}
+	_, segmentSize := pack.GetSegmentRange(v.Entry.GetFile().GetSize(), extent, extent.GetFirstBlock())
+	precedingCount := (offset - geometry.GetRow(geometry.GetRowIndex(offset)).PayloadOffset) / uint64(segmentSize)
+	return blockIndex - min(precedingCount, blockIndex-extent.GetFirstBlock())
+}
+
+func (r *readAhead) startPart(ctx context.Context, endBlock uint64) {
+	next := &part{
+		firstBlock: r.plannedBlock, endBlock: endBlock, blocks: make([]chan []byte, endBlock-r.plannedBlock),
+		admitted: make(chan struct{}), failure: make(chan error, 1), startTime: time.Now(),
+	}
+	for i := range next.blocks {
+		next.blocks[i] = make(chan []byte, 1)
+	}
+	f := newFile(r.version.Entry, r.version.collection, r.source, next.firstBlock, endBlock)
+	f.sink = next
+	partJob := &job{
+		transfer: r.transfer, files: []*file{f}, manifests: r.version.manifests, keyEpoch: r.version.keyEpoch,
+		reportFailure:   func(_ *file, err error) { next.failure <- err },
+		reportAdmission: sync.OnceFunc(func() { close(next.admitted) }),
+	}
+	r.running.Go(func() {
+		partJob.fetchFiles(ctx)
+		next.duration.Store(int64(max(time.Since(next.startTime), 1)))
+		partJob.reportAdmission()
+	})
+	r.parts, r.plannedBlock = append(r.parts, next), endBlock
+	r.originPartBlockCount = min(2*r.originPartBlockCount, maxOriginPartBlockCount)
+}
