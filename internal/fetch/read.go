@@ -73,7 +73,9 @@ func (e *Engine) ReadRange(ctx context.Context, version *Version, source Source,
 		streamCount := max(originStreamCount/readCount.Add(1), 1)
 		defer readCount.Add(-1)
 		blocks.originPartLimit = content.GetBlockCount(uint64(getBatchSize(int64((endBlock-firstBlock)*content.BlockSize), streamCount)))
-		blocks.originPartBlockCount = min(firstOriginPartBlockCount*uint64(originStreamCount/streamCount), maxOriginPartBlockCount)
+	}
+	if endBlock-firstBlock <= maxOriginPartBlockCount {
+		blocks.originPartBlockCount = blocks.originPartLimit // All parts start at once, so staggering gains nothing.
 	}
 	var writtenSize uint64
 	for blockIndex := firstBlock; blockIndex < endBlock; blockIndex++ {

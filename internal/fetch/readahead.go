@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"sort"
 	"sync"
@@ -26,7 +27,7 @@ const (
 	minFragmentPartBlockCount = maxOriginPartBlockCount
 	maxFragmentPartBlockCount = maxPendingBlockCount / 2
 	// backlogFactor defers the next part while the writer needs this many times longer for the blocks
-	// that are ready than the latest part took.
+	// that are ready than the slowest pending part took.
 	backlogFactor = 2
 	// writeTimeBlockCount is the number of blocks over which the writer's speed is averaged.
 	writeTimeBlockCount = 32
@@ -105,7 +106,7 @@ func (r *readAhead) recordWriteTime(duration time.Duration) {
 // startParts starts the parts that are due. If the next one waits for the admission of the latest, it
 // returns that part's channel, and otherwise nil.
 func (r *readAhead) startParts(ctx context.Context) <-chan struct{} {
-	for r.plannedBlock < r.endBlock {
+	for r.plannedBlock < r.endBlock && len(r.parts) < originStreamCount {
 		if len(r.parts) > 0 {
 			latest := r.parts[len(r.parts)-1]
 			select {
@@ -113,7 +114,7 @@ func (r *readAhead) startParts(ctx context.Context) <-chan struct{} {
 			default:
 				return latest.admitted
 			}
-			if r.getBacklogTime() > backlogFactor*latest.getDuration() {
+			if r.getBacklogTime() > backlogFactor*r.getMaxPartDuration() {
 				break
 			}
 		}
@@ -126,12 +127,12 @@ func (r *readAhead) startParts(ctx context.Context) <-chan struct{} {
 	return nil
 }
 
-// getDuration returns the time that p's job has taken so far.
-func (p *part) getDuration() time.Duration {
-	if duration := p.duration.Load(); duration > 0 {
-		return time.Duration(duration)
+// getMaxPartDuration returns the longest time that the job of a pending part has taken so far.
+func (r *readAhead) getMaxPartDuration() (maxDuration time.Duration) {
+	for _, p := range r.parts {
+		maxDuration = max(maxDuration, cmp.Or(time.Duration(p.duration.Load()), time.Since(p.startTime)))
 	}
-	return time.Since(p.startTime)
+	return maxDuration
 }
 
 // getBacklogTime estimates how long the writer is busy if no further block arrives.

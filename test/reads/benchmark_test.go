@@ -1,4 +1,3 @@
-// Package reads times reads through each interface on real processes.
 package reads
 
 import (
@@ -14,11 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/client"
-	"github.com/fedstore/fedstore/internal/sim"
 	"github.com/fedstore/fedstore/internal/sim/simtest"
 )
-
-func TestMain(m *testing.M) { simtest.RunTests(m) }
 
 // comparer is a writer that fails at the first byte that is not expected.
 type comparer struct{ expected []byte }
@@ -34,26 +30,16 @@ func (c *comparer) Write(data []byte) (int, error) {
 // BenchmarkInterfaces reads a small and a large file of another site over unshaped links. The times of
 // cat and curl include the start of a process, and its connections. It needs curl 7.75 or later.
 func BenchmarkInterfaces(b *testing.B) {
-	const ownerSite, readerSite = "site01", "site14"
-	topology := sim.NewTopology(14)
-	topology.LinkMbit, topology.RoundTripMS = new(0.0), new(0.0)
-	federation := simtest.Start(b, topology)
 	sizes, files := []int{4 << 10, 512 << 20}, map[string][]byte{}
 	for _, size := range sizes {
 		files[strconv.Itoa(size)] = simtest.GenerateBytes(1, size)
 	}
-	for _, arguments := range [][]string{
-		{"publish", federation.WriteFiles(b, "data", files), "--name", "data"}, {"protect", "data:"},
-		{"project", "create", "study"}, {"project", "add", "study", "data:"}, {"grant", "study", sim.GetUser(readerSite)},
-	} {
-		federation.RunAsUser(b, ownerSite, arguments...)
-	}
+	federation := startStudy(b, files)
 	profile := federation.GetUserProfile(readerSite)
 	reader, err := client.Open(profile, client.Options{})
 	require.NoError(b, err)
 	defer reader.Close()
-	var s3 map[string]string
-	require.NoError(b, federation.RunJSON(b.Context(), profile, &s3, "s3", "credentials"))
+	s3 := issueCredentials(b, federation)
 
 	runCommand := func(command *exec.Cmd, output io.Writer) error {
 		command.Stdout, command.Stderr = output, os.Stderr
@@ -71,8 +57,8 @@ func BenchmarkInterfaces(b *testing.B) {
 			return runCommand(federation.NewCommand(b.Context(), profile, "cat", "study:"+path, "--source", string(source)), output)
 		},
 		"s3": func(path string, _ client.Source, output io.Writer) error {
-			return runCommand(exec.CommandContext(b.Context(), "curl", "-sSf", "--noproxy", "*", "--cacert", s3["ca_file"], "--aws-sigv4", "aws:amz:any:s3",
-				"-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-u", s3["access_key_id"]+":"+s3["secret_access_key"], s3["endpoint"]+"/study/"+path), output)
+			return runCommand(exec.CommandContext(b.Context(), "curl", "-sSf", "--noproxy", "*", "--cacert", s3.CAFile, "--aws-sigv4", "aws:amz:any:s3",
+				"-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-u", s3.AccessKeyID+":"+s3.SecretAccessKey, s3.Endpoint+"/study/"+path), output)
 		},
 	}
 	for _, route := range []struct {
