@@ -23,9 +23,9 @@ const (
 	firstOriginPartBlockCount = 16
 	maxOriginPartBlockCount   = maxBatchSize / content.BlockSize
 	// A part from fragments costs an authorization at each of k stores, so it is as large as
-	// maxPendingBlockCount allows, within these bounds.
+	// maxPendingBlockCount allows, within these bounds. With only two parts, a long fast path is partly idle.
 	minFragmentPartBlockCount = maxOriginPartBlockCount
-	maxFragmentPartBlockCount = maxPendingBlockCount / 2
+	maxFragmentPartBlockCount = maxPendingBlockCount / 3
 	// backlogFactor defers the next part while the writer needs this many times longer for the blocks
 	// that are ready than the slowest pending part took.
 	backlogFactor = 2

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"maps"
 	"math"
 	"testing"
 	"testing/synctest"
@@ -106,10 +107,16 @@ func TestReadAhead(t *testing.T) {
 
 	runCase("a file key serves the later parts of one read, but not after a revocation", func(t *testing.T) {
 		engine := NewEngine(f, testTimeout)
-		require.NoError(t, readFile(t, engine, SourceDurable, nil))
-		partCount := f.callCounts["group"] / int(f.layout.DataGroupCount)
-		require.Less(t, f.callCounts["keys"], partCount)
-		require.Less(t, partCount, size/maxBatchSize*2/3)
+		var initialCounts map[string]int
+		require.NoError(t, readFile(t, engine, SourceDurable, func(writtenSize int) {
+			if writtenSize == 0 {
+				synctest.Wait()
+				initialCounts = maps.Clone(f.callCounts)
+			}
+		}))
+		require.Equal(t, initialCounts["keys"], f.callCounts["keys"])
+		require.Greater(t, f.callCounts["group"], initialCounts["group"])
+		require.Less(t, f.callCounts["group"], size/maxBatchSize*int(f.layout.DataGroupCount))
 
 		f.callCounts = map[string]int{}
 		err := readFile(t, engine, SourceDurable, func(int) {
