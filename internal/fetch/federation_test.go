@@ -103,7 +103,7 @@ func (f *fakeFederation) protectEntries(t *testing.T, stripeSize int) {
 			for range extent.GetBlockCount() {
 				frame := make([]byte, content.GetFrameSize(version.GetSize(), nextBlock))
 				require.NoError(t, reader.ReadFrame(nextBlock, frame))
-				payload, nextBlock = cipher.SealFrame(payload, frame, nextBlock), nextBlock+1
+				payload, nextBlock = cipher.SealFrame(slices.Grow(payload, 2*content.MaxFrameSize), frame, nextBlock), nextBlock+1
 			}
 			if len(payload) >= stripeSize {
 				flush()
