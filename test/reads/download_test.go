@@ -20,13 +20,14 @@ import (
 	"github.com/fedstore/fedstore/internal/sim/simtest"
 )
 
-// BenchmarkDownloads copies four large files and 500 small ones to a directory with fetch, rclone and the
+// BenchmarkDownloads copies files of 512 MiB, 64 MiB and 8 KiB to a directory with fetch, rclone and the
 // AWS CLI, each at its default settings. The source "memory" is a server that does nothing but TLS, which
 // shows the limit of each S3 client. Each copy has new S3 keys, so the gateway records every version.
 func BenchmarkDownloads(b *testing.B) {
 	files := map[string][]byte{}
 	for i := range 4 {
 		files[fmt.Sprint("large/", i)] = simtest.GenerateBytes(byte(i), 512<<20)
+		files[fmt.Sprint("medium/", i)] = simtest.GenerateBytes(byte(4+i), 64<<20)
 	}
 	for i := range 500 {
 		files[fmt.Sprint("small/", i)] = simtest.GenerateBytes(0, 8<<10+i)
@@ -36,7 +37,7 @@ func BenchmarkDownloads(b *testing.B) {
 		if source == "durable" {
 			require.NoError(b, federation.KillTarget(b.Context(), ownerSite+"-agent"))
 		}
-		for _, shape := range []string{"large", "small"} {
+		for _, shape := range []string{"large", "medium", "small"} {
 			for _, program := range []string{"fetch", "rclone", "aws"} {
 				if program == "fetch" && source == "memory" {
 					continue
