@@ -38,11 +38,12 @@ type pass struct {
 	// mayDecodeInstead lets a stripe be decoded although its owner could regenerate it later.
 	mayDecodeInstead bool
 	proposals        []*pb.RepairProposal
+	maxProposalCount int
 	cost             int64
 	// changedStripes have pending groups that input.Reader does not show yet.
 	changedStripes map[uint64]*pb.Stripe
-	// candidateCounts has the number of groups for which a store was a legal target.
-	candidateCounts map[*pb.StorageStore]uint64
+	// candidateCounts has, by store ID, the number of groups for which a store was a legal target.
+	candidateCounts map[uint32]uint64
 }
 
 func newPass(input Input, random *rand.Rand) (*pass, error) {
@@ -57,12 +58,12 @@ func newPass(input Input, random *rand.Rand) (*pass, error) {
 	return &pass{
 		policy: policy{nowNanos: input.NowNanos, gracePeriod: time.Duration(header.RepairGracePeriodNs)},
 		input:  input, header: header, table: table, planner: placement.Planner{Table: table, Random: random},
-		changedStripes: map[uint64]*pb.Stripe{}, candidateCounts: map[*pb.StorageStore]uint64{},
+		changedStripes: map[uint64]*pb.Stripe{},
 	}, nil
 }
 
 func (p *pass) isExhausted() bool {
-	return len(p.proposals) >= durability.MaxRepairBatchSize || p.cost >= maxCostPerPass
+	return len(p.proposals) >= p.maxProposalCount || p.cost >= maxCostPerPass
 }
 
 // getDecodingRounds returns the values of mayDecodeInstead with which a scan of level advances.
@@ -259,16 +260,19 @@ func (p *pass) scheduleLocalMoves(job *job, groupIndexes []int) (isBlocked bool)
 }
 
 // selectTarget returns the legal target whose window is least full, and that fraction, or nil. Among
-// equals it prefers the one that is legal for the fewest of the remaining stripes.
+// equally busy ones it prefers the one that is legal for the fewest of the remaining stripes.
 func (p *pass) selectTarget(job *job, groupIndex int) (best *pb.Group, bestLoad float64) {
 	current, bestCount := job.stripe.Groups[groupIndex], uint64(0)
 	source := p.table.GetStore(current.Site, current.Store)
+	for _, store := range p.table.GetSite(p.planner.OwnerSite).GetStores() {
+		p.candidateCounts[store.Id]++ // legal, but listed only if no partner is
+	}
 	for _, target := range p.planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes) {
 		store := p.table.GetStore(target.Site, target.Store)
-		p.candidateCounts[store]++
+		p.candidateCounts[store.Id]++
 		// The stripes of source that store cannot take later: it has a group of them, or they were visited.
-		excludedCount := durability.GetSharedStripeCount(source, store) + p.candidateCounts[store]
-		if load := getReceiveLoad(p.table.GetSite(target.Site), store); best == nil || load < bestLoad || load == bestLoad && excludedCount > bestCount {
+		excludedCount := durability.GetSharedStripeCount(source, store) + p.candidateCounts[store.Id]
+		if load := getReceiveLoad(p.table.GetSite(target.Site), store); best == nil || load < bestLoad || load == bestLoad && load > 0 && excludedCount > bestCount {
 			best, bestLoad, bestCount = target, load, excludedCount
 		}
 	}

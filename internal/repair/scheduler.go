@@ -32,6 +32,10 @@ const (
 	segmentCount = 32
 	// maxProposalsPerTurn is the number of stripes that a segment schedules before the next one does.
 	maxProposalsPerTurn = 64
+	// The first slowStartCount stripes of a scan are reserved slowStartBatchSize at a time. Filling all
+	// windows at once would occupy every core, and delay its lookups, for tens of milliseconds.
+	slowStartCount     = 2048
+	slowStartBatchSize = 32
 	// maxCostPerPass bounds the work of a priority in one pass to about 100 ms. An index entry costs
 	// 1 and a manifest manifestCost.
 	maxCostPerPass = 400_000
@@ -53,13 +57,16 @@ type Scheduler struct {
 	random *rand.Rand
 	// conditions describes the failures for which the scans were started.
 	conditions string
-	scans      [priorityCount]scan
+	// candidateCounts is that of the passes, since conditions changed.
+	candidateCounts map[uint32]uint64
+	scans           [priorityCount]scan
 }
 
 type scan struct {
 	// segments is empty between scans.
 	segments       []segment
 	cost           int64
+	proposalCount  int
 	delay          time.Duration
 	nextStartNanos int64
 }
@@ -126,9 +133,10 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 		plan.HasMore = true
 	}
 	if conditions := p.describeConditions(); conditions != s.conditions || len(aborts) > 0 {
-		s.conditions = conditions
+		s.conditions, s.candidateCounts = conditions, map[uint32]uint64{}
 		s.RestartScans()
 	}
+	p.candidateCounts = s.candidateCounts
 	for level := range priorityCount {
 		// A scan that is still searching may find stripes that should go before those of the next.
 		if plan.HasMore && level != priorityLocal {
@@ -201,10 +209,12 @@ func (s *scan) advanceScan(p *pass, level priority) (hasMore bool, err error) {
 		if p.nowNanos < s.nextStartNanos {
 			return false, nil
 		}
-		s.segments, s.cost = splitStripeIDs(p.header), 0
+		s.segments, s.cost, s.proposalCount = splitStripeIDs(p.header), 0, 0
 	}
-	p.cost = 0
-	defer func() { s.cost += p.cost }()
+	if p.cost, p.maxProposalCount = 0, durability.MaxRepairBatchSize; s.proposalCount < slowStartCount {
+		p.maxProposalCount = slowStartBatchSize
+	}
+	defer func() { s.cost, s.proposalCount = s.cost+p.cost, s.proposalCount+len(p.proposals) }()
 	// Decoding costs k times the traffic of regeneration, so it gets only what regeneration leaves.
 	for _, p.mayDecodeInstead = range p.getDecodingRounds(level) {
 		var blocked []segment

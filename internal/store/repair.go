@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,10 +32,10 @@ const (
 	// maxOutcomeCount is one below the core's limit, since the last task may add two.
 	maxOutcomeCount = 1023
 	// Each batch of outcomes is a log entry that every site receives and syncs. Batches are
-	// maxOutcomeInterval apart, or as little as minOutcomeInterval if the store is running out of tasks.
+	// about outcomeInterval apart, or as little as minOutcomeInterval if the store is running out of tasks.
 	// The outcome of the last task does not wait.
 	minOutcomeInterval = 500 * time.Millisecond
-	maxOutcomeInterval = time.Second
+	outcomeInterval    = time.Second
 	// repairPollTimeout is longer than the core holds a poll.
 	repairPollTimeout = 45 * time.Second
 	// failureReportDelay keeps a repair that fails at once from being scheduled in a tight loop.
@@ -62,16 +62,17 @@ func (s *server) runRepairs(ctx context.Context) {
 			continue
 		}
 		cursor, failureCount = response.GetCursor(), 0
-		tasks := slices.DeleteFunc(response.GetTasks(), func(task *pb.RepairTask) bool { return len(task.GetPlacements()) == 0 })
-		preparations := s.fetcher.NewPreparations(ctx, tasks)
-		for taskIndex, task := range tasks {
+		for _, task := range response.GetTasks() {
+			if len(task.GetPlacements()) == 0 {
+				continue
+			}
 			slots := remoteSlots
 			if task.GetPlacements()[0].GetMethod() == pb.RepairMethod_REPAIR_METHOD_LOCAL {
 				slots = localSlots
 			}
 			taskCount.Add(1)
 			running.Go(func() {
-				results := s.runRepair(ctx, task, preparations[taskIndex], slots)
+				results := s.runRepair(ctx, task, slots)
 				taskCount.Add(-1)
 				if ctx.Err() != nil {
 					return // the task is listed again after a restart
@@ -95,12 +96,12 @@ func (s *server) getSlotCount(task *pb.RepairTask, isRefused bool) int64 {
 }
 
 // runRepair returns the outcomes of task, which are invalid once ctx has ended.
-func (s *server) runRepair(ctx context.Context, task *pb.RepairTask, preparation *rebuild.Preparation, slots *semaphore.Weighted) (results []*pb.RepairOutcome) {
+func (s *server) runRepair(ctx context.Context, task *pb.RepairTask, slots *semaphore.Weighted) (results []*pb.RepairOutcome) {
 	for _, pending := range task.GetPlacements() {
 		results = append(results, &pb.RepairOutcome{StripeId: task.GetStripe().GetId(), GroupIndex: pending.GetGroupIndex(), LogIndex: pending.GetLogIndex()})
 	}
 	var err error
-	isRefused := preparation.WaitForOwner()
+	isRefused := s.fetcher.PrepareTask(ctx, task)
 	if slotCount := s.getSlotCount(task, isRefused); isRefused && rebuild.CanShareDecode(task.GetStripe(), task.GetPlacements()[0]) {
 		results[0].RequestsSharedDecode = true
 	} else if slots.Acquire(ctx, slotCount) == nil {
@@ -126,8 +127,8 @@ func (s *server) runRepair(ctx context.Context, task *pb.RepairTask, preparation
 
 // collectOutcomes returns the next batch, or nil once ctx has ended. taskCount is the number of
 // unfinished tasks.
-func collectOutcomes(ctx context.Context, outcomes <-chan []*pb.RepairOutcome, taskCount *atomic.Int64) (batch []*pb.RepairOutcome) {
-	start, minTimer, maxTimer := time.Now(), time.After(minOutcomeInterval), time.After(maxOutcomeInterval)
+func collectOutcomes(ctx context.Context, outcomes <-chan []*pb.RepairOutcome, taskCount *atomic.Int64, maxInterval time.Duration) (batch []*pb.RepairOutcome) {
+	start, minTimer, maxTimer := time.Now(), time.After(minOutcomeInterval), time.After(maxInterval)
 	for {
 		select {
 		case results := <-outcomes:
@@ -138,7 +139,7 @@ func collectOutcomes(ctx context.Context, outcomes <-chan []*pb.RepairOutcome, t
 			return nil
 		}
 		elapsed, unfinishedCount := time.Since(start), int(taskCount.Load())
-		isDue := unfinishedCount == 0 || elapsed >= maxOutcomeInterval || elapsed >= minOutcomeInterval && len(batch) >= unfinishedCount
+		isDue := unfinishedCount == 0 || elapsed >= maxInterval || elapsed >= minOutcomeInterval && len(batch) >= unfinishedCount
 		if len(batch) >= maxOutcomeCount || isDue && len(batch) > 0 && len(outcomes) == 0 {
 			return batch
 		}
@@ -148,7 +149,9 @@ func collectOutcomes(ctx context.Context, outcomes <-chan []*pb.RepairOutcome, t
 // sendOutcomes commits the batches of collectOutcomes until ctx ends.
 func (s *server) sendOutcomes(ctx context.Context, outcomes <-chan []*pb.RepairOutcome, taskCount *atomic.Int64) {
 	for {
-		request := &pb.FinishRepairsRequest{Outcomes: collectOutcomes(ctx, outcomes, taskCount)}
+		// Stores start together. Without jitter their batches would reach every core at once.
+		maxInterval := outcomeInterval/2 + rand.N(outcomeInterval)
+		request := &pb.FinishRepairsRequest{Outcomes: collectOutcomes(ctx, outcomes, taskCount, maxInterval)}
 		if request.Outcomes == nil {
 			return
 		}

@@ -16,7 +16,7 @@ func TestOutcomesWaitOnlyWhileTheStoreHasOtherTasks(t *testing.T) {
 		finishedCount, unfinishedCount int
 		expectedDelay                  time.Duration
 	}{
-		{3, 4, maxOutcomeInterval},
+		{3, 4, outcomeInterval},
 		{3, 3, minOutcomeInterval},
 		{3, 0, 0},
 		{maxOutcomeCount, 2 * maxOutcomeCount, 0},
@@ -28,7 +28,7 @@ func TestOutcomesWaitOnlyWhileTheStoreHasOtherTasks(t *testing.T) {
 			}
 			var taskCount atomic.Int64
 			taskCount.Store(int64(test.unfinishedCount))
-			require.Len(t, collectOutcomes(t.Context(), outcomes, &taskCount), test.finishedCount)
+			require.Len(t, collectOutcomes(t.Context(), outcomes, &taskCount, outcomeInterval), test.finishedCount)
 			require.Equal(t, test.expectedDelay, time.Since(start))
 		})
 	}

@@ -38,12 +38,13 @@ var ErrSharedDecode = errors.New("regeneration failed, and two groups of the str
 
 // Fetcher is shared by all repairs of a store. It is safe for concurrent use.
 type Fetcher struct {
-	site    string
-	dialer  *transport.Dialer
-	trust   *identity.Trust
-	limiter *bandwidth.Limiter
-	window  *bandwidth.ReceiveWindow
-	memory  *semaphore.Weighted
+	site     string
+	dialer   *transport.Dialer
+	trust    *identity.Trust
+	limiter  *bandwidth.Limiter
+	window   *bandwidth.ReceiveWindow
+	preparer *preparer
+	memory   *semaphore.Weighted
 
 	mutex sync.Mutex
 	// requestedBytes has the bytes outstanding at each site, which steers reads away from slow ones.
@@ -54,6 +55,7 @@ type Fetcher struct {
 func NewFetcher(site string, dialer *transport.Dialer, trust *identity.Trust, limiter *bandwidth.Limiter) *Fetcher {
 	f := &Fetcher{site: site, dialer: dialer, trust: trust, limiter: limiter, memory: semaphore.NewWeighted(maxBufferedBytes), requestedBytes: map[string]int{}}
 	f.window = bandwidth.NewReceiveWindow(limiter.WaitToReceive, f.GetBudget)
+	f.preparer = &preparer{sendRequest: f.prepareRegenerations, queues: map[ownerKey][]preparation{}}
 	return f
 }
 
@@ -70,7 +72,7 @@ type Request struct {
 	Supplied *pb.GroupPlacement
 	// Owner is the agent that regenerates.
 	Owner *pb.Subject
-	// IsRefused is the result of Preparation.WaitForOwner.
+	// IsRefused is the result of PrepareTask.
 	IsRefused bool
 	// WriteRow receives the r cells of each row of Pending, in order. They are valid during the call.
 	WriteRow func(rowIndex int, cells []byte) error

@@ -5,9 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
-	"sync"
-	"time"
 
 	"github.com/fedstore/fedstore/internal/bufferpool"
 	"github.com/fedstore/fedstore/internal/errcode"
@@ -18,63 +15,10 @@ import (
 	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
-const (
-	// socketBufferSize is how far a sender can run ahead of the reader of a stream.
-	socketBufferSize = 4 << 20
-	// prepareTimeout covers the agent's batch interval and the replacement of a silent key holder.
-	prepareTimeout = 10 * time.Second
-)
+// socketBufferSize is how far a sender can run ahead of the reader of a stream.
+const socketBufferSize = 4 << 20
 
 var errRefused = errors.New("the owner cannot regenerate the group: an original has changed or cannot be read")
-
-// Preparation is the announcement of one task to its owner.
-type Preparation struct {
-	getRefusedIndexes func() []uint32
-	index             uint32
-}
-
-// NewPreparations returns one element for each of tasks, which is nil unless that is a regeneration.
-// Those of one owner share a request, which lets the agent unwrap their seeds together, and before they
-// hold any budget.
-func (f *Fetcher) NewPreparations(ctx context.Context, tasks []*pb.RepairTask) []*Preparation {
-	taskIndexesByOwner := map[[2]string][]int{}
-	for taskIndex, task := range tasks {
-		if owner := task.GetOwner(); owner != nil {
-			key := [2]string{owner.GetSite(), owner.GetName()}
-			taskIndexesByOwner[key] = append(taskIndexesByOwner[key], taskIndex)
-		}
-	}
-	preparations := make([]*Preparation, len(tasks))
-	for _, taskIndexes := range taskIndexesByOwner {
-		for batch := range slices.Chunk(taskIndexes, storeclient.MaxPreparedCount) {
-			regenerations := make([]*pb.Regeneration, len(batch))
-			getRefusedIndexes := sync.OnceValue(func() []uint32 { return f.prepareRegenerations(ctx, tasks[batch[0]].GetOwner(), regenerations) })
-			for index, taskIndex := range batch {
-				pending := tasks[taskIndex].GetPlacements()[0]
-				regenerations[index] = &pb.Regeneration{StripeId: tasks[taskIndex].GetStripe().GetId(), GroupIndex: pending.GetGroupIndex(), LogIndex: pending.GetLogIndex()}
-				preparations[taskIndex] = &Preparation{getRefusedIndexes, uint32(index)}
-			}
-		}
-	}
-	return preparations
-}
-
-// WaitForOwner sends the shared request unless another task has, and reports whether the owner refused
-// this one. p may be nil.
-func (p *Preparation) WaitForOwner() (isRefused bool) {
-	return p != nil && slices.Contains(p.getRefusedIndexes(), p.index)
-}
-
-// prepareRegenerations refuses nothing after a failure, since the request for a group needs no preparation.
-func (f *Fetcher) prepareRegenerations(ctx context.Context, owner *pb.Subject, regenerations []*pb.Regeneration) (refusedIndexes []uint32) {
-	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
-	defer cancel()
-	_ = f.callOwner(owner, func(target transport.Target) (err error) {
-		refusedIndexes, err = storeclient.PrepareRegenerations(ctx, f.dialer, target, regenerations)
-		return err
-	})
-	return refusedIndexes
-}
 
 // callOwner tries the gateways of the owner's site until one reaches the agent.
 func (f *Fetcher) callOwner(owner *pb.Subject, call func(transport.Target) error) error {
