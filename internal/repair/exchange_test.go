@@ -118,6 +118,13 @@ func TestNoSecondExchangeWhileTheFreedSiteDeletes(t *testing.T) {
 	require.Len(t, f.repairAll(), 1)
 }
 
+func TestNoExchangeLeavesAFragmentOnAFailedDisk(t *testing.T) {
+	f, _ := newRestrictedFixture(t)
+	f.setFirstDiskFailed(f.getGroup(0), true)
+	f.setHolderState(f.getGroup(4), lost)
+	require.Equal(t, map[pb.RepairMethod]int{pb.RepairMethod_REPAIR_METHOD_LOCAL: 1}, countMethods(f.repairAll()))
+}
+
 func TestDrainingSiteWithNoTargetRebuildsAFailedDisk(t *testing.T) {
 	f := newFixture(t, 1)
 	for groupIndex := range 4 {

@@ -48,8 +48,7 @@ func TestRepairTraffic(t *testing.T) {
 
 func TestSiteReturnsDuringItsRepairWhileAnotherIsLost(t *testing.T) {
 	t.Parallel()
-	topology := newTopology(10)
-	topology.Sites[9].Pledge = "1"
+	topology := newTopology(9)
 	topology.RepairGracePeriod = "1s"
 	topology.Sites[1].Regions = []string{"elsewhere"}
 	federation := simtest.Start(t, topology)
@@ -66,14 +65,13 @@ func TestSiteReturnsDuringItsRepairWhileAnotherIsLost(t *testing.T) {
 	require.NoError(t, federation.PauseTarget(t.Context(), scheduler))
 	require.NoError(t, federation.DestroyTarget(t.Context(), "site08"))
 	require.NoError(t, federation.StartTarget(t.Context(), "site09"))
-	time.Sleep(stalePeriod)
+	time.Sleep(3 * time.Second)
 	require.NoError(t, federation.ResumeTarget(t.Context(), scheduler))
 	returned := waitForStatus(t, federation, func(s status) bool { return s.getSite("site09").State == "up" })
 	require.Positive(t, returned.getSite("site09").UsedBytes, "it keeps the groups that had not moved")
 	require.Less(t, returned.getSite("site09").UsedBytes, usedBytes)
 
 	more := saveFiles(t, federation, "more", 4, 1<<20)
-	requireStalePledgeIsNotUsed(t, federation, "site02", "site10")
 	waitForStatus(t, federation, func(s status) bool { return s.getSite("site08").State == "lost" })
 	federation.RunAsAdmin(t, owner, "site", "set", owner, "--repair-mbit", "200")
 	waitUntilClean(t, federation)

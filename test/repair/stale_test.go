@@ -2,18 +2,14 @@ package repair_test
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedstore/fedstore/internal/sim"
 	"github.com/fedstore/fedstore/internal/sim/simtest"
 )
-
-// stalePeriod is longer than an election, and shorter than the timeout of a proposal.
-const stalePeriod = 3 * time.Second
 
 func getDurabilityLeader(t *testing.T, federation *simtest.Federation) (leader string) {
 	simtest.WaitUntil(t, func() error {
@@ -31,26 +27,35 @@ func getDurabilityLeader(t *testing.T, federation *simtest.Federation) (leader s
 	return leader
 }
 
-// requireStalePledgeIsNotUsed lets the core of writer plan a stripe from a view in which target has the
-// largest pledge, after target has withdrawn it.
-func requireStalePledgeIsNotUsed(t *testing.T, federation *simtest.Federation, writer, target string) {
-	directory := federation.WriteFiles(t, "stale", map[string][]byte{"file": simtest.GenerateBytes(1, 4<<20)})
-	federation.RunAsUser(t, writer, "publish", directory, "--name", "stale", "--region", "valley")
-	// With this budget, a group that reaches target stays there for several seconds.
-	federation.RunAsAdmin(t, target, "site", "set", target, "--pledge", "1PiB", "--repair-mbit", "1")
-	federation.RunAsAdmin(t, writer, "status") // its core catches up
-	stripes := simtest.DecodeLines[struct{ ID uint64 }](t, federation.RunAsAdmin(t, owner, "stripe", "list", "--json"))
+// A reservation takes a round trip to commit, so concurrent writers plan from views that lack each other's.
+func TestWritersWithStaleViewsDoNotExceedAPledge(t *testing.T) {
+	t.Parallel()
+	const site, writerCount = "site02", 12
+	topology := newTopology(5)
+	topology.RoundTripMS = new(150.0)
+	topology.Sites[4].Regions = []string{"elsewhere"}
+	federation := simtest.Start(t, topology)
+	startTraffic(t, federation, "data:file0", saveFiles(t, federation, "data", 1, 300<<10)["file0"])
+	pledgeBytes := 2 * getStatus(t, federation).getSite(site).UsedBytes
+	federation.RunAsAdmin(t, site, "site", "set", site, "--pledge", fmt.Sprint(pledgeBytes))
+	getStatus(t, federation) // copies the pledge to the durability group
 
-	require.NoError(t, federation.AddPartition(sim.Partition{Sites: []string{writer}}))
-	federation.RunAsAdmin(t, target, "site", "set", target, "--pledge", "1")
-	federation.RunAsAdmin(t, target, "status") // the durability group catches up
-	command := federation.NewCommand(t.Context(), federation.GetUserProfile(writer), "protect", "stale:")
-	command.Stderr = t.Output()
-	require.NoError(t, command.Start())
-	time.Sleep(stalePeriod)
-	require.NoError(t, federation.HealPartitions())
-	require.NoError(t, command.Wait())
-	for path, header := range readHeaders(filepath.Join(federation.Directory, "sites", target)) {
-		require.LessOrEqual(t, header.StripeID, stripes[len(stripes)-1].ID, path)
+	files := map[string][]byte{}
+	for index := range writerCount {
+		files[fmt.Sprint("file", index)] = simtest.GenerateBytes(byte(index), 300<<10)
 	}
+	federation.RunAsUser(t, owner, "publish", federation.WriteFiles(t, "more", files), "--name", "more")
+	exitCodes, exitCodeCounts := make(chan int), map[int]int{}
+	for path := range files {
+		go func() {
+			result, _ := federation.RunCommand(t.Context(), federation.GetUserProfile(owner), "protect", "more:"+path)
+			exitCodes <- result.ExitCode
+		}()
+	}
+	for range files {
+		exitCodeCounts[<-exitCodes]++
+	}
+	require.Equal(t, map[int]int{0: 1, 6: writerCount - 1}, exitCodeCounts)
+	require.Equal(t, pledgeBytes, getStatus(t, federation).getSite(site).UsedBytes)
+	require.Len(t, readHeaders(filepath.Join(federation.Directory, "sites", site)), 2*3)
 }
