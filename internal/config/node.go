@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -95,6 +96,25 @@ func (n *Node) Save(path string) error {
 		return err
 	}
 	return WriteFile(path, n)
+}
+
+// UpdateNode applies change to the configuration at path. It excludes other processes' updates with a
+// lock on the directory, because Save replaces the file.
+func UpdateNode(path string, change func(*Node)) error {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := lockFile(directory); err != nil {
+		return fmt.Errorf("lock the directory of %q: %w", path, err)
+	}
+	node, err := LoadNode(path)
+	if err != nil {
+		return err
+	}
+	change(node)
+	return node.Save(path)
 }
 
 // GetPrincipal returns the identity that the node's certificate must have.

@@ -5,10 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/config"
 	"github.com/fedstore/fedstore/internal/sim"
 	"github.com/fedstore/fedstore/internal/sim/simtest"
 )
@@ -67,6 +70,40 @@ func TestCheckOmitsAStoppedStoreWithoutDisks(t *testing.T) {
 		}
 	}
 	federation.RunAsAdmin(t, "site01", "fsck")
+}
+
+func TestConcurrentDiskCommandsKeepEachOthersChanges(t *testing.T) {
+	t.Parallel()
+	federation := simtest.Start(t, sim.NewTopology(1))
+	original := listDisks(t, federation, owner)
+	configPath := filepath.Join(filepath.Dir(original[0].Path), "config", "store.toml")
+	var commands sync.WaitGroup
+	startCommand := func(verb, argument string) {
+		commands.Go(func() {
+			assert.NoError(t, federation.RunJSON(t.Context(), federation.GetAdminProfile(owner), &struct{}{}, "disk", verb, argument, "--config", configPath))
+		})
+	}
+	waitForPaths := func() []string {
+		commands.Wait()
+		node, err := config.LoadNode(configPath)
+		require.NoError(t, err)
+		return node.Disks
+	}
+	var expected []string
+	for _, old := range original {
+		expected = append(expected, old.Path+"-new")
+		startCommand("add", old.Path+"-new")
+	}
+	require.Len(t, waitForPaths(), 2*len(original))
+	for _, old := range original {
+		startCommand("remove", old.ID)
+	}
+	require.ElementsMatch(t, expected, waitForPaths())
+
+	for _, added := range listDisks(t, federation, owner) {
+		startCommand("remove", added.ID)
+	}
+	require.Len(t, waitForPaths(), 1, "a valid configuration has a path")
 }
 
 func TestDiskIsReplacedWhenAnotherStoreHasTheSamePath(t *testing.T) {

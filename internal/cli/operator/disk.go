@@ -170,8 +170,12 @@ func (s session) addDisk(ctx context.Context, path, configPath, storeName string
 		return diskJSON{}, err
 	}
 	if node != nil && !slices.Contains(node.Disks, path) {
-		node.Disks = append(node.Disks, path)
-		if err := node.Save(configPath); err != nil {
+		err := config.UpdateNode(configPath, func(current *config.Node) {
+			if !slices.Contains(current.Disks, path) {
+				current.Disks = append(current.Disks, path)
+			}
+		})
+		if err != nil {
 			return diskJSON{}, err
 		}
 	}
@@ -229,7 +233,7 @@ func newDiskRemoveCommand(environment *command.Environment) *cobra.Command {
 }
 
 // removeDisk returns once the core has forgotten the disk. It then deletes the disk's path from
-// the configuration at configPath, if any, unless another disk has it.
+// the configuration at configPath, if any, unless another disk has it or it is the last.
 func (s session) removeDisk(ctx context.Context, diskID uint64, configPath string) error {
 	if configPath != "" {
 		if _, err := s.loadStoreConfig(configPath); err != nil {
@@ -265,8 +269,11 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 	if err != nil || isPathInUse || node.Name != removed.Store {
 		return err
 	}
-	node.Disks = slices.DeleteFunc(node.Disks, func(path string) bool { return path == removed.Path })
-	return node.Save(configPath)
+	return config.UpdateNode(configPath, func(current *config.Node) {
+		if len(current.Disks) > 1 {
+			current.Disks = slices.DeleteFunc(current.Disks, func(path string) bool { return path == removed.Path })
+		}
+	})
 }
 
 func newDiskReplaceCommand(environment *command.Environment) *cobra.Command {
