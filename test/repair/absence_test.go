@@ -25,10 +25,11 @@ func TestCommandsExplainAnAbsentOrLostSite(t *testing.T) {
 	federation.RunAsAdmin(t, site, "site", "away", site, "--for", "1h")
 	assert.NoError(t, federation.RunJSON(t.Context(), admin, &struct{}{},
 		"disk", "add", filepath.Join(siteDirectory, "disk-new"), "--config", filepath.Join(siteDirectory, "config", "store.toml")))
-	for _, arguments := range [][]string{{"disk", "remove", used.ID}, {"site", "leave", site}} {
-		result := federation.RequireExit(t, 4, admin, append(arguments, "--timeout", "3s")...)
-		assert.Contains(t, string(result.Stderr), "'fedstore site resume site02'", arguments)
-	}
+	removal := federation.RequireExit(t, 4, admin, "disk", "remove", used.ID, "--timeout", "3s")
+	assert.Contains(t, string(removal.Stderr), "'fedstore site resume site02'")
+	leave := federation.RequireExit(t, 4, admin, "site", "leave", site, "--timeout", "3s")
+	assert.Contains(t, string(leave.Stderr), "'fedstore site resume site02'")
+	assert.Contains(t, string(leave.Stderr), "4 sites remain")
 	federation.RunAsAdmin(t, site, "site", "resume", site)
 	federation.RunAsAdmin(t, site, "disk", "remove", used.ID)
 
@@ -36,4 +37,8 @@ func TestCommandsExplainAnAbsentOrLostSite(t *testing.T) {
 	require.NoError(t, federation.DestroyTarget(t.Context(), site))
 	federation.RunAsAdmin(t, owner, "site", "declare-lost", site)
 	assert.Contains(t, string(federation.RunAsAdmin(t, owner, "fsck").Stderr), "lost site site02")
+
+	require.NoError(t, federation.KillTarget(t.Context(), "site03"))
+	require.NoError(t, federation.KillTarget(t.Context(), "site04"))
+	assert.Contains(t, string(federation.RunAsAdmin(t, owner, "site", "list").Stderr), "cannot reach a majority")
 }

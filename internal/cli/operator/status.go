@@ -114,10 +114,14 @@ func toStatusJSON(status *pb.FederationStatus) statusJSON {
 	return result
 }
 
+func formatStaleWarning(status *pb.FederationStatus) string {
+	return fmt.Sprintf("The core of %s cannot reach a majority; this is the last state that it knows.", command.EscapeText(status.Site))
+}
+
 func formatStatus(status *pb.FederationStatus) string {
 	var text strings.Builder
 	if !status.Current {
-		fmt.Fprintf(&text, "The core of %s cannot reach a majority; this is the last state that it knows.\n\n", command.EscapeText(status.Site))
+		text.WriteString(formatStaleWarning(status) + "\n\n")
 	}
 	stripes := status.GetStripes()
 	fmt.Fprintf(&text, "Stripes:        %d saved, %d degraded, %d unreadable, %d reserved\n",
