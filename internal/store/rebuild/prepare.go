@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/pb"
 	"github.com/fedstore/fedstore/internal/storeclient"
 	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/watchdog"
 )
 
 // prepareTimeout covers the agent's batch delay and the replacement of a silent key holder.
@@ -25,6 +26,8 @@ func (f *Fetcher) PrepareTask(ctx context.Context, task *pb.RepairTask) (isRefus
 func (f *Fetcher) prepareRegenerations(ctx context.Context, owner *pb.Subject, regenerations []*pb.Regeneration) (refusedIndexes []uint32, err error) {
 	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
+	ctx, stop := f.watchSite(ctx, owner.GetSite(), &watchdog.Clock{})
+	defer stop()
 	err = f.callOwner(owner, func(target transport.Target) (err error) {
 		refusedIndexes, err = storeclient.PrepareRegenerations(ctx, f.dialer, target, regenerations)
 		return err
