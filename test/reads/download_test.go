@@ -20,9 +20,10 @@ import (
 	"github.com/fedstore/fedstore/internal/sim/simtest"
 )
 
-// BenchmarkDownloads copies files of 512 MiB, 64 MiB and 8 KiB to a directory with fetch, rclone and the
-// AWS CLI, each at its default settings. The source "memory" is a server that does nothing but TLS, which
-// shows the limit of each S3 client. Each copy has new S3 keys, so the gateway records every version.
+// BenchmarkDownloads copies files of 512 MiB, 64 MiB and 8 KiB to a directory with fetch, rclone, the AWS
+// CLI and curl (one stream), each at its default settings. The source "memory" is a server that does
+// nothing but TLS, which shows the limit of each S3 client. Each copy has new S3 keys, so the gateway
+// records every version.
 func BenchmarkDownloads(b *testing.B) {
 	files := map[string][]byte{}
 	for i := range 4 {
@@ -38,8 +39,8 @@ func BenchmarkDownloads(b *testing.B) {
 			require.NoError(b, federation.KillTarget(b.Context(), ownerSite+"-agent"))
 		}
 		for _, shape := range []string{"large", "medium", "small"} {
-			for _, program := range []string{"fetch", "rclone", "aws"} {
-				if program == "fetch" && source == "memory" {
+			for _, program := range []string{"fetch", "rclone", "aws", "curl"} {
+				if program == "fetch" && source == "memory" || program == "curl" && shape == "small" {
 					continue
 				}
 				b.Run(filepath.Join(source, shape, program), func(b *testing.B) {
@@ -115,6 +116,11 @@ func newCopyCommand(b *testing.B, program string, credentials s3Credentials, pre
 			"--s3-access-key-id", credentials.AccessKeyID, "--s3-secret-access-key", credentials.SecretAccessKey, "copy", ":s3:study/" + prefix,
 		},
 		"aws": {"--endpoint-url", credentials.Endpoint, "--ca-bundle", credentials.CAFile, "s3", "cp", "--only-show-errors", "--recursive", "s3://study/" + prefix},
+		"curl": {
+			"-sSf", "--cacert", credentials.CAFile, "--aws-sigv4", "aws:amz:any:s3", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+			"-u", credentials.AccessKeyID + ":" + credentials.SecretAccessKey, credentials.Endpoint + "/study/" + prefix + "/[0-3]",
+			"--create-dirs", "-o", "#1", "--output-dir",
+		},
 	}[program]
 	command := exec.CommandContext(b.Context(), program, append(arguments, filepath.Join(outputDirectory, prefix))...)
 	command.Env = []string{
