@@ -66,7 +66,7 @@ repair proposals remain the simulation's job.
 | `site leave` or `disk remove` during an absence | Did not say that nothing moves until it ends |
 | `fsck` with fragments at a lost site | Printed "0 missing" with no remark |
 | `site list` without a majority | Showed old states with no warning |
-| `site leave` from five sites | No warning, although two more losses then need `core restore` |
+| `site leave` from five sites | Was accepted, although two more losses then need `core restore`. A warning was the first fix; the state machine now refuses it |
 
 Not changed: other sites cannot declare an absent site lost, and `status` shows an estimated end for up
 to a minute after a repair has stalled.

@@ -14,8 +14,8 @@ import (
 func TestCommandsExplainAnAbsentOrLostSite(t *testing.T) {
 	t.Parallel()
 	const site = "site02"
-	topology := newTopology(5)
-	topology.Sites[4].Regions = []string{"elsewhere"}
+	topology := newTopology(6)
+	topology.Sites[4].Regions, topology.Sites[5].Regions = []string{"elsewhere"}, []string{"elsewhere"}
 	federation := simtest.Start(t, topology)
 	saveFiles(t, federation, "data", 1, 300<<10)
 	admin, disks := federation.GetAdminProfile(site), listDisks(t, federation, site)
@@ -29,7 +29,8 @@ func TestCommandsExplainAnAbsentOrLostSite(t *testing.T) {
 	assert.Contains(t, string(removal.Stderr), "'fedstore site resume site02'")
 	leave := federation.RequireExit(t, 4, admin, "site", "leave", site, "--timeout", "3s")
 	assert.Contains(t, string(leave.Stderr), "'fedstore site resume site02'")
-	assert.Contains(t, string(leave.Stderr), "4 sites remain")
+	secondLeave := federation.RequireExit(t, 1, federation.GetAdminProfile("site03"), "site", "leave", "site03")
+	assert.Contains(t, string(secondLeave.Stderr), "4 sites would remain")
 	federation.RunAsAdmin(t, site, "site", "resume", site)
 	federation.RunAsAdmin(t, site, "disk", "remove", used.ID)
 
@@ -38,7 +39,8 @@ func TestCommandsExplainAnAbsentOrLostSite(t *testing.T) {
 	federation.RunAsAdmin(t, owner, "site", "declare-lost", site)
 	assert.Contains(t, string(federation.RunAsAdmin(t, owner, "fsck").Stderr), "lost site site02")
 
-	require.NoError(t, federation.KillTarget(t.Context(), "site03"))
-	require.NoError(t, federation.KillTarget(t.Context(), "site04"))
+	for _, killed := range []string{"site03", "site04", "site05"} {
+		require.NoError(t, federation.KillTarget(t.Context(), killed))
+	}
 	assert.Contains(t, string(federation.RunAsAdmin(t, owner, "site", "list").Stderr), "cannot reach a majority")
 }

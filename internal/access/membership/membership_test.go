@@ -252,7 +252,7 @@ func TestAbsenceKeepsMargin(t *testing.T) {
 }
 
 func TestLossAndReturn(t *testing.T) {
-	m := newMachine(t, 5)
+	m := newMachine(t, 6)
 	require.Equal(t, errcode.Conflict, m.declareLost("site01", "site02"))
 	require.Equal(t, errcode.Conflict, m.setState("site02", lost))
 	for _, state := range []pb.SiteState{unreachable, lost, up, unreachable} {
@@ -369,4 +369,15 @@ func TestRevocationCoversAgentsAndCommandsInFlight(t *testing.T) {
 	admin := &pb.Subject{Site: "site01", Role: string(identity.RoleAdmin), Name: membership.AdminName, Generation: m.entry.Index}
 	require.Equal(t, errcode.OK, revoke(membership.AdminName, admin))
 	require.Equal(t, errcode.Denied, revoke("bob", admin))
+}
+
+func TestLeavesKeepFiveSites(t *testing.T) {
+	m := newMachine(t, 6)
+	require.Equal(t, errcode.OK, m.leaveSite("site06", "site06"))
+	require.Equal(t, errcode.OK, m.leaveSite("site06", "site06"))
+	require.Equal(t, errcode.Conflict, m.leaveSite("site05", "site05"))
+	require.Equal(t, errcode.OK, m.completeLeave("site06"))
+	require.Equal(t, errcode.Conflict, m.leaveSite("site05", "site05"))
+
+	require.Equal(t, errcode.OK, newMachine(t, 4).leaveSite("site04", "site04"), "four sites have no durable copies")
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/placement"
 )
 
 const (
@@ -168,7 +169,13 @@ func (t *transaction) leaveSite(name string) (*pb.Directory, error) {
 		site.Retired = true
 		return t.saveDirectory()
 	}
-	if countSites(t.directory, func(other *pb.Site) bool { return other != site && isMember(other) && !other.Leaving }) == 0 {
+	remainingCount := countSites(t.directory, func(other *pb.Site) bool { return other != site && isMember(other) && !other.Leaving })
+	mayHaveCopies := countSites(t.directory, func(other *pb.Site) bool { return !other.Retired }) >= placement.MinSiteCount
+	if !site.Leaving && mayHaveCopies && remainingCount < placement.MinSiteCount {
+		return nil, errcode.New(errcode.Conflict, "site %s cannot leave: %d sites would remain, and durable copies need %d to survive two site losses; admit a replacement first",
+			name, remainingCount, placement.MinSiteCount)
+	}
+	if remainingCount == 0 {
 		return nil, errcode.New(errcode.Conflict, "site %s cannot leave: no other site would remain", name)
 	}
 	site.Leaving = true

@@ -11,7 +11,6 @@ import (
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/placement"
 )
 
 func newSiteListCommand(environment *command.Environment) *cobra.Command {
@@ -54,9 +53,6 @@ func newSiteLeaveCommand(environment *command.Environment) *cobra.Command {
 			if position < 0 || !status.Current {
 				return blocker{description: "no core with a current state has answered"}, nil
 			}
-			if site == nil {
-				s.warnIfTooFewSitesRemain(status, name)
-			}
 			site = status.Sites[position]
 			return getLeaveBlocker(status, site)
 		})
@@ -65,18 +61,6 @@ func newSiteLeaveCommand(environment *command.Environment) *cobra.Command {
 		}
 		return s.PrintResult(toSiteJSON(site), fmt.Sprintf("%s has left the federation; its nodes can be stopped and its disks erased", command.EscapeText(name)))
 	})
-}
-
-func (s session) warnIfTooFewSitesRemain(status *pb.FederationStatus, leavingSite string) {
-	siteCount := 0
-	for _, site := range status.Sites {
-		if site.Name != leavingSite && site.State != pb.SiteState_SITE_STATE_LOST && site.State != pb.SiteState_SITE_STATE_DRAINING {
-			siteCount++
-		}
-	}
-	if siteCount < placement.MinSiteCount {
-		s.PrintMessage("warning: %d sites remain; with fewer than %d, durable writes are refused and two site losses leave the core without a majority", siteCount, placement.MinSiteCount)
-	}
 }
 
 func getLeaveBlocker(status *pb.FederationStatus, site *pb.SiteStatus) (blocker, error) {
