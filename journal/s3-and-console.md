@@ -36,13 +36,30 @@ s3transfer 0.17 (the AWS CLI) sends `If-Match` with every range. rclone 1.60 and
 | **Record durably every version sent to a key, and refuse ranges once there are two** | Chosen. It needs no clock and no guess about where a download starts |
 
 Whole replies are recorded too, because rclone resumes a broken one with a range, and the gateway breaks
-a reply exactly when the origin changes. The record is a set of append-only files that are searched on
-each request, so there is no table in memory to bound, evict or reload.
+a reply exactly when the origin changes. The record is a set of append-only files that are searched
+rather than loaded.
 
-It has two costs. Each GET and HEAD syncs a file and its directory on both metadata disks: 2.5 ms for a
+It had two costs. Each GET and HEAD synced a file and its directory on both metadata disks: 2.5 ms for a
 new object (`BenchmarkRecordNewObject`, three runs, at a load average of 83 on 32 cores), beside the
 audit log's sync. And rclone with long-lived keys cannot download a large file that has changed, until
 it gets new keys or uses one stream. Any rule that lets it do so also lets a paused download continue.
+
+### Removing the syncs
+
+A call synced even with nothing to append, because the call that had appended the record might not have
+finished. Now a mutex for each shard is held until the sync ends, and a bounded cache remembers what is
+durable (1eb0835). Each call still makes one `stat`, so a replaced disk gets the record again. The first use
+of a file in a process syncs it and its directories, because a crashed process may have left them unsynced.
+An index of all records in memory would also save the search for a new object, but has no bound.
+
+`BenchmarkRecordVersion`, with a million records on two disks, three alternating runs on a dedicated VM:
+
+| Request | Before | After |
+|---|---|---|
+| First for an object | 2.36, 2.16, 2.13 ms | 0.58, 0.63, 0.68 ms |
+| Repeated | 1.14, 1.16, 1.21 ms | 0.015, 0.018, 0.021 ms |
+
+Whole downloads of small objects showed no gain; see [ordered reads](ordered-reads.md).
 
 ## Pages without script
 
