@@ -162,3 +162,30 @@ of two temporary mutations:
 
 The campaign no longer permits a panic for each `fill-site` (violations-consensus.md). Seed 9104 fails
 with the binary of `602879c`, on two panics of a core. Seeds 9101 to 9104 passed on `f18158b`, one run each.
+
+## The third check
+
+A model that had written none of the system or these tests listed the promises again and read the changes
+from `602879c` to `7730bb4`. Every test that the docs name exists. docs/promises.md lacked five promises that
+other pages make and tests cover: the confinement of a fetch's writes, admission, single-use invitations and
+links, the refusal of a window, and `--retain-until`.
+
+**One promise was false.** The refusal of `site leave` (`3abb28d`) applies only while five sites are not
+retired, and `site declare-lost` retires a site. In a temporary test of the state machine with five sites, a
+leave was refused after a loss by the grace period, and two were accepted once that loss was declared.
+
+### Replaced tests
+
+Each mutation was temporary, and each test ran once under it.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `280a5ff` splits the test of absences | Stricter | Rebuilding an unreachable site at once, or an absent one at once, fails the old test and one new test. Rebuilding an absent site after the grace period passes the old test and fails the new. The new tests also compare generations |
+| `280a5ff`, background reads and interrupted writers | Stricter | A background read must succeed at least once; steps and assertions were only added |
+| `3a2ff5d` replaces the stale-pledge check | It can fail | Without the pledge check in `ReserveGroup`, 12 writers succeed where 1 is expected. The test that had the old check has its earlier topology again, and keeps the paused scheduler |
+| `3abb28d` gives two tests a sixth site | As strict | Their leaves need it. The refusal replaces the warning, and three more stopped sites remove the larger majority. Without the refusal, the unit test and the test on processes fail. Neither covers a declared loss |
+| `f18158b`, the campaign's `crashes` | Stricter | From the diff: the permitted panic is gone, and an exit during `fill-site`, which was not examined, now needs its message. No fault, duration or random draw changed |
+| `eae96a9` removes quarantine | Stricter on placement | The simulation loses an exemption, and the coverage counter of that exemption. No counter requires that it reaches an exchange; unit tests and one test on processes do |
+| `50e2e2c` removes the test that `BatchReader` sees its own writes | As strict | That duty moved to `reserveRepairs`. Without it, `TestRepeatedProposalInOneBatchIsReservedOnce` fails |
+| Repair budgets: `e5009ef`, `45f0e4d`, `208d188`, `757a761`, `df500b5` | No measure changed | `TestRepairTraffic` and the limits, workload and accounting of `bench repair` with real stores are untouched. The product's send credit rose from 100 to 200 ms and its charge per grant fell from 2 to 1 KiB; the unit test refers to both constants, so it follows them |
+| `50e2e2c`, `bench repair --metadata-only` | As strict | The timed span and the final check are the same. It now uses the durability group's database, and disk IDs and capsules of real size. Only the untimed loader skips work. Earlier figures are not comparable |
