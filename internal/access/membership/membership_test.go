@@ -378,6 +378,9 @@ func TestLeavesKeepFiveSites(t *testing.T) {
 	require.Equal(t, errcode.Conflict, m.leaveSite("site05", "site05"))
 	require.Equal(t, errcode.OK, m.completeLeave("site06"))
 	require.Equal(t, errcode.Conflict, m.leaveSite("site05", "site05"))
+	require.Equal(t, errcode.OK, m.setState("site04", unreachable))
+	require.Equal(t, errcode.OK, m.declareLost("site01", "site04"))
+	require.Equal(t, errcode.Conflict, m.leaveSite("site05", "site05"))
 
 	require.Equal(t, errcode.OK, newMachine(t, 4).leaveSite("site04", "site04"), "four sites have no durable copies")
 }

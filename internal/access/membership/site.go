@@ -170,7 +170,7 @@ func (t *transaction) leaveSite(name string) (*pb.Directory, error) {
 		return t.saveDirectory()
 	}
 	remainingCount := countSites(t.directory, func(other *pb.Site) bool { return other != site && isMember(other) && !other.Leaving })
-	mayHaveCopies := countSites(t.directory, func(other *pb.Site) bool { return !other.Retired }) >= placement.MinSiteCount
+	mayHaveCopies := len(t.directory.Sites) >= placement.MinSiteCount // Former sites stay in the directory.
 	if !site.Leaving && mayHaveCopies && remainingCount < placement.MinSiteCount {
 		return nil, errcode.New(errcode.Conflict, "site %s cannot leave: %d sites would remain, and durable copies need %d to survive two site losses; admit a replacement first",
 			name, remainingCount, placement.MinSiteCount)
