@@ -38,7 +38,6 @@ type pass struct {
 	// mayDecodeInstead lets a stripe be decoded although its owner could regenerate it later.
 	mayDecodeInstead bool
 	proposals        []*pb.RepairProposal
-	maxProposalCount int
 	cost             int64
 	// changedStripes have pending groups that input.Reader does not show yet.
 	changedStripes map[uint64]*pb.Stripe
@@ -63,7 +62,7 @@ func newPass(input Input, random *rand.Rand) (*pass, error) {
 }
 
 func (p *pass) isExhausted() bool {
-	return len(p.proposals) >= p.maxProposalCount || p.cost >= maxCostPerPass
+	return len(p.proposals) >= durability.MaxRepairBatchSize || p.cost >= maxCostPerPass
 }
 
 // getDecodingRounds returns the values of mayDecodeInstead with which a scan of level advances.

@@ -32,10 +32,6 @@ const (
 	segmentCount = 32
 	// maxProposalsPerTurn is the number of stripes that a segment schedules before the next one does.
 	maxProposalsPerTurn = 64
-	// The first slowStartCount stripes of a scan are reserved slowStartBatchSize at a time. Filling all
-	// windows at once would occupy every core, and delay its lookups, for tens of milliseconds.
-	slowStartCount     = 2048
-	slowStartBatchSize = 32
 	// maxCostPerPass bounds the work of a priority in one pass to about 100 ms. An index entry costs
 	// 1 and a manifest manifestCost.
 	maxCostPerPass = 400_000
@@ -66,7 +62,6 @@ type scan struct {
 	// segments is empty between scans.
 	segments       []segment
 	cost           int64
-	proposalCount  int
 	delay          time.Duration
 	nextStartNanos int64
 }
@@ -209,12 +204,10 @@ func (s *scan) advanceScan(p *pass, level priority) (hasMore bool, err error) {
 		if p.nowNanos < s.nextStartNanos {
 			return false, nil
 		}
-		s.segments, s.cost, s.proposalCount = splitStripeIDs(p.header), 0, 0
+		s.segments, s.cost = splitStripeIDs(p.header), 0
 	}
-	if p.cost, p.maxProposalCount = 0, durability.MaxRepairBatchSize; s.proposalCount < slowStartCount {
-		p.maxProposalCount = slowStartBatchSize
-	}
-	defer func() { s.cost, s.proposalCount = s.cost+p.cost, s.proposalCount+len(p.proposals) }()
+	p.cost = 0
+	defer func() { s.cost += p.cost }()
 	// Decoding costs k times the traffic of regeneration, so it gets only what regeneration leaves.
 	for _, p.mayDecodeInstead = range p.getDecodingRounds(level) {
 		var blocked []segment

@@ -246,16 +246,14 @@ func TestRepeatedProposalInOneBatchIsReservedOnce(t *testing.T) {
 	require.EqualValues(t, expectedCount, result.AcceptedCount)
 }
 
-func TestShortRepairGivesNoTargetMoreThanItsShare(t *testing.T) {
+func TestOnePassGivesNoTargetMoreThanItsShare(t *testing.T) {
 	for lostSiteNumber := 2; lostSiteNumber <= 14; lostSiteNumber++ {
 		f := newFixture(t, 0)
-		for i := range 98 {
+		for i := range 88 {
 			_, err := f.SaveFiles(&pb.FileVersion{CollectionId: 1, Path: fmt.Append(nil, i), Hash: make([]byte, 32), Size: 1 << 20})
 			require.NoError(t, err)
 		}
 		f.setState(lostSiteNumber, lost)
-		require.Len(t, f.runPass(0), 32, "a scan starts with small batches")
-		f.runPass(0)
 		tasks, countBySite := f.runPass(0), map[string]int{}
 		require.Len(t, tasks, int(f.countStripes().Degraded))
 		for _, task := range tasks {
