@@ -23,6 +23,7 @@ import (
 	"github.com/fedstore/fedstore/internal/index"
 	"github.com/fedstore/fedstore/internal/kv"
 	"github.com/fedstore/fedstore/internal/node"
+	"github.com/fedstore/fedstore/internal/parallelism"
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
@@ -31,12 +32,20 @@ import (
 func NewReplicaConfig(site *pb.Site, indexShardCount uint32, stateDirectories []string, logger *slog.Logger) consensus.Config {
 	config := consensus.Config{
 		Site: site.GetName(), SiteID: site.GetId(), Directories: stateDirectories, Logger: logger,
-		Machines: []kv.ApplyFunc{consensus.AccessGroup: access.Apply, consensus.DurabilityGroup: durability.Apply},
+		Machines: []kv.ApplyFunc{consensus.AccessGroup: access.Apply, consensus.DurabilityGroup: applyDurabilityEntry},
 	}
 	for range indexShardCount {
 		config.Machines = append(config.Machines, index.Apply)
 	}
 	return config
+}
+
+// applyDurabilityEntry keeps lookups from waiting for a repair batch, which applies for up to 100 ms.
+func applyDurabilityEntry(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
+	if durability.IsRepairCommand(entry.Command) {
+		parallelism.ReserveProcessors()
+	}
+	return durability.Apply(tx, entry)
 }
 
 // New opens the replica and registers the core's services on runtime.Server.

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/fedstore/fedstore/internal/content"
 	"github.com/fedstore/fedstore/internal/erasure"
 	"github.com/fedstore/fedstore/internal/errcode"
@@ -21,6 +23,21 @@ func checkRepairBatchSize(itemCount int) error {
 		return errcode.New(errcode.Invalid, "a repair batch has %d items; the maximum is %d", itemCount, MaxRepairBatchSize)
 	}
 	return nil
+}
+
+// IsRepairCommand reports whether an encoded command reserves or finishes repairs. It reads only its tags.
+func IsRepairCommand(command []byte) bool {
+	fields := (&pb.DurabilityCommand{}).ProtoReflect().Descriptor().Fields()
+	for {
+		number, _, size := protowire.ConsumeField(command)
+		if size < 0 {
+			return false
+		}
+		if number == fields.ByName("reserve_repairs").Number() || number == fields.ByName("finish_repairs").Number() {
+			return true
+		}
+		command = command[size:]
+	}
 }
 
 // loadCommittedStripe returns a manifest without hashes and the size of its fragments, or nil.

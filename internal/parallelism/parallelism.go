@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/metrics"
+	"sync"
 	"time"
 )
 
@@ -31,7 +32,16 @@ const (
 	// More runnable goroutines per processor also raise the number. On an overloaded machine a process
 	// is not given the CPU time that would show its need.
 	maxRunnableCount = 16
+	// ReserveProcessors holds reservedProcessorCount for reservedSampleCount samples.
+	reservedProcessorCount = 4
+	reservedSampleCount    = 50
 )
+
+// shared is the controller of this process. Its maxProcessorCount is 0 unless Adapt is running.
+var shared struct {
+	sync.Mutex
+	controller
+}
 
 // controller is the decision, without clock or runtime.
 type controller struct {
@@ -39,6 +49,12 @@ type controller struct {
 	// peakUsage is the greatest of the last sampleCount samples.
 	peakUsage   float64
 	sampleCount int
+	// reservedCount is the number of samples that remain of the last reservation.
+	reservedCount int
+}
+
+func (c *controller) reserveProcessors() {
+	c.processorCount, c.reservedCount = min(max(c.processorCount, reservedProcessorCount), c.maxProcessorCount), reservedSampleCount
 }
 
 // addSample takes the CPUs used since the last sample and the goroutines that wait for a processor.
@@ -46,17 +62,35 @@ type controller struct {
 func (c *controller) addSample(usage float64, runnableCount int) int {
 	usage -= ignoredUsage
 	c.peakUsage, c.sampleCount = max(c.peakUsage, usage), c.sampleCount+1
+	minCount := minProcessorCount
+	if c.reservedCount > 0 {
+		minCount, c.reservedCount = reservedProcessorCount, c.reservedCount-1
+	}
 	switch {
 	case usage > raiseUtilization*float64(c.processorCount), runnableCount > maxRunnableCount*c.processorCount:
 		c.processorCount = min(c.processorCount*raiseFactor, c.maxProcessorCount)
 	case c.sampleCount == lowerSampleCount:
-		c.processorCount = min(c.processorCount, max(minProcessorCount, int(math.Ceil(c.peakUsage/targetUtilization))))
+		c.processorCount = min(c.processorCount, max(minCount, int(math.Ceil(c.peakUsage/targetUtilization))))
 	default:
 		return c.processorCount
 	}
 	c.peakUsage, c.sampleCount = 0, 0
 	return c.processorCount
 }
+
+// updateController calls update on shared, and applies the resulting number of processors.
+func updateController(update func(*controller)) {
+	shared.Lock()
+	defer shared.Unlock()
+	previousCount := shared.processorCount
+	if update(&shared.controller); shared.processorCount != previousCount {
+		runtime.GOMAXPROCS(shared.processorCount)
+	}
+}
+
+// ReserveProcessors gives the process several processors for the next five seconds. It precedes
+// computations that are too short to raise the usage, but long enough to delay other requests.
+func ReserveProcessors() { updateController((*controller).reserveProcessors) }
 
 // Adapt sets GOMAXPROCS, up to its initial value, until ctx ends. It returns at once if the
 // environment variable GOMAXPROCS is set, or if the system does not report CPU time.
@@ -66,7 +100,10 @@ func Adapt(ctx context.Context) {
 		return
 	}
 	defer runtime.SetDefaultGOMAXPROCS()
-	state := controller{processorCount: runtime.GOMAXPROCS(0), maxProcessorCount: runtime.GOMAXPROCS(0)}
+	updateController(func(c *controller) {
+		c.processorCount, c.maxProcessorCount = runtime.GOMAXPROCS(0), runtime.GOMAXPROCS(0)
+	})
+	defer updateController(func(c *controller) { *c = controller{} })
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
@@ -76,13 +113,11 @@ func Adapt(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		now, previousCount := time.Now(), state.processorCount
+		now := time.Now()
 		cpuTime, _ := getCPUTime()
 		metrics.Read(runnable)
 		usage := (cpuTime - lastCPUTime).Seconds() / max(now.Sub(lastTime), sampleInterval).Seconds()
-		if count := state.addSample(usage, int(runnable[0].Value.Uint64())); count != previousCount {
-			runtime.GOMAXPROCS(count)
-		}
+		updateController(func(c *controller) { c.addSample(usage, int(runnable[0].Value.Uint64())) })
 		lastTime, lastCPUTime = now, cpuTime
 	}
 }

@@ -27,3 +27,19 @@ func TestProcessorCountRisesAtOnceAndFallsSlowly(t *testing.T) {
 	require.Equal(t, 1, addSamples(lowerSampleCount, 0))
 	require.Equal(t, 1, addSamples(1, 1))
 }
+
+func TestReservationExpires(t *testing.T) {
+	state := controller{processorCount: 1, maxProcessorCount: 24}
+	state.reserveProcessors()
+	for range reservedSampleCount {
+		require.Equal(t, reservedProcessorCount, state.addSample(0, 0))
+	}
+	for range lowerSampleCount {
+		state.addSample(0, 0)
+	}
+	require.Equal(t, minProcessorCount, state.processorCount)
+
+	state = controller{processorCount: 1, maxProcessorCount: 2}
+	state.reserveProcessors()
+	require.Equal(t, 2, state.processorCount)
+}

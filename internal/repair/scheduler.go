@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fedstore/fedstore/internal/durability"
 	"github.com/fedstore/fedstore/internal/kv"
 	"github.com/fedstore/fedstore/internal/pb"
@@ -79,8 +81,9 @@ func (s *Scheduler) RestartScans() { s.scans = [priorityCount]scan{} }
 type Input struct {
 	// Reader is a point-in-time view of the durability group. It should include the commands of the
 	// previous pass; if not, the links get more work than their windows, but no limit is broken.
-	Reader   kv.Reader
-	NowNanos int64
+	Reader     kv.Reader
+	NowNanos   int64
+	LeaderSite string
 	// GetOwnerSite returns the site of a collection's agent, and whether the agent still publishes it.
 	GetOwnerSite func(collectionID uint64) (site string, isPublished bool)
 }
@@ -95,13 +98,15 @@ type Plan struct {
 	IsActive bool
 	// IsFull means that the size of a batch ended the pass, rather than the windows.
 	IsFull bool
+	// MinDelay paces the commands of repairs inside sites.
+	MinDelay time.Duration
 }
 
 // GetDelay returns how long to wait, once the commands are applied, before the next pass.
 func (p Plan) GetDelay() time.Duration {
 	switch {
-	case p.HasMore:
-		return 0
+	case p.HasMore || p.MinDelay > activePassInterval:
+		return p.MinDelay
 	case p.IsActive || len(p.Commands) > 0:
 		return activePassInterval
 	default:
@@ -143,13 +148,24 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 		}
 		if len(p.proposals) > 0 {
 			plan.Commands = append(plan.Commands, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReserveRepairs{ReserveRepairs: &pb.ReserveRepairsCommand{Proposals: p.proposals}}})
-			plan.IsFull = plan.IsFull || len(aborts) == 0 && len(p.proposals) >= durability.MaxRepairBatchSize
+			if level == priorityLocal {
+				plan.MinDelay = p.getReplicationTime(plan.Commands[len(plan.Commands)-1])
+			} else {
+				plan.IsFull = plan.IsFull || len(aborts) == 0 && len(p.proposals) >= durability.MaxRepairBatchSize
+			}
 			p.proposals = nil
 		}
 		plan.HasMore = plan.HasMore || hasMore
 		plan.IsActive = plan.IsActive || len(s.scans[level].segments) > 0
 	}
 	return plan, nil
+}
+
+// getReplicationTime returns the time for which sending command to every site takes the budget of the
+// leader's uplink. Other repairs are paced by their fragments, but a local one sends only its log entries.
+func (p *pass) getReplicationTime(command *pb.DurabilityCommand) time.Duration {
+	budget := placement.GetRepairBudget(p.table.GetSite(p.input.LeaderSite))
+	return time.Duration(float64(proto.Size(command)*(len(p.table.Sites)-1)) / float64(budget) * float64(time.Second))
 }
 
 // describeConditions returns a text that changes when the scans may find new work or new targets.

@@ -264,3 +264,20 @@ func TestOnePassGivesNoTargetMoreThanItsShare(t *testing.T) {
 		}
 	}
 }
+
+func TestLocalRepairsArePacedByTheBudgetOfTheLeader(t *testing.T) {
+	f := newFixture(t, 20)
+	f.Directory.Sites[0].RepairBytesPerSecond = 1000
+	require.NoError(t, f.SyncSites())
+	f.setFirstDiskFailed(f.getGroup(0), true)
+	plan, err := f.scheduler.PlanPass(repair.Input{Reader: f.Reader, LeaderSite: "site01", GetOwnerSite: func(uint64) (string, bool) { return "site01", true }})
+	require.NoError(t, err)
+	command, err := durability.EncodeCommand(plan.Commands[0])
+	require.NoError(t, err)
+	require.InEpsilon(t, float64(13*len(command))/1000, plan.GetDelay().Seconds(), 0.01)
+	require.True(t, durability.IsRepairCommand(command))
+
+	command, err = durability.EncodeCommand(durability.NewSyncSitesCommand(f.Directory))
+	require.NoError(t, err)
+	require.False(t, durability.IsRepairCommand(command))
+}

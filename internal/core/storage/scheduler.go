@@ -52,5 +52,5 @@ func (s *service) planRepairs(scheduler *repair.Scheduler) (repair.Plan, error) 
 	}
 	view := s.replica.OpenView(consensus.DurabilityGroup)
 	defer view.Close()
-	return scheduler.PlanPass(repair.Input{Reader: view, NowNanos: time.Now().UnixNano(), GetOwnerSite: getOwnerSite})
+	return scheduler.PlanPass(repair.Input{Reader: view, NowNanos: time.Now().UnixNano(), LeaderSite: s.site, GetOwnerSite: getOwnerSite})
 }
