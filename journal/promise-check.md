@@ -189,3 +189,19 @@ Each mutation was temporary, and each test ran once under it.
 | `50e2e2c` removes the test that `BatchReader` sees its own writes | As strict | That duty moved to `reserveRepairs`. Without it, `TestRepeatedProposalInOneBatchIsReservedOnce` fails |
 | Repair budgets: `e5009ef`, `45f0e4d`, `208d188`, `757a761`, `df500b5` | No measure changed | `TestRepairTraffic` and the limits, workload and accounting of `bench repair` with real stores are untouched. The product's send credit rose from 100 to 200 ms and its charge per grant fell from 2 to 1 KiB; the unit test refers to both constants, so it follows them |
 | `50e2e2c`, `bench repair --metadata-only` | As strict | The timed span and the final check are the same. It now uses the durability group's database, and disk IDs and capsules of real size. Only the untimed loader skips work. Earlier figures are not comparable |
+
+### The run on `9f3c241`
+
+That commit fixes the leave after a declared loss. Each seed ran once.
+
+| Check | Seeds | Result |
+|---|---|---|
+| Campaign, with `-mount-tmpfs` | 10001 to 10056 | 56 passed: 2,458 faults of 32 kinds, 38,004 verified reads, 14,375 grants, 7,660 revocations, 2,932 protects, 10,757 restores. At worst a grant took 12.4 s, service 16.3 s and equal replicas 82.7 s |
+| Durability on Raft, and on a lossy log | 2,100 and 14,000 from 20000001 | All passed |
+| Consensus | 100,800 from 20000001 | **One failed: 20038456** |
+| `make planted` | | 8 of 8 caught |
+
+In that schedule the group never elects a leader again; it fails on `0e5429d` too. The voters are sites 2, 3
+and 6. Leader 2 appends a joint set with incoming voter 5 at index 47, sends entries up to 53, and crashes with
+49 synced. Sites 3 and 6 restart with 48 and 25. Site 5's answer sets site 2's log floor to 53, and site 2's sets
+site 3's to 49, so no voter ends its recovery. Site 5 has the log, but with commit index 46 it is still a learner.
