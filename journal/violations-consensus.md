@@ -62,8 +62,12 @@ doing so. Scripts in `recovery_test.go` replace them; `consensus-mutations.md` h
 - **Fix.** A committed set is in every log that reaches the bound of its predecessors, so only a log that
   ends at that bound supplies pending sets. `TestReplacedVoterSetSetsNoFloor` fails without the fix, and
   so does the seed with only the fix removed.
-- **Left.** By reasoning, the stall remains if the set is uncommitted in that very log, its learners are
-  ahead of every voter, and a majority restarts. No schedule has shown it. `core recover` ends it.
+- **The rest of it.** I knew that the stall remained if the set is uncommitted in that very log, its learners
+  are ahead of every voter, and a majority restarts, and left it because no schedule had shown it. Seed
+  20038456 then did, as 1 of 100,800. Recovery now ignores a pending joint set, since each of its decisions
+  also takes a majority of the outgoing voters. A sole outgoing voter is excepted, because nobody else can
+  answer for it. The set that ends the joint one still counts: its voters have seen the joint set committed,
+  so they can campaign. `TestUncommittedJointSetSetsNoFloor` fails without the fix.
 
 Seed 202147 also stalled, by a fault of the simulation. It emptied a disk while a change to three voters
 was still on its way, and with three voters a restart beside an emptied disk waits for `core recover`

@@ -58,9 +58,10 @@ func (g *group) receiveRecoveryAnswer(p *peer, answer *pb.RaftAnswer) {
 		return
 	}
 	g.commitVoterSet(answer.GetAppliedVoterSet())
+	answer = proto.CloneOf(answer)
+	answer.PendingVoterSets = omitJointSets(answer.GetPendingVoterSets())
 	// Every answer since the start is a valid bound, so the lowest counts.
 	if earlier := g.recovery.answers[p.boot.GetRaftId()]; earlier != nil {
-		answer = proto.CloneOf(answer)
 		answer.Term = min(answer.GetTerm(), earlier.GetTerm())
 		if comparePositions(getLastKey(earlier), getLastKey(answer)) < 0 {
 			answer.LastTerm, answer.LastIndex = earlier.GetLastTerm(), earlier.GetLastIndex()
@@ -68,6 +69,13 @@ func (g *group) receiveRecoveryAnswer(p *peer, answer *pb.RaftAnswer) {
 	}
 	g.recovery.answers[p.boot.GetRaftId()] = answer
 	g.updateRecoveryFloors()
+}
+
+// omitJointSets returns the pending sets that recovery must ask. Each decision of a joint set takes a
+// majority of its outgoing voters, whose answers already bound it, unless they are only this replica. Its
+// incoming voters may still be learners, with entries that no voter has.
+func omitJointSets(pending []*pb.RaftVoterSet) []*pb.RaftVoterSet {
+	return slices.DeleteFunc(slices.Clone(pending), func(set *pb.RaftVoterSet) bool { return len(set.GetOutgoingVoters()) > 1 })
 }
 
 func (g *group) updateRecoveryFloors() {
@@ -91,7 +99,7 @@ func (g *group) updateRecoveryFloors() {
 	for {
 		var ownPending []*pb.RaftVoterSet
 		if g.log.getLastPosition() == logBound {
-			ownPending = g.log.voterSets
+			ownPending = omitJointSets(g.log.voterSets)
 		}
 		base, electorates = state.answers.getElectorates(g.getVoterSet(), ownPending, func(answer *pb.RaftAnswer) bool { return getLastKey(answer) == logBound })
 		nextBound, isSufficient := state.answers.findBound(electorates, getCount, getLastKey)

@@ -235,6 +235,25 @@ func TestReplacedVoterSetSetsNoFloor(t *testing.T) {
 	w.EndFaults()
 }
 
+// Site 1 holds an uncommitted joint set. Its incoming voters, which cannot campaign, hold a later entry.
+func TestUncommittedJointSetSetsNoFloor(t *testing.T) {
+	t.Parallel()
+	w, hasEntry := newWorldWithVoters(t, 6, 3), false
+	w.Filter = func(_ uint32, send protocol.Send) bool {
+		hasEntry = hasEntry || hasMembershipEntry(send)
+		return !hasEntry || send.SiteID != 2 && send.SiteID != 3
+	}
+	w.SetVoters(4, 5, 6)
+	w.RunUntil("the voter set", 5*time.Second, func() bool { return hasEntry })
+	w.RunFor(20 * time.Millisecond)
+	w.BackUpDisk(1)
+	proposeCommand(w, 1, 0)
+	w.RunFor(20 * time.Millisecond)
+	w.RestoreDisk(1)
+	restartSites(w, 1, 2, 3)
+	w.EndFaults()
+}
+
 // All cores crash just after sites 2 and 3 have been released, and those two stay down.
 func TestRestartedVotersDoNotWaitForReleasedOnes(t *testing.T) {
 	t.Parallel()
