@@ -205,3 +205,33 @@ In that schedule the group never elects a leader again; it fails on `0e5429d` to
 and 6. Leader 2 appends a joint set with incoming voter 5 at index 47, sends entries up to 53, and crashes with
 49 synced. Sites 3 and 6 restart with 48 and 25. Site 5's answer sets site 2's log floor to 53, and site 2's sets
 site 3's to 49, so no voter ends its recovery. Site 5 has the log, but with commit index 46 it is still a learner.
+
+### The run on `0fdfc51`
+
+That commit fixes the stall with `omitJointSets`. Another model that had written none of the system checked it.
+Each seed ran once. The campaign's first invocation started no seed, because I had not created its `-work` directory.
+
+| Check | Seeds | Result |
+|---|---|---|
+| Campaign, with `-mount-tmpfs` | 11001 to 11056 | 56 passed: 2,470 faults of 32 kinds, 43,055 verified reads, 15,481 grants, 8,401 revocations, 3,310 protects, 11,375 restores. At worst a grant took 13.1 s, service 14.1 s and equal replicas 74.4 s |
+| Durability on Raft, and on a lossy log | 2,100 and 14,000 from 30000001 | All passed |
+| Consensus | 100,800 from 30000001 | All passed |
+| `make planted` | | 8 of 8 caught |
+| `bench repair --metadata-only --stripes 1000000` on three 8-core VMs | | 8,145, 8,729 and 10,134 stripes/s; first repair after 0.16 to 0.27 s; peak live heap 663 to 679 MiB |
+
+**I found no safety fault in `omitJointSets`.** This is reasoning; the exhaustive model has no changes of voters.
+
+- An election or commit under a joint set takes a majority of the outgoing voters, which contains an answerer.
+  If that one took part before it answered, the floors cover the decision. Otherwise it reports the new boot,
+  and `discardPromises` drops the earlier boot's vote or acknowledgement.
+- The incoming voters decide alone only after the set that ends the joint one is committed, which also takes
+  the outgoing majority. That set is then in the log at the bound, and is not omitted.
+- A joint set that an answerer has applied is the base, and both of its lists are asked.
+
+**The stall remains for a sole outgoing voter**, which the fix excepts. In a temporary script, site 1 is the only
+voter of three sites and appends the joint set at index 5. It syncs that entry, sends entry 6 and crashes before
+syncing it, and the messages with commit index 5 are lost. After the restart, the answers of sites 2 and 3 set
+its log floor to 6, and they remain learners. No disk is rolled back. Of 32 crash times from 0.25 to 8 ms, those
+at 1, 1.25 and 1.5 ms elected no leader in 60 s, also with `recovery.go` of `9f3c241`. None stalled without the
+lost messages. Omitting every joint set ends the stall and passes the package's tests, but a rolled-back sole
+voter would then have no bound on what the joint set committed. So no default test covers that exception.
