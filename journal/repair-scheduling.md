@@ -72,6 +72,7 @@ whose block cache is outside the Go heap; the release build counts it.
 |---|--:|
 | 10 cores at a load average of 40, profiled | 8,276 |
 | Three idle 8-core VMs | 8,691, 9,289, 9,291 |
+| Three others, on `0fdfc51` | 8,145, 8,729, 10,134 |
 
 Apply was busy for 119 of 121 s. In µs for each stripe: decoding the manifest twice 19, reading the hashes
 17, memtable insertion 16, encoding and writing the manifest 13, reading it 12, nine deletion keys 11,
