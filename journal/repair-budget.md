@@ -94,7 +94,7 @@ pause were the consensus queues' consumers, which apply the log, for 120 ms, and
 | Also scans that start in batches of 32, and jittered outcomes (`757a761`) | 1.30, 1.20, 1.21 | 105% to 108% | 2.4, 3.6, 3.8 |
 | Also at least four processors for cores and stores, one run | 1.23 | 112% | 1.6 |
 
-So less work did not help: it moved the slow lookups into the first 750 ms, where about three quarters now are.
+So less work did not help: it moved the slow lookups into the first 750 ms, where about three quarters then were.
 Only more processors did, and those cost CPU time under ordinary load ([index-cpu](index-cpu.md)). The
 112% was the first site's uplink, which ran at 105% throughout. I did not find the uncharged traffic.
 
@@ -116,8 +116,41 @@ and the first site with room then takes too many of those. Two runs without smal
 The earlier 83% for the leader's uplink did not repeat on a quieter machine. `602879c` gave 115%, or 84%
 over 5 s, and a lookup p99 of 35 times that before. Small first batches raise that to 147% to 180%, or 112%
 to 139% over 5 s; one run without them gave 129% and 82%. The digests of 12,600 local repairs alone are
-5.2 MB by calculation, and nothing paces them. The benchmark starts counting after the last of 14 wipes,
+5.2 MB by calculation, and nothing paced them. The benchmark starts counting after the last of 14 wipes,
 so a run with slow wipes sees only a part: one counted 1.3 MiB.
+
+## Four processors, paced local repairs, and no small batches
+
+`757a761` added the small first batches and `e75fce6` removed them: they did not help lookups. `63174f0`
+gives a core four processors for 5 s after it applies a repair command, so ordinary load still uses one.
+It also delays the next pass after a batch of local reservations by their replication time at the
+leader's budget. The three changes were measured only together.
+
+| Dedicated VM, alternating | Times the budgets' time | Bytes per lost byte | Worst 5 s | Lookup p99, times that before |
+|---|---|---|---|---|
+| One site, `602879c` | 1.31, 1.32, 1.25 | 1.00, 1.00, 0.99 | 110%, 113%, 110% | 2.68, 2.70, 2.73 |
+| One site, `63174f0` | 1.27, 1.22, 1.23 | 0.94 | 107%, 108%, 107% | 1.89, 1.84, 2.01 |
+| Two sites, `602879c` | 1.13, 1.10, 1.19 | 5.27, 5.07, 4.98 | 117%, 113%, 131% | 5.43, 3.67, 5.06 |
+| Two sites, `63174f0` | 1.11, 1.29, 1.33 | 5.16, 5.03, 4.90 | 106%, 114%, 110% | 1.25, 1.25, 1.26 |
+
+One more run with one site lost, on 30 shared cores, gave 1.25, 107% and 1.70. With two sites the old
+version's VM again waited longer for its host: 50, 143 and 28 s against 14, 16 and 30 s. The third pair
+waited equally long and still shows the gain in lookups.
+
+Removing the small batches did not restore the time for two sites, so they were not the whole cause, as
+I had supposed from two runs. A refused regeneration is still not counted as a decode. The peak of 114%
+was on a downlink; I did not investigate it.
+
+| Shared VM: 12 cores before, 26 now | Lookup p99, times that before: with `757a761` | `63174f0` |
+|---|---|---|
+| Originals deleted | 4.2, 6.0, 8.7 | 1.07, 1.09, 1.73 |
+| Originals changed | 4.3, 5.6, 8.3 | 1.20, 1.37, 1.24 |
+| Lost disks | 29, 30, 32 | 1.32, 3.03, 2.35 |
+
+The additional cores account for an unknown part of that gain. Two of the disk runs also had a p99 of
+3.8 ms before the loss; against the other run's 1.74 ms, the ratios are 2.9, 3.0 and 5.1. With lost disks
+the busiest link fell from 147% to 180% of its budget to 54% to 60%, and its worst 5 s to 66% to 70%.
+The cost is time: 8.4 to 11.9 s instead of 3.8 to 4.1 s.
 
 ## Why decoding exceeds k
 
