@@ -211,7 +211,13 @@ func (s *server) executeRepair(ctx context.Context, request rebuild.Request, res
 			request.Supplied = supplied
 		}
 	}
+	if request.IsRefused && hasOtherUnavailableGroup(view) {
+		go s.cancelIfSuperseded(ctx, cancel, stripeID, logIndex)
+	}
 	waitForSupplied, err := s.fetcher.FetchGroup(ctx, request)
+	if errors.Is(context.Cause(ctx), errRepairSuperseded) {
+		return nil
+	}
 	if errors.Is(err, rebuild.ErrSharedDecode) {
 		results[0].RequestsSharedDecode = true
 		return nil
