@@ -152,6 +152,19 @@ The additional cores account for an unknown part of that gain. Two of the disk r
 the busiest link fell from 147% to 180% of its budget to 54% to 60%, and its worst 5 s to 66% to 70%.
 The cost is time: 8.4 to 11.9 s instead of 3.8 to 4.1 s.
 
+## Superseded decodes
+
+`TestRepairTraffic/two-sites-changed` failed once in the full suite, with 3.29 bytes per lost byte against
+its limit of 3.1. Refusals now arrive at once, so the decodes of the first lost site start before the second is
+declared lost. A shared decode then superseded them, but they ran to their end. `d670988` makes such a decode
+poll its reservation every 250 ms. The test is unchanged. With a temporary delay of 700 ms between the two
+declarations, two runs each:
+
+| | Bytes per lost byte | Times the budgets' time |
+|---|---|---|
+| Before | 3.42, 3.41 | 1.52, 1.55 |
+| After | 2.74, 2.76 | 1.41, 1.33 |
+
 ## Why decoding exceeds k
 
 A decode requests exactly k slices for each lost one. All traffic exceeded that by 22.7 KB a stripe at
