@@ -165,6 +165,11 @@ declarations, two runs each:
 | Before | 3.42, 3.41 | 1.52, 1.55 |
 | After | 2.74, 2.76 | 1.41, 1.33 |
 
+I hoped that this also explained the slower double loss at 14 sites. It does not: three runs of `d670988` on a
+dedicated VM, with no alternation, took 1.32, 1.27 and 1.29 times the bound, with downlink peaks of 112% to 115%.
+The docs' other rows are from `63174f0`. Not tried: counting a refused regeneration as a decode in the
+scheduler's loads, and admitting supplied groups through the receive window.
+
 ## Why decoding exceeds k
 
 A decode requests exactly k slices for each lost one. All traffic exceeded that by 22.7 KB a stripe at
