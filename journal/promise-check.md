@@ -235,3 +235,19 @@ its log floor to 6, and they remain learners. No disk is rolled back. Of 32 cras
 at 1, 1.25 and 1.5 ms elected no leader in 60 s, also with `recovery.go` of `9f3c241`. None stalled without the
 lost messages. Omitting every joint set ends the stall and passes the package's tests, but a rolled-back sole
 voter would then have no bound on what the joint set committed. So no default test covers that exception.
+
+### The run on `d670988`
+
+That commit cancels superseded decodes, and is the only product change after `0fdfc51`. **The check did not
+pass, and must be repeated.**
+
+| Check | Result |
+|---|---|
+| Campaign, seeds 12001 to 12060 | 59 passed; **12005 failed** |
+| Simulations from 40000001 | Stopped at that failure. 15,120 consensus schedules, 315 of durability on Raft and 2,100 on the lossy log had passed |
+| `make planted` | 8 of 8 caught |
+
+In seed 12005, `add-site` invited through site01, which `lose-and-return-site` had declared lost and restarted
+but not yet resumed. The refusal is correct. Recovery and restore never ran, so the seed says nothing about
+those promises. `sim.AddSite` invites through the first site with a running core. The likely fix, not yet made
+or reviewed, is to make those two faults in `internal/chaos/fault_membership.go` mutually exclusive.
