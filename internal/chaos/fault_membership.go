@@ -10,15 +10,20 @@ import (
 	"github.com/fedstore/fedstore/internal/sim"
 )
 
-// addSite completes in the foreground, so that no approver is destroyed meanwhile. The leaving site must
-// not invite, because a token names only the addresses of its issuer.
+// getLossCandidates returns the sites that loseAndReturnSite may declare lost: half of them, by the seed.
+func (c *campaign) getLossCandidates() []string {
+	return shuffleItems(c.newRandom("loss candidates"), excludeItems(c.sites, c.getLeavingSite()))[:siteCount/2]
+}
+
+// addSite completes in the foreground, so that no approver is destroyed meanwhile. A site that may leave or
+// be lost must not invite: a lost site is refused, and a token names only the addresses of its issuer.
 func (c *campaign) addSite(ctx context.Context, _ *rand.Rand, event *history.Event) error {
 	c.siteLocks[addedSite].Lock()
 	defer c.siteLocks[addedSite].Unlock()
 	event.Sites = []string{addedSite}
 	ctx, cancel := context.WithTimeout(ctx, check.RedundancyRecoveryLimit)
 	defer cancel()
-	return c.federation.AddSite(ctx, sim.SiteTopology{Name: addedSite}, c.getLeavingSite())
+	return c.federation.AddSite(ctx, sim.SiteTopology{Name: addedSite}, append(c.getLossCandidates(), c.getLeavingSite())...)
 }
 
 // removeSite drains a site in the background, and erases it as soon as 'site leave' succeeds.
@@ -74,7 +79,7 @@ func (c *campaign) takeSiteAway(ctx context.Context, random *rand.Rand, event *h
 // fragments while they are being rebuilt elsewhere.
 func (c *campaign) loseAndReturnSite(ctx context.Context, random *rand.Rand, event *history.Event) error {
 	const declarationTimeout = 20 * time.Second
-	sites, unlock := c.lockSites(shuffleItems(random, excludeItems(c.sites, c.getLeavingSite())), 1)
+	sites, unlock := c.lockSites(c.getLossCandidates(), 1)
 	defer unlock()
 	if event.Sites = sites; len(sites) == 0 {
 		return nil

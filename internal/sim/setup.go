@@ -124,12 +124,12 @@ func (f *Federation) createTokenFile(ctx context.Context, issuerSite, profile st
 	return profile + ".token", os.WriteFile(profile+".token", []byte(output.Token), 0o600)
 }
 
-func (f *Federation) joinSite(ctx context.Context, current *state, site string, members *memberList) error {
+func (f *Federation) joinSite(ctx context.Context, current *state, site, inviter string, members *memberList) error {
 	flags, err := f.prepareSite(current, site)
 	if err != nil {
 		return err
 	}
-	profile, inviter := f.GetAdminProfile(site), members.getSites()[0]
+	profile := f.GetAdminProfile(site)
 	tokenFile, err := f.createTokenFile(ctx, inviter, profile, "site", "invite", site)
 	if err != nil {
 		return err
@@ -200,17 +200,15 @@ func (f *Federation) enrollUserAndAgent(ctx context.Context, current *state, sit
 }
 
 // AddSite joins a new site to the running federation, with the approval of the other sites.
-// excludedSites neither invite nor approve it.
-func (f *Federation) AddSite(ctx context.Context, site SiteTopology, excludedSites ...string) error {
+// None of excludedInviters invites it.
+func (f *Federation) AddSite(ctx context.Context, site SiteTopology, excludedInviters ...string) error {
 	var current *state
+	var inviter string
 	members := &memberList{}
 	err := f.updateNetwork(func(stored *state) error {
-		// Running sites come first, because the first one invites. The others may be restarting.
+		// Running sites come first. The others may be restarting.
 		var stopped []string
 		for _, name := range stored.getLiveSites() {
-			if slices.Contains(excludedSites, name) {
-				continue
-			}
 			if pid, _ := f.findProcess(getProcessName(name, "core")); pid != 0 {
 				members.addSite(name)
 			} else {
@@ -218,10 +216,11 @@ func (f *Federation) AddSite(ctx context.Context, site SiteTopology, excludedSit
 			}
 		}
 		members.sites = append(members.sites, stopped...)
-		if len(members.sites) == 0 {
+		index := slices.IndexFunc(members.sites, func(name string) bool { return !slices.Contains(excludedInviters, name) })
+		if index < 0 {
 			return errcode.New(errcode.Unavailable, "no site of the simulation is running")
 		}
-		current = stored
+		current, inviter = stored, members.sites[index]
 		stored.Topology.Sites = append(stored.Topology.Sites, site)
 		if err := stored.Topology.validateSettings(); err != nil {
 			return errcode.New(errcode.Invalid, "%w", err)
@@ -231,5 +230,5 @@ func (f *Federation) AddSite(ctx context.Context, site SiteTopology, excludedSit
 	if err != nil {
 		return err
 	}
-	return f.joinSite(ctx, current, site.Name, members)
+	return f.joinSite(ctx, current, site.Name, inviter, members)
 }

@@ -69,7 +69,7 @@ func (f *Federation) createFederation(ctx context.Context, topology Topology, pu
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.enrollUserAndAgent(groupCtx, current, founder) })
 	for _, site := range topology.Sites[1:] {
-		group.Go(func() error { return f.joinSite(groupCtx, current, site.Name, members) })
+		group.Go(func() error { return f.joinSite(groupCtx, current, site.Name, founder, members) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
