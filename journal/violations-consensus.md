@@ -73,6 +73,29 @@ Seed 202147 also stalled, by a fault of the simulation. It emptied a disk while 
 was still on its way, and with three voters a restart beside an emptied disk waits for `core recover`
 by design. The simulation's precondition now covers changes in flight.
 
+## Crashes during a change of voters
+
+Every stall above involved a change of voters, and each took 10,000 to 100,000 general schedules to find.
+Those schedules also never start from a sole voter. `TestCrashesDuringVoterChanges` waits for the entry that
+changes the voters, and cuts links and crashes cores within the next 40 ms. On `a523cfc`, 82 of its first
+20,000 schedules never elected a leader. None lost an entry. I should have written it after the first stall.
+
+| Cause | Schedules | Fix |
+|---|--:|---|
+| A sole voter synced a joint set, sent a later entry, and crashed before syncing that. The learners' logs set its floor, and they did not know that they were voters. This was a known fault | 81 | A sole voter sends an entry only after its own sync. Its commits wait for nobody else, so they are no slower |
+| All outgoing voters had applied the joint set and restarted. The incoming ones had a later entry but not the commit index. They learn that from answers to reads, and a recovering voter gives none | 1 | The recovery query carries the term of the asker's voter set, beside its index |
+
+With the first fix alone, 2 of 20,000 failed, both from the second cause. With both, 60,000 passed; by then
+the schedules also rolled back the leader's disk.
+
+- **Rejected.** A sole voter could take its synced joint set as committed. After two rollbacks that set can
+  belong to an abandoned history, so it needs a guard, whereas delaying a message is always safe.
+- **A safety gain from the first fix.** A restored sole voter used to resume unless a learner's commit index
+  exceeded its log. It then replaced an acknowledged entry that the learners held but did not know to be
+  committed. A longer log could not count against it, since an ordinary crash also left one. Now it does.
+
+Each of the three changes has a script in `voter_change_test.go` that fails when only that change is removed.
+
 ## A start on full disks erased the replica
 
 - **Symptom.** The known fault was only that a core with two full disks ended in a panic. A test that fills

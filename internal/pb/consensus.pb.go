@@ -727,7 +727,9 @@ type RaftQuery struct {
 	// Index of the asker's applied voter set. The answer omits voter sets up to it.
 	VoterSetIndex uint64 `protobuf:"varint,3,opt,name=voter_set_index,json=voterSetIndex,proto3" json:"voter_set_index,omitempty"`
 	// Nobody waits for the answer: the round only measures staleness.
-	IsBackground  bool `protobuf:"varint,4,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	IsBackground bool `protobuf:"varint,4,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	// Term of the asker's applied voter set, in the queries of a restarted replica.
+	VoterSetTerm  uint64 `protobuf:"varint,5,opt,name=voter_set_term,json=voterSetTerm,proto3" json:"voter_set_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -788,6 +790,13 @@ func (x *RaftQuery) GetIsBackground() bool {
 		return x.IsBackground
 	}
 	return false
+}
+
+func (x *RaftQuery) GetVoterSetTerm() uint64 {
+	if x != nil {
+		return x.VoterSetTerm
+	}
+	return 0
 }
 
 type RaftAnswer struct {
@@ -1748,12 +1757,13 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\tvoter_set\x18\x01 \x01(\v2\x19.fedstore.v1.RaftVoterSetR\bvoterSet\x12\x1a\n" +
 	"\blearners\x18\x02 \x03(\x04R\blearners\x12#\n" +
 	"\rnext_learners\x18\x03 \x03(\x04R\fnextLearners\x12+\n" +
-	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\"\x84\x01\n" +
+	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\"\xaa\x01\n" +
 	"\tRaftQuery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12&\n" +
 	"\x0fvoter_set_index\x18\x03 \x01(\x04R\rvoterSetIndex\x12#\n" +
-	"\ris_background\x18\x04 \x01(\bR\fisBackground\"\xcd\x02\n" +
+	"\ris_background\x18\x04 \x01(\bR\fisBackground\x12$\n" +
+	"\x0evoter_set_term\x18\x05 \x01(\x04R\fvoterSetTerm\"\xcd\x02\n" +
 	"\n" +
 	"RaftAnswer\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +

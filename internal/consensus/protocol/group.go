@@ -139,6 +139,8 @@ func (g *group) processReady() {
 			case raftpb.MsgStorageAppend, raftpb.MsgStorageApply:
 			case raftpb.MsgSnap:
 				g.startSnapshot(message)
+			case raftpb.MsgApp:
+				g.sendAppend(message)
 			default:
 				g.sendMessage(message)
 			}

@@ -41,7 +41,9 @@ func (g *group) startRecovery() {
 
 func (g *group) sendRecoveryQuery(p *peer) {
 	if g.recovery.isActive {
-		g.sendQuery(p, g.makeQuery(recoveryRound))
+		query := g.makeQuery(recoveryRound)
+		query.VoterSetTerm = g.getVoterSet().GetTerm()
+		g.sendQuery(p, query)
 	}
 }
 

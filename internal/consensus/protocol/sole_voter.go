@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
@@ -21,6 +23,16 @@ func (g *group) isSoleVoter(set *pb.RaftVoterSet) bool {
 	return len(set.GetOutgoingVoters()) == 0 && slices.Equal(set.GetVoters(), []uint64{g.replica.options.RaftID})
 }
 
+// sendAppend sends entries while this replica syncs them, unless it is the sole voter. After a crash, a
+// sole voter could neither catch up with its learners nor tell them that they have become voters.
+func (g *group) sendAppend(message *raftpb.Message) {
+	if g.isSoleVoter(g.getVoterSet()) {
+		g.queueResponse(message)
+	} else {
+		g.sendMessage(message)
+	}
+}
+
 // canResumeAsSoleVoter reports whether every check of a restarted sole voter's disk has passed.
 func (g *group) canResumeAsSoleVoter() bool {
 	r := g.replica
@@ -30,10 +42,11 @@ func (g *group) canResumeAsSoleVoter() bool {
 		return false
 	}
 	for raftID, answer := range g.recovery.answers {
-		if answer.GetCommit() > g.log.lastIndex {
+		// A sole voter sends only entries that it has synced, which commits them.
+		if answer.GetCommit() > g.log.lastIndex || comparePositions(getLastKey(answer), g.log.getLastPosition()) > 0 {
 			if r.tickCount%(60*pingTicks) == rollbackReportTicks {
 				g.logger.Error("the only voter lacks committed entries; run `core backup --allow-stale` at the other site and restore that",
-					"site_id", GetSiteID(raftID), "commit_index", answer.GetCommit(), "own_last_index", g.log.lastIndex)
+					"site_id", GetSiteID(raftID), "commit_index", answer.GetCommit(), "last_index", answer.GetLastIndex(), "own_last_index", g.log.lastIndex)
 			}
 			return false
 		}

@@ -38,7 +38,10 @@ func (g *group) makeQuery(round uint64) *pb.RaftQuery {
 
 func (g *group) receiveQuery(p *peer, query *pb.RaftQuery) {
 	r := g.replica
-	if query.GetRound() != recoveryRound && g.recovery.isActive {
+	if query.GetRound() == recoveryRound {
+		// A recovering replica answers no reads, so its query may be the only evidence of a promotion.
+		g.commitVoterSet(&pb.RaftVoterSet{Index: query.GetVoterSetIndex(), Term: query.GetVoterSetTerm()})
+	} else if g.recovery.isActive {
 		return
 	}
 	if query.GetRound() == recoveryRound && r.durableBootTable != r.bootTable {
