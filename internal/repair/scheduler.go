@@ -66,6 +66,8 @@ type scan struct {
 	cost           int64
 	delay          time.Duration
 	nextStartNanos int64
+	// nextBatchNanos paces the commands of repairs inside sites.
+	nextBatchNanos int64
 }
 
 // segment is the range (startAfter, lastID] of stripe IDs that remains to be visited.
@@ -98,15 +100,13 @@ type Plan struct {
 	IsActive bool
 	// IsFull means that the size of a batch ended the pass, rather than the windows.
 	IsFull bool
-	// MinDelay paces the commands of repairs inside sites.
-	MinDelay time.Duration
 }
 
 // GetDelay returns how long to wait, once the commands are applied, before the next pass.
 func (p Plan) GetDelay() time.Duration {
 	switch {
-	case p.HasMore || p.MinDelay > activePassInterval:
-		return p.MinDelay
+	case p.HasMore:
+		return 0
 	case p.IsActive || len(p.Commands) > 0:
 		return activePassInterval
 	default:
@@ -149,7 +149,7 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 		if len(p.proposals) > 0 {
 			plan.Commands = append(plan.Commands, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReserveRepairs{ReserveRepairs: &pb.ReserveRepairsCommand{Proposals: p.proposals}}})
 			if level == priorityLocal {
-				plan.MinDelay = p.getReplicationTime(plan.Commands[len(plan.Commands)-1])
+				s.scans[level].nextBatchNanos = p.nowNanos + int64(p.getReplicationTime(plan.Commands[len(plan.Commands)-1]))
 			} else {
 				plan.IsFull = plan.IsFull || len(aborts) == 0 && len(p.proposals) >= durability.MaxRepairBatchSize
 			}
@@ -214,6 +214,9 @@ func (s *scan) advanceScan(p *pass, level priority) (hasMore bool, err error) {
 	stores := p.selectStores(level)
 	if len(stores) == 0 {
 		s.segments = nil
+		return false, nil
+	}
+	if p.nowNanos < s.nextBatchNanos {
 		return false, nil
 	}
 	if len(s.segments) == 0 {

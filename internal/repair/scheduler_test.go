@@ -31,6 +31,7 @@ type fixture struct {
 	scheduler   *repair.Scheduler
 	now         time.Duration
 	isPublished bool
+	lastPlan    repair.Plan
 }
 
 func newFixture(t *testing.T, stripeCount int) *fixture {
@@ -74,9 +75,10 @@ type task struct {
 func (f *fixture) runPass(elapsed time.Duration) (tasks []task) {
 	f.now += elapsed
 	plan, err := f.scheduler.PlanPass(repair.Input{
-		Reader: f.Reader, NowNanos: int64(f.now), GetOwnerSite: func(uint64) (string, bool) { return "site01", f.isPublished },
+		Reader: f.Reader, NowNanos: int64(f.now), LeaderSite: "site02", GetOwnerSite: func(uint64) (string, bool) { return "site01", f.isPublished },
 	})
 	require.NoError(f.t, err)
+	f.lastPlan = plan
 	for _, command := range plan.Commands {
 		result, err := f.Execute(command)
 		require.NoError(f.t, err)
@@ -265,16 +267,23 @@ func TestOnePassGivesNoTargetMoreThanItsShare(t *testing.T) {
 	}
 }
 
-func TestLocalRepairsArePacedByTheBudgetOfTheLeader(t *testing.T) {
-	f := newFixture(t, 20)
-	f.Directory.Sites[0].RepairBytesPerSecond = 1000
-	require.NoError(t, f.SyncSites())
+func TestBudgetOfTheLeaderPacesOnlyLocalRepairs(t *testing.T) {
+	const local = pb.RepairMethod_REPAIR_METHOD_LOCAL
+	f := newFixture(t, 200)
+	f.Directory.Sites[1].RepairBytesPerSecond = 1000
 	f.setFirstDiskFailed(f.getGroup(0), true)
-	plan, err := f.scheduler.PlanPass(repair.Input{Reader: f.Reader, LeaderSite: "site01", GetOwnerSite: func(uint64) (string, bool) { return "site01", true }})
+	f.setHolderState(f.getGroup(1), lost)
+	tasks := f.runPass(0)
+	require.Less(t, f.lastPlan.GetDelay(), time.Second)
+	command, err := durability.EncodeCommand(f.lastPlan.Commands[len(f.lastPlan.Commands)-1])
 	require.NoError(t, err)
-	command, err := durability.EncodeCommand(plan.Commands[0])
-	require.NoError(t, err)
-	require.InEpsilon(t, float64(13*len(command))/1000, plan.GetDelay().Seconds(), 0.01)
+	replicationTime := time.Duration(13*len(command)) * time.Millisecond
+
+	f.finishTasks(tasks, true)
+	counts := countMethods(f.runPass(replicationTime * 98 / 100))
+	require.Zero(t, counts[local])
+	require.Positive(t, counts[regenerate])
+	require.Positive(t, countMethods(f.runPass(replicationTime * 4 / 100))[local])
 	require.True(t, durability.IsRepairCommand(command))
 
 	command, err = durability.EncodeCommand(durability.NewSyncSitesCommand(f.Directory))
