@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -101,14 +100,11 @@ func (n *Node) Save(path string) error {
 // UpdateNode applies change to the configuration at path. It excludes other processes' updates with a
 // lock on the directory, because Save replaces the file.
 func UpdateNode(path string, change func(*Node)) error {
-	directory, err := os.Open(filepath.Dir(path))
+	lock, err := statedir.LockDirectory(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
-	defer directory.Close()
-	if err := lockFile(directory); err != nil {
-		return fmt.Errorf("lock the directory of %q: %w", path, err)
-	}
+	defer lock.Close()
 	node, err := LoadNode(path)
 	if err != nil {
 		return err

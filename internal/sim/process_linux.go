@@ -7,6 +7,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/fedstore/fedstore/internal/statedir"
 )
 
 // clockTick is the unit of times in /proc (USER_HZ).
@@ -39,15 +41,4 @@ func getProcessInfo(pid int) (info processInfo, running bool) {
 	return info, fields[0] != "Z" || getField(20) > 1
 }
 
-// lockDirectory takes an exclusive lock that lasts until the returned file is closed.
-func lockDirectory(path string) (*os.File, error) {
-	directory, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
-		_ = directory.Close()
-		return nil, fmt.Errorf("lock %q: %w", path, err)
-	}
-	return directory, nil
-}
+func lockDirectory(path string) (*os.File, error) { return statedir.LockDirectory(path) }

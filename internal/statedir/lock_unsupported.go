@@ -1,0 +1,14 @@
+//go:build !linux && !darwin
+
+package statedir
+
+import (
+	"errors"
+	"fmt"
+	"os"
+)
+
+// LockDirectory returns errors.ErrUnsupported.
+func LockDirectory(path string) (*os.File, error) {
+	return nil, fmt.Errorf("lock %q: %w", path, errors.ErrUnsupported)
+}
