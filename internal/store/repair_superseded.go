@@ -13,16 +13,6 @@ const supersededPollInterval = 250 * time.Millisecond
 
 var errRepairSuperseded = errors.New("the repair was superseded")
 
-// hasOtherUnavailableGroup reports whether the stripe of view lacks a group besides the pending one.
-func hasOtherUnavailableGroup(view *stripeView) bool {
-	for groupIndex, group := range view.stripe.GetGroups() {
-		if group.GetUnavailable() && groupIndex != int(view.pending.GetGroupIndex()) {
-			return true
-		}
-	}
-	return false
-}
-
 // cancelIfSuperseded calls cancel once the repair reserved at logIndex is no longer pending. That happens
 // when a second site is declared lost, and one shared decode replaces the repairs of both groups.
 func (s *server) cancelIfSuperseded(ctx context.Context, cancel context.CancelCauseFunc, stripeID, logIndex uint64) {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,8 +22,6 @@ const (
 	MaxRangeCount = 16384
 	// MaxPreparedCount bounds the regenerations of one PrepareRegenerations.
 	MaxPreparedCount = 32
-	// maxRequestSize fits MaxRangeCount ranges of 14 bytes and the longest path.
-	maxRequestSize = 1 << 20
 	// maxResponseSize bounds a protobuf response. An acknowledgement of the widest layout is 1 KiB.
 	maxResponseSize = 64 << 10
 )
@@ -107,41 +104,6 @@ func PrepareRegenerations(ctx context.Context, dialer *transport.Dialer, target 
 		return nil, fmt.Errorf("prepare %d regenerations at %s: %w", len(regenerations), target, err)
 	}
 	return result.RefusedIndexes, nil
-}
-
-// ReadRequest decodes the body of one of this package's requests.
-func ReadRequest(writer http.ResponseWriter, request *http.Request, message proto.Message) error {
-	encoded, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestSize))
-	if err == nil {
-		err = proto.Unmarshal(encoded, message)
-	}
-	if err != nil {
-		return errcode.New(errcode.Invalid, "decode the request for %s: %w", request.URL.Path, err)
-	}
-	return nil
-}
-
-// WriteResponse answers one of this package's requests with message.
-func WriteResponse(writer http.ResponseWriter, message proto.Message) error {
-	encoded, err := proto.Marshal(message)
-	if err != nil {
-		return err
-	}
-	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
-	_, err = writer.Write(encoded)
-	return err
-}
-
-// ParsePathNumbers returns the named decimal wildcards of the path of one of this package's requests.
-func ParsePathNumbers(request *http.Request, names ...string) ([]uint64, error) {
-	numbers := make([]uint64, len(names))
-	for index, name := range names {
-		var err error
-		if numbers[index], err = strconv.ParseUint(request.PathValue(name), 10, 64); err != nil {
-			return nil, errcode.New(errcode.Invalid, "%s %q is not a 64-bit decimal number", name, request.PathValue(name))
-		}
-	}
-	return numbers, nil
 }
 
 func readMessage(response io.ReadCloser, message proto.Message) error {

@@ -32,10 +32,6 @@ const (
 	maxQueuedBytes     = 512 << 20
 )
 
-// ErrSharedDecode reports that regeneration failed for one group of a double loss. The caller asks
-// the core to queue both groups again as one decode.
-var ErrSharedDecode = errors.New("regeneration failed, and two groups of the stripe can share one decode")
-
 // Fetcher is shared by all repairs of a store. It is safe for concurrent use.
 type Fetcher struct {
 	site     string
@@ -117,24 +113,6 @@ func (f *Fetcher) FetchGroup(ctx context.Context, request Request) (waitForSuppl
 		}
 	}
 	return t.supply.finishUpload(err), err
-}
-
-// shouldShareDecode reports whether one read of the whole stripe for two groups is possible, and
-// cheaper than a read of the remaining rows for each.
-func (t *transfer) shouldShareDecode() bool {
-	return 2*t.nextRow < t.geometry.GetRowCount() && CanShareDecode(t.Stripe, t.Pending)
-}
-
-// CanShareDecode reports whether k groups of the annotated stripe are readable, and another group than
-// pending awaits regeneration.
-func CanShareDecode(stripe *pb.Stripe, pending *pb.GroupPlacement) bool {
-	unavailableCount := 0
-	for _, group := range stripe.GetGroups() {
-		if group.GetUnavailable() {
-			unavailableCount++
-		}
-	}
-	return unavailableCount <= erasure.GlobalParityCount && placement.GetOtherRegeneration(stripe, pending) != nil
 }
 
 func (t *transfer) writeRow(cells []byte) error {

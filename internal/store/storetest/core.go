@@ -45,6 +45,8 @@ type State struct {
 	// StaleGroupIndexes is the answer to the next commit.
 	StaleGroupIndexes                                []uint32
 	ReassignmentCount, AbortCount, EndedSessionCount int
+	// StripeReadCounts has the calls of GetStripe, by stripe ID.
+	StripeReadCounts map[uint64]int
 }
 
 // NewCore registers a Core that reserves stripes of layout.
@@ -52,9 +54,11 @@ func NewCore(registrar grpc.ServiceRegistrar, layout *pb.Layout, publicKey []byt
 	core := &Core{state: State{
 		Layout: layout, PublicKey: publicKey, Reports: map[string]*pb.ReportStoreRequest{}, Addresses: map[string]string{},
 		Deletions: map[string][]*pb.FragmentDeletion{}, Stripes: map[uint64]*pb.Stripe{}, Items: map[uint64][]*pb.PackItem{},
+		StripeReadCounts: map[uint64]int{},
 	}}
 	pb.RegisterDurabilityServer(registrar, core)
 	pb.RegisterCatalogServer(registrar, catalog{core: core})
+	pb.RegisterRepairServer(registrar, unlimitedBudget{})
 	return core
 }
 
@@ -249,6 +253,7 @@ func (c *Core) EndSession(context.Context, *pb.SessionRequest) (*pb.Position, er
 // GetStripe implements pb.DurabilityServer.
 func (c *Core) GetStripe(ctx context.Context, request *pb.GetStripeRequest) (*pb.GetStripeResponse, error) {
 	return handleCall(ctx, c, func(state *State, _ *pb.Subject) (*pb.GetStripeResponse, error) {
+		state.StripeReadCounts[request.GetStripeId()]++
 		return &pb.GetStripeResponse{Stripe: state.Stripes[request.GetStripeId()], LogIndex: state.LogIndex, Writer: state.Writer, Restores: state.Restores}, nil
 	})
 }
@@ -269,4 +274,10 @@ func (c catalog) Authorize(ctx context.Context, request *pb.AuthorizeRequest) (*
 		}
 		return response, nil
 	})
+}
+
+type unlimitedBudget struct{ pb.UnimplementedRepairServer }
+
+func (unlimitedBudget) AcquireBandwidth(context.Context, *pb.AcquireBandwidthRequest) (*pb.AcquireBandwidthResponse, error) {
+	return &pb.AcquireBandwidthResponse{}, nil
 }
