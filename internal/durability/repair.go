@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -25,15 +26,20 @@ func checkRepairBatchSize(itemCount int) error {
 	return nil
 }
 
+// getRepairFieldNumbers is lazy, so that no process builds the descriptors at its start.
+var getRepairFieldNumbers = sync.OnceValue(func() []protowire.Number {
+	fields := (&pb.DurabilityCommand{}).ProtoReflect().Descriptor().Fields()
+	return []protowire.Number{fields.ByName("reserve_repairs").Number(), fields.ByName("finish_repairs").Number()}
+})
+
 // IsRepairCommand reports whether an encoded command reserves or finishes repairs. It reads only its tags.
 func IsRepairCommand(command []byte) bool {
-	fields := (&pb.DurabilityCommand{}).ProtoReflect().Descriptor().Fields()
 	for {
 		number, _, size := protowire.ConsumeField(command)
 		if size < 0 {
 			return false
 		}
-		if number == fields.ByName("reserve_repairs").Number() || number == fields.ByName("finish_repairs").Number() {
+		if slices.Contains(getRepairFieldNumbers(), number) {
 			return true
 		}
 		command = command[size:]
@@ -306,45 +312,4 @@ func (t *transaction) reportDamage(command *pb.ReportDamageCommand) error {
 		}
 	}
 	return nil
-}
-
-// CountRepairs returns the number of pending groups whose target is store, which may be nil.
-func CountRepairs(store *pb.StorageStore) uint64 {
-	return store.GetRemoteRepairs().GetGroupCount() + store.GetLocalRepairs().GetGroupCount()
-}
-
-// ScanRepairs calls visit for each pending group whose target is store, oldest first, with its
-// stripe, which has no hashes. It starts after cursor, and returns the cursor of the last group
-// for which visit returned nil. reader must be a point-in-time view.
-func ScanRepairs(reader kv.Reader, store *pb.StorageStore, cursor []byte, visit func(*pb.Stripe, *pb.GroupPlacement) error) ([]byte, error) {
-	if CountRepairs(store) == 0 {
-		return cursor, nil
-	}
-	prefix := encodeKey(prefixRepair, uint64(store.Id))
-	err := kv.ScanRange(reader, slices.Concat(prefix, cursor, []byte{0}), kv.GetPrefixEnd(prefix), func(key, value []byte) error {
-		stripe, err := GetStripeWithoutHashes(reader, decodeNumber(key, 2))
-		if err != nil {
-			return err
-		}
-		if err := visit(stripe, placement.GetPendingGroup(stripe, uint32(value[0]))); err != nil {
-			return err
-		}
-		cursor = bytes.Clone(key[len(prefix):])
-		return nil
-	})
-	return cursor, err
-}
-
-// NewRepairTask returns the task of a pending group that is not supplied by another. It adds to
-// stripe the hashes of the groups that the task rebuilds.
-func NewRepairTask(reader kv.Reader, stripe *pb.Stripe, pending *pb.GroupPlacement) (*pb.RepairTask, error) {
-	task := &pb.RepairTask{Stripe: stripe, Placements: []*pb.GroupPlacement{pending}}
-	rebuilt := []*pb.Group{stripe.Groups[pending.GroupIndex]}
-	for _, other := range stripe.PendingGroups {
-		if other.Method == pb.RepairMethod_REPAIR_METHOD_SUPPLIED && other.SupplierGroupIndex == pending.GroupIndex {
-			task.Placements, rebuilt = append(task.Placements, other), append(rebuilt, stripe.Groups[other.GroupIndex])
-		}
-	}
-	_, err := LoadHashes(reader, stripe, rebuilt...)
-	return task, err
 }
