@@ -58,8 +58,7 @@ func (c *controller) reserveProcessors() {
 }
 
 // addSample takes the CPUs used since the last sample and the goroutines that wait for a processor.
-// It returns the new number of processors.
-func (c *controller) addSample(usage float64, runnableCount int) int {
+func (c *controller) addSample(usage float64, runnableCount int) {
 	usage -= ignoredUsage
 	c.peakUsage, c.sampleCount = max(c.peakUsage, usage), c.sampleCount+1
 	minCount := minProcessorCount
@@ -72,10 +71,9 @@ func (c *controller) addSample(usage float64, runnableCount int) int {
 	case c.sampleCount == lowerSampleCount:
 		c.processorCount = min(c.processorCount, max(minCount, int(math.Ceil(c.peakUsage/targetUtilization))))
 	default:
-		return c.processorCount
+		return
 	}
 	c.peakUsage, c.sampleCount = 0, 0
-	return c.processorCount
 }
 
 // updateController calls update on shared, and applies the resulting number of processors.

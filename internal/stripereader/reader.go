@@ -123,19 +123,25 @@ func (r *Reader) Read(ctx context.Context, request Request) error {
 
 // startRun starts chunks within the bound of maxLongRunCount.
 func (s *stripeRead) startRun(ctx context.Context, chunks []*chunk, weight int) {
-	if weight > maxShortRunWeight && !s.Nested {
-		if s.ReportAdmission != nil && !s.reader.longRuns.TryAcquire(1) {
-			for shortRun := range splitRuns(slices.Values(chunks), maxShortRunWeight) {
-				s.startChunks(ctx, shortRun)
-			}
-			return
-		}
-		if s.ReportAdmission == nil && s.reader.longRuns.Acquire(ctx, 1) != nil {
-			return
-		}
+	switch {
+	case weight <= maxShortRunWeight || s.Nested:
+		s.startChunks(ctx, chunks)
+	case s.acquireLongRun(ctx):
 		defer s.reader.longRuns.Release(1)
+		s.startChunks(ctx, chunks)
+	case ctx.Err() == nil:
+		for shortRun := range splitRuns(slices.Values(chunks), maxShortRunWeight) {
+			s.startChunks(ctx, shortRun)
+		}
 	}
-	s.startChunks(ctx, chunks)
+}
+
+// acquireLongRun waits only if ReportAdmission is nil.
+func (s *stripeRead) acquireLongRun(ctx context.Context) (isAcquired bool) {
+	if s.ReportAdmission != nil {
+		return s.reader.longRuns.TryAcquire(1)
+	}
+	return s.reader.longRuns.Acquire(ctx, 1) == nil
 }
 
 // startChunks starts each chunk of a run as soon as the window admits it, until ctx ends.
