@@ -16,7 +16,8 @@ run_as site01-user publish data --name data >/dev/null
 share_collection data
 
 export FEDSTORE_PROFILE=sim/profiles/site14-user
-eval "$("$fedstore" s3 credentials)"
+credentials=$("$fedstore" s3 credentials) # eval would ignore a failure.
+eval "$credentials"
 export RCLONE_S3_PROVIDER=Other RCLONE_S3_ENV_AUTH=true RCLONE_S3_ENDPOINT=$AWS_ENDPOINT_URL RCLONE_CA_CERT=$AWS_CA_BUNDLE
 unset AWS_CA_BUNDLE
 read_with_fetch() { "$fedstore" fetch data-study: copy >/dev/null 2>&1; }
