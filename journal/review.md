@@ -115,3 +115,37 @@ The duplicate finder listed 56 pairs once generated code, `.proto` files and imp
 was shared logic: they are command definitions, field lists and the first lines of tests and handlers. It missed
 the two real cases, the benchmark scripts' set-up and `unprotect`'s own target parsing and output; both are
 merged. `deadcode -test` reports only examples.
+
+## The diff from `0e5429d` to `a523cfc`
+
+A third model read all code, tests and scripts of that diff, apart from generated code. It did not review the
+diff's documents. It found nothing that loses data or returns wrong bytes.
+
+| Finding | Action |
+|---|---|
+| `cancelIfSuperseded` had no test | Two tests with a store whose sources block. They fail without the call, with an unconditional cancellation, with one at any new log entry, and when the cancellation is reported as an error |
+| `config` and `sim` each opened and locked a directory | `statedir.LockDirectory`. The lock of `destination` stays: it is on an open file, does not wait, and ignores a file system without locks |
+| Two functions walked a stripe's unavailable groups | One list, in `rebuild/shared_decode.go` |
+| `store/repair.go` dispatched tasks, executed them and batched outcomes, and passed on a partly filled request | Three files, and two parameters |
+| `durability/repair.go` also read the queue, and `storeclient.go` also had the servers' helpers | Split |
+| `IsRepairCommand` looked up two field numbers for each field | Once. The gain was not measured |
+| Only tests used the result of `addSample`; `startRun` tested its mode twice | Simplified |
+| `bench/s3.sh` ignored a failure of `s3 credentials`, so rclone could use an endpoint from the caller's environment | It stops |
+
+| Left | Why |
+|---|---|
+| Only a refused regeneration of a stripe that lacks another group polls its reservation | Polling every remote repair would remove one condition, but add up to 256 manifest reads a second for each store, at a core that serves lookups |
+| A regeneration loads its manifest and items twice | The second load checks that the store is still the target, seconds after the first. A cache would hold up to 3 MiB for each prepared task, where two lists are held now. The call stays inside the site |
+| Only the benchmark's loader passes several commands to `ApplyCommands` | It loads 30,000 stripes in 4, 5 and 4 s, against 8, 8 and 8 s with a transaction for each command, in alternating runs |
+| `fedstore_store_repairs_total` counts a superseded or aborted repair as `failed` | It did so before this diff, and a new label value would change an interface |
+| One refused seed evicts its whole batch from the agent's cache | The others are unwrapped again, which costs only time |
+| `stripereader.Request.ReportAdmission` is a callback and also selects short runs | Its only caller needs both |
+| The tests of `fetch` and `test/reads` each have a writer that compares bytes | Ten lines each, and one has a hook |
+
+Four older findings no longer held: a caller header without a generation is refused, `loss.go` and `IsReadable`
+share `IsDamaged`, `preferLeader` creates its context only when it needs it, and the benchmark scripts share
+`simulation.sh`.
+
+The duplicate finder listed 57 pairs without generated code, `.proto` files and imports. None was shared logic:
+they are declarations, command definitions, `select` loops and the first lines of tests and handlers. It missed
+the lock and the walk above. `deadcode -test` reports only the four examples.
