@@ -251,3 +251,42 @@ In seed 12005, `add-site` invited through site01, which `lose-and-return-site` h
 but not yet resumed. The refusal is correct. Recovery and restore never ran, so the seed says nothing about
 those promises. `sim.AddSite` invites through the first site with a running core. The likely fix, not yet made
 or reviewed, is to make those two faults in `internal/chaos/fault_membership.go` mutually exclusive.
+
+## The fourth check
+
+Another model that had written none of the system listed the promises again. Every test that the docs name
+exists. docs/promises.md lacked four promises that other pages make and tests cover: roles, proposals that apply
+at most once, the scope of released keys, and faulty key holders.
+
+### The harness change for seed 12005
+
+**The test was wrong, and `1dd0c0b` is as strict.** The history has site01 under `lose-and-return-site` from 31.1
+to 56.6 s, and the invitation failed with "site site01 is lost, so its administrators cannot decide for the
+federation". docs/identity.md promises that refusal, and `TestLostSiteNeitherApprovesNorLowersThreshold` covers the rule.
+
+- No checker, limit, duration or workload changed. Each fault has its own random stream, so no other fault's draws moved.
+- The two faults still overlap, which the mutual exclusion proposed above would have ended.
+- The fault runs once in a seed, and its seven candidates are a shuffle by the seed, so each of the 13 sites is as likely as before.
+  It is skipped if seven sites are under other faults at that instant, where it took 13.
+- The leaving site is now asked to approve too. The product still decides whether enough approvals count.
+
+### Changes after `a523cfc`
+
+| Change | Verdict |
+|---|---|
+| `34cd535`, a sole voter delays its appends | Safe: it only delays a message |
+| `34cd535`, a recovery query commits a voter set | Safe: the asker has applied that set, so it is committed, and the receiver commits only an entry of its own log with that index and term |
+| `34cd535`, a later entry at a learner stops a sole voter | Safe, but **it adds a stall**; see below |
+| `e6a6016`, pacing of local repairs | Safe: it changes only when a batch is proposed. `RestartScans` clears the delay, so each change of conditions permits one early batch |
+| The clean-ups up to `b0fb826` | Moves and equivalent rewrites |
+
+`TestCrashesDuringVoterChanges` drew at least three target voters. I let it draw from one, without rollbacks, in a
+temporary copy. A leader that shrinks the group to itself sends entries before its sync until it has applied the
+change, so after an ordinary crash a learner's later entry does not prove that its disk is old.
+
+| Protocol | Schedules that never converge |
+|---|--:|
+| `a523cfc` | 9 of 2,000 |
+| `34cd535` | 68 of 2,000 |
+| The same without the comparison of last entries | 0 of 2,000 |
+| The same with it, and with appends delayed under that joint set too | 1 of 10,000 |
