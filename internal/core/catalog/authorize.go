@@ -12,7 +12,6 @@ import (
 	"github.com/fedstore/fedstore/internal/errcode"
 	"github.com/fedstore/fedstore/internal/identity"
 	"github.com/fedstore/fedstore/internal/index"
-	"github.com/fedstore/fedstore/internal/kv"
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
@@ -159,19 +158,22 @@ func (e *evaluation) markUnconfirmed(group consensus.GroupID) {
 	}
 }
 
+// openCursor returns a cursor over the name's files of collection, which the caller must close.
+func (e *evaluation) openCursor(ctx context.Context, collection *pb.Collection) (hashCursor, error) {
+	project := e.resolved.Project
+	if project == nil {
+		return index.NewEntryCursor(e.getShardReader(collection), collection.Id)
+	}
+	if err := e.waitForItems(ctx, project, []consensus.GroupID{consensus.GetIndexGroup(collection.Shard)}); err != nil {
+		return nil, err
+	}
+	return index.NewItemCursor(e.getShardReader(collection), project.Id, collection.Id, nil, e.resolved.visibility)
+}
+
 func (e *evaluation) findHash(ctx context.Context, collection *pb.Collection, path []byte) (_ []byte, err error) {
 	cursor := e.cursors[collection.Id]
 	if cursor == nil {
-		project := e.resolved.Project
-		if err := e.waitForItems(ctx, project, []consensus.GroupID{consensus.GetIndexGroup(collection.Shard)}); err != nil {
-			return nil, err
-		}
-		if project != nil {
-			cursor, err = index.NewItemCursor(e.getShardReader(collection), project.Id, collection.Id, nil, e.resolved.visibility)
-		} else {
-			cursor, err = index.NewEntryCursor(e.getShardReader(collection), collection.Id)
-		}
-		if err != nil {
+		if cursor, err = e.openCursor(ctx, collection); err != nil {
 			return nil, err
 		}
 		e.cursors[collection.Id] = cursor
@@ -246,16 +248,15 @@ func (e *evaluation) checkPackSeed(ctx context.Context, stripeID uint64) error {
 	if collection == nil {
 		return nil
 	}
-	isEntitled := e.resolved.Project == nil
-	if !isEntitled {
-		err := durability.ScanPackItems(e.replica.GetReader(consensus.DurabilityGroup), stripeID, func(item *pb.PackItem) error {
-			hash, err := e.findHash(ctx, collection, item.File.Path)
-			if isEntitled = hash != nil && bytes.Equal(hash, item.File.Hash); err == nil && !isEntitled {
-				return kv.ErrStopScan
+	if project := e.resolved.Project; project != nil {
+		isCovered, err := e.coverages.getCoverage(coverageKey{visibilityKey{project.Id, project.ItemVersion}, stripeID}, func() (bool, error) {
+			items, err := e.openCursor(ctx, collection)
+			if err != nil {
+				return false, err
 			}
-			return err
+			return scanCoverage(e.replica.GetReader(consensus.DurabilityGroup), stripeID, items)
 		})
-		if err != nil || !isEntitled {
+		if err != nil || !isCovered {
 			return err
 		}
 	}

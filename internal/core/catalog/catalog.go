@@ -28,6 +28,7 @@ type server struct {
 	replica     *consensus.Node
 	auditLog    *audit.Log
 	resolutions *resolutionCache
+	coverages   coverageCache
 	windows     publisherWindows
 	lagStates   []lagState // by group
 }
