@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fedstore/fedstore/internal/keyclient"
 	"github.com/fedstore/fedstore/internal/pack"
 	"github.com/fedstore/fedstore/internal/pb"
@@ -62,6 +64,8 @@ type Engine struct {
 	// timeout bounds the time without progress.
 	timeout time.Duration
 	stripes *stripereader.Reader
+	// smallReads bounds the weight, in bytes, of the reads that bypass the windows.
+	smallReads *semaphore.Weighted
 	// seedGrantedName is the name of the latest request for a pack seed, or nil if it was refused.
 	seedGrantedName atomic.Pointer[string]
 
@@ -71,7 +75,10 @@ type Engine struct {
 
 // NewEngine returns an Engine whose transfers fail after timeout without progress.
 func NewEngine(federation Federation, timeout time.Duration) *Engine {
-	return &Engine{federation: federation, timeout: timeout, stripes: stripereader.New(), agents: map[agentID]*agentState{}}
+	return &Engine{
+		federation: federation, timeout: timeout, stripes: stripereader.New(),
+		smallReads: semaphore.NewWeighted(smallReadCapacity), agents: map[agentID]*agentState{},
+	}
 }
 
 func (e *Engine) getSilenceTimeout() time.Duration { return min(maxSilence, e.timeout) }
@@ -95,6 +102,8 @@ type transfer struct {
 	source   Source
 	counters *Counters
 	progress watchdog.Clock
+	// bypassesWindows is set for a read of one block that smallReads has admitted.
+	bypassesWindows bool
 	// reportFallback, if set, receives the failure of an agent whose files have durable copies.
 	reportFallback func(error)
 	// abort ends all jobs, because the reader has lost access.

@@ -188,7 +188,7 @@ func (j *job) readAgent(agent *agentState, files []*file) {
 	earlierFailure, failureCount := agent.failure.Load(), agent.failureCount.Load()
 	var running sync.WaitGroup
 	for batch := range j.splitBatches(files) {
-		share, err := agent.window.Acquire(ctx, batch.weight)
+		share, err := j.acquireShare(ctx, agent, batch.weight)
 		if err != nil {
 			break
 		}
@@ -222,6 +222,14 @@ func (j *job) readAgent(agent *agentState, files []*file) {
 		}
 		recordOriginError(files, context.Cause(ctx))
 	}
+}
+
+// acquireShare waits for the agent's window, or returns nil if the transfer bypasses it.
+func (t *transfer) acquireShare(ctx context.Context, agent *agentState, weight int64) (*flowwindow.Share, error) {
+	if t.bypassesWindows {
+		return nil, ctx.Err()
+	}
+	return agent.window.Acquire(ctx, weight)
 }
 
 func recordOriginError(files []*file, err error) {

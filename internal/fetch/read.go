@@ -14,6 +14,14 @@ import (
 	"github.com/fedstore/fedstore/internal/pb"
 )
 
+// A window counts each request as 2 MiB, and so admits only 24 small reads at once, such as the GETs of
+// one S3 user. Reads of one block have their own bound: 128 of up to 64 KiB, or 32 full blocks. Beyond it
+// they use the windows, so those that retry a dead source block no others.
+const (
+	minSmallReadWeight = 64 << 10
+	smallReadCapacity  = 128 * minSmallReadWeight
+)
+
 // Version is a resolved file version. It grants nothing: each read of it is authorized anew.
 type Version struct {
 	Entry      *pb.Entry
@@ -64,6 +72,10 @@ func (e *Engine) ReadRange(ctx context.Context, version *Version, source Source,
 		version:  version, template: newFile(version.Entry, version.collection, source, 0, 0),
 		nextBlock: firstBlock, plannedBlock: firstBlock, endBlock: endBlock,
 		originPartBlockCount: firstOriginPartBlockCount, originPartLimit: maxOriginPartBlockCount,
+	}
+	if weight := int64(max(min(size, content.BlockSize), minSmallReadWeight)); endBlock-firstBlock == 1 && e.smallReads.TryAcquire(weight) {
+		defer e.smallReads.Release(weight)
+		blocks.bypassesWindows = true
 	}
 	defer blocks.running.Wait()
 	defer abort(nil)
