@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/fedstore/fedstore/internal/keyclient"
 	"github.com/fedstore/fedstore/internal/pack"
@@ -66,6 +67,8 @@ type Engine struct {
 	stripes *stripereader.Reader
 	// smallReads bounds the weight, in bytes, of the reads that bypass the windows.
 	smallReads *semaphore.Weighted
+	// seedRequests holds the requests for pack seeds that are in progress.
+	seedRequests singleflight.Group
 	// seedGrantedName is the name of the latest request for a pack seed, or nil if it was refused.
 	seedGrantedName atomic.Pointer[string]
 

@@ -16,69 +16,9 @@ import (
 const (
 	// keyRequestTimeout bounds one request to the key holders, after which the origin is tried again.
 	keyRequestTimeout = 30 * time.Second
-	// maxCachedSeedCount bounds the seeds that a transfer keeps.
-	maxCachedSeedCount = 1024
 	// maxAnnouncedRangeCount bounds the reads for which a round trip is worth an announcement.
 	maxAnnouncedRangeCount = 4
 )
-
-// seedCache holds the pack seeds of one transfer, whose jobs often share a stripe. It bypasses no
-// revocation, because each read of ciphertext is authorized by its store.
-type seedCache struct {
-	mutex sync.Mutex
-	seeds map[uint64]*pack.Seed
-}
-
-func (c *seedCache) getSeed(stripeID uint64) *pack.Seed {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.seeds[stripeID]
-}
-
-func (c *seedCache) putSeed(stripeID uint64, seed *pack.Seed) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.seeds == nil || len(c.seeds) >= maxCachedSeedCount {
-		c.seeds = map[uint64]*pack.Seed{}
-	}
-	c.seeds[stripeID] = seed
-}
-
-// planSeedRequests sets getSeed of each task. Tasks share a request up to the number of records in
-// one full stripe, since a holder checks the entitlement to each record.
-func (j *job) planSeedRequests(tasks []*stripeTask) {
-	var unknown []*stripeTask
-	for _, task := range tasks {
-		if seed := j.seeds.getSeed(task.stripeID); seed != nil || task.loadFileKey() {
-			task.getSeed = func() (*pack.Seed, error) { return seed, nil }
-		} else {
-			unknown = append(unknown, task)
-		}
-	}
-	epoch := j.keyEpoch
-	for len(unknown) > 0 {
-		var stripeIDs []uint64
-		getSeeds := sync.OnceValues(func() (map[uint64]pack.Seed, error) {
-			ctx, cancel := context.WithTimeout(j.ctx, keyRequestTimeout)
-			defer cancel()
-			return j.federation.GetPackSeeds(ctx, epoch, j.query.GetName(), stripeIDs)
-		})
-		for recordCount := 0; len(unknown) > 0 && len(stripeIDs) < maxConcurrentStripeCount && recordCount < pack.MaxItemCount/2; unknown = unknown[1:] {
-			task := unknown[0]
-			stripeIDs, recordCount = append(stripeIDs, task.stripeID), recordCount+len(task.records)
-			task.getSeed = func() (*pack.Seed, error) {
-				seeds, err := getSeeds()
-				if seed, ok := seeds[task.stripeID]; ok {
-					j.seeds.putSeed(task.stripeID, &seed)
-					j.seedGrantedName.Store(new(j.query.GetName()))
-					return &seed, nil
-				}
-				j.seedGrantedName.Store(nil)
-				return nil, err
-			}
-		}
-	}
-}
 
 // loadFileKey reports whether an earlier job has obtained the key of t's only record, and sets it.
 func (t *stripeTask) loadFileKey() bool {

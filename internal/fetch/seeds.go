@@ -1,0 +1,91 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/fedstore/fedstore/internal/pack"
+	"github.com/fedstore/fedstore/internal/pb"
+)
+
+// maxCachedSeedCount bounds the seeds that a transfer keeps.
+const maxCachedSeedCount = 1024
+
+// seedCache holds the pack seeds of one transfer, whose jobs often share a stripe. It bypasses no
+// revocation, because each read of ciphertext is authorized by its store.
+type seedCache struct {
+	mutex sync.Mutex
+	seeds map[uint64]*pack.Seed
+}
+
+func (c *seedCache) getSeed(stripeID uint64) *pack.Seed {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.seeds[stripeID]
+}
+
+func (c *seedCache) putSeed(stripeID uint64, seed *pack.Seed) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.seeds == nil || len(c.seeds) >= maxCachedSeedCount {
+		c.seeds = map[uint64]*pack.Seed{}
+	}
+	c.seeds[stripeID] = seed
+}
+
+// planSeedRequests sets getSeed of each task. Tasks share a request up to the number of records in
+// one full stripe, since a holder checks the entitlement to each record.
+func (j *job) planSeedRequests(tasks []*stripeTask) {
+	var unknown []*stripeTask
+	for _, task := range tasks {
+		if seed := j.seeds.getSeed(task.stripeID); seed != nil || task.loadFileKey() {
+			task.getSeed = func() (*pack.Seed, error) { return seed, nil }
+		} else {
+			unknown = append(unknown, task)
+		}
+	}
+	epoch := j.keyEpoch
+	for len(unknown) > 0 {
+		var stripeIDs []uint64
+		getSeeds := sync.OnceValues(func() (map[uint64]pack.Seed, error) {
+			ctx, cancel := context.WithTimeout(j.ctx, keyRequestTimeout)
+			defer cancel()
+			return j.requestSeeds(ctx, epoch, j.query.GetName(), stripeIDs)
+		})
+		for recordCount := 0; len(unknown) > 0 && len(stripeIDs) < maxConcurrentStripeCount && recordCount < pack.MaxItemCount/2; unknown = unknown[1:] {
+			task := unknown[0]
+			stripeIDs, recordCount = append(stripeIDs, task.stripeID), recordCount+len(task.records)
+			task.getSeed = func() (*pack.Seed, error) {
+				seeds, err := getSeeds()
+				if seed, ok := seeds[task.stripeID]; ok {
+					j.seeds.putSeed(task.stripeID, &seed)
+					j.seedGrantedName.Store(new(j.query.GetName()))
+					return &seed, nil
+				}
+				j.seedGrantedName.Store(nil)
+				return nil, err
+			}
+		}
+	}
+}
+
+// requestSeeds asks the key holders, or waits for an equal request of another transfer that is in progress.
+// Nothing is kept after the reply. A failure of the other request does not count, because it may have been
+// canceled, or have begun before a grant. The result must not be modified.
+func (e *Engine) requestSeeds(ctx context.Context, epoch *pb.KeyEpoch, name string, stripeIDs []uint64) (map[uint64]pack.Seed, error) {
+	isOwnRequest := false
+	replies := e.seedRequests.DoChan(fmt.Sprint(stripeIDs, name), func() (any, error) {
+		isOwnRequest = true
+		return e.federation.GetPackSeeds(ctx, epoch, name, stripeIDs)
+	})
+	select {
+	case <-ctx.Done():
+		return nil, fmt.Errorf("wait for key holders: %w", ctx.Err())
+	case reply := <-replies:
+		if reply.Err != nil && !isOwnRequest {
+			return e.federation.GetPackSeeds(ctx, epoch, name, stripeIDs)
+		}
+		return reply.Val.(map[uint64]pack.Seed), reply.Err
+	}
+}
