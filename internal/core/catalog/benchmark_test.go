@@ -69,6 +69,7 @@ func BenchmarkCatalog(b *testing.B) {
 	})
 	b.Run("AuthorizePackSeeds", func(b *testing.B) {
 		for b.Loop() {
+			f.server.coverages.results = nil // Time the scan, not the cache.
 			require.Equal(b, stripeIDs, f.getPackSeeds(bob, "study", stripeIDs...))
 		}
 		reportFileRate(b, len(files))
