@@ -43,6 +43,8 @@ const (
 	minScanDelay   = 500 * time.Millisecond
 	maxScanDelay   = time.Minute
 	delayPerCostNs = 5000
+	// outcomeBytes approximates the size of a pb.RepairResult with its digest.
+	outcomeBytes = 48
 	// activePassInterval batches the reservations, and is a small part of a window.
 	activePassInterval = 100 * time.Millisecond
 	// IdlePassInterval separates the passes while there is no work. Such a pass reads only the site
@@ -58,6 +60,8 @@ type Scheduler struct {
 	// candidateCounts is that of the passes, since conditions changed.
 	candidateCounts map[uint32]uint64
 	scans           [priorityCount]scan
+	// No repair inside a site is reserved between these times. The first covers a clock that is set back.
+	lastLocalBatchNanos, nextLocalBatchNanos int64
 }
 
 type scan struct {
@@ -66,8 +70,6 @@ type scan struct {
 	cost           int64
 	delay          time.Duration
 	nextStartNanos int64
-	// nextBatchNanos paces the commands of repairs inside sites.
-	nextBatchNanos int64
 }
 
 // segment is the range (startAfter, lastID] of stripe IDs that remains to be visited.
@@ -142,6 +144,9 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 		if plan.HasMore && level != priorityLocal {
 			continue
 		}
+		if level == priorityLocal && p.nowNanos >= s.lastLocalBatchNanos && p.nowNanos < s.nextLocalBatchNanos {
+			continue
+		}
 		hasMore, err := s.scans[level].advanceScan(p, level)
 		if err != nil {
 			return Plan{}, err
@@ -149,7 +154,7 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 		if len(p.proposals) > 0 {
 			plan.Commands = append(plan.Commands, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReserveRepairs{ReserveRepairs: &pb.ReserveRepairsCommand{Proposals: p.proposals}}})
 			if level == priorityLocal {
-				s.scans[level].nextBatchNanos = p.nowNanos + int64(p.getReplicationTime(plan.Commands[len(plan.Commands)-1]))
+				s.lastLocalBatchNanos, s.nextLocalBatchNanos = p.nowNanos, p.nowNanos+int64(p.getReplicationTime())
 			} else {
 				plan.IsFull = plan.IsFull || len(aborts) == 0 && len(p.proposals) >= durability.MaxRepairBatchSize
 			}
@@ -161,11 +166,15 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 	return plan, nil
 }
 
-// getReplicationTime returns the time for which sending command to every site takes the budget of the
-// leader's uplink. Other repairs are paced by their fragments, but a local one sends only its log entries.
-func (p *pass) getReplicationTime(command *pb.DurabilityCommand) time.Duration {
+// getReplicationTime returns the time for which sending the proposals and their outcomes to every site takes
+// the leader's budget. Other repairs are paced by their fragments, but a local one sends only its log entries.
+func (p *pass) getReplicationTime() time.Duration {
+	sizeBytes := 0
+	for _, proposal := range p.proposals {
+		sizeBytes += proto.Size(proposal) + outcomeBytes*len(proposal.Placements)
+	}
 	budget := placement.GetRepairBudget(p.table.GetSite(p.input.LeaderSite))
-	return time.Duration(float64(proto.Size(command)*(len(p.table.Sites)-1)) / float64(budget) * float64(time.Second))
+	return time.Duration(float64(sizeBytes*(len(p.table.Sites)-1)) / float64(budget) * float64(time.Second))
 }
 
 // describeConditions returns a text that changes when the scans may find new work or new targets.
@@ -214,9 +223,6 @@ func (s *scan) advanceScan(p *pass, level priority) (hasMore bool, err error) {
 	stores := p.selectStores(level)
 	if len(stores) == 0 {
 		s.segments = nil
-		return false, nil
-	}
-	if p.nowNanos < s.nextBatchNanos {
 		return false, nil
 	}
 	if len(s.segments) == 0 {

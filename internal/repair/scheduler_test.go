@@ -277,10 +277,10 @@ func TestBudgetOfTheLeaderPacesOnlyLocalRepairs(t *testing.T) {
 	require.Less(t, f.lastPlan.GetDelay(), time.Second)
 	command, err := durability.EncodeCommand(f.lastPlan.Commands[len(f.lastPlan.Commands)-1])
 	require.NoError(t, err)
-	replicationTime := time.Duration(13*len(command)) * time.Millisecond
+	replicationTime := time.Duration(13*(len(command)+48*countMethods(tasks)[local])) * time.Millisecond
 
 	f.finishTasks(tasks, true)
-	counts := countMethods(f.runPass(replicationTime * 98 / 100))
+	counts := countMethods(f.runPass(replicationTime * 97 / 100))
 	require.Zero(t, counts[local])
 	require.Positive(t, counts[regenerate])
 	require.Positive(t, countMethods(f.runPass(replicationTime * 4 / 100))[local])
