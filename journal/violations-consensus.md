@@ -93,6 +93,10 @@ the schedules also rolled back the leader's disk.
 - **A safety gain from the first fix.** A restored sole voter used to resume unless a learner's commit index
   exceeded its log. It then replaced an acknowledged entry that the learners held but did not know to be
   committed. A longer log could not count against it, since an ordinary crash also left one. Now it does.
+- **That inference was too wide at first.** The independent reviewer let the schedules shrink to one voter, and 68
+  of 2,000 stalled: entries sent under the preceding joint set, also by another leader, can be uncommitted.
+  Delaying appends under that set still left 1 of 10,000. The inference now applies only to the founder's
+  first set, and the schedules include one and two voters.
 
 Each of the three changes has a script in `voter_change_test.go` that fails when only that change is removed.
 

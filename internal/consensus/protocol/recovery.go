@@ -117,7 +117,7 @@ func (g *group) updateRecoveryFloors() {
 			break
 		}
 	}
-	if g.isSoleVoter(base) && !g.canResumeAsSoleVoter() {
+	if g.isSoleVoter(base) && !g.canResumeAsSoleVoter(base) {
 		return
 	}
 	termBound, _ := state.answers.findBound(electorates, getCount, getTermKey)

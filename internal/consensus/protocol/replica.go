@@ -124,11 +124,14 @@ func (r *Replica) getGroup(id uint32) *group {
 	return r.groups[id]
 }
 
+// initialIndex is the log index of a new federation's state and voter set.
+const initialIndex = 1
+
 // MakeInitialState returns the state of a new group whose only voter is raftID. Its index is not 0,
 // so that every other replica starts from a snapshot.
 func MakeInitialState(raftID uint64, unixNanos int64) *pb.RaftAppliedState {
-	voterSet := &pb.RaftVoterSet{Index: 1, Term: 1, Voters: []uint64{raftID}}
-	return &pb.RaftAppliedState{Index: 1, Term: 1, TimeNs: unixNanos, Membership: &pb.RaftMembership{VoterSet: voterSet}}
+	voterSet := &pb.RaftVoterSet{Index: initialIndex, Term: 1, Voters: []uint64{raftID}}
+	return &pb.RaftAppliedState{Index: initialIndex, Term: 1, TimeNs: unixNanos, Membership: &pb.RaftMembership{VoterSet: voterSet}}
 }
 
 // SetMirrorCount sets the number of disks that peers are told hold this replica.

@@ -34,7 +34,7 @@ func (g *group) sendAppend(message *raftpb.Message) {
 }
 
 // canResumeAsSoleVoter reports whether every check of a restarted sole voter's disk has passed.
-func (g *group) canResumeAsSoleVoter() bool {
+func (g *group) canResumeAsSoleVoter(set *pb.RaftVoterSet) bool {
 	r := g.replica
 	isFirstBoot := findBoot(r.options.BootTable, r.siteID) == nil
 	isNewHistory := isFirstBoot && time.Duration(r.options.UnixNanos-g.applied.GetTimeNs()).Abs() < maxNewHistoryAge
@@ -42,8 +42,9 @@ func (g *group) canResumeAsSoleVoter() bool {
 		return false
 	}
 	for raftID, answer := range g.recovery.answers {
-		// A sole voter sends only entries that it has synced, which commits them.
-		if answer.GetCommit() > g.log.lastIndex || comparePositions(getLastKey(answer), g.log.getLastPosition()) > 0 {
+		// Under the founder's set, every entry that was sent is committed. Later sets can follow other leaders.
+		hasLaterEntry := comparePositions(getLastKey(answer), g.log.getLastPosition()) > 0
+		if answer.GetCommit() > g.log.lastIndex || set.GetIndex() == initialIndex && hasLaterEntry {
 			if r.tickCount%(60*pingTicks) == rollbackReportTicks {
 				g.logger.Error("the only voter lacks committed entries; run `core backup --allow-stale` at the other site and restore that",
 					"site_id", GetSiteID(raftID), "commit_index", answer.GetCommit(), "last_index", answer.GetLastIndex(), "own_last_index", g.log.lastIndex)

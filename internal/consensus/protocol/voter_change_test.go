@@ -28,6 +28,11 @@ func TestCrashesDuringVoterChanges(t *testing.T) {
 		options.Seed, options.VoterCount = seed, 1+int(seed%2)*2
 		w := simulation.NewWorld(t, options)
 		w.FaultRate = []float64{0, 0.03, 0.1}[seed/2%3]
+		// One rollback is tolerated, except of a sole voter.
+		rollsBack, minVoterCount := seed%4 == 1, 1
+		if rollsBack {
+			minVoterCount = 2
+		}
 		var leader uint32
 		w.Filter = func(from uint32, send protocol.Send) bool {
 			if leader == 0 && hasMembershipEntry(send) {
@@ -43,7 +48,7 @@ func TestCrashesDuringVoterChanges(t *testing.T) {
 		}
 		for round := range 3 {
 			leader = 0
-			w.SetVoters(drawSites(w, 3, siteCount)...)
+			w.SetVoters(drawSites(w, minVoterCount, siteCount)...)
 			for deadline := w.GetTime() + 10*time.Second; leader == 0 && w.GetTime() < deadline; {
 				w.RunFor(500 * time.Microsecond)
 			}
@@ -55,15 +60,13 @@ func TestCrashesDuringVoterChanges(t *testing.T) {
 			if w.Random.IntN(2) == 0 {
 				crashedSites = drawSites(w, 1, siteCount)
 			}
-			// One rollback is tolerated, except of a sole voter.
-			rollsBack := round == 0 && options.VoterCount > 1 && w.Random.IntN(2) == 0
 			runProposals()
 			w.BackUpDisk(leader)
 			for _, siteID := range drawSites(w, 0, siteCount) {
 				w.CutLink(leader, siteID)
 			}
 			runProposals()
-			if rollsBack {
+			if rollsBack && round == 0 {
 				w.RestoreDisk(leader)
 				w.StartSite(leader)
 			}
