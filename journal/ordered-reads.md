@@ -95,4 +95,4 @@ to every record of the stripe before they release its seed.
 |---|---|
 | Keep seeds between requests | Refused: no cache may outlive a revocation |
 | Ask only for the file's key | Shared, 500 GETs on a stripe of 2,000 records: 2.8 s against 4.3 to 5.4. It adds a fourth round trip to every small read, so it was dropped, without a commit |
-| Cores remember the result of that scan for each state of a project, after the linearizable read | Not built. It should give the same gain without the round trip |
+| Cores remember the result of that scan for each state of a project, after the linearizable read | Built later; see [small objects](small-objects.md) |
