@@ -290,3 +290,15 @@ change, so after an ordinary crash a learner's later entry does not prove that i
 | `34cd535` | 68 of 2,000 |
 | The same without the comparison of last entries | 0 of 2,000 |
 | The same with it, and with appends delayed under that joint set too | 1 of 10,000 |
+
+`784781b` keeps the comparison only under the founder's first voter set, where no other site has ever led. Its test
+draws from one voter, still rolls back a quarter of the schedules, and passed 60,000 from seed 45000001.
+
+| Later change | Verdict |
+|---|---|
+| `905e712`, pacing counts outcomes | Safe, as above. The delay now survives `RestartScans` |
+| `102b0e9` caches whether a project pins a whole stripe | Safe. The linearizable read of `access`, the grant, the stripe's state and the audit record are outside the cache. Visibility is a function of the key's `ItemVersion`, the scan waits for the shard to hold that version, and a stripe's records are written once, at its commit |
+| `d760e65` shares a request for a seed | Safe. An engine belongs to one principal. A read that starts after a revocation can receive the seed of an earlier request, but each store authorizes and logs its read of the ciphertext. A failure is not shared, so an earlier refusal hides no grant. The audit log has fewer `read-keys` records, which docs/promises.md now says |
+| `48b5948` bounds small reads separately | Flow control only |
+
+Seeds 13001 to 13012 passed on `e6a6016`, and 13013 to 13020 on `784781b`, on one machine without `-mount-tmpfs`.
