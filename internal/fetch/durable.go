@@ -159,7 +159,7 @@ func (t *stripeTask) newRequest(ranges []stripereader.Range, visit func(*striper
 	entitled := t.records[max(0, slices.IndexFunc(t.records, func(r *record) bool { return !r.file.isUnlisted }))].file.entry.GetFile()
 	return stripereader.Request{
 		Stripe: stripe, Ranges: ranges, Visit: visit, ReportProgress: t.progress.ReportProgress, SilenceTimeout: t.getSilenceTimeout(),
-		Nested: t.bypassesWindows,
+		BypassesWindow: t.bypassesWindows,
 		Open: func(ctx context.Context, groupIndex int, ranges []*pb.ByteRange) (io.ReadCloser, error) {
 			return t.federation.OpenGroup(ctx, stripe.GetGroups()[groupIndex], &pb.ReadGroupRequest{
 				StripeId: t.stripeID, GroupIndex: uint32(groupIndex), Ranges: ranges, Name: t.query.GetName(), File: entitled,

@@ -124,7 +124,7 @@ func (t *stripeTask) readCapsules(records []*record) {
 		}
 		return err
 	})
-	request.Nested = true
+	request.BypassesWindow = true
 	err := t.stripes.Read(t.ctx, request)
 	for _, next := range records {
 		if err != nil && t.ctx.Err() == nil && next.key.Load() == nil {

@@ -59,9 +59,9 @@ type Request struct {
 	ReportAdmission func()
 	// SilenceTimeout is the time without a byte after which a group counts as failed.
 	SilenceTimeout time.Duration
-	// Nested is set for a small read made from within Visit. It is exempt from the Reader's
-	// bounds, which its caller may have exhausted.
-	Nested bool
+	// BypassesWindow exempts a small read from the Reader's bounds. It is set if the caller has its own
+	// bound, or reads from within Visit and so may have exhausted them.
+	BypassesWindow bool
 }
 
 // Reader bounds the memory and outstanding bytes of its concurrent reads, and remembers which
@@ -124,7 +124,7 @@ func (r *Reader) Read(ctx context.Context, request Request) error {
 // startRun starts chunks within the bound of maxLongRunCount.
 func (s *stripeRead) startRun(ctx context.Context, chunks []*chunk, weight int) {
 	switch {
-	case weight <= maxShortRunWeight || s.Nested:
+	case weight <= maxShortRunWeight || s.BypassesWindow:
 		s.startChunks(ctx, chunks)
 	case s.acquireLongRun(ctx):
 		defer s.reader.longRuns.Release(1)
@@ -148,7 +148,7 @@ func (s *stripeRead) acquireLongRun(ctx context.Context) (isAcquired bool) {
 func (s *stripeRead) startChunks(ctx context.Context, chunks []*chunk) {
 	for i, next := range chunks {
 		var share *flowwindow.Share
-		if !s.Nested {
+		if !s.BypassesWindow {
 			var err error
 			if share, err = s.reader.window.Acquire(ctx, int64(next.weight)); err != nil {
 				skipSections(next.sections)
