@@ -77,3 +77,15 @@ presumably for the additional TLS connections. Later copies took 0.38 to 0.54 s 
 | Request fragments during the GET's resolution, from what the HEAD found | Not built. At most 1 round trip of 4, and the audit log would show reads of versions that were never served |
 | Remember that a seed was refused | Not built. The prototype above also kept refusals, and took 4.55, 5.14, 6.10 s with file keys against 5.74, 6.07, 6.14 |
 | Recommend `--s3-no-head-object` | 1.65, 1.34, 1.61 s against 2.24, 1.48, 1.98 at 50 ms with 128 transfers, but those ran later, on open connections. The tests of mixed versions do not cover that flag |
+
+## Appenders that waited for a later audit batch
+
+Every appender took the write lock to learn its batch's result, and so could wait behind the next batch's
+sync. They now share one `sync.OnceValue`. A temporary test timed `audit.Log` alone, with two directories on one
+disk, in three alternating runs. The figures above predate this change.
+
+| Load | Before | After |
+|---|---|---|
+| Open loop, 2,000 records/s: p99, ms | 3.8, 4.2, 3.7 | 2.9, 3.0, 3.3 |
+| Open loop, 20,000 records/s: p99, ms | 4.1, 4.0, 3.9 | 3.9, 4.0, 3.5 |
+| 64 appenders: records/s | 34,300, 30,200, 33,000 | 40,000, 56,600, 62,200 |

@@ -32,9 +32,8 @@ const (
 type batch struct {
 	data       []byte
 	firstNanos int64
-	// written and err are guarded by Log.writeMutex.
-	written bool
-	err     error
+	// writeOnce writes the batch for all its appenders, so that none waits for a later batch.
+	writeOnce func() error
 }
 
 // Log is safe for concurrent use.
@@ -47,7 +46,7 @@ type Log struct {
 	pending   *batch
 	lastNanos int64
 
-	// writeMutex guards the rest. The first appender to get it writes the pending batch for all.
+	// writeMutex guards the rest.
 	writeMutex sync.Mutex
 	segment    segmentWriter
 	closed     bool
@@ -74,7 +73,9 @@ func (l *Log) Append(record *pb.AuditRecord) error {
 	l.lastNanos = max(l.lastNanos+1, time.Now().UnixNano())
 	record.TimeNs = l.lastNanos
 	if l.pending == nil {
-		l.pending = &batch{firstNanos: record.TimeNs}
+		next := &batch{firstNanos: record.TimeNs}
+		next.writeOnce = sync.OnceValue(func() error { return l.writeBatch(next) })
+		l.pending = next
 	}
 	joined := l.pending
 	var err error
@@ -83,20 +84,16 @@ func (l *Log) Append(record *pb.AuditRecord) error {
 	if err != nil {
 		return err
 	}
-
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	if !joined.written {
-		l.mutex.Lock()
-		l.pending = nil
-		l.mutex.Unlock()
-		joined.written, joined.err = true, l.writeBatch(joined)
-	}
-	return joined.err
+	return joined.writeOnce()
 }
 
-// writeBatch requires writeMutex.
+// writeBatch stores the pending batch, which accepts records until the previous one is durable.
 func (l *Log) writeBatch(records *batch) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.mutex.Lock()
+	l.pending = nil
+	l.mutex.Unlock()
 	if l.closed {
 		return errcode.New(errcode.Unavailable, "the audit log is closed")
 	}
