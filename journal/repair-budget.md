@@ -176,3 +176,19 @@ A decode requests exactly k slices for each lost one. All traffic exceeded that 
 1 MiB and by 93 KB at 16 MiB: 18 KB and 0.45%. TLS records account for 0.13%; the rest is requests,
 handshakes, the log and heartbeats, which I did not separate. k is this code's floor for data bytes, so
 no transport can reach it. Per byte lost from the disks, which includes local parity, it is 7.2.
+
+## Pacing that stopped every repair
+
+The wait after a batch of local reservations stopped the whole scheduler. A small budget at the leader
+could therefore hold back stripes with no margin left, for minutes by calculation. Only the local scan waits now.
+
+| `--lose disk`, dedicated VM, alternating | Time, s | Busiest link | Worst 5 s | Lookup p99 during, ms |
+|---|---|---|---|---|
+| `34cd535`, the whole scheduler waits; six runs | 11.2 to 15.7 | 42% to 64% | 51% to 87% | 4.2 to 5.9 |
+| `e6a6016`, only the local scan waits | 2.4, 2.4, 2.7 | 123%, 114%, 156% | 60%, 56%, 85% | 7.6, 6.7, 7.4 |
+| `905e712`, which also counts outcomes and keeps the wait when scans restart | 14.6, 20.7, 15.4 | 39%, 36%, 43% | 67%, 89%, 86% | 4.7, 4.2, 7.8 |
+
+I had expected `e6a6016` to change no figure. But the old wait began after the batch was applied and survived a
+restart of the scans, which each of the 14 wipes causes. The two corrections were measured only together.
+I kept the slower version, because the budget is a promise. It uses less than half of it on average; I did not find out why.
+With real 1 GiB stripes, a repair's log entries should be negligible beside its disk time.
