@@ -300,5 +300,22 @@ draws from one voter, still rolls back a quarter of the schedules, and passed 60
 | `102b0e9` caches whether a project pins a whole stripe | Safe. The linearizable read of `access`, the grant, the stripe's state and the audit record are outside the cache. Visibility is a function of the key's `ItemVersion`, the scan waits for the shard to hold that version, and a stripe's records are written once, at its commit |
 | `d760e65` shares a request for a seed | Safe. An engine belongs to one principal. A read that starts after a revocation can receive the seed of an earlier request, but each store authorizes and logs its read of the ciphertext. A failure is not shared, so an earlier refusal hides no grant. The audit log has fewer `read-keys` records, which docs/promises.md now says |
 | `48b5948` bounds small reads separately | Flow control only |
+| `4de86ef`, audit appenders wait only for their batch | Safe. Only a batch's own write clears `pending`, so every record that joined it is in that write, and every appender gets its result |
 
 Seeds 13001 to 13012 passed on `e6a6016`, and 13013 to 13020 on `784781b`, on one machine without `-mount-tmpfs`.
+
+### The run on `32e7601`
+
+| Check | Seeds | Result |
+|---|---|---|
+| Campaign, with `-mount-tmpfs` | 14001 to 14056 | 56 passed: 2,471 faults of 32 kinds, 39,771 verified reads, 14,780 grants, 7,852 revocations, 3,043 protects, 11,116 restores. At worst a grant took 15.0 s, service 14.5 s and equal replicas 69.0 s |
+| Consensus, and crashes during changes of voters | 100,800 and 100,000 from 50000001 | All passed |
+| Durability on Raft, and on a lossy log | 2,100 and 14,000 from 50000001 | All passed |
+| `make planted` | | 8 of 8 caught |
+
+`lose-and-return-site` stopped a site in 54 seeds, as on `0fdfc51`, so its fewer candidates cost no coverage.
+
+Each seed ran once, except on the lossy log. I first ran those in one process on 32 cores, and the `-test.timeout` that I had
+chosen ended it after 19 minutes of that test. No schedule had failed, and none hung: the 32 workers were at seeds 50013507 to
+50013542. I then ran the same binary and seeds as 112 processes with `GOMAXPROCS=1` on 14 VMs, which took 46 s. The single
+process had used only about ten cores, probably because of garbage collection, so use several processes for long runs.
