@@ -5,29 +5,158 @@ linters:
     - bodyclose
     - depguard
     - errorlint
+    - forbidigo
     - misspell
     - nilerr
     - unconvert
   settings:
+    # The layers of docs/architecture.md. Each allows only itself and the listed layers.
     depguard:
       rules:
-        state-machines:
-          files:
-            - "**/internal/access/**"
-            - "**/internal/index/**"
-            - "**/internal/durability/**"
-            - "**/internal/placement/**"
-            - "!$test"
+        base:
+          list-mode: lax
+          files: ["**/internal/base/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/base
           deny:
-            - pkg: net/http
-              desc: a state machine has no network
-            - pkg: github.com/fedstore/fedstore/internal/transport
-              desc: a state machine has no network
-            - pkg: crypto/rand
-              desc: a state machine is deterministic
+            - {pkg: github.com/fedstore/fedstore/, desc: not a layer that base may import}
+        format:
+          list-mode: lax
+          files: ["**/internal/format/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/base
+            - github.com/fedstore/fedstore/internal/format
+          deny:
+            - {pkg: github.com/fedstore/fedstore/, desc: not a layer that format may import}
+        state:
+          list-mode: lax
+          files: ["**/internal/state/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/base
+            - github.com/fedstore/fedstore/internal/format
+            - github.com/fedstore/fedstore/internal/state
+          deny:
+            - {pkg: github.com/fedstore/fedstore/, desc: not a layer that state may import}
+        network:
+          list-mode: lax
+          files: ["**/internal/network/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/base
+            - github.com/fedstore/fedstore/internal/format
+            - github.com/fedstore/fedstore/internal/network
+          deny:
+            - {pkg: github.com/fedstore/fedstore/, desc: not a layer that network may import}
+        consensus:
+          list-mode: lax
+          files: ["**/internal/consensus/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/base
+            - github.com/fedstore/fedstore/internal/format
+            - github.com/fedstore/fedstore/internal/state
+            - github.com/fedstore/fedstore/internal/network
+            - github.com/fedstore/fedstore/internal/consensus
+          deny:
+            - {pkg: github.com/fedstore/fedstore/, desc: not a layer that consensus may import}
+        fetch:
+          list-mode: lax
+          files: ["**/internal/fetch/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/base
+            - github.com/fedstore/fedstore/internal/format
+            - github.com/fedstore/fedstore/internal/network
+            - github.com/fedstore/fedstore/internal/fetch
+          deny:
+            - {pkg: github.com/fedstore/fedstore/, desc: not a layer that fetch may import}
+        client:
+          list-mode: lax
+          files: ["**/client/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/base
+            - github.com/fedstore/fedstore/internal/format
+            - github.com/fedstore/fedstore/internal/network
+            - github.com/fedstore/fedstore/internal/fetch
+            - github.com/fedstore/fedstore/client
+          deny:
+            - {pkg: github.com/fedstore/fedstore/, desc: not a layer that client may import}
+        server:
+          list-mode: lax
+          files: ["**/internal/server/**", "!$test"]
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/dev, desc: nodes contain no simulator code}
+            - {pkg: github.com/fedstore/fedstore/internal/cli, desc: not a layer that server may import}
+        node:
+          list-mode: lax
+          files: ["**/internal/server/node/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/server/node
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server, desc: node is shared by the roles}
+            - {pkg: github.com/fedstore/fedstore/internal/consensus, desc: only the core replicates}
+        core:
+          list-mode: lax
+          files: ["**/internal/server/core/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/server/node
+            - github.com/fedstore/fedstore/internal/server/core
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server, desc: one role never imports another}
+        gateway:
+          list-mode: lax
+          files: ["**/internal/server/gateway/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/server/node
+            - github.com/fedstore/fedstore/internal/server/gateway
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server, desc: one role never imports another}
+            - {pkg: github.com/fedstore/fedstore/internal/consensus, desc: only the core replicates}
+        store:
+          list-mode: lax
+          files: ["**/internal/server/store/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/server/node
+            - github.com/fedstore/fedstore/internal/server/store
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server, desc: one role never imports another}
+            - {pkg: github.com/fedstore/fedstore/internal/consensus, desc: only the core replicates}
+        agent:
+          list-mode: lax
+          files: ["**/internal/server/agent/**", "!$test"]
+          allow:
+            - github.com/fedstore/fedstore/internal/server/node
+            - github.com/fedstore/fedstore/internal/server/agent
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/server, desc: one role never imports another}
+            - {pkg: github.com/fedstore/fedstore/internal/consensus, desc: only the core replicates}
+        dev:
+          list-mode: lax
+          files: ["**/internal/dev/**", "!$test"]
+          deny:
+            - {pkg: github.com/fedstore/fedstore/internal/cli, desc: not a layer that dev may import}
+        deterministic:
+          list-mode: lax
+          files: ["**/internal/state/**", "**/internal/consensus/protocol/**", "!$test"]
+          deny:
+            - {pkg: os, desc: deterministic code does no I/O and has no global random source}
+            - {pkg: net/http, desc: deterministic code does no I/O and has no global random source}
+            - {pkg: crypto/rand, desc: deterministic code does no I/O and has no global random source}
+            - {pkg: syscall, desc: deterministic code does no I/O and has no global random source}
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$
+          msg: deterministic code receives the time as an argument
+        - pattern: ^(os\..*|net\.(Dial|Listen|Lookup|Resolve).*)$
+          msg: deterministic code does no I/O
+        - pattern: ^rand\.(N|Int.*|Uint.*|Float.*|NormFloat64|ExpFloat64|Perm|Shuffle|Read|Text)$
+          msg: deterministic code receives its random source as an argument
   exclusions:
     presets:
       - std-error-handling
+    rules:
+      - linters: [forbidigo]
+        path-except: ^internal/(state|consensus/protocol)/
+      - linters: [forbidigo]
+        path: _test\.go$
 formatters:
   enable:
     - gofmt

@@ -17,7 +17,7 @@ dist: ## Build static release archives, with checksums, in dist/
 	rm -rf dist
 	set -e; for platform in $(PLATFORMS); do \
 		name=fedstore-$(VERSION)-$$platform; \
-		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -ldflags="-s -X github.com/fedstore/fedstore/internal/version.release=$(VERSION)" -o dist/$$name/ ./cmd/fedstore; \
+		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -ldflags="-s -X github.com/fedstore/fedstore/internal/base/version.release=$(VERSION)" -o dist/$$name/ ./cmd/fedstore; \
 		cp -R LICENSE README.md docs deploy dist/$$name/; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
@@ -45,7 +45,7 @@ verify: ## Check formatting, lint, the module files and the other platforms' bui
 	GOOS=darwin go build ./...
 	GOOS=windows go build ./...
 
-generate: ## Regenerate internal/pb from proto/
+generate: ## Regenerate internal/base/pb from proto/
 	GOBIN=$(CURDIR)/bin go install google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
 	GOBIN=$(CURDIR)/bin go install google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2
 	PATH="$(CURDIR)/bin:$$PATH" $(BUF) generate

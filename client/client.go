@@ -15,13 +15,13 @@ import (
 	"errors"
 	"time"
 
-	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/fetch"
-	"github.com/fedstore/fedstore/internal/keyclient"
-	"github.com/fedstore/fedstore/internal/names"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/profile"
-	"github.com/fedstore/fedstore/internal/statclient"
+	"github.com/fedstore/fedstore/internal/network/keyclient"
+	"github.com/fedstore/fedstore/internal/network/profile"
+	"github.com/fedstore/fedstore/internal/network/statclient"
 )
 
 // DefaultTimeout applies if Options.Timeout is 0.

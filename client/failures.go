@@ -3,7 +3,7 @@ package client
 import (
 	"sync"
 
-	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/base/errcode"
 )
 
 // FileFailure names an entry that an operation could not complete.

@@ -8,14 +8,14 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/fetch"
-	"github.com/fedstore/fedstore/internal/keyclient"
-	"github.com/fedstore/fedstore/internal/origin"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/profile"
-	"github.com/fedstore/fedstore/internal/storeclient"
-	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/network/keyclient"
+	"github.com/fedstore/fedstore/internal/network/origin"
+	"github.com/fedstore/fedstore/internal/network/profile"
+	"github.com/fedstore/fedstore/internal/network/storeclient"
+	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 // federation implements fetch.Federation over the network.

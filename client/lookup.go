@@ -8,9 +8,9 @@ import (
 	"iter"
 	"time"
 
-	"github.com/fedstore/fedstore/internal/names"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/watchdog"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 )
 
 // EntryType is the kind of an entry.

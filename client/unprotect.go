@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/watchdog"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 )
 
 // UnprotectOptions configure Unprotect.

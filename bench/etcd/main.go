@@ -20,7 +20,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fedstore/fedstore/internal/bench/traffic"
+	"github.com/fedstore/fedstore/internal/dev/bench/traffic"
 )
 
 const (

@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
-	"github.com/fedstore/fedstore/internal/consensus/storage"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/kv"
-	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/consensus/raftstore"
 )
 
 // BackUp calls send with a snapshot of each group, in order. It opens them all first, in that order,
@@ -18,7 +19,7 @@ import (
 func (n *Node) BackUp(send func(*pb.RaftSnapshotChunk) error) error {
 	n.storeMutex.RLock()
 	defer n.storeMutex.RUnlock()
-	var views []*storage.View
+	var views []*raftstore.View
 	for _, g := range n.groups {
 		if n.isStopped() {
 			return errStopped
@@ -35,7 +36,7 @@ func (n *Node) BackUp(send func(*pb.RaftSnapshotChunk) error) error {
 		view.State.HistorySecret = nil
 	}
 	for group, view := range views {
-		if err := streamView(view, &pb.RaftSnapshotHeader{Group: GroupID(group)}, send); err != nil {
+		if err := streamView(view, &pb.RaftSnapshotHeader{Group: raftgroup.ID(group)}, send); err != nil {
 			return err
 		}
 	}
@@ -44,7 +45,7 @@ func (n *Node) BackUp(send func(*pb.RaftSnapshotChunk) error) error {
 
 // HashState returns the SHA-256 of the whole local state of group, and its index. Replicas at the
 // same index must have the same digest.
-func (n *Node) HashState(ctx context.Context, group GroupID) (digest []byte, index uint64, err error) {
+func (n *Node) HashState(ctx context.Context, group raftgroup.ID) (digest []byte, index uint64, err error) {
 	n.storeMutex.RLock()
 	defer n.storeMutex.RUnlock()
 	if n.isStopped() {
@@ -64,25 +65,25 @@ func (n *Node) HashState(ctx context.Context, group GroupID) (digest []byte, ind
 }
 
 // RestoreFunc adapts the state of group, backed up at backupIndex, to the history that starts with entry.
-type RestoreFunc func(group GroupID, tx kv.Writer, entry kv.LogEntry, backupIndex uint64) error
+type RestoreFunc func(group raftgroup.ID, tx kv.Writer, entry kv.LogEntry, backupIndex uint64) error
 
 // Restore fills empty directories from the chunks of BackUp, and starts a new history with this site
 // as its only voter. Its indexes lie above those of every earlier history. Replicas of other
 // histories ignore it until they are reset; empty ones join it.
 func Restore(config Config, receive func() (*pb.RaftSnapshotChunk, error), adapt RestoreFunc) error {
 	now := time.Now()
-	return createStore(config, func(store *storage.Store, group GroupID, raftID uint64) error {
+	return createStore(config, func(store *raftstore.Store, group raftgroup.ID, raftID uint64) error {
 		first, err := receive()
 		if err != nil {
 			return err
 		}
 		header := first.GetHeader()
-		if header.GetFormatVersion() != storage.FormatVersion || header.GetGroup() != group || header.GetState() == nil {
+		if header.GetFormatVersion() != raftstore.FormatVersion || header.GetGroup() != group || header.GetState() == nil {
 			return errcode.New(errcode.Invalid, "the backup has group %d in format %d, expected group %d in format %d",
-				header.GetGroup(), header.GetFormatVersion(), group, storage.FormatVersion)
+				header.GetGroup(), header.GetFormatVersion(), group, raftstore.FormatVersion)
 		}
 		state := protocol.MakeRestoredState(header.GetState(), raftID, now)
-		if group == AccessGroup {
+		if group == raftgroup.Access {
 			state.HistorySecret = drawHistorySecret()
 		}
 		snapshot := store.BeginSnapshot(group, state)
@@ -107,5 +108,5 @@ func Restore(config Config, receive func() (*pb.RaftSnapshotChunk, error), adapt
 // Reset moves the replica in config's directories aside, and returns where its copies now are. The
 // core must be stopped. It then starts empty.
 func Reset(config Config) ([]string, error) {
-	return storage.MoveAside(config.getStoreOptions(), time.Now().UTC().Format(".reset-20060102T150405.000Z"))
+	return raftstore.MoveAside(config.getStoreOptions(), time.Now().UTC().Format(".reset-20060102T150405.000Z"))
 }

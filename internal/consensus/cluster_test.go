@@ -15,12 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/identity"
-	"github.com/fedstore/fedstore/internal/kv"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/transport/transporttest"
+	"github.com/fedstore/fedstore/internal/dev/transporttest"
 )
 
 const (
@@ -117,7 +118,7 @@ func (c *cluster) setVoters(names ...string) {
 
 func (c *cluster) startSite(index int) {
 	s, trust := c.sites[index], c.federation.Trust
-	s.server = c.federation.NewServer(identity.Principal{Site: s.config.Site, Role: identity.RoleCore, Name: "core"})
+	s.server = c.federation.NewServer(principal.Principal{Site: s.config.Site, Role: principal.RoleCore, Name: "core"})
 	s.config.Dialer = s.server.Runtime.Dialer
 	node, err := consensus.Open(s.config)
 	require.NoError(c.t, err)
@@ -165,7 +166,7 @@ func (c *cluster) waitForMembers(voters, learners []string) {
 	c.t.Helper()
 	waitUntil(c.t, fmt.Sprintf("voters %q and learners %q", voters, learners), func() bool {
 		for _, s := range c.sites {
-			for group := consensus.GroupID(0); s.node != nil && group < groupCount; group++ {
+			for group := raftgroup.ID(0); s.node != nil && group < groupCount; group++ {
 				status := s.node.GetStatus(group)
 				if status.IsChanging || status.IsRecovering || !slices.Equal(status.Voters, voters) || !slices.Equal(status.Learners, learners) {
 					return false
@@ -177,7 +178,7 @@ func (c *cluster) waitForMembers(voters, learners []string) {
 }
 
 // proposeCommands commits count commands of about 1 KiB at a site, and returns them.
-func (c *cluster) proposeCommands(index int, group consensus.GroupID, label string, count int) (commands []string) {
+func (c *cluster) proposeCommands(index int, group raftgroup.ID, label string, count int) (commands []string) {
 	c.t.Helper()
 	ctx := makeContext(c.t)
 	var futures []*consensus.Future
@@ -194,7 +195,7 @@ func (c *cluster) proposeCommands(index int, group consensus.GroupID, label stri
 }
 
 // requireCommands checks that a linearizable read at every running site returns expected.
-func (c *cluster) requireCommands(group consensus.GroupID, expected []string) {
+func (c *cluster) requireCommands(group raftgroup.ID, expected []string) {
 	c.t.Helper()
 	for _, s := range c.sites {
 		if s.node != nil {

@@ -6,7 +6,7 @@
 // follows WaitLinearizable sees every proposal that returned before that call. Clocks affect only
 // timeouts. Groups are independent: a backlog in one does not delay the access group.
 //
-// Package protocol makes the decisions and package storage keeps the data. This package connects
+// Package protocol makes the decisions and package raftstore keeps the data. This package connects
 // them to goroutines, time and gRPC.
 package consensus
 
@@ -21,25 +21,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
-	"github.com/fedstore/fedstore/internal/consensus/storage"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/kv"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/consensus/raftstore"
+	"github.com/fedstore/fedstore/internal/network/transport"
 )
-
-// GroupID numbers a Raft group.
-type GroupID = uint32
-
-// The groups that precede the index shards.
-const (
-	AccessGroup     GroupID = 0
-	DurabilityGroup GroupID = 1
-)
-
-// GetIndexGroup returns the group of an index shard.
-func GetIndexGroup(shard uint32) GroupID { return 2 + shard }
 
 const (
 	// MaxCommandSize bounds one command, in bytes.
@@ -59,7 +48,7 @@ type Config struct {
 	Directories []string
 	// SpareDirectories are on the site's other disks. One holds a copy while a metadata disk is out.
 	SpareDirectories []string
-	// Machines is indexed by GroupID.
+	// Machines is indexed by raftgroup.ID.
 	Machines []kv.ApplyFunc
 	// Dialer may be nil if the directory never lists another site.
 	Dialer *transport.Dialer
@@ -74,19 +63,19 @@ type Config struct {
 }
 
 // openStore fills in the defaults of config and opens its directories.
-func openStore(config *Config) (*storage.Store, error) {
-	if config.SiteID == 0 || len(config.Directories) == 0 || len(config.Machines) == 0 || len(config.Machines) > storage.MaxGroupCount {
+func openStore(config *Config) (*raftstore.Store, error) {
+	if config.SiteID == 0 || len(config.Directories) == 0 || len(config.Machines) == 0 || len(config.Machines) > raftstore.MaxGroupCount {
 		return nil, errcode.New(errcode.Invalid, "a replica needs a site ID, a directory and 1 to %d groups; got site ID %d, directories %q and %d groups",
-			storage.MaxGroupCount, config.SiteID, config.Directories, len(config.Machines))
+			raftstore.MaxGroupCount, config.SiteID, config.Directories, len(config.Machines))
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
-	return storage.Open(config.getStoreOptions())
+	return raftstore.Open(config.getStoreOptions())
 }
 
-func (c *Config) getStoreOptions() storage.Options {
-	return storage.Options{
+func (c *Config) getStoreOptions() raftstore.Options {
+	return raftstore.Options{
 		FS: vfs.Default, Directories: c.Directories, SpareDirectories: c.SpareDirectories,
 		SiteID: c.SiteID, CacheBytes: c.CacheBytes, Logger: cmp.Or(c.Logger, slog.Default()), Abort: exitProcess,
 	}
@@ -105,18 +94,18 @@ func exitProcess(cause error) {
 
 // createStore fills empty directories, one group at a time, with a history whose only voter is this
 // site. The Raft ID is saved last, so that Open recognizes an interrupted run.
-func createStore(config Config, createGroup func(store *storage.Store, group GroupID, raftID uint64) error) (err error) {
+func createStore(config Config, createGroup func(store *raftstore.Store, group raftgroup.ID, raftID uint64) error) (err error) {
 	store, err := openStore(&config)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	if stored, err := store.LoadGroup(AccessGroup); err != nil {
+	if stored, err := store.LoadGroup(raftgroup.Access); err != nil {
 		return err
 	} else if store.RaftID != 0 || stored.Applied != nil {
 		return errcode.New(errcode.Conflict, "the directories %q already hold metadata; 'fedstore core reset' moves it aside", config.Directories)
 	}
-	raftID, groupCount := store.DrawRaftID(), GroupID(len(config.Machines))
+	raftID, groupCount := store.DrawRaftID(), raftgroup.ID(len(config.Machines))
 	for group := range groupCount {
 		if err := createGroup(store, group, raftID); err != nil {
 			return err
@@ -134,13 +123,13 @@ func createStore(config Config, createGroup func(store *storage.Store, group Gro
 // group and accessCommands applied to the access group. No node may be running on them.
 func Bootstrap(config Config, accessCommands [][]byte) error {
 	now := time.Now().UnixNano()
-	return createStore(config, func(store *storage.Store, group GroupID, raftID uint64) error {
+	return createStore(config, func(store *raftstore.Store, group raftgroup.ID, raftID uint64) error {
 		return store.UpdateState(group, func(spaces protocol.Spaces) (*pb.RaftAppliedState, error) {
 			state := protocol.MakeInitialState(raftID, now)
-			if group == AccessGroup {
+			if group == raftgroup.Access {
 				state.HistorySecret = drawHistorySecret()
 			}
-			for i := 0; group == AccessGroup && i < len(accessCommands); i++ {
+			for i := 0; group == raftgroup.Access && i < len(accessCommands); i++ {
 				state.Index++
 				if _, err := config.Machines[group](spaces.Machine, kv.LogEntry{Index: state.GetIndex(), TimeNanos: now, Command: accessCommands[i]}); err != nil {
 					return nil, fmt.Errorf("apply initial command %d: %w", i, err)

@@ -5,17 +5,18 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
-	"github.com/fedstore/fedstore/internal/consensus/storage"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/kv"
-	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/consensus/raftstore"
 )
 
 // groupState is what the goroutines of a node share about one group.
 type groupState struct {
 	node                 *Node
-	id                   GroupID
+	id                   raftgroup.ID
 	reader, cachedReader kv.Reader
 	applies              *queue[protocol.ApplyTask]
 	// Only the consumer of applies uses applier and state.
@@ -40,7 +41,7 @@ type groupState struct {
 	appliedSignal chan struct{}
 }
 
-func newGroupState(n *Node, id GroupID, applied *pb.RaftAppliedState) *groupState {
+func newGroupState(n *Node, id raftgroup.ID, applied *pb.RaftAppliedState) *groupState {
 	g := &groupState{
 		node: n, id: id, reader: n.store.GetReader(id), cachedReader: n.store.GetCachedReader(id), applies: newQueue[protocol.ApplyTask](),
 		applier: protocol.NewApplier(n.config.Machines[id], applied), state: applied, status: protocol.Status{Membership: applied.GetMembership()},
@@ -50,7 +51,7 @@ func newGroupState(n *Node, id GroupID, applied *pb.RaftAppliedState) *groupStat
 }
 
 // getGroup checks a group number that may come from a request.
-func (n *Node) getGroup(id GroupID) (*groupState, error) {
+func (n *Node) getGroup(id raftgroup.ID) (*groupState, error) {
 	if int(id) >= len(n.groups) {
 		return nil, errcode.New(errcode.Invalid, "metadata group %d does not exist: there are %d", id, len(n.groups))
 	}
@@ -79,7 +80,7 @@ func (g *groupState) runApplyTasks(tasks []protocol.ApplyTask) error {
 			task.Entries = append(task.Entries, merged.Entries...)
 		}
 		state, outcomes, err := run(task)
-		if storage.IsRetryable(err) && task.Snapshot == nil {
+		if raftstore.IsRetryable(err) && task.Snapshot == nil {
 			g.applier = protocol.NewApplier(g.node.config.Machines[g.id], g.state)
 			state, outcomes, err = run(task)
 		}
@@ -103,7 +104,7 @@ func (g *groupState) applyEntries(task protocol.ApplyTask) (state *pb.RaftApplie
 }
 
 func (g *groupState) installSnapshot(task protocol.ApplyTask) (*pb.RaftAppliedState, []*pb.RaftOutcome, error) {
-	snapshot := task.Snapshot.(*storage.IncomingSnapshot)
+	snapshot := task.Snapshot.(*raftstore.IncomingSnapshot)
 	defer snapshot.Discard()
 	g.applier = protocol.NewApplier(g.node.config.Machines[g.id], snapshot.State)
 	return snapshot.State, nil, snapshot.Install()
@@ -120,7 +121,7 @@ func (g *groupState) publishApplied(index uint64) {
 }
 
 // WaitApplied returns once the local state of group includes the entry at index.
-func (n *Node) WaitApplied(ctx context.Context, group GroupID, index uint64) error {
+func (n *Node) WaitApplied(ctx context.Context, group raftgroup.ID, index uint64) error {
 	g, err := n.getGroup(group)
 	for err == nil && g.appliedIndex.Load() < index {
 		g.mutex.Lock()

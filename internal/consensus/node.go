@@ -11,11 +11,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
-	"github.com/fedstore/fedstore/internal/consensus/storage"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/consensus/raftstore"
+	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 const (
@@ -30,7 +31,7 @@ var errStopped = errcode.New(errcode.Unavailable, "the core is stopping")
 // Node is a site's replica of every group. Its methods are safe for concurrent use.
 type Node struct {
 	config    Config
-	store     *storage.Store
+	store     *raftstore.Store
 	groups    []*groupState
 	startedAt time.Time
 
@@ -46,7 +47,7 @@ type Node struct {
 	directorySignal chan struct{}
 	readSignal      chan struct{}
 	writes          *queue[protocol.LogWrite]
-	flushes         *queue[GroupID]
+	flushes         *queue[raftgroup.ID]
 	snapshotLimiter *rate.Limiter
 	snapshotSlots   chan struct{}
 	traffic         trafficCounters
@@ -69,7 +70,7 @@ func Open(config Config) (*Node, error) {
 		config: config, store: store, startedAt: time.Now().Add(-time.Nanosecond),
 		events: make(chan func(), maxQueuedEventCount), links: map[uint32]*link{}, stopped: make(chan struct{}),
 		directorySignal: make(chan struct{}, 1), readSignal: make(chan struct{}, 1),
-		writes: newQueue[protocol.LogWrite](), flushes: newQueue[GroupID](),
+		writes: newQueue[protocol.LogWrite](), flushes: newQueue[raftgroup.ID](),
 		snapshotLimiter: rate.NewLimiter(snapshotLinkShare*defaultLinkBytesPerSecond, snapshotBurstBytes),
 		snapshotSlots:   make(chan struct{}, maxIndexSnapshotCount),
 	}
@@ -89,7 +90,7 @@ func (n *Node) loadReplica() (err error) {
 		IsNew: n.store.RaftID == 0, Log: n.store, RetainedLogBytes: n.config.RetainedLogBytes, UnixNanos: time.Now().UnixNano(),
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.config.Logger,
 	}
-	for id := range GroupID(len(n.config.Machines)) {
+	for id := range raftgroup.ID(len(n.config.Machines)) {
 		stored, err := n.store.LoadGroup(id)
 		if err != nil {
 			return err
@@ -276,7 +277,7 @@ func (n *Node) writeLog(writes []protocol.LogWrite) error {
 	return nil
 }
 
-func (n *Node) flushStates(groups []GroupID) error {
+func (n *Node) flushStates(groups []raftgroup.ID) error {
 	indexes := make([]uint64, len(groups))
 	for i, group := range groups {
 		indexes[i] = n.GetAppliedIndex(group)

@@ -7,11 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/consensus/consensustest"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/kv"
-	"github.com/fedstore/fedstore/internal/pb"
 )
 
 func TestProposalLimitsAndRejections(t *testing.T) {
@@ -34,8 +35,8 @@ func TestProposalLimitsAndRejections(t *testing.T) {
 	largest := bytes.Repeat([]byte("ab"), consensus.MaxCommandSize/2)
 	_, err = node.Propose(ctx, consensus.Proposal{Command: largest})
 	require.NoError(t, err)
-	require.True(t, string(largest) == readCommands(t, node.GetReader(consensus.AccessGroup))[0])
-	require.Empty(t, readCommands(t, node.GetReader(consensus.DurabilityGroup)))
+	require.True(t, string(largest) == readCommands(t, node.GetReader(raftgroup.Access))[0])
+	require.Empty(t, readCommands(t, node.GetReader(raftgroup.Durability)))
 }
 
 func TestViewIgnoresLaterCommands(t *testing.T) {
@@ -64,7 +65,7 @@ func TestBlockedIndexDoesNotDelayAccess(t *testing.T) {
 	blocked := node.ProposeAsync(blockedContext, consensus.Proposal{Group: indexGroup, Command: []byte("rescan")})
 	_, err := node.Propose(ctx, consensus.Proposal{Command: []byte("revoke")})
 	require.NoError(t, err)
-	require.NoError(t, node.WaitLinearizable(ctx, consensus.AccessGroup))
+	require.NoError(t, node.WaitLinearizable(ctx, raftgroup.Access))
 	cancel()
 	_, err = blocked.Wait(ctx)
 	require.ErrorIs(t, err, context.Canceled)
@@ -78,7 +79,7 @@ func TestBootstrapAndOpenRefuseWrongDirectories(t *testing.T) {
 
 	node, err := consensus.Open(config)
 	require.NoError(t, err)
-	require.Equal(t, []string{"a", "b"}, readCommands(t, node.GetReader(consensus.AccessGroup)))
+	require.Equal(t, []string{"a", "b"}, readCommands(t, node.GetReader(raftgroup.Access)))
 	_, err = consensus.Open(config)
 	require.ErrorContains(t, err, "another core is using it")
 	require.NoError(t, node.Close())

@@ -4,14 +4,15 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/pb"
 )
 
 // Proposal is a command for one group. The node copies its slices.
 type Proposal struct {
-	Group GroupID
+	Group raftgroup.ID
 	// RequestID is for callers that retry, perhaps at another node. Within protocol.RequestRetention,
 	// further proposals with the same ID get the first one's result and change nothing.
 	RequestID []byte

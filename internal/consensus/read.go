@@ -7,8 +7,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
-	"github.com/fedstore/fedstore/internal/errcode"
 )
 
 // A read round costs a message to and from each voter. Rounds overlap, so that a read rarely waits
@@ -26,7 +27,7 @@ type readBatch struct {
 	err   error
 }
 
-func (n *Node) joinReadBatch(group GroupID) (*readBatch, error) {
+func (n *Node) joinReadBatch(group raftgroup.ID) (*readBatch, error) {
 	g, err := n.getGroup(group)
 	if err != nil {
 		return nil, err
@@ -56,7 +57,7 @@ func (n *Node) waitReadBatch(ctx context.Context, batch *readBatch) (uint64, err
 // GetReadIndex returns a committed index of group that covers every command committed before the
 // call. It takes one round trip to the nearest majority, however far the local state lags, and
 // fails with errcode.Unavailable without a majority.
-func (n *Node) GetReadIndex(ctx context.Context, group GroupID) (uint64, error) {
+func (n *Node) GetReadIndex(ctx context.Context, group raftgroup.ID) (uint64, error) {
 	batch, err := n.joinReadBatch(group)
 	if err != nil {
 		return 0, err
@@ -66,7 +67,7 @@ func (n *Node) GetReadIndex(ctx context.Context, group GroupID) (uint64, error) 
 
 // WaitLinearizable returns once the local state of each of groups includes every command
 // committed before the call. The groups share one round trip.
-func (n *Node) WaitLinearizable(ctx context.Context, groups ...GroupID) (err error) {
+func (n *Node) WaitLinearizable(ctx context.Context, groups ...raftgroup.ID) (err error) {
 	batches := make([]*readBatch, len(groups))
 	for i, group := range groups {
 		if batches[i], err = n.joinReadBatch(group); err != nil {

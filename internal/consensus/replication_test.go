@@ -9,19 +9,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/identity"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
-var indexGroup = consensus.GetIndexGroup(0)
+var indexGroup = raftgroup.GetIndexID(0)
 
 func TestProposalsFromEverySiteApplyInOrder(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5, 3)
-	for group := range consensus.GroupID(groupCount) {
+	for group := range raftgroup.ID(groupCount) {
 		var expected []string
 		for i, s := range c.sites {
 			expected = append(expected, c.proposeCommands(i, group, s.config.Site, 50)...)
@@ -30,7 +31,7 @@ func TestProposalsFromEverySiteApplyInOrder(t *testing.T) {
 	}
 	waitUntil(t, "leaders at every voter", func() bool {
 		leaders := map[string]bool{}
-		for group := range consensus.GroupID(groupCount) {
+		for group := range raftgroup.ID(groupCount) {
 			leaders[c.sites[4].node.GetStatus(group).Leader] = true
 		}
 		return leaders["site01"] && leaders["site02"] && leaders["site03"]
@@ -51,7 +52,7 @@ func TestRequestIDAppliesOnceAcrossSites(t *testing.T) {
 	actual, err := c.sites[1].node.Propose(ctx, proposal)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
-	c.requireCommands(consensus.AccessGroup, []string{"command"})
+	c.requireCommands(raftgroup.Access, []string{"command"})
 }
 
 func TestVotersFollowTheDirectory(t *testing.T) {
@@ -125,32 +126,32 @@ func TestOldDiskDoesNotOutvoteACommit(t *testing.T) {
 	c.startSite(2)
 	c.waitForMembers([]string{"site01", "site02", "site03"}, nil)
 	c.stopSite(2)
-	expected := c.proposeCommands(0, consensus.AccessGroup, "only at site01 and site02", 3)
+	expected := c.proposeCommands(0, raftgroup.Access, "only at site01 and site02", 3)
 
 	c.stopSite(0)
 	c.stopSite(1)
 	c.sites[1].config.Directories = []string{backup}
 	c.startSite(1)
 	c.startSite(2)
-	_, err := c.sites[1].node.GetReadIndex(makeContext(t), consensus.AccessGroup)
+	_, err := c.sites[1].node.GetReadIndex(makeContext(t), raftgroup.Access)
 	require.Equal(t, errcode.Unavailable, errcode.Get(err))
-	require.True(t, c.sites[1].node.GetStatus(consensus.AccessGroup).IsRecovering)
+	require.True(t, c.sites[1].node.GetStatus(raftgroup.Access).IsRecovering)
 
 	c.startSite(0)
-	c.requireCommands(consensus.AccessGroup, append(expected, c.proposeCommands(1, consensus.AccessGroup, "after", 3)...))
+	c.requireCommands(raftgroup.Access, append(expected, c.proposeCommands(1, raftgroup.Access, "after", 3)...))
 }
 
 func TestTrustDiskEndsTheWaitForAMissingVoter(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 3)
-	expected := c.proposeCommands(0, consensus.AccessGroup, "before", 3)
+	expected := c.proposeCommands(0, raftgroup.Access, "before", 3)
 	c.stopSite(2)
 	c.stopSite(1)
 	c.startSite(1)
 	_, err := c.sites[1].node.Propose(makeContext(t), consensus.Proposal{Command: []byte("!")})
 	require.Equal(t, errcode.Unavailable, errcode.Get(err))
 	require.NoError(t, c.sites[1].node.TrustDisk(makeContext(t)))
-	c.requireCommands(consensus.AccessGroup, slices.Concat(expected, c.proposeCommands(1, consensus.AccessGroup, "after", 3)))
+	c.requireCommands(raftgroup.Access, slices.Concat(expected, c.proposeCommands(1, raftgroup.Access, "after", 3)))
 }
 
 func TestOnlyCoresOfSitesThatAreNotLostMaySpeak(t *testing.T) {
@@ -158,11 +159,11 @@ func TestOnlyCoresOfSitesThatAreNotLostMaySpeak(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	c.stopSite(2)
 	c.markLost(2)
-	for _, caller := range []identity.Principal{
-		{Site: "site02", Role: identity.RoleAdmin, Name: "admin"},
-		{Site: "site02", Role: identity.RoleStore, Name: "store"},
-		{Site: "site03", Role: identity.RoleCore, Name: "core"},
-		{Site: "site01", Role: identity.RoleCore, Name: "core"},
+	for _, caller := range []principal.Principal{
+		{Site: "site02", Role: principal.RoleAdmin, Name: "admin"},
+		{Site: "site02", Role: principal.RoleStore, Name: "store"},
+		{Site: "site03", Role: principal.RoleCore, Name: "core"},
+		{Site: "site01", Role: principal.RoleCore, Name: "core"},
 	} {
 		expectedCode, expectedText := errcode.Denied, ""
 		if caller.Site == "site03" {

@@ -8,9 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/watchdog"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 )
 
 // A founder whose disks go back to a time before other sites joined takes itself for the only
@@ -40,7 +41,7 @@ func drawHistorySecret() []byte {
 }
 
 func (n *Node) loadAccessState() (*pb.RaftAppliedState, error) {
-	stored, err := n.store.LoadGroup(AccessGroup)
+	stored, err := n.store.LoadGroup(raftgroup.Access)
 	return stored.Applied, err
 }
 

@@ -3,10 +3,10 @@ package consensus
 import (
 	"context"
 
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/identity"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 // server implements pb.RaftServer.
@@ -17,7 +17,7 @@ type server struct {
 
 // authorizeCore returns the site ID of the caller if that is the core of another site that is not lost.
 func (n *Node) authorizeCore(ctx context.Context) (uint32, error) {
-	caller, err := transport.RequirePeer(ctx, identity.RoleCore)
+	caller, err := transport.RequirePeer(ctx, principal.RoleCore)
 	if err != nil {
 		return 0, err
 	}

@@ -7,10 +7,11 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
-	"github.com/fedstore/fedstore/internal/consensus/storage"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/consensus/raftstore"
 )
 
 const (
@@ -83,7 +84,7 @@ func (n *Node) sendState(ctx context.Context, stream pb.Raft_SendSnapshotClient,
 	defer view.Close()
 	return streamView(view, header, func(chunk *pb.RaftSnapshotChunk) error {
 		// The access group is small, and a new replica needs it first.
-		for remaining := len(chunk.GetPairs()); remaining > 0 && header.GetGroup() != AccessGroup; remaining -= snapshotBurstBytes {
+		for remaining := len(chunk.GetPairs()); remaining > 0 && header.GetGroup() != raftgroup.Access; remaining -= snapshotBurstBytes {
 			if err := n.snapshotLimiter.WaitN(ctx, min(remaining, snapshotBurstBytes)); err != nil {
 				return err
 			}
@@ -93,8 +94,8 @@ func (n *Node) sendState(ctx context.Context, stream pb.Raft_SendSnapshotClient,
 }
 
 // streamView calls send with header, which it completes, then the pairs of view, then the end.
-func streamView(view *storage.View, header *pb.RaftSnapshotHeader, send func(*pb.RaftSnapshotChunk) error) error {
-	header.FormatVersion, header.State = storage.FormatVersion, view.State
+func streamView(view *raftstore.View, header *pb.RaftSnapshotHeader, send func(*pb.RaftSnapshotChunk) error) error {
+	header.FormatVersion, header.State = raftstore.FormatVersion, view.State
 	if err := send(&pb.RaftSnapshotChunk{Header: header}); err != nil {
 		return err
 	}
@@ -167,8 +168,8 @@ func (s server) SendSnapshot(stream pb.Raft_SendSnapshotServer) error {
 
 func (n *Node) validateSnapshotHeader(siteID uint32, header *pb.RaftSnapshotHeader) error {
 	switch {
-	case header.GetFormatVersion() != storage.FormatVersion:
-		return errcode.New(errcode.Invalid, "the snapshot has format %d; site %q reads format %d", header.GetFormatVersion(), n.config.Site, storage.FormatVersion)
+	case header.GetFormatVersion() != raftstore.FormatVersion:
+		return errcode.New(errcode.Invalid, "the snapshot has format %d; site %q reads format %d", header.GetFormatVersion(), n.config.Site, raftstore.FormatVersion)
 	case protocol.GetSiteID(header.GetSender().GetRaftId()) != siteID || len(header.GetState().GetMembership().GetVoterSet().GetVoters()) == 0:
 		return errcode.New(errcode.Invalid, "the snapshot from site ID %d names sender %x or has no voters", siteID, header.GetSender().GetRaftId())
 	case header.GetReceiverId() != n.store.RaftID:
@@ -178,7 +179,7 @@ func (n *Node) validateSnapshotHeader(siteID uint32, header *pb.RaftSnapshotHead
 }
 
 // receiveState reads the chunks after the header.
-func receiveState(snapshot *storage.IncomingSnapshot, receive func() (*pb.RaftSnapshotChunk, error)) error {
+func receiveState(snapshot *raftstore.IncomingSnapshot, receive func() (*pb.RaftSnapshotChunk, error)) error {
 	produce := func(emit func([]byte) error) error {
 		for {
 			chunk, err := receive()

@@ -6,8 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
-	"github.com/fedstore/fedstore/internal/kv"
 )
 
 // unconfirmedStaleness is the staleness of a state that has not been confirmed since the start.
@@ -57,7 +58,7 @@ func (r failedReader) Get([]byte) ([]byte, bool, error)             { return nil
 func (r failedReader) NewIterator(_, _ []byte) (kv.Iterator, error) { return nil, r.err }
 
 // OpenView returns the current state of group. The caller must close it.
-func (n *Node) OpenView(group GroupID) *View {
+func (n *Node) OpenView(group raftgroup.ID) *View {
 	view, err := n.store.OpenView(n.groups[group].id)
 	if err != nil {
 		return &View{Reader: failedReader{err}, release: func() error { return nil }}
@@ -69,20 +70,20 @@ func (n *Node) OpenView(group GroupID) *View {
 func (n *Node) GetGroupCount() int { return len(n.groups) }
 
 // GetReader returns a reader of the live state of group. Successive calls on it may see different indexes.
-func (n *Node) GetReader(group GroupID) kv.Reader { return n.groups[group].reader }
+func (n *Node) GetReader(group raftgroup.ID) kv.Reader { return n.groups[group].reader }
 
 // GetCachedReader is GetReader for callers that read the same keys often.
-func (n *Node) GetCachedReader(group GroupID) kv.Reader { return n.groups[group].cachedReader }
+func (n *Node) GetCachedReader(group raftgroup.ID) kv.Reader { return n.groups[group].cachedReader }
 
 // GetAppliedIndex returns an index that the local state of group includes.
-func (n *Node) GetAppliedIndex(group GroupID) uint64 { return n.groups[group].appliedIndex.Load() }
+func (n *Node) GetAppliedIndex(group raftgroup.ID) uint64 { return n.groups[group].appliedIndex.Load() }
 
 // IsLeader reports whether this node believes that it leads group.
-func (n *Node) IsLeader(group GroupID) bool { return n.groups[group].isLeader.Load() }
+func (n *Node) IsLeader(group raftgroup.ID) bool { return n.groups[group].isLeader.Load() }
 
 // GetStaleness returns a duration such that the local state of group has every command committed
 // earlier than that. A connected node that keeps up stays below 1.3 s plus a round trip.
-func (n *Node) GetStaleness(group GroupID) time.Duration {
+func (n *Node) GetStaleness(group raftgroup.ID) time.Duration {
 	confirmedAt := time.Duration(n.groups[group].confirmedAt.Load())
 	if confirmedAt == 0 {
 		return unconfirmedStaleness
@@ -92,7 +93,7 @@ func (n *Node) GetStaleness(group GroupID) time.Duration {
 
 // GetLag returns for how long this node has known of a committed entry of group that it has not
 // applied, or 0. Unlike GetStaleness, it does not grow while the node is cut off.
-func (n *Node) GetLag(group GroupID) time.Duration {
+func (n *Node) GetLag(group raftgroup.ID) time.Duration {
 	behindSince := time.Duration(n.groups[group].behindSince.Load())
 	if behindSince == 0 {
 		return 0
@@ -104,7 +105,7 @@ func (n *Node) GetLag(group GroupID) time.Duration {
 func (n *Node) GetMirrorCount() int { return n.store.Mirror.GetMemberCount() }
 
 // GetStatus returns the status of group.
-func (n *Node) GetStatus(group GroupID) GroupStatus {
+func (n *Node) GetStatus(group raftgroup.ID) GroupStatus {
 	g := n.groups[group]
 	g.mutex.Lock()
 	status := g.status

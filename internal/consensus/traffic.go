@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
 // envelopeFramingSize is the gRPC, HTTP/2 and TLS headers of an envelope that is sent alone.

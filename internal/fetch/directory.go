@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/fedstore/fedstore/internal/content"
-	"github.com/fedstore/fedstore/internal/destination"
-	"github.com/fedstore/fedstore/internal/pack"
-	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/fetch/destination"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/pack"
 )
 
 // The weight of an entry approximates its memory in units of one small entry, about 1 KiB.

@@ -3,9 +3,9 @@ package fetch
 import (
 	"context"
 
-	"github.com/fedstore/fedstore/internal/content"
-	"github.com/fedstore/fedstore/internal/destination"
-	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/fetch/destination"
+	"github.com/fedstore/fedstore/internal/format/content"
 )
 
 const (

@@ -19,11 +19,11 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/fedstore/fedstore/internal/keyclient"
-	"github.com/fedstore/fedstore/internal/pack"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/stripereader"
-	"github.com/fedstore/fedstore/internal/watchdog"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/fetch/stripereader"
+	"github.com/fedstore/fedstore/internal/format/pack"
+	"github.com/fedstore/fedstore/internal/network/keyclient"
 )
 
 // maxSilence is the time without a byte after which a request is abandoned and retried.

@@ -12,15 +12,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedstore/fedstore/internal/content"
-	"github.com/fedstore/fedstore/internal/content/contenttest"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/keyclient"
-	"github.com/fedstore/fedstore/internal/names"
-	"github.com/fedstore/fedstore/internal/origin"
-	"github.com/fedstore/fedstore/internal/pack"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/stripereader/stripetest"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/fetch/stripereader/stripetest"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/content/contenttest"
+	"github.com/fedstore/fedstore/internal/format/pack"
+	"github.com/fedstore/fedstore/internal/network/keyclient"
+	"github.com/fedstore/fedstore/internal/network/origin"
 )
 
 var (

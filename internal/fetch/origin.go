@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fedstore/fedstore/internal/content"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/flowwindow"
-	"github.com/fedstore/fedstore/internal/origin"
-	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/fetch/flowwindow"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/network/origin"
 )
 
 const (

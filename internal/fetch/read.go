@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fedstore/fedstore/internal/bufferpool"
-	"github.com/fedstore/fedstore/internal/content"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/base/bufferpool"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
 )
 
 // A window counts each request as 2 MiB, and so admits only 24 small reads at once, such as the GETs of

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/fedstore/fedstore/internal/pack"
-	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/pack"
 )
 
 // maxCachedSeedCount bounds the seeds that a transfer keeps.

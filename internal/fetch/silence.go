@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/base/errcode"
 )
 
 // timedReader cancels a request to an agent that is silent for timeout. While the agent's other

@@ -22,8 +22,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fedstore/fedstore/internal/chaos"
-	"github.com/fedstore/fedstore/internal/chaos/history"
+	"github.com/fedstore/fedstore/internal/dev/chaos"
+	"github.com/fedstore/fedstore/internal/dev/chaos/history"
 )
 
 // maxSeedCount is several days of runs.

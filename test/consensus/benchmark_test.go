@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedstore/fedstore/internal/sim"
-	"github.com/fedstore/fedstore/internal/sim/simtest"
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 // Each benchmark measures one event, whatever b.N is: run them with -benchtime 1x.

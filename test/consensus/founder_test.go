@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedstore/fedstore/internal/sim"
-	"github.com/fedstore/fedstore/internal/sim/simtest"
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 // The founder's disks go back to a time when its directory had no other site. If the others reach

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedstore/fedstore/internal/sim"
-	"github.com/fedstore/fedstore/internal/sim/simtest"
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 // getDisks returns the disks of site01 that hold the given kind of data.

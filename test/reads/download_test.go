@@ -17,7 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedstore/fedstore/internal/sim/simtest"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 // BenchmarkDownloads copies files of 512 MiB, 64 MiB and 8 KiB to a directory with fetch, rclone, the AWS

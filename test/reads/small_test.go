@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedstore/fedstore/internal/sim/simtest"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 // BenchmarkSmallObjects copies 500 of the 5,000 files of 8 KiB in one stripe with fetch, and with rclone at

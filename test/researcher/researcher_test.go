@@ -15,10 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/client"
-	"github.com/fedstore/fedstore/internal/bench/dataset"
-	"github.com/fedstore/fedstore/internal/content"
-	"github.com/fedstore/fedstore/internal/sim"
-	"github.com/fedstore/fedstore/internal/sim/simtest"
+	"github.com/fedstore/fedstore/internal/dev/bench/dataset"
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/internal/format/content"
 )
 
 const ownerSite, readerSite = "site01", "site05"

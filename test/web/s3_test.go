@@ -20,8 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/fedstore/fedstore/internal/sim"
-	"github.com/fedstore/fedstore/internal/sim/simtest"
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 // s3Client signs requests with the library of the AWS SDKs.

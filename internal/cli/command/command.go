@@ -11,7 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 )
 
 // Environment holds the global flags and the output streams.
@@ -56,7 +57,7 @@ func (e *Environment) RestrictOutputFile() {
 
 // PrintMessage writes one escaped line on standard error.
 func (e *Environment) PrintMessage(format string, arguments ...any) {
-	_, _ = fmt.Fprintln(e.Stderr, EscapeText(fmt.Sprintf(format, arguments...)))
+	_, _ = fmt.Fprintln(e.Stderr, names.EscapeText(fmt.Sprintf(format, arguments...)))
 }
 
 // GetGroup returns the subcommand name of parent, and creates it if it is absent. A group only

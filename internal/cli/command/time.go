@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/fedstore/fedstore/internal/config"
+	"github.com/fedstore/fedstore/internal/network/config"
 )
 
 // duration is a flag value that holds a positive duration, which may be a number of days such as 30d.

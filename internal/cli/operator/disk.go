@@ -10,13 +10,14 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/config"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/identity"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/placement"
-	"github.com/fedstore/fedstore/internal/store"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/server/store"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 const configFlagUsage = "the store's configuration file, on this machine"
@@ -88,7 +89,7 @@ func (s session) findDisk(ctx context.Context, diskID uint64) (found diskJSON, e
 }
 
 func (s session) printDisk(disk diskJSON) error {
-	return s.PrintResult(disk, command.EscapeText(fmt.Sprintf("%16d  %s@%s  %-10s  %9s of %9s  %s",
+	return s.PrintResult(disk, names.EscapeText(fmt.Sprintf("%16d  %s@%s  %-10s  %9s of %9s  %s",
 		disk.ID, disk.Store, disk.Site, disk.State, humanize.IBytes(disk.UsedBytes), humanize.IBytes(disk.CapacityBytes), disk.Path)))
 }
 
@@ -129,7 +130,7 @@ func newDiskAddCommand(environment *command.Environment) *cobra.Command {
 
 func (s session) loadStoreConfig(configPath string) (*config.Node, error) {
 	node, err := config.LoadNode(configPath)
-	if err == nil && (node.Role != identity.RoleStore || node.Site != s.Principal.Site) {
+	if err == nil && (node.Role != principal.RoleStore || node.Site != s.Principal.Site) {
 		err = errcode.New(errcode.Invalid, "%q configures a %s of %s; expected a store of %s", configPath, node.Role, node.Site, s.Principal.Site)
 	}
 	return node, err

@@ -7,10 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 func newSiteListCommand(environment *command.Environment) *cobra.Command {
@@ -59,7 +60,7 @@ func newSiteLeaveCommand(environment *command.Environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.PrintResult(toSiteJSON(site), fmt.Sprintf("%s has left the federation; its nodes can be stopped and its disks erased", command.EscapeText(name)))
+		return s.PrintResult(toSiteJSON(site), fmt.Sprintf("%s has left the federation; its nodes can be stopped and its disks erased", names.EscapeText(name)))
 	})
 }
 

@@ -12,9 +12,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 type stripeCountsJSON struct {
@@ -115,7 +116,7 @@ func toStatusJSON(status *pb.FederationStatus) statusJSON {
 }
 
 func formatStaleWarning(status *pb.FederationStatus) string {
-	return fmt.Sprintf("The core of %s cannot reach a majority; this is the last state that it knows.", command.EscapeText(status.Site))
+	return fmt.Sprintf("The core of %s cannot reach a majority; this is the last state that it knows.", names.EscapeText(status.Site))
 }
 
 func formatStatus(status *pb.FederationStatus) string {
@@ -144,7 +145,7 @@ func formatStatus(status *pb.FederationStatus) string {
 	if status.DurableWriteRefusal == "" {
 		text.WriteString("Durable writes: ready\n\n")
 	} else {
-		fmt.Fprintf(&text, "Durable writes: refused: %s\n\n", command.EscapeText(status.DurableWriteRefusal))
+		fmt.Fprintf(&text, "Durable writes: refused: %s\n\n", names.EscapeText(status.DurableWriteRefusal))
 	}
 	text.WriteString(formatSites(status))
 	return text.String()
@@ -174,8 +175,8 @@ func formatSites(status *pb.FederationStatus) string {
 		if site.FailedDiskCount > 0 {
 			disks += fmt.Sprintf(" (+%d failed)", site.FailedDiskCount)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", command.EscapeText(site.Name), membership.FormatState(site.State), cmp.Or(role, "-"), keyShare, disks,
-			humanize.IBytes(site.UsedBytes), humanize.IBytes(site.PledgedBytes), command.EscapeText(strings.Join(site.Regions, ",")))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", names.EscapeText(site.Name), membership.FormatState(site.State), cmp.Or(role, "-"), keyShare, disks,
+			humanize.IBytes(site.UsedBytes), humanize.IBytes(site.PledgedBytes), names.EscapeText(strings.Join(site.Regions, ",")))
 	}
 	_ = table.Flush() // a strings.Builder does not fail
 	return strings.TrimSuffix(text.String(), "\n")

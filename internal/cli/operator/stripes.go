@@ -10,11 +10,12 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/erasure"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/placement"
+	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 type fragmentJSON struct {
@@ -95,6 +96,6 @@ func printStripe(environment *command.Environment, stripe *pb.Stripe) error {
 			})
 		}
 	}
-	return environment.PrintResult(result, command.EscapeText(fmt.Sprintf("%8d  %-9s  %s  %9s  %s  %s",
+	return environment.PrintResult(result, names.EscapeText(fmt.Sprintf("%8d  %-9s  %s  %9s  %s  %s",
 		result.ID, result.State, result.Layout, humanize.IBytes(stripe.PayloadSize), stripe.Region, strings.Join(sites, " "))))
 }

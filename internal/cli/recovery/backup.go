@@ -13,11 +13,12 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/consensus"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/statedir"
 )
 
 func newBackupCommand(environment *command.Environment) *cobra.Command {
@@ -46,7 +47,7 @@ func (s session) backUp(ctx context.Context, request *pb.BackUpRequest, path str
 	directory := s.profile.Trust.GetDirectory()
 	header := &pb.BackupHeader{
 		FederationId: directory.GetFederationId(), Site: s.profile.Principal.Site, TimeNs: time.Now().UnixNano(),
-		GroupCount: consensus.GetIndexGroup(directory.GetIndexShardCount()),
+		GroupCount: raftgroup.GetIndexID(directory.GetIndexShardCount()),
 	}
 	err = s.receiveBackup(ctx, request, header, file)
 	size, seekErr := file.Seek(0, io.SeekCurrent)
@@ -63,7 +64,7 @@ func (s session) backUp(ctx context.Context, request *pb.BackUpRequest, path str
 		Time time.Time `json:"time"`
 		Size int64     `json:"size"`
 	}{time.Unix(0, header.GetTimeNs()).UTC(), size}
-	return s.PrintResult(result, fmt.Sprintf("wrote %s to %s", humanize.IBytes(uint64(size)), command.EscapeText(path)))
+	return s.PrintResult(result, fmt.Sprintf("wrote %s to %s", humanize.IBytes(uint64(size)), names.EscapeText(path)))
 }
 
 func (s session) receiveBackup(ctx context.Context, request *pb.BackUpRequest, header *pb.BackupHeader, file io.Writer) error {

@@ -12,12 +12,12 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/consensus"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/profile"
-	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/network/profile"
+	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 // neverConfirmedStaleness is exceeded only by a state that has not been confirmed since the start.
@@ -109,7 +109,7 @@ func (s session) printStatus(status *pb.ReplicaStatus) error {
 	_, _ = fmt.Fprintln(table, "GROUP\tLEADER\tTERM\tCOMMITTED\tAPPLIED\tSTALENESS\tSTATE\t")
 	for _, encoded := range status.GetGroups() {
 		group := groupStatus{
-			Group: consensus.FormatGroup(encoded.GetGroup()), Leader: encoded.GetLeader(), Voters: append([]string{}, encoded.GetVoters()...), Term: encoded.GetTerm(),
+			Group: raftgroup.Format(encoded.GetGroup()), Leader: encoded.GetLeader(), Voters: append([]string{}, encoded.GetVoters()...), Term: encoded.GetTerm(),
 			CommitIndex: encoded.GetCommitIndex(), AppliedIndex: encoded.GetAppliedIndex(), Voting: encoded.GetIsVoting(),
 			Recovering: encoded.GetIsRecovering(), Digest: hex.EncodeToString(encoded.GetDigest()),
 		}
@@ -145,7 +145,7 @@ restored from a copy: committed changes could be lost.`,
 			}{Groups: []string{}}
 			for _, group := range status.GetGroups() {
 				if group.GetIsRecovering() {
-					result.Groups = append(result.Groups, consensus.FormatGroup(group.GetGroup()))
+					result.Groups = append(result.Groups, raftgroup.Format(group.GetGroup()))
 				}
 			}
 			if len(result.Groups) == 0 {

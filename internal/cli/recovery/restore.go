@@ -12,21 +12,23 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fedstore/fedstore/internal/access/keyepoch"
-	"github.com/fedstore/fedstore/internal/access/membership"
-	"github.com/fedstore/fedstore/internal/access/sharing"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/config"
 	"github.com/fedstore/fedstore/internal/consensus"
-	"github.com/fedstore/fedstore/internal/core"
-	"github.com/fedstore/fedstore/internal/durability"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/identity"
-	"github.com/fedstore/fedstore/internal/index"
-	"github.com/fedstore/fedstore/internal/kv"
-	"github.com/fedstore/fedstore/internal/node"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/core"
+	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 const (
@@ -67,7 +69,7 @@ func loadCoreConfiguration(path string) (*config.Node, error) {
 		return nil, errcode.New(errcode.Invalid, "--config is required: the configuration file of this site's core")
 	}
 	configuration, err := config.LoadNode(path)
-	if err == nil && configuration.Role != identity.RoleCore {
+	if err == nil && configuration.Role != principal.RoleCore {
 		err = errcode.New(errcode.Invalid, "--config %q configures a %s, expected a core", path, configuration.Role)
 	}
 	return configuration, err
@@ -85,7 +87,7 @@ func newResetCommand(environment *command.Environment) *cobra.Command {
 		}
 		text := "the core held no metadata"
 		if len(moved) > 0 {
-			text = "moved the metadata to " + command.EscapeText(strings.Join(moved, " and ")) + "; delete it when the core has caught up"
+			text = "moved the metadata to " + names.EscapeText(strings.Join(moved, " and ")) + "; delete it when the core has caught up"
 		}
 		return environment.PrintResult(map[string][]string{"moved_to": append([]string{}, moved...)}, text)
 	})
@@ -159,16 +161,16 @@ func (s stoppedCore) requireNoMajority(ctx context.Context) error {
 	return probes.Wait()
 }
 
-func (r *restoration) adaptGroup(group consensus.GroupID, tx kv.Writer, entry kv.LogEntry, backupIndex uint64) (err error) {
+func (r *restoration) adaptGroup(group raftgroup.ID, tx kv.Writer, entry kv.LogEntry, backupIndex uint64) (err error) {
 	switch group {
-	case consensus.AccessGroup:
+	case raftgroup.Access:
 		if r.directory, err = membership.GetDirectory(tx); err != nil {
 			return err
 		}
 		revoked, err := sharing.PrepareRestore(tx, entry)
 		r.RevokedGrants = append([]sharing.RevokedGrant{}, revoked...)
 		return errors.Join(err, membership.PrepareRestore(tx, entry, r.site), keyepoch.PrepareRestore(tx, entry))
-	case consensus.DurabilityGroup:
+	case raftgroup.Durability:
 		return durability.PrepareRestore(tx, entry, backupIndex, r.directory.GetRetentionPeriodNs())
 	default:
 		return index.PrepareRestore(tx, entry)
@@ -181,7 +183,7 @@ func (r *restoration) formatText() string {
 	text.WriteString("later changes are lost, among them new sites and users; repeat any 'user disable', 'user revoke-credentials', 'project remove' and 'transfer' before granting again\n")
 	fmt.Fprintf(&text, "revoked grants: %d", len(r.RevokedGrants))
 	for _, grant := range r.RevokedGrants {
-		text.WriteString("\n  " + command.EscapeText(fmt.Sprintf("%s %s (%s)", grant.Project, grant.User, grant.Role)))
+		text.WriteString("\n  " + names.EscapeText(fmt.Sprintf("%s %s (%s)", grant.Project, grant.User, grant.Role)))
 	}
 	return text.String()
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/client"
-	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/base/names"
 )
 
 const (
@@ -76,7 +76,7 @@ func completePath(ctx context.Context, user *client.Client, name, prefix string)
 			break
 		}
 		// The completion protocol cannot carry control characters.
-		if strings.HasPrefix(entry.Path, prefix) && command.EscapeText(entry.Path) == entry.Path {
+		if strings.HasPrefix(entry.Path, prefix) && names.EscapeText(entry.Path) == entry.Path {
 			candidates = append(candidates, name+":"+formatPath(entry))
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/destination"
+	"github.com/fedstore/fedstore/internal/fetch/destination"
 )
 
 func addSourceFlags(subcommand *cobra.Command, source *client.Source, at *command.Time) {

@@ -12,8 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/errcode"
 )
 
 func describeGrant(grant client.Grant) string {
@@ -38,7 +39,7 @@ func (c commands) newGrantCommand() *cobra.Command {
 				Name string `json:"name"`
 				grantJSON
 			}{arguments[0], grantJSON{User: grant.User, Role: grant.Role, Expires: command.FormatTime(grant.Expiry)}},
-				command.EscapeText(arguments[0]+": granted to "+describeGrant(grant)))
+				names.EscapeText(arguments[0]+": granted to "+describeGrant(grant)))
 		})
 	subcommand.Flags().StringVar((*string)(&grant.Role), "role", string(client.RoleReader), "reader, or manager, who also grants and revokes")
 	command.AddDurationFlag(subcommand.Flags(), &lifetime, "expires", 0, "revoke the grant after this long, such as 12h or 30d")
@@ -51,7 +52,7 @@ func (c commands) newRevokeCommand() *cobra.Command {
 			if err := user.RevokeGrant(ctx, arguments[0], arguments[1]); err != nil {
 				return err
 			}
-			return c.PrintResult(map[string]any{"name": arguments[0], "user": arguments[1]}, command.EscapeText(arguments[0]+": revoked from "+arguments[1]))
+			return c.PrintResult(map[string]any{"name": arguments[0], "user": arguments[1]}, names.EscapeText(arguments[0]+": revoked from "+arguments[1]))
 		})
 }
 
@@ -61,7 +62,7 @@ func (c commands) newTransferCommand() *cobra.Command {
 			if err := user.Transfer(ctx, arguments[0], arguments[1]); err != nil {
 				return err
 			}
-			return c.PrintResult(map[string]any{"name": arguments[0], "owner": arguments[1]}, command.EscapeText(arguments[0]+": now owned by "+arguments[1]))
+			return c.PrintResult(map[string]any{"name": arguments[0], "owner": arguments[1]}, names.EscapeText(arguments[0]+": now owned by "+arguments[1]))
 		})
 }
 
@@ -111,7 +112,7 @@ func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 		return nil
 	}
 	p.printedLines[text] = true
-	return p.PrintResult(value, command.EscapeText(strings.TrimSpace(text)))
+	return p.PrintResult(value, names.EscapeText(strings.TrimSpace(text)))
 }
 
 func (c commands) newAuditCommand() *cobra.Command {

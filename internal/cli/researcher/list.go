@@ -13,9 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/content"
-	"github.com/fedstore/fedstore/internal/errcode"
+	"github.com/fedstore/fedstore/internal/format/content"
 )
 
 // entryJSON is one line of a listing.
@@ -53,9 +54,9 @@ func toEntryJSON(entry client.Entry) entryJSON {
 
 func formatPath(entry client.Entry) string {
 	if entry.Type == client.TypeDirectory {
-		return command.EscapeText(entry.Path) + "/"
+		return names.EscapeText(entry.Path) + "/"
 	}
-	return command.EscapeText(entry.Path)
+	return names.EscapeText(entry.Path)
 }
 
 func formatLongEntry(entry client.Entry) string {
@@ -134,7 +135,7 @@ func (c commands) printNames(ctx context.Context, user *client.Client) error {
 					text += "  (" + property + ")"
 				}
 			}
-			err = c.PrintResult(value, command.EscapeText(text))
+			err = c.PrintResult(value, names.EscapeText(text))
 		}
 	}
 	for _, collection := range collections {
@@ -162,7 +163,7 @@ func (c commands) newStatCommand() *cobra.Command {
 				{"region", value.Region}, {"protected at", value.ProtectedAt}, {"retain until", value.RetainUntil}, {"delete after", value.DeleteAfter},
 			} {
 				if field[1] != "" {
-					lines = append(lines, fmt.Sprintf("%-13s %s", field[0]+":", command.EscapeText(field[1])))
+					lines = append(lines, fmt.Sprintf("%-13s %s", field[0]+":", names.EscapeText(field[1])))
 				}
 			}
 			return c.PrintResult(value, strings.Join(lines, "\n"))

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/names"
 )
 
 type grantJSON struct {
@@ -38,7 +38,7 @@ func (c commands) printProject(project client.Project) error {
 		lines = append(lines, "grant:       "+describeGrant(grant))
 	}
 	for i, line := range lines {
-		lines[i] = command.EscapeText(line)
+		lines[i] = names.EscapeText(line)
 	}
 	return c.PrintResult(map[string]any{
 		"name": project.Name, "owner": project.Owner, "version": project.Version, "frozen": project.Frozen,
@@ -112,7 +112,7 @@ func addFilesFromFlag(subcommand *cobra.Command, listPath *string) *cobra.Comman
 
 func (c commands) printFileCount(verb, project string, fileCount uint64, err error) error {
 	return c.printOutcome(err, fileCount > 0, map[string]any{"name": project, "file_count": fileCount},
-		fmt.Sprintf("%s: %s %s", command.EscapeText(project), verb, formatCount(fileCount, "file")))
+		fmt.Sprintf("%s: %s %s", names.EscapeText(project), verb, formatCount(fileCount, "file")))
 }
 
 func (c commands) newProjectAddCommand() *cobra.Command {
@@ -214,6 +214,6 @@ func (c commands) newProjectManifestCommand() *cobra.Command {
 type lineEscaper struct{ output io.Writer }
 
 func (e lineEscaper) Write(line []byte) (int, error) {
-	_, err := fmt.Fprintln(e.output, command.EscapeText(strings.TrimSuffix(string(line), "\n")))
+	_, err := fmt.Fprintln(e.output, names.EscapeText(strings.TrimSuffix(string(line), "\n")))
 	return len(line), err
 }

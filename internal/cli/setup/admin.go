@@ -7,13 +7,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/config"
-	"github.com/fedstore/fedstore/internal/identity"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/profile"
-	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/profile"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 func newCreateAdminCommand(environment *command.Environment) *cobra.Command {
@@ -25,15 +27,15 @@ func newCreateAdminCommand(environment *command.Environment) *cobra.Command {
 		Long:  "Create another administrator's profile in --profile, for example because the first was lost. Run it on the\ngateway's machine, as a user who can read the gateway's state directories.",
 		Args:  cobra.NoArgs,
 		RunE: func(subcommand *cobra.Command, _ []string) error {
-			if err := requireNewOrReplaceable(environment, revokesOthers, identity.RoleAdmin); err != nil {
+			if err := requireNewOrReplaceable(environment, revokesOthers, principal.RoleAdmin); err != nil {
 				return err
 			}
 			gateway, err := config.LoadNode(configPath)
 			if err != nil {
 				return err
 			}
-			if gateway.Role != identity.RoleGateway {
-				return config.NewKeyError(configPath, "role", gateway.Role, fmt.Errorf("expected %q", identity.RoleGateway))
+			if gateway.Role != principal.RoleGateway {
+				return config.NewKeyError(configPath, "role", gateway.Role, fmt.Errorf("expected %q", principal.RoleGateway))
 			}
 			state := gateway.OpenState()
 			authority, err := identity.LoadAuthority(state, gateway.Site)
@@ -57,7 +59,7 @@ func newCreateAdminCommand(environment *command.Environment) *cobra.Command {
 				return err
 			}
 			return environment.PrintResult(map[string]string{"site": gateway.Site, "profile": directory},
-				fmt.Sprintf("Created an administrator's profile for site %s in %s.", gateway.Site, command.EscapeText(directory)))
+				fmt.Sprintf("Created an administrator's profile for site %s in %s.", gateway.Site, names.EscapeText(directory)))
 		},
 	}
 	subcommand.Flags().StringVar(&configPath, "config", "", "the gateway's configuration file")
@@ -67,7 +69,7 @@ func newCreateAdminCommand(environment *command.Environment) *cobra.Command {
 }
 
 func issueAdminCredentials(site string, authority *identity.Authority, generation uint64) (*identity.Credentials, error) {
-	admin := identity.Principal{Site: site, Role: identity.RoleAdmin, Name: membership.AdminName, Generation: generation}
+	admin := principal.Principal{Site: site, Role: principal.RoleAdmin, Name: membership.AdminName, Generation: generation}
 	return authority.IssueCredentials(admin, identity.CertificateLifetime)
 }
 

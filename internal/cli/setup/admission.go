@@ -10,25 +10,26 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/enrollment"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/identity"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/profile"
+	"github.com/fedstore/fedstore/internal/network/enrollment"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/profile"
 )
 
 // admissionOutput is the JSON form of an invitation or a request to join.
 type admissionOutput struct {
-	Site                  string                   `json:"site"`
-	RequestID             string                   `json:"request_id"`
-	Admitted              bool                     `json:"admitted"`
-	Approvals             []string                 `json:"approvals"`
-	RequiredApprovalCount uint32                   `json:"required_approval_count"`
-	CoreAddress           string                   `json:"core_address,omitempty"`
-	Regions               []string                 `json:"regions,omitempty"`
-	PledgedBytes          uint64                   `json:"pledged_bytes"`
-	ConfigFiles           map[identity.Role]string `json:"config_files,omitempty"`
+	Site                  string                    `json:"site"`
+	RequestID             string                    `json:"request_id"`
+	Admitted              bool                      `json:"admitted"`
+	Approvals             []string                  `json:"approvals"`
+	RequiredApprovalCount uint32                    `json:"required_approval_count"`
+	CoreAddress           string                    `json:"core_address,omitempty"`
+	Regions               []string                  `json:"regions,omitempty"`
+	PledgedBytes          uint64                    `json:"pledged_bytes"`
+	ConfigFiles           map[principal.Role]string `json:"config_files,omitempty"`
 }
 
 func newAdmissionOutput(admission *pb.SiteAdmission) admissionOutput {
@@ -63,7 +64,7 @@ func newInviteCommand(environment *command.Environment) *cobra.Command {
 		Long:  "Print a single-use token with which SITE can ask to join. It counts as your site's approval, and replaces any\nearlier invitation of SITE.",
 		Args:  cobra.ExactArgs(1),
 		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, arguments []string) error {
-			if err := identity.ValidateName("site", arguments[0]); err != nil {
+			if err := principal.ValidateName("site", arguments[0]); err != nil {
 				return err
 			}
 			token, err := newToken(ctx, admin, enrollment.SiteToken, arguments[0])

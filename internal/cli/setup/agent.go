@@ -9,16 +9,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/config"
-	"github.com/fedstore/fedstore/internal/enrollment"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/identity"
-	"github.com/fedstore/fedstore/internal/profile"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/network/enrollment"
+	"github.com/fedstore/fedstore/internal/network/profile"
 )
 
 func newAgentEnrollCommand(environment *command.Environment) *cobra.Command {
-	agent := &config.Node{Version: config.FormatVersion, Role: identity.RoleAgent}
+	agent := &config.Node{Version: config.FormatVersion, Role: principal.RoleAgent}
 	var configPath string
 	subcommand := &cobra.Command{
 		Use:   "enroll",
@@ -45,7 +46,7 @@ func newAgentEnrollCommand(environment *command.Environment) *cobra.Command {
 				return err
 			}
 			return environment.PrintResult(map[string]string{"agent": agent.Name, "config_file": configPath},
-				fmt.Sprintf("Enrolled agent %s. Start it:\n  fedstore serve agent --config %s", agent.Name, command.EscapeText(configPath)))
+				fmt.Sprintf("Enrolled agent %s. Start it:\n  fedstore serve agent --config %s", agent.Name, names.EscapeText(configPath)))
 		}),
 	}
 	flags := subcommand.Flags()
@@ -62,12 +63,12 @@ func newAgentEnrollCommand(environment *command.Environment) *cobra.Command {
 func getDefaultAgentName(userName, hostName string) string {
 	hostName, _, _ = strings.Cut(strings.ToLower(hostName), ".")
 	name := strings.Map(func(c rune) rune {
-		if identity.ValidateName("agent", "a"+string(c)) != nil {
+		if principal.ValidateName("agent", "a"+string(c)) != nil {
 			return '-'
 		}
 		return c
 	}, userName+"-"+hostName)
-	return name[:min(len(name), identity.MaxNameSize)]
+	return name[:min(len(name), principal.MaxNameSize)]
 }
 
 // prepareAgent validates the agent's configuration and creates its state directories.
@@ -77,7 +78,7 @@ func prepareAgent(configPath string, agent *config.Node) error {
 	if err := errors.Join(makeAbsolute(agent.PublishRoots), makeAbsolute(agent.StateDirectories), makeAbsolute(agent.SpareDirectories)); err != nil {
 		return err
 	}
-	if err := identity.ValidateName("agent", agent.Name); err != nil {
+	if err := principal.ValidateName("agent", agent.Name); err != nil {
 		return err
 	}
 	if err := agent.Validate(configPath); err != nil {
@@ -111,7 +112,7 @@ func newAgentUseCommand(environment *command.Environment) *cobra.Command {
 		Short: "Publish through one of your agents that was enrolled with another profile",
 		Args:  cobra.ExactArgs(1),
 		RunE: runWithProfile(environment, func(_ context.Context, user *profile.Profile, arguments []string) error {
-			if err := identity.ValidateName("agent", arguments[0]); err != nil {
+			if err := principal.ValidateName("agent", arguments[0]); err != nil {
 				return err
 			}
 			if err := selectAgent(user, arguments[0]); err != nil {

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/config"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/identity"
+	"github.com/fedstore/fedstore/internal/network/config"
 )
 
 const defaultBasePort = 7400
@@ -75,7 +75,7 @@ func (f *siteFlags) validateMachine() error {
 	return nil
 }
 
-func (f *siteFlags) planNode(site string, role identity.Role, portOffset int) *config.Node {
+func (f *siteFlags) planNode(site string, role principal.Role, portOffset int) *config.Node {
 	port := strconv.Itoa(int(f.basePort) + portOffset)
 	node := &config.Node{
 		Version: config.FormatVersion, Role: role, Site: site, Name: string(role),

@@ -12,14 +12,16 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/config"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/identity"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/statedir"
-	"github.com/fedstore/fedstore/internal/store"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/server/store"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 // installation is the validated layout of a new site on this machine.
@@ -52,7 +54,7 @@ func (f *siteFlags) planInstallation(environment *command.Environment, siteName 
 	}
 	plan := &installation{
 		flags: f, profileDirectory: environment.ProfileDirectory,
-		core: f.planNode(siteName, identity.RoleCore, 0), gateway: f.planNode(siteName, identity.RoleGateway, 1), store: f.planNode(siteName, identity.RoleStore, 2),
+		core: f.planNode(siteName, principal.RoleCore, 0), gateway: f.planNode(siteName, principal.RoleGateway, 1), store: f.planNode(siteName, principal.RoleStore, 2),
 	}
 	plan.store.Disks = f.disks
 	plan.site = &pb.Site{
@@ -181,8 +183,8 @@ func installNode(configPath string, node *config.Node, credentials *identity.Cre
 }
 
 // getConfigPaths returns the configuration file of each role.
-func (i *installation) getConfigPaths() map[identity.Role]string {
-	paths := make(map[identity.Role]string)
+func (i *installation) getConfigPaths() map[principal.Role]string {
+	paths := make(map[principal.Role]string)
 	for _, node := range i.getNodes() {
 		paths[node.Role] = i.getConfigPath(node)
 	}
@@ -192,7 +194,7 @@ func (i *installation) getConfigPaths() map[identity.Role]string {
 func (i *installation) formatNextSteps() string {
 	text := "Start the site's nodes:"
 	for _, node := range i.getNodes() {
-		text += fmt.Sprintf("\n  fedstore serve %s --config %s", node.Role, command.EscapeText(i.getConfigPath(node)))
+		text += fmt.Sprintf("\n  fedstore serve %s --config %s", node.Role, names.EscapeText(i.getConfigPath(node)))
 	}
 	return text
 }

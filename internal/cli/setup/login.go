@@ -8,13 +8,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/enrollment"
-	"github.com/fedstore/fedstore/internal/identity"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/profile"
-	"github.com/fedstore/fedstore/internal/statedir"
-	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/network/enrollment"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/profile"
+	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 // pendingKeyFile holds the key of a login that has not completed.
@@ -28,7 +30,7 @@ func newLoginCommand(environment *command.Environment) *cobra.Command {
 		Short: "Create your profile, with a token or through your site's identity provider",
 		Args:  cobra.NoArgs,
 		RunE: func(subcommand *cobra.Command, _ []string) error {
-			if err := requireNewOrReplaceable(environment, mayReplace, identity.RoleUser); err != nil {
+			if err := requireNewOrReplaceable(environment, mayReplace, principal.RoleUser); err != nil {
 				return err
 			}
 			flagName, kind := "token-file", enrollment.UserToken
@@ -45,7 +47,7 @@ func newLoginCommand(environment *command.Environment) *cobra.Command {
 				return err
 			}
 			return environment.PrintResult(map[string]string{"user": user.GetAddress(), "profile": directory},
-				fmt.Sprintf("Logged in as %s. The profile is in %s.", user.GetAddress(), command.EscapeText(directory)))
+				fmt.Sprintf("Logged in as %s. The profile is in %s.", user.GetAddress(), names.EscapeText(directory)))
 		},
 	}
 	proxy.registerFlags(subcommand)
@@ -59,7 +61,7 @@ func newLoginCommand(environment *command.Environment) *cobra.Command {
 
 // createUserProfile saves the key before it uses the token, so that an interrupted login can be
 // repeated with the same token.
-func createUserProfile(ctx context.Context, environment *command.Environment, directory string, token *enrollment.Token, flags proxyFlags) (user identity.Principal, _ error) {
+func createUserProfile(ctx context.Context, environment *command.Environment, directory string, token *enrollment.Token, flags proxyFlags) (user principal.Principal, _ error) {
 	proxy, err := flags.parseProxy()
 	if err != nil {
 		return user, err

@@ -8,14 +8,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/config"
-	"github.com/fedstore/fedstore/internal/enrollment"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/identity"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/profile"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/network/enrollment"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/profile"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 func newAddNodeCommand(environment *command.Environment) *cobra.Command {
@@ -28,7 +30,7 @@ func newAddNodeCommand(environment *command.Environment) *cobra.Command {
 		ValidArgs: []string{"store", "gateway"},
 		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, arguments []string) error {
 			flags.proxy = proxyFlags{url: admin.Proxy, noProxy: admin.NoProxy}
-			node, err := flags.planFurtherNode(configPath, identity.Principal{Site: admin.Principal.Site, Role: identity.Role(arguments[0]), Name: name})
+			node, err := flags.planFurtherNode(configPath, principal.Principal{Site: admin.Principal.Site, Role: principal.Role(arguments[0]), Name: name})
 			if err != nil {
 				return err
 			}
@@ -36,7 +38,7 @@ func newAddNodeCommand(environment *command.Environment) *cobra.Command {
 				return err
 			}
 			return environment.PrintResult(map[string]string{"name": name, "address": node.AdvertiseAddress, "config_file": configPath},
-				fmt.Sprintf("Added %s. Start it:\n  fedstore serve %s --config %s", node.GetPrincipal(), node.Role, command.EscapeText(configPath)))
+				fmt.Sprintf("Added %s. Start it:\n  fedstore serve %s --config %s", node.GetPrincipal(), node.Role, names.EscapeText(configPath)))
 		}),
 	}
 	flags.registerMachineFlags(subcommand)
@@ -48,15 +50,15 @@ func newAddNodeCommand(environment *command.Environment) *cobra.Command {
 	return subcommand
 }
 
-func (f *siteFlags) planFurtherNode(configPath string, principal identity.Principal) (*config.Node, error) {
-	if err := errors.Join(identity.ValidateName(string(principal.Role), principal.Name), f.validateMachine()); err != nil {
+func (f *siteFlags) planFurtherNode(configPath string, subject principal.Principal) (*config.Node, error) {
+	if err := errors.Join(principal.ValidateName(string(subject.Role), subject.Name), f.validateMachine()); err != nil {
 		return nil, err
 	}
-	if principal.Name == string(principal.Role) {
-		return nil, errcode.New(errcode.Invalid, "--name %q is that of the site's first %s", principal.Name, principal.Role)
+	if subject.Name == string(subject.Role) {
+		return nil, errcode.New(errcode.Invalid, "--name %q is that of the site's first %s", subject.Name, subject.Role)
 	}
-	node := f.planNode(principal.Site, principal.Role, 0)
-	node.Name, node.Disks = principal.Name, f.disks
+	node := f.planNode(subject.Site, subject.Role, 0)
+	node.Name, node.Disks = subject.Name, f.disks
 	// The disks may also hold the state of the site's first node of this role.
 	for _, directories := range [][]string{node.StateDirectories, node.SpareDirectories} {
 		for i := range directories {
@@ -78,7 +80,7 @@ func addNode(ctx context.Context, admin *profile.Profile, configPath string, nod
 	if err != nil {
 		return err
 	}
-	if node.Role == identity.RoleStore {
+	if node.Role == principal.RoleStore {
 		if err := labelDisks(node); err != nil {
 			return err
 		}

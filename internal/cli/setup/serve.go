@@ -6,23 +6,23 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fedstore/fedstore/internal/agent"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/parallelism"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/config"
-	"github.com/fedstore/fedstore/internal/core"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/gateway"
-	"github.com/fedstore/fedstore/internal/identity"
-	"github.com/fedstore/fedstore/internal/node"
-	"github.com/fedstore/fedstore/internal/parallelism"
-	"github.com/fedstore/fedstore/internal/store"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/server/agent"
+	"github.com/fedstore/fedstore/internal/server/core"
+	"github.com/fedstore/fedstore/internal/server/gateway"
+	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/server/store"
 )
 
-var constructors = map[identity.Role]node.Constructor{
-	identity.RoleCore:    core.New,
-	identity.RoleGateway: gateway.New,
-	identity.RoleStore:   store.New,
-	identity.RoleAgent:   agent.New,
+var constructors = map[principal.Role]node.Constructor{
+	principal.RoleCore:    core.New,
+	principal.RoleGateway: gateway.New,
+	principal.RoleStore:   store.New,
+	principal.RoleAgent:   agent.New,
 }
 
 func newServeCommand(environment *command.Environment) *cobra.Command {
@@ -34,7 +34,7 @@ func newServeCommand(environment *command.Environment) *cobra.Command {
 		Args:      cobra.ExactArgs(1),
 		ValidArgs: []string{"core", "gateway", "store", "agent"},
 		RunE: func(subcommand *cobra.Command, arguments []string) error {
-			role := identity.Role(arguments[0])
+			role := principal.Role(arguments[0])
 			if constructors[role] == nil {
 				return errcode.New(errcode.Invalid, "role %q is not one of %q", role, config.NodeRoles)
 			}
@@ -54,7 +54,7 @@ func newServeCommand(environment *command.Environment) *cobra.Command {
 				return fmt.Errorf("%s: %w", configPath, err)
 			}
 			defer runtime.Close()
-			if role == identity.RoleCore || role == identity.RoleStore {
+			if role == principal.RoleCore || role == principal.RoleStore {
 				go parallelism.Adapt(subcommand.Context())
 			}
 			return runtime.Serve(subcommand.Context(), constructors[role])

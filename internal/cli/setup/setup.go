@@ -14,14 +14,15 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/enrollment"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/identity"
-	"github.com/fedstore/fedstore/internal/profile"
-	"github.com/fedstore/fedstore/internal/statedir"
-	"github.com/fedstore/fedstore/internal/transport"
+	"github.com/fedstore/fedstore/internal/network/enrollment"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/profile"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 // maxTokenFileSize bounds what is read from a token file, in bytes. A token has about 600.
@@ -61,7 +62,7 @@ func requireNewProfile(environment *command.Environment) error {
 }
 
 // requireNewOrReplaceable accepts an existing profile of role if mayReplace is set.
-func requireNewOrReplaceable(environment *command.Environment, mayReplace bool, role identity.Role) error {
+func requireNewOrReplaceable(environment *command.Environment, mayReplace bool, role principal.Role) error {
 	existing, err := identity.LoadCredentials(statedir.New(profile.ResolveDirectory(environment.ProfileDirectory)))
 	if mayReplace && err == nil && existing.GetPrincipal().Role == role {
 		return nil

@@ -9,12 +9,12 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/identity"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/profile"
+	"github.com/fedstore/fedstore/internal/network/profile"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 const (
@@ -40,7 +40,7 @@ func newSiteCommand(environment *command.Environment, usage, summary string, cha
 		Short: summary,
 		Args:  cobra.ExactArgs(1),
 		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, arguments []string) error {
-			if err := identity.ValidateName("site", arguments[0]); err != nil {
+			if err := principal.ValidateName("site", arguments[0]); err != nil {
 				return err
 			}
 			directory, err := change(ctx, pb.NewMembershipClient(admin.Core), arguments[0])

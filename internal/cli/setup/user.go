@@ -10,13 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fedstore/fedstore/internal/access/membership"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/enrollment"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/identity"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/profile"
+	"github.com/fedstore/fedstore/internal/network/enrollment"
+	"github.com/fedstore/fedstore/internal/network/profile"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 // parseUserName accepts NAME, or NAME@SITE for the administrator's own site.
@@ -25,7 +25,7 @@ func parseUserName(admin *profile.Profile, text string) (string, error) {
 	if hasSite && site != admin.Principal.Site {
 		return "", errcode.New(errcode.Denied, "%s cannot manage user %.160q of another site", admin.Principal, text)
 	}
-	return name, identity.ValidateName("user", name)
+	return name, principal.ValidateName("user", name)
 }
 
 func printUser(environment *command.Environment, user *pb.User) error {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fedstore/fedstore/internal/bench/indexload"
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/sim"
+	"github.com/fedstore/fedstore/internal/dev/bench/indexload"
+	"github.com/fedstore/fedstore/internal/dev/sim"
 )
 
 // defaultLoad is the first user's expected traffic, on a small index.

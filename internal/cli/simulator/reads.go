@@ -6,11 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fedstore/fedstore/internal/bench/contention"
-	"github.com/fedstore/fedstore/internal/bench/latency"
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/sim"
+	"github.com/fedstore/fedstore/internal/dev/bench/contention"
+	"github.com/fedstore/fedstore/internal/dev/bench/latency"
+	"github.com/fedstore/fedstore/internal/dev/sim"
 )
 
 func newContentionCommand(environment *command.Environment) *cobra.Command {

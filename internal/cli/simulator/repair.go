@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fedstore/fedstore/internal/bench/repair"
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/sim"
+	"github.com/fedstore/fedstore/internal/dev/bench/repair"
+	"github.com/fedstore/fedstore/internal/dev/sim"
 )
 
 // repairOptions are the flags of bench repair.

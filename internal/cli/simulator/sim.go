@@ -11,8 +11,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim"
 )
 
 // startTimeout bounds the set-up of a federation; 50 sites on 2 cores need minutes.
@@ -108,7 +109,7 @@ func printStatus(environment *command.Environment, federation *sim.Federation) e
 			}
 		}
 		_, _ = fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", site.Name, strings.Join(running, ","),
-			humanize.Bytes(site.SentBytes), humanize.Bytes(site.ReceivedBytes), site.User, command.EscapeText(site.UserProfile))
+			humanize.Bytes(site.SentBytes), humanize.Bytes(site.ReceivedBytes), site.User, names.EscapeText(site.UserProfile))
 	}
 	return table.Flush()
 }

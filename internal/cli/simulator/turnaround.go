@@ -11,12 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fedstore/fedstore/internal/bench/dataset"
-	"github.com/fedstore/fedstore/internal/bench/indexload"
-	"github.com/fedstore/fedstore/internal/bench/turnaround"
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/errcode"
-	"github.com/fedstore/fedstore/internal/sim"
+	"github.com/fedstore/fedstore/internal/dev/bench/dataset"
+	"github.com/fedstore/fedstore/internal/dev/bench/indexload"
+	"github.com/fedstore/fedstore/internal/dev/bench/turnaround"
+	"github.com/fedstore/fedstore/internal/dev/sim"
 )
 
 // mainJobOptions are the flags of demo and bench turnaround.

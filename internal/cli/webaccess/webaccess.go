@@ -12,11 +12,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/enrollment"
-	"github.com/fedstore/fedstore/internal/pb"
-	"github.com/fedstore/fedstore/internal/profile"
-	"github.com/fedstore/fedstore/internal/statedir"
+	"github.com/fedstore/fedstore/internal/network/enrollment"
+	"github.com/fedstore/fedstore/internal/network/profile"
 )
 
 const defaultCredentialLifetime = 30 * 24 * time.Hour
@@ -78,7 +79,7 @@ func newConsoleCommand(environment *command.Environment) *cobra.Command {
 			if block, _ := pem.Decode(link.Endpoint.GetCertificatePem()); block != nil && !environment.JSON {
 				environment.PrintMessage("The gateway's certificate is self-signed. Its SHA-256 fingerprint is %x.", sha256.Sum256(block.Bytes))
 			}
-			return environment.PrintResult(map[string]string{"url": link.Url, "ca_file": certificatePath, "expires": formatTime(link.ExpiresNs)}, command.EscapeText(link.Url))
+			return environment.PrintResult(map[string]string{"url": link.Url, "ca_file": certificatePath, "expires": formatTime(link.ExpiresNs)}, names.EscapeText(link.Url))
 		},
 	}
 }
@@ -111,7 +112,7 @@ func saveCertificate(environment *command.Environment, endpoint *pb.WebEndpoint)
 
 // formatExport returns a line for a POSIX shell.
 func formatExport(name, value string) string {
-	return "export " + name + "='" + strings.ReplaceAll(command.EscapeText(value), "'", `'\''`) + "'"
+	return "export " + name + "='" + strings.ReplaceAll(names.EscapeText(value), "'", `'\''`) + "'"
 }
 
 func formatTime(unixNanos int64) string { return time.Unix(0, unixNanos).UTC().Format(time.RFC3339) }

@@ -8,15 +8,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
-	"github.com/fedstore/fedstore/internal/kv"
 )
 
 // Site is the site of the node that StartSingleNode returns. Its site ID is 1.
 const Site = "site01"
 
 // StartSingleNode runs a node without peers until the test ends. It returns once the node leads
-// every group. machines is indexed by consensus.GroupID.
+// every group. machines is indexed by raftgroup.ID.
 func StartSingleNode(t testing.TB, machines []kv.ApplyFunc) *consensus.Node {
 	t.Helper()
 	config := consensus.Config{
@@ -38,7 +39,7 @@ func StartSingleNode(t testing.TB, machines []kv.ApplyFunc) *consensus.Node {
 		require.NoError(t, node.Close())
 	})
 	for group := range machines {
-		require.NoError(t, node.WaitLinearizable(ctx, consensus.GroupID(group)))
+		require.NoError(t, node.WaitLinearizable(ctx, raftgroup.ID(group)))
 	}
 	return node
 }

@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
 // The replica times elections itself and ticks raft only on a leader. Raft's own timeouts are

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 	"github.com/fedstore/fedstore/internal/consensus/simulation"
-	"github.com/fedstore/fedstore/internal/pb"
 )
 
 // Each envelope and each sync wakes a process, which is most of the CPU time of a small command.

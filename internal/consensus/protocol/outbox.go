@@ -1,6 +1,6 @@
 package protocol
 
-import "github.com/fedstore/fedstore/internal/pb"
+import "github.com/fedstore/fedstore/internal/base/pb"
 
 const (
 	// deferralTicks is the least time between two envelopes to one peer that carry only deferrable

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
 const (

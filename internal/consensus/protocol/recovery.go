@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
 // recovery implements the restart rule. A restarted replica cannot know that its disk is current,

@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 	"github.com/fedstore/fedstore/internal/consensus/simulation"
-	"github.com/fedstore/fedstore/internal/kv"
-	"github.com/fedstore/fedstore/internal/pb"
 )
 
 // These scripts reach states that about one random schedule in 10,000 does.

@@ -16,7 +16,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/fedstore/fedstore/internal/pb"
+	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
 // LogReader reads entries whose write has been reported.

@@ -6,9 +6,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
-	"github.com/fedstore/fedstore/internal/kv"
-	"github.com/fedstore/fedstore/internal/pb"
 )
 
 // maxReadEntryCount makes reads of the log return short results, as size limits do.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
-	"github.com/fedstore/fedstore/internal/pb"
 )
 
 type route struct{ from, to uint32 }

@@ -1,0 +1,23 @@
+package principal
+
+import (
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+var revocationHints = map[Role]string{
+	RoleUser:  "ask the site's administrator for a token, and run 'fedstore login --replace'",
+	RoleAgent: "run 'fedstore agent enroll' again with the same options, and restart the agent",
+	RoleAdmin: "create a profile with 'fedstore site create-admin'",
+}
+
+// VerifyNotRevoked returns errcode.Denied if site, the principal's own, has revoked the
+// principal's credentials.
+func VerifyNotRevoked(site *pb.Site, principal Principal) error {
+	for _, revocation := range site.GetRevocations() {
+		if principal.Generation < revocation.MinGeneration && principal.Name == revocation.Name && principal.Role == Role(revocation.Role) {
+			return errcode.New(errcode.Denied, "the credentials of %s were revoked; %s", principal, revocationHints[principal.Role])
+		}
+	}
+	return nil
+}

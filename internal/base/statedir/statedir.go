@@ -1,0 +1,266 @@
+// Package statedir stores a node's small files, such as keys, on each of its metadata disks and on
+// one other disk of its site. When a disk fails, a spare replaces it.
+//
+// A file survives the loss or corruption of all but one directory. Each copy carries a checksum
+// and a generation, so a read returns the newest intact copy and replaces the others. Files are
+// readable only by their owner. docs/identity.md describes the format.
+package statedir
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+)
+
+const (
+	// subdirectory separates these files from a node's other state.
+	subdirectory  = "state"
+	magic         = "FSST"
+	formatVersion = 1
+	// headerSize is magic, version, removal flag and generation, in bytes.
+	headerSize   = len(magic) + 1 + 1 + 8
+	checksumSize = 4
+)
+
+var (
+	checksumTable   = crc32.MakeTable(crc32.Castagnoli)
+	errNoSpare      = errors.New("no spare directory is usable")
+	errNewerVersion = errors.New("written by a newer version of fedstore")
+)
+
+// Store is a set of mirrored files. It is safe for concurrent use.
+type Store struct {
+	// directories begins with the primaryCount directories that hold every file; the rest are spares.
+	directories  []string
+	primaryCount int
+	mutex        sync.Mutex // serializes all operations
+}
+
+// record is one copy of a file. The zero value means that there is no intact copy.
+type record struct {
+	generation uint64
+	removed    bool
+	data       []byte
+}
+
+// New returns the store in directories, without touching them. A write recreates a missing
+// directory only if its parent exists.
+func New(directories ...string) *Store { return NewWithSpares(directories, nil) }
+
+// NewWithSpares is New for a store that uses as many of spares, in order, as it takes to keep one
+// copy more than there are directories.
+func NewWithSpares(directories, spares []string) *Store {
+	store := &Store{primaryCount: len(directories)}
+	for _, directory := range slices.Concat(directories, spares) {
+		store.directories = append(store.directories, filepath.Join(directory, subdirectory))
+	}
+	return store
+}
+
+// IsUsableSpare reports whether the parent of directory has any content. An empty parent is a
+// failed disk or an absent mount.
+func IsUsableSpare(directory string) bool {
+	parent, err := os.Open(filepath.Dir(directory))
+	if err != nil {
+		return false
+	}
+	defer parent.Close()
+	names, _ := parent.Readdirnames(1)
+	return len(names) > 0
+}
+
+// Read returns the newest intact copy of name, or an error that matches fs.ErrNotExist. If
+// copies exist and none is intact, the error is errcode.Corrupt.
+func (s *Store) Read(name string) ([]byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	newest, generations, err := s.findNewest(name)
+	if err != nil {
+		return nil, err
+	}
+	_, _ = s.distributeRecord(name, newest, generations) // Repair reports a directory that keeps failing.
+	if newest.removed {
+		return nil, s.wrapReadError(name, fs.ErrNotExist)
+	}
+	return newest.data, nil
+}
+
+// Write replaces name in every working directory and syncs it. It fails only if no directory
+// works; Repair reports how many do.
+func (s *Store) Write(name string, data []byte) error {
+	return s.replaceFile(name, record{data: data}, 1)
+}
+
+// WriteMirrored is Write, but also fails if the store has several directories and only one works.
+func (s *Store) WriteMirrored(name string, data []byte) error {
+	return s.replaceFile(name, record{data: data}, min(2, len(s.directories)))
+}
+
+// Remove erases the content of name. The directories record the removal, so that the file does not
+// reappear with a disk that was absent.
+func (s *Store) Remove(name string) error { return s.replaceFile(name, record{removed: true}, 1) }
+
+// Repair copies every file to the directories that lack its newest generation. It returns the
+// least number of copies that any file then has, and the errors of the directories that fail.
+func (s *Store) Repair() (copyCount int, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var names []string
+	for _, directory := range s.directories {
+		entries, _ := os.ReadDir(directory) // An unreadable directory fails in distributeRecord.
+		for _, entry := range entries {
+			removeIfAbandoned(directory, entry)
+			if validateName(entry.Name()) == nil && !slices.Contains(names, entry.Name()) {
+				names = append(names, entry.Name())
+			}
+		}
+	}
+	if len(names) == 0 {
+		return 0, s.wrapReadError("*", fs.ErrNotExist)
+	}
+	var failure error
+	copyCount = len(s.directories)
+	for _, name := range names {
+		count := 0
+		newest, generations, err := s.findNewest(name)
+		if err == nil {
+			count, err = s.distributeRecord(name, newest, generations)
+		}
+		copyCount, failure = min(copyCount, count), cmp.Or(failure, err)
+	}
+	return copyCount, failure
+}
+
+func (s *Store) replaceFile(name string, next record, minCopyCount int) error {
+	if err := validateName(name); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	newest, generations, err := s.findNewest(name)
+	if errors.Is(err, errNewerVersion) {
+		return err
+	}
+	// The clock orders two writes that reached disjoint sets of directories.
+	next.generation = max(newest.generation+1, uint64(time.Now().UnixNano()))
+	if copyCount, err := s.distributeRecord(name, next, generations); copyCount < minCopyCount {
+		return fmt.Errorf("state file %q was written to %d disks, expected at least %d: %w", name, copyCount, minCopyCount, cmp.Or(err, errNoSpare))
+	}
+	return nil
+}
+
+// findNewest requires s.mutex. It also returns the generation in each directory, or 0.
+func (s *Store) findNewest(name string) (newest record, generations []uint64, _ error) {
+	if err := validateName(name); err != nil {
+		return record{}, nil, err
+	}
+	generations = make([]uint64, len(s.directories))
+	failure := fs.ErrNotExist
+	for i, directory := range s.directories {
+		current, err := readRecord(filepath.Join(directory, name))
+		if errors.Is(err, errNewerVersion) {
+			return record{}, nil, err
+		}
+		// A failing spare may never have held the file.
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && (i < s.primaryCount || errcode.Get(err) == errcode.Corrupt) {
+			failure = err
+		}
+		if generations[i] = current.generation; current.generation > newest.generation {
+			newest = current
+		}
+	}
+	if newest.generation == 0 {
+		return record{}, generations, s.wrapReadError(name, failure)
+	}
+	return newest, generations, nil
+}
+
+func (s *Store) wrapReadError(name string, err error) error {
+	return fmt.Errorf("state file %q in %q: %w", name, s.directories[:s.primaryCount], err)
+}
+
+// distributeRecord requires s.mutex. It brings content to the primary directories and the spares in use,
+// adds spares while copies are missing, and returns the number of copies.
+func (s *Store) distributeRecord(name string, content record, generations []uint64) (copyCount int, _ error) {
+	var outdated, unusedSpares []string
+	for i, directory := range s.directories {
+		if generations[i] == content.generation {
+			copyCount++
+		} else if _, err := os.Stat(directory); i < s.primaryCount || err == nil {
+			outdated = append(outdated, directory)
+		} else {
+			unusedSpares = append(unusedSpares, directory)
+		}
+	}
+	writtenCount, err := writeCopies(outdated, name, content)
+	copyCount += writtenCount
+	for _, spare := range unusedSpares {
+		if copyCount <= s.primaryCount && IsUsableSpare(filepath.Dir(spare)) {
+			writtenCount, _ = writeCopies([]string{spare}, name, content) // The next spare is tried.
+			copyCount += writtenCount
+		}
+	}
+	return copyCount, err
+}
+
+func validateName(name string) error {
+	if name == "" || name[0] == '.' || strings.ContainsAny(name, `/\`) {
+		return fmt.Errorf("state file name %q must be one path component that does not begin with a period", name)
+	}
+	return nil
+}
+
+func readRecord(path string) (record, error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return record{}, err
+	}
+	end := len(encoded) - checksumSize
+	if end < headerSize || string(encoded[:len(magic)]) != magic ||
+		crc32.Checksum(encoded[:end], checksumTable) != binary.BigEndian.Uint32(encoded[end:]) {
+		return record{}, errcode.New(errcode.Corrupt, "%q is corrupt", path)
+	}
+	header := encoded[len(magic):]
+	if header[0] > formatVersion {
+		return record{}, fmt.Errorf("%q has format version %d, expected at most %d: %w", path, header[0], formatVersion, errNewerVersion)
+	}
+	return record{removed: header[1] != 0, generation: binary.BigEndian.Uint64(header[2:]), data: encoded[headerSize:end]}, nil
+}
+
+// writeCopies writes to all directories in parallel and returns how many succeeded.
+func writeCopies(directories []string, name string, content record) (int, error) {
+	encoded := append([]byte(magic), formatVersion, 0)
+	if content.removed {
+		encoded[len(magic)+1] = 1
+	}
+	encoded = append(binary.BigEndian.AppendUint64(encoded, content.generation), content.data...)
+	encoded = binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, checksumTable))
+
+	failures := make([]error, len(directories))
+	var group sync.WaitGroup
+	for i, directory := range directories {
+		group.Go(func() {
+			failures[i] = CreateDirectory(filepath.Dir(directory))
+			if failures[i] == nil {
+				failures[i] = CreateDirectory(directory)
+			}
+			if failures[i] == nil {
+				failures[i] = WriteFile(filepath.Join(directory, name), encoded)
+			}
+		})
+	}
+	group.Wait()
+	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	return len(directories) - len(failures), errors.Join(failures...)
+}

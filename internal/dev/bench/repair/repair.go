@@ -1,0 +1,357 @@
+// Package repair measures repair: on a simulated federation of real processes (Job), and on the
+// metadata alone at the full count of stripes (RunMetadataOnly).
+package repair
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/dev/bench/dataset"
+	"github.com/fedstore/fedstore/internal/dev/bench/indexload"
+	"github.com/fedstore/fedstore/internal/dev/sim"
+)
+
+const (
+	// minSiteCount leaves a legal target, and five sites, after a double loss.
+	minSiteCount = 7
+	// protectConcurrency is the number of protect commands at once; each creates one stripe.
+	protectConcurrency = 26
+	baselineDuration   = 5 * time.Second
+	pollInterval       = 200 * time.Millisecond
+	// stallTimeout ends a run in which the number of degraded stripes stops falling.
+	stallTimeout = 2 * time.Minute
+)
+
+// The values of Options.Loss and Options.Originals.
+var (
+	Losses         = []string{"site", "two-sites", "disk"}
+	OriginalStates = []string{"intact", "changed", "deleted"}
+)
+
+// Options describe a run.
+type Options struct {
+	// Loss is one of Losses; "disk" is one disk at every site.
+	Loss      string
+	Originals string
+	// StripeCount stripes of about StripeBytes are saved, in equal parts by OwnerCount sites.
+	StripeCount, OwnerCount int
+	StripeBytes             uint64
+	// RepairMbit is the budget of every site.
+	RepairMbit int
+	// LookupRate is the background load in lookups per second; 0 is none.
+	LookupRate int
+	Seed       uint64
+}
+
+// Job is one run on a running federation, which it damages. The last sites are the ones lost.
+type Job struct {
+	Options
+	Federation *sim.Federation
+	// WorkDirectory is under the federation's publish root.
+	WorkDirectory string
+	ReportEvent   func(string)
+
+	remainingSites, lostSites []string
+}
+
+// Run saves the data, causes the loss, waits for full redundancy and verifies the result.
+func (j *Job) Run(ctx context.Context) (Result, error) {
+	if err := j.selectSites(); err != nil {
+		return Result{}, err
+	}
+	if err := j.saveData(ctx); err != nil {
+		return Result{}, err
+	}
+	result := Result{Loss: j.Loss, Originals: j.Originals}
+	var load *indexload.Load
+	if j.LookupRate > 0 {
+		var err error
+		if load, err = indexload.Prepare(ctx, j.Federation, indexload.Options{LookupRate: j.LookupRate, AgentCount: len(j.remainingSites), FileCount: 1000 * len(j.remainingSites)}); err != nil {
+			return result, err
+		}
+		defer load.Close()
+		load.ExcludeSites(j.lostSites...)
+	}
+	if err := j.changeOriginals(ctx); err != nil {
+		return result, err
+	}
+	// A site's fragments are repaired only once it is declared lost, so the baseline includes its absence.
+	for _, site := range j.lostSites {
+		if err := j.Federation.DestroyTarget(ctx, site); err != nil {
+			return result, err
+		}
+	}
+	if err := j.waitUntilUnreachable(ctx); err != nil {
+		return result, err
+	}
+	baseline, err := j.measureTraffic(ctx, load, func(start time.Time) (bool, error) {
+		_, err := j.getHealth(ctx) // the same polling as during the repair
+		return time.Since(start) >= baselineDuration, err
+	})
+	if err != nil {
+		return result, err
+	}
+	wipedDisks, err := j.selectDisks()
+	if err != nil {
+		return result, err
+	}
+	if err := j.countLoss(ctx, wipedDisks, &result); err != nil {
+		return result, err
+	}
+	j.ReportEvent(fmt.Sprintf("repairing %d stripes", result.StripeCount))
+	if err := j.startRepair(ctx, wipedDisks); err != nil {
+		return result, err
+	}
+	repair, err := j.measureTraffic(ctx, load, j.newCompletionCheck(ctx, result.LostBytes))
+	if err != nil {
+		return result, err
+	}
+	result.computeTotals(j.Options, len(j.remainingSites), baseline, repair)
+	return result, j.verifyData(ctx)
+}
+
+func (j *Job) selectSites() error {
+	topology, err := j.Federation.GetTopology()
+	if err != nil {
+		return err
+	}
+	var sites []string
+	for _, site := range topology.Sites {
+		sites = append(sites, site.Name)
+	}
+	if len(sites) < minSiteCount {
+		return errcode.New(errcode.Invalid, "the benchmark needs %d sites; the topology has %d", minSiteCount, len(sites))
+	}
+	remainingSiteCount := len(sites) - map[string]int{"site": 1, "two-sites": 2}[j.Loss]
+	j.remainingSites, j.lostSites = sites[:remainingSiteCount], sites[remainingSiteCount:]
+	if j.OwnerCount == 0 || j.OwnerCount > remainingSiteCount {
+		j.OwnerCount = remainingSiteCount
+	}
+	j.OwnerCount = min(j.OwnerCount, j.StripeCount)
+	return nil
+}
+
+func (j *Job) runAsAdmin(ctx context.Context, site string, output any, arguments ...string) error {
+	return j.Federation.RunJSON(ctx, j.Federation.GetAdminProfile(site), output, arguments...)
+}
+
+func (j *Job) getDataDirectory(owner string) string { return filepath.Join(j.WorkDirectory, owner) }
+
+// forEachFile calls visit for each original, taking the owners in turn.
+func (j *Job) forEachFile(visit func(owner, path string) error) error {
+	paths := make([][]string, j.OwnerCount)
+	for i, owner := range j.remainingSites[:j.OwnerCount] {
+		err := filepath.WalkDir(j.getDataDirectory(owner), func(path string, entry os.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				paths[i] = append(paths[i], path)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for i := range j.StripeCount {
+		if err := visit(j.remainingSites[i%j.OwnerCount], paths[i%j.OwnerCount][i/j.OwnerCount]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *Job) saveData(ctx context.Context) error {
+	for i, site := range j.remainingSites {
+		if err := j.runAsAdmin(ctx, site, &struct{}{}, "site", "set", site, "--repair-mbit", fmt.Sprint(j.RepairMbit)); err != nil {
+			return err
+		}
+		if i >= j.OwnerCount {
+			continue
+		}
+		fileCount := (j.StripeCount + j.OwnerCount - 1 - i) / j.OwnerCount
+		shape := dataset.Shape{LargeFileCount: fileCount, LargeBytes: uint64(fileCount) * j.StripeBytes}
+		if err := dataset.Generate(ctx, j.getDataDirectory(site), shape, j.Seed+uint64(i)); err != nil {
+			return err
+		}
+		if err := j.Federation.RunJSON(ctx, j.Federation.GetUserProfile(site), &struct{}{}, "publish", j.getDataDirectory(site), "--name", "data-"+site); err != nil {
+			return err
+		}
+	}
+	j.ReportEvent(fmt.Sprintf("saving %d stripes of %d owners", j.StripeCount, j.OwnerCount))
+	commands, ctx := errgroup.WithContext(ctx)
+	commands.SetLimit(protectConcurrency)
+	err := j.forEachFile(func(owner, path string) error {
+		relativePath, err := filepath.Rel(j.getDataDirectory(owner), path)
+		commands.Go(func() error {
+			return j.Federation.RunJSON(ctx, j.Federation.GetUserProfile(owner), &struct{}{}, "protect", "data-"+owner+":"+relativePath)
+		})
+		return err
+	})
+	if waitErr := commands.Wait(); waitErr != nil {
+		return waitErr
+	}
+	return err
+}
+
+// changeOriginals first copies the files of the first owner, for verifyData.
+func (j *Job) changeOriginals(ctx context.Context) error {
+	owner, expected := j.remainingSites[0], filepath.Join(j.WorkDirectory, "expected")
+	if err := j.Federation.RunJSON(ctx, j.Federation.GetUserProfile(owner), &struct{}{}, "fetch", "data-"+owner+":", expected, "--source", "origin"); err != nil {
+		return err
+	}
+	if err := dataset.CompareTrees(j.getDataDirectory(owner), expected); err != nil {
+		return err
+	}
+	return j.forEachFile(func(_, path string) error {
+		switch j.Originals {
+		case "deleted":
+			return os.Remove(path)
+		case "changed":
+			data, err := os.ReadFile(path)
+			if err != nil {
+				return err
+			}
+			// Every group of the stripe depends on some of these bytes.
+			for offset := 0; offset < len(data); offset += 512 {
+				data[offset]++
+			}
+			return os.WriteFile(path, data, 0o644)
+		default:
+			return nil
+		}
+	})
+}
+
+// health is the part of the output of 'fedstore status' that a run reads.
+type health struct {
+	sim.Health
+	Repair struct {
+		RepairedBytes uint64 `json:"repaired_bytes"`
+	} `json:"repair"`
+}
+
+func (j *Job) getHealth(ctx context.Context) (current health, err error) {
+	return current, j.runAsAdmin(ctx, j.remainingSites[0], &current, "status")
+}
+
+func (j *Job) waitUntilUnreachable(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	return sim.RetryUntilSuccess(ctx, func() error {
+		current, err := j.getHealth(ctx)
+		for _, site := range current.Sites {
+			if slices.Contains(j.lostSites, site.Name) && site.State == "up" {
+				return fmt.Errorf("site %s is still up", site.Name)
+			}
+		}
+		return err
+	})
+}
+
+// selectDisks returns the ID of the disk to wipe at each site.
+func (j *Job) selectDisks() (map[string]string, error) {
+	status, err := j.Federation.GetStatus()
+	diskBySite := map[string]string{}
+	for _, site := range status.Sites {
+		if j.Loss == "disk" {
+			diskBySite[site.Name] = site.Disks[0].ID
+		}
+	}
+	return diskBySite, err
+}
+
+func (j *Job) countLoss(ctx context.Context, wipedDisks map[string]string, result *Result) error {
+	listing, err := j.Federation.RunCommand(ctx, j.Federation.GetAdminProfile(j.remainingSites[0]), "stripe", "list", "--json")
+	if err != nil {
+		return err
+	}
+	for decoder := json.NewDecoder(bytes.NewReader(listing.Stdout)); decoder.More(); {
+		var stripe struct {
+			PayloadBytes uint64 `json:"payload_bytes"`
+			Fragments    []struct {
+				Group, Index int
+				Site, Disk   string
+				Size         uint64
+			}
+		}
+		if err := decoder.Decode(&stripe); err != nil {
+			return err
+		}
+		lostBefore, lostGroupCount := result.LostBytes, uint64(0)
+		for _, fragment := range stripe.Fragments {
+			isSiteLost := slices.Contains(j.lostSites, fragment.Site)
+			if isSiteLost || wipedDisks[fragment.Site] == fragment.Disk {
+				result.LostBytes += fragment.Size
+			}
+			if isSiteLost && fragment.Index == 0 {
+				lostGroupCount++
+			}
+		}
+		if result.LostBytes > lostBefore {
+			result.StripeCount++
+		}
+		dataGroupCount := uint64(stripe.Fragments[len(stripe.Fragments)-1].Group - 1)
+		if groupBytes := stripe.PayloadBytes / dataGroupCount; j.Originals == "intact" || lostGroupCount == 0 {
+			result.RequiredBytes += lostGroupCount * groupBytes
+		} else {
+			result.RequiredBytes += (dataGroupCount + lostGroupCount - 1) * groupBytes
+		}
+	}
+	return nil
+}
+
+func (j *Job) startRepair(ctx context.Context, wipedDisks map[string]string) error {
+	for site, diskID := range wipedDisks {
+		if err := j.Federation.WipeDisk(site, diskID); err != nil {
+			return err
+		}
+	}
+	var commands errgroup.Group
+	for _, site := range j.lostSites {
+		commands.Go(func() error { return j.runAsAdmin(ctx, j.remainingSites[0], &struct{}{}, "site", "declare-lost", site) })
+	}
+	return commands.Wait()
+}
+
+func (j *Job) newCompletionCheck(ctx context.Context, lostBytes uint64) func(time.Time) (bool, error) {
+	var repairedBytes uint64
+	lastProgress := time.Now()
+	return func(time.Time) (bool, error) {
+		current, err := j.getHealth(ctx)
+		if err != nil {
+			return false, err
+		}
+		if current.Repair.RepairedBytes != repairedBytes {
+			repairedBytes, lastProgress = current.Repair.RepairedBytes, time.Now()
+		} else if time.Since(lastProgress) > stallTimeout {
+			return false, fmt.Errorf("repair has stalled for %s with %d degraded and %d unreadable stripes", stallTimeout, current.Stripes.Degraded, current.Stripes.Unreadable)
+		}
+		return repairedBytes >= lostBytes && current.Stripes.Degraded+current.Stripes.Unreadable == 0, nil
+	}
+}
+
+// verifyData checks every fragment with fsck, and compares one owner's files, read from fragments, with the source.
+func (j *Job) verifyData(ctx context.Context) error {
+	if err := j.runAsAdmin(ctx, j.remainingSites[0], &struct{}{}, "fsck"); err != nil {
+		return err
+	}
+	owner, expected, output := j.remainingSites[0], filepath.Join(j.WorkDirectory, "expected"), filepath.Join(j.WorkDirectory, "output")
+	err := j.Federation.RunJSON(ctx, j.Federation.GetUserProfile(owner), &struct{}{},
+		"fetch", "data-"+owner+":", output, "--source", "durable", "--at", time.Now().Format(time.RFC3339Nano))
+	if err != nil {
+		return err
+	}
+	if err := dataset.CompareTrees(expected, output); err != nil {
+		return errcode.New(errcode.Corrupt, "a fetch after the repair returned wrong data: %w", err)
+	}
+	j.ReportEvent("fsck found every fragment with the hash of its manifest, and a fetch from fragments matches the source")
+	return nil
+}

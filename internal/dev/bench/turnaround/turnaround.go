@@ -1,0 +1,202 @@
+// Package turnaround runs the main job through the command line on a simulated federation: publish,
+// grant, protect, fetch from the origin, lose two sites and a disk at every other site, and restore.
+// It compares every byte of both fetches with the source.
+package turnaround
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/dev/bench/dataset"
+	"github.com/fedstore/fedstore/internal/dev/bench/indexload"
+	"github.com/fedstore/fedstore/internal/dev/sim"
+)
+
+const (
+	collectionName = "dataset"
+	projectName    = "study"
+	minSiteCount   = 5
+)
+
+// Job is one run. The first site of the topology is the origin and the last the collaborator.
+type Job struct {
+	Federation *sim.Federation
+	// DataDirectory is under the federation's publish root.
+	DataDirectory string
+	// OutputDirectory receives the fetched files, and must not exist.
+	OutputDirectory string
+	// Seed selects the disks that are wiped.
+	Seed uint64
+	// Load, if set, runs during the whole job.
+	Load    *indexload.Load
+	Failure Failure
+	// ReportPhase and ReportEvent are called as the job proceeds.
+	ReportPhase func(Phase)
+	ReportEvent func(string)
+
+	origin, collaborator string
+	// secondLostSite is empty until a site besides the origin has been chosen.
+	secondLostSite string
+	result         Result
+}
+
+// Run executes the job on the running federation, of which it destroys two sites.
+func (j *Job) Run(ctx context.Context) (Result, error) {
+	if j.Load == nil {
+		return j.runPhases(ctx)
+	}
+	stop, loadResult := make(chan struct{}), make(chan indexload.Result)
+	go func() { loadResult <- j.Load.Run(ctx, stop) }()
+	result, err := j.runPhases(ctx)
+	close(stop)
+	result.Load = new(<-loadResult)
+	return result, err
+}
+
+func (j *Job) runPhases(ctx context.Context) (Result, error) {
+	topology, err := j.Federation.GetTopology()
+	if err != nil {
+		return Result{}, err
+	}
+	if len(topology.Sites) < minSiteCount {
+		return Result{}, errcode.New(errcode.Invalid, "the main job needs %d sites; the topology has %d", minSiteCount, len(topology.Sites))
+	}
+	collaboratorIndex := len(topology.Sites) - 1
+	j.origin, j.collaborator = topology.Sites[0].Name, topology.Sites[collaboratorIndex].Name
+	owner := j.Federation.GetUserProfile(j.origin)
+
+	var published, protected struct {
+		FileCount   uint64 `json:"file_count"`
+		TotalBytes  uint64 `json:"total_bytes"`
+		StripeCount uint64 `json:"stripe_count"`
+		StoredBytes uint64 `json:"stored_bytes"`
+	}
+	if err := j.runPhase(ctx, "publish", owner, &published, []string{"publish", j.DataDirectory, "--name", collectionName}); err != nil {
+		return j.result, err
+	}
+	j.result.FileCount, j.result.TotalBytes = published.FileCount, published.TotalBytes
+	if err := j.runPhase(ctx, "grant", owner, &struct{}{},
+		[]string{"project", "create", projectName},
+		[]string{"project", "add", projectName, collectionName + ":"},
+		[]string{"grant", projectName, sim.GetUser(j.collaborator)}); err != nil {
+		return j.result, err
+	}
+	if err := j.runPhase(ctx, "protect", owner, &protected, []string{"protect", collectionName + ":"}); err != nil {
+		return j.result, err
+	}
+	fetchSource := "origin"
+	if j.Failure.Role == "origin" {
+		fetchSource = "auto"
+	}
+	if err := j.fetchAndCompare(ctx, "fetch", fetchSource); err != nil {
+		return j.result, err
+	}
+	if err := j.destroySitesAndDisks(ctx); err != nil {
+		return j.result, err
+	}
+	if err := j.fetchAndCompare(ctx, "restore", "auto"); err != nil {
+		return j.result, err
+	}
+	j.result.StripeCount, j.result.StoredBytes = protected.StripeCount, protected.StoredBytes
+	j.result.computeTotals(topology.GetBytesPerSecond(0), topology.GetBytesPerSecond(collaboratorIndex))
+	return j.result, nil
+}
+
+// runPhase times commands, and decodes the output of each into output.
+func (j *Job) runPhase(ctx context.Context, name, profile string, output any, commands ...[]string) error {
+	before, err := j.Federation.GetStatus()
+	if err != nil {
+		return err
+	}
+	phase := Phase{Name: name, CPUSecondsByRole: map[string]float64{}}
+	failureCtx, endFailure := context.WithCancel(ctx)
+	defer endFailure()
+	var failure errgroup.Group
+	if name == j.Failure.Phase {
+		failure.Go(func() error { return j.injectFailure(failureCtx, before) })
+	}
+	start := time.Now()
+	for _, arguments := range commands {
+		result, err := j.Federation.RunCommand(ctx, profile, append(arguments, "--json")...)
+		if err == nil {
+			err = result.DecodeJSON(output)
+		}
+		if err != nil {
+			return fmt.Errorf("phase %s: %w", name, err)
+		}
+		phase.CPUSecondsByRole["client"] += result.CPUTime.Seconds()
+	}
+	phase.Seconds = time.Since(start).Seconds()
+	endFailure()
+	if err := failure.Wait(); err != nil {
+		return err
+	}
+	after, err := j.Federation.GetStatus()
+	if err != nil {
+		return err
+	}
+	phase.addUsage(before, after)
+	j.result.Phases = append(j.result.Phases, phase)
+	j.ReportPhase(phase)
+	return nil
+}
+
+func (j *Job) fetchAndCompare(ctx context.Context, phaseName, source string) error {
+	output := filepath.Join(j.OutputDirectory, phaseName)
+	arguments := []string{"fetch", projectName + ":", output, "--source", source}
+	if err := j.runPhase(ctx, phaseName, j.Federation.GetUserProfile(j.collaborator), &struct{}{}, arguments); err != nil {
+		return err
+	}
+	if err := dataset.CompareTrees(j.DataDirectory, filepath.Join(output, collectionName)); err != nil {
+		return errcode.New(errcode.Corrupt, "phase %s returned wrong data: %w", phaseName, err)
+	}
+	j.ReportEvent("every byte matches the source")
+	if phaseName == "restore" {
+		return nil
+	}
+	return os.RemoveAll(output)
+}
+
+// destroySitesAndDisks destroys the origin and a second site, and wipes one fragment disk at every
+// other site. The second is the one that j.Failure takes, or else the voter that leads the most groups.
+func (j *Job) destroySitesAndDisks(ctx context.Context) (err error) {
+	if j.secondLostSite == "" && j.Failure.Phase != "restore" {
+		if j.secondLostSite, err = j.getLeadingVoter(ctx); err != nil {
+			return err
+		}
+	}
+	lostSites := []string{j.origin}
+	if j.secondLostSite != "" {
+		lostSites = append(lostSites, j.secondLostSite)
+	}
+	if j.Load != nil {
+		j.Load.ExcludeSites(lostSites...)
+	}
+	status, err := j.Federation.GetStatus()
+	if err != nil {
+		return err
+	}
+	random := rand.New(rand.NewPCG(j.Seed, 1))
+	for _, site := range status.Sites {
+		if slices.Contains(lostSites, site.Name) {
+			err = j.Federation.DestroyTarget(ctx, site.Name)
+		} else {
+			disks := slices.DeleteFunc(site.Disks, func(disk sim.Disk) bool { return disk.Holds != sim.HoldsFragments })
+			err = j.Federation.WipeDisk(site.Name, disks[random.IntN(len(disks))].ID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	j.ReportEvent(fmt.Sprintf("destroyed the origin %s, and wiped a disk at every other site", strings.Join(lostSites, " and ")))
+	return nil
+}

@@ -1,0 +1,104 @@
+package chaos
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/fedstore/fedstore/internal/dev/chaos/history"
+)
+
+// The fragment file format of docs/fragments.md, parsed here independently of the store.
+const (
+	fragmentMagic        = "FEDSFRAG"
+	fragmentPrefixSize   = 80
+	groupOffset          = 14
+	indexOffset          = 15
+	stripeOffset         = 16
+	generationOffset     = 24
+	payloadSizeOffset    = 32
+	hashOffset           = 40
+	headerSizeOffset     = 72
+	prefixChecksumOffset = 76
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// fragmentFile is a file with an intact header. Its Hash is the header's.
+type fragmentFile struct {
+	history.Fragment
+	stripeID    uint64
+	payloadSize uint64
+	path        string
+	headerSize  int
+}
+
+// isComplete reports whether the last cell has been written, until which the hash is zero.
+func (f fragmentFile) isComplete() bool { return strings.Trim(f.Hash, "0") != "" }
+
+// getKey identifies one write of a fragment to a disk.
+func (f fragmentFile) getKey() string {
+	return fmt.Sprintln(f.Disk, f.stripeID, f.Group, f.Index, f.Generation)
+}
+
+// readDiskID returns the ID in the label of the disk mounted at diskPath, or "" if it has none.
+func readDiskID(diskPath string) string {
+	var label struct {
+		ID uint64 `json:"id"`
+	}
+	if text, err := os.ReadFile(filepath.Join(diskPath, "fedstore-disk.json")); err != nil || json.Unmarshal(text, &label) != nil {
+		return ""
+	}
+	return fmt.Sprint(label.ID)
+}
+
+// readFragmentFiles returns the fragments on the disk mounted at diskPath, omitting unreadable files.
+func readFragmentFiles(diskPath string) []fragmentFile {
+	diskID := readDiskID(diskPath)
+	paths, _ := filepath.Glob(filepath.Join(diskPath, "fragments", "*", "*"))
+	var files []fragmentFile
+	for _, path := range paths {
+		if file, isIntact := readFragmentHeader(path); isIntact {
+			file.Disk = diskID
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
+func readFragmentHeader(path string) (fragmentFile, bool) {
+	file, err := os.Open(path)
+	if err != nil {
+		return fragmentFile{}, false
+	}
+	defer file.Close()
+	var prefix [fragmentPrefixSize]byte
+	if _, err := io.ReadFull(file, prefix[:]); err != nil || string(prefix[:len(fragmentMagic)]) != fragmentMagic ||
+		crc32.Checksum(prefix[:prefixChecksumOffset], castagnoliTable) != binary.LittleEndian.Uint32(prefix[prefixChecksumOffset:]) {
+		return fragmentFile{}, false
+	}
+	return fragmentFile{
+		Fragment: history.Fragment{
+			Group: int(prefix[groupOffset]), Index: int(prefix[indexOffset]),
+			Generation: binary.LittleEndian.Uint64(prefix[generationOffset:]), Hash: hex.EncodeToString(prefix[hashOffset:headerSizeOffset]),
+		},
+		stripeID: binary.LittleEndian.Uint64(prefix[stripeOffset:]), path: path,
+		payloadSize: binary.LittleEndian.Uint64(prefix[payloadSizeOffset:]),
+		headerSize:  int(binary.LittleEndian.Uint32(prefix[headerSizeOffset:])),
+	}, true
+}
+
+// computeCellHash returns the hash of the bytes after the header, or "" if they cannot be read.
+func (f fragmentFile) computeCellHash() string {
+	data, err := os.ReadFile(f.path)
+	if err != nil || len(data) < f.headerSize {
+		return ""
+	}
+	return computeHash(data[f.headerSize:])
+}

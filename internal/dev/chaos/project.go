@@ -1,0 +1,203 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/dev/chaos/check"
+	"github.com/fedstore/fedstore/internal/dev/chaos/history"
+	"github.com/fedstore/fedstore/internal/dev/sim"
+)
+
+// project shares one publisher's files. Its users are named by their sites.
+type project struct {
+	*publisher
+	name string
+	// Managers and members are never revoked. The access of guests changes all the time.
+	managers, members, guests []string
+}
+
+var sharedPaths = slices.Concat([]string{fixedPath}, workPaths[:sharedWorkPathCount], archivePaths)
+
+func (p *project) getTarget(path string) client.Target {
+	return client.Target{Name: p.name, Path: p.collection + "/" + path}
+}
+
+func (c *campaign) createProjects(ctx context.Context) error {
+	var group errgroup.Group
+	for index, site := range c.sites[:collectionCount] {
+		others := shuffleItems(c.newRandom("project "+site), excludeItems(c.sites, site))
+		created := &project{
+			publisher: c.addPublisher(site, "data", fileSizes...),
+			name:      "study-" + site, managers: others[:2], members: others[2:8], guests: others[8:],
+		}
+		if index == 0 {
+			created.region = "north"
+		}
+		c.projects = append(c.projects, created)
+		group.Go(func() error { return created.createProject(ctx) })
+	}
+	return group.Wait()
+}
+
+func (p *project) createProject(ctx context.Context) error {
+	for _, path := range slices.Concat([]string{fixedPath}, workPaths, archivePaths) {
+		if err := p.editFile(path, false); err != nil {
+			return err
+		}
+	}
+	steps := []func() error{
+		func() error { return p.publishDirectory(ctx) },
+		func() error { return p.protectFiles(ctx, "") },
+		func() error { return p.createEmptyProject(ctx, p.name) },
+	}
+	for _, path := range sharedPaths {
+		steps = append(steps, func() error { return p.addItem(ctx, path) })
+	}
+	for _, site := range slices.Concat(p.managers, p.members, p.guests) {
+		steps = append(steps, func() error { return p.grantAccess(ctx, p.site, p.name, site) })
+	}
+	for _, step := range steps {
+		if err := sim.RetryUntilSuccess(ctx, step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *project) createEmptyProject(ctx context.Context, name string) error {
+	_, err := p.clients[p.site].CreateProject(ctx, name)
+	return err
+}
+
+// addItem requires that the last edit was followed by an acknowledged rescan.
+func (p *project) addItem(ctx context.Context, path string) error {
+	event := newClientEvent(history.AddItem, p.site, p.getTarget(path))
+	event.Hash = p.hashes[path]
+	return p.recordOperation(event, func(*history.Event) error {
+		_, err := p.clients[p.site].AddFiles(ctx, p.name, []client.Target{{Name: p.collection, Path: path}}, client.ItemOptions{})
+		return err
+	})
+}
+
+func (p *project) removeItem(ctx context.Context, managerSite, path string) error {
+	target := p.getTarget(path)
+	return p.recordOperation(newClientEvent(history.RemoveItem, managerSite, target), func(*history.Event) error {
+		_, err := p.clients[managerSite].RemoveFiles(ctx, p.name, []string{target.Path}, client.ItemOptions{})
+		return err
+	})
+}
+
+func (p *project) grantAccess(ctx context.Context, managerSite, projectName, userSite string) error {
+	grant := client.Grant{User: sim.GetUser(userSite), Role: client.RoleReader}
+	if slices.Contains(p.managers, userSite) {
+		grant.Role = client.RoleManager
+	}
+	return p.recordOperation(history.Event{Kind: history.Grant, Site: managerSite, Name: projectName, User: grant.User}, func(*history.Event) error {
+		return p.clients[managerSite].AddGrant(ctx, projectName, grant)
+	})
+}
+
+func (p *project) revokeAccess(ctx context.Context, managerSite, userSite string) error {
+	user := sim.GetUser(userSite)
+	return p.recordOperation(history.Event{Kind: history.Revoke, Site: managerSite, Name: p.name, User: user}, func(*history.Event) error {
+		return p.clients[managerSite].RevokeGrant(ctx, p.name, user)
+	})
+}
+
+// runOwnerRound edits files, rescans, and then changes durable copies and project items.
+func (p *project) runOwnerRound(ctx context.Context) error {
+	for range 1 + p.random.IntN(3) {
+		// The last file stays, so that the directory is never empty.
+		path := drawSkewedItem(p.random, workPaths)
+		if err := p.editFile(path, path != workPaths[len(workPaths)-1]); err != nil {
+			return err
+		}
+	}
+	action, sharedPath, archivePath := p.random.IntN(10), drawSkewedItem(p.random, workPaths[:sharedWorkPathCount]), drawSkewedItem(p.random, archivePaths)
+	if err := p.publishDirectory(ctx); err != nil {
+		return err
+	}
+	var err error
+	switch {
+	case action < 5:
+		err = p.protectFiles(ctx, "work")
+	case action < 7:
+		err = p.releaseFile(ctx, archivePath)
+	case action < 9:
+		err = p.protectFiles(ctx, archivePath)
+	}
+	if p.hashes[sharedPath] != "" {
+		err = errors.Join(err, p.addItem(ctx, sharedPath))
+	}
+	return err
+}
+
+// runManagerRound changes a guest's access and tests it at once. A revocation is tested with a file
+// that was resolved before it, so that only the serving nodes can refuse.
+func (p *project) runManagerRound(ctx context.Context, managerSite string, random *rand.Rand) error {
+	guest, target, source := drawSkewedItem(random, p.guests), p.getTarget(fixedPath), drawItem(random, sources)
+	switch action := random.IntN(10); {
+	case action < 5:
+		return errors.Join(p.grantAccess(ctx, managerSite, p.name, guest), p.resolveAndReadFile(ctx, guest, target, source))
+	case action < 9:
+		file, resolveError := p.resolveFile(ctx, guest, target, source)
+		err := p.revokeAccess(ctx, managerSite, guest)
+		if resolveError == nil {
+			return p.readFile(ctx, file, 0, client.ToEnd)
+		}
+		return err
+	default:
+		return p.removeItem(ctx, managerSite, drawSkewedItem(random, workPaths[:sharedWorkPathCount]))
+	}
+}
+
+// runVisibilityRound grants a new project, and measures in the background when its user sees it.
+func (p *project) runVisibilityRound(ctx context.Context, random *rand.Rand) error {
+	name, site := fmt.Sprintf("notice-%016x", random.Uint64()), drawItem(random, excludeItems(p.sites, p.site, p.getLeavingSite()))
+	if err := p.createEmptyProject(ctx, name); err != nil {
+		return err
+	}
+	if err := p.grantAccess(ctx, p.site, name, site); err != nil {
+		return err
+	}
+	event := newClientEvent(history.AwaitGrant, site, client.Target{Name: name})
+	event.Start = p.recorder.GetTime()
+	p.backgroundTasks.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, check.GrantVisibilityLimit+time.Second)
+		defer cancel()
+		_ = p.recordOperation(event, func(*history.Event) error {
+			return sim.RetryUntilSuccess(ctx, func() error {
+				_, projects, err := p.clients[site].ListNames(ctx)
+				if err == nil && !slices.ContainsFunc(projects, func(listed client.Project) bool { return listed.Name == name }) {
+					return fmt.Errorf("project %q is not listed", name)
+				}
+				return err
+			})
+		})
+	})
+	return nil
+}
+
+// listCopies records which archive files have a durable copy, as seen from site.
+func (p *project) listCopies(ctx context.Context, site string) error {
+	return p.recordOperation(newClientEvent(history.ListCopies, site, client.Target{Name: p.collection}), func(event *history.Event) error {
+		entries, err := p.listEntries(ctx, site, p.getTarget("archive"), client.ListOptions{Linearizable: true})
+		event.Files = map[string]string{}
+		for _, entry := range entries {
+			if !entry.Durable {
+				entry.Hash = ""
+			}
+			event.Files[strings.TrimPrefix(entry.Path, p.collection+"/")] = entry.Hash
+		}
+		return err
+	})
+}

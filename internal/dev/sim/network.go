@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/dev/sim/wan"
+)
+
+var controlClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 30 * time.Second}
+
+// getControlAddress returns where the network process reports traffic and reloads the state.
+func (s *state) getControlAddress() string {
+	return net.JoinHostPort(s.Subnet+".254", wan.ProxyPort)
+}
+
+func (s *state) getConditions() wan.Conditions {
+	conditions := wan.Conditions{Delays: s.Topology.getDelays(), Cuts: map[wan.Path]bool{}}
+	for index, site := range s.Topology.Sites {
+		conditions.Sites = append(conditions.Sites, wan.Site{
+			Name: site.Name, Host: s.getHost(site.Name), BytesPerSecond: s.Topology.GetBytesPerSecond(index),
+		})
+	}
+	for _, path := range s.Cuts {
+		conditions.Cuts[path] = true
+	}
+	return conditions
+}
+
+// ServeNetwork is the network process. On each request it applies the stored state and replies
+// with the traffic counters.
+func (f *Federation) ServeNetwork(ctx context.Context) error {
+	initial, err := f.loadState()
+	if err != nil {
+		return err
+	}
+	var network wan.Network
+	var reloading sync.Mutex
+	handler := func(response http.ResponseWriter, _ *http.Request) {
+		reloading.Lock()
+		defer reloading.Unlock()
+		current, err := f.loadState()
+		if err == nil {
+			err = network.SetConditions(ctx, current.getConditions())
+		}
+		if err != nil {
+			http.Error(response, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		_ = json.NewEncoder(response).Encode(network.GetTraffic())
+	}
+	server := &http.Server{Addr: initial.getControlAddress(), Handler: http.HandlerFunc(handler), ReadHeaderTimeout: time.Minute}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	return server.ListenAndServe()
+}
+
+// syncNetwork makes the network process apply the stored state, and returns its counters.
+func syncNetwork(current *state) (map[string]wan.Traffic, error) {
+	response, err := controlClient.Get("http://" + current.getControlAddress())
+	if err != nil {
+		return nil, fmt.Errorf("reach the simulation's network process: %w", err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(response.Body)
+		return nil, fmt.Errorf("network process: %s", message)
+	}
+	var traffic map[string]wan.Traffic
+	return traffic, json.NewDecoder(response.Body).Decode(&traffic)
+}
+
+// updateNetwork stores a change and returns once open connections obey it.
+func (f *Federation) updateNetwork(change func(*state) error) error {
+	current, err := f.updateState(change)
+	if err == nil {
+		_, err = syncNetwork(current)
+	}
+	return err
+}

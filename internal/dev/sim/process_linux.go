@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/statedir"
+)
+
+// clockTick is the unit of times in /proc (USER_HZ).
+const clockTick = 10 * time.Millisecond
+
+var pauseSignal, resumeSignal os.Signal = syscall.SIGSTOP, syscall.SIGCONT
+
+func (f *Federation) getProcessAttributes() *syscall.SysProcAttr {
+	attributes := &syscall.SysProcAttr{Setsid: true}
+	if f.Attached {
+		attributes.Pdeathsig = syscall.SIGKILL
+	}
+	return attributes
+}
+
+// getProcessInfo reads /proc/PID/stat. A zombie counts as running until its last thread has ended
+// and so released the process's files and sockets.
+func getProcessInfo(pid int) (info processInfo, running bool) {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if err != nil {
+		return info, false
+	}
+	// fields[0] is field 3 of proc_pid_stat(5).
+	fields := strings.Fields(string(text[strings.LastIndexByte(string(text), ')')+1:]))
+	getField := func(number int) uint64 {
+		value, _ := strconv.ParseUint(fields[number-3], 10, 64)
+		return value
+	}
+	info = processInfo{startTime: getField(22), cpuTime: time.Duration(getField(14)+getField(15)) * clockTick}
+	return info, fields[0] != "Z" || getField(20) > 1
+}
+
+func lockDirectory(path string) (*os.File, error) { return statedir.LockDirectory(path) }

@@ -1,0 +1,163 @@
+// Package threshold implements TDH2 threshold encryption (Shoup and Gennaro) on edwards25519, and
+// the generation and resharing of its key.
+//
+// Anyone can wrap a secret in a capsule under the public key and a label. A holder decrypts a
+// capsule partially only after verifying that it was made for that label, and the reader combines
+// the partials of a threshold of holders of one epoch. No function here computes the private key.
+//
+// Operations on shares, secrets and capsule randomness take constant time.
+package threshold
+
+import (
+	"crypto/sha256"
+	"crypto/sha512"
+	"crypto/subtle"
+	"sync"
+
+	"filippo.io/edwards25519"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+)
+
+// Sizes in bytes.
+const (
+	SecretSize  = 32
+	CapsuleSize = responseOffset + scalarSize
+
+	pointSize     = 32
+	scalarSize    = 32
+	tagSize       = 16
+	challengeSize = 16
+)
+
+// Offsets in a capsule. G and H are the two generators, Y is the public key, and r and s are
+// random scalars.
+const (
+	maskedOffset      = 0                             // secret XOR hash(rY)
+	tagOffset         = maskedOffset + SecretSize     // lets the reader detect a wrong rY
+	pointOffset       = tagOffset + tagSize           // rG
+	secondPointOffset = pointOffset + pointSize       // rH
+	challengeOffset   = secondPointOffset + pointSize // e = hash(the above, sG, sH)
+	responseOffset    = challengeOffset + challengeSize
+)
+
+// domain is the first byte of each hash input after the context.
+type domain byte
+
+const (
+	domainRandomness domain = iota + 1
+	domainProofNonce
+	domainMask
+	domainTag
+	domainChallenge
+	domainPartialNonce
+	domainPartialChallenge
+)
+
+// Secret is the plaintext of a capsule. It must be uniformly random.
+type Secret = [SecretSize]byte
+
+// labelContext is the hash of the format version, public key and label. Every other hash of a
+// capsule starts with it.
+type labelContext [sha256.Size]byte
+
+func newLabelContext(publicKey, label []byte) labelContext {
+	input := append(make([]byte, 0, 256), "fedstore tdh2 v1"...)
+	return sha256.Sum256(append(append(input, publicKey...), label...))
+}
+
+// appendInput appends the hash input for parts, whose sizes are fixed by purpose.
+func (c *labelContext) appendInput(dst []byte, purpose domain, parts [][]byte) []byte {
+	dst = append(append(dst, c[:]...), byte(purpose))
+	for _, part := range parts {
+		dst = append(dst, part...)
+	}
+	return dst
+}
+
+func (c *labelContext) hashToBytes(purpose domain, parts ...[]byte) [sha256.Size]byte {
+	return sha256.Sum256(c.appendInput(make([]byte, 0, 256), purpose, parts))
+}
+
+func (c *labelContext) hashToScalar(dst *edwards25519.Scalar, purpose domain, parts ...[]byte) {
+	digest := sha512.Sum512(c.appendInput(make([]byte, 0, 256), purpose, parts))
+	if _, err := dst.SetUniformBytes(digest[:]); err != nil {
+		panic(err) // the digest has the required 64 bytes
+	}
+}
+
+// PublicKey wraps secrets. It is safe for concurrent use.
+type PublicKey struct {
+	encoding [pointSize]byte
+	table    *baseTable
+}
+
+// lastPublicKey caches the table of the last key parsed; a process serves one federation.
+var lastPublicKey struct {
+	sync.Mutex
+	key *PublicKey
+}
+
+// ParsePublicKey decodes the federation key and precomputes its multiples.
+func ParsePublicKey(encoding []byte) (*PublicKey, error) {
+	lastPublicKey.Lock()
+	defer lastPublicKey.Unlock()
+	if key := lastPublicKey.key; key != nil && string(key.encoding[:]) == string(encoding) {
+		return key, nil
+	}
+	point, err := new(edwards25519.Point).SetBytes(encoding)
+	if err != nil || !hasPrimeOrder(point) {
+		return nil, errcode.New(errcode.Invalid, "public key %x is not a point of prime order", encoding)
+	}
+	lastPublicKey.key = &PublicKey{encoding: [pointSize]byte(encoding), table: newBaseTable(point)}
+	return lastPublicKey.key, nil
+}
+
+// AppendCapsule appends the capsule of secret under label to dst. Its randomness is derived from
+// the secret, label and key, so equal arguments give equal bytes.
+func (k *PublicKey) AppendCapsule(dst []byte, secret *Secret, label []byte) []byte {
+	context := newLabelContext(k.encoding[:], label)
+	var randomness, nonce edwards25519.Scalar
+	context.hashToScalar(&randomness, domainRandomness, secret[:])
+	context.hashToScalar(&nonce, domainProofNonce, secret[:])
+
+	var points [capsulePointCount]projectivePoint
+	multiplyCapsuleBases(&points, k.table, &randomness, &nonce)
+	var encodings [capsulePointCount][pointSize]byte
+	encodePoints(encodings[:], points[:])
+
+	var capsule [CapsuleSize]byte
+	mask := context.hashToBytes(domainMask, encodings[sharedPointIndex][:])
+	subtle.XORBytes(capsule[maskedOffset:tagOffset], secret[:], mask[:])
+	tag := context.hashToBytes(domainTag, encodings[sharedPointIndex][:], capsule[maskedOffset:tagOffset])
+	copy(capsule[tagOffset:pointOffset], tag[:])
+	copy(capsule[pointOffset:], encodings[pointIndex][:])
+	copy(capsule[secondPointOffset:], encodings[secondPointIndex][:])
+	challenge := context.hashToBytes(domainChallenge, capsule[:challengeOffset],
+		encodings[commitmentIndex][:], encodings[secondCommitmentIndex][:])
+	copy(capsule[challengeOffset:responseOffset], challenge[:])
+	response := parseChallenge(challenge[:challengeSize])
+	copy(capsule[responseOffset:], response.MultiplyAdd(&response, &randomness, &nonce).Bytes())
+	return append(dst, capsule[:]...)
+}
+
+// parseChallenge returns the scalar of challengeSize little-endian bytes.
+func parseChallenge(challenge []byte) (scalar edwards25519.Scalar) {
+	var padded [scalarSize]byte
+	copy(padded[:challengeSize], challenge)
+	if _, err := scalar.SetCanonicalBytes(padded[:]); err != nil {
+		panic(err) // 128 bits are below the group order
+	}
+	return scalar
+}
+
+// openCapsule returns the secret in capsule, given the encoding of rY, and whether the tag matches.
+func openCapsule(context *labelContext, capsule, sharedPoint []byte) (secret Secret, valid bool) {
+	tag := context.hashToBytes(domainTag, sharedPoint, capsule[maskedOffset:tagOffset])
+	if subtle.ConstantTimeCompare(tag[:tagSize], capsule[tagOffset:pointOffset]) != 1 {
+		return secret, false
+	}
+	mask := context.hashToBytes(domainMask, sharedPoint)
+	subtle.XORBytes(secret[:], capsule[maskedOffset:tagOffset], mask[:])
+	return secret, true
+}

@@ -1,0 +1,51 @@
+// Package bandwidth keeps the repair traffic of a site within its budget. The site's stores and
+// agents share one link, so they all draw on token buckets at the site's core.
+package bandwidth
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// requestTimeout bounds a request with its retries. It covers the failover to another core.
+const requestTimeout = 20 * time.Second
+
+// Limiter paces the repair traffic of one node. Each wait costs one call inside the site, so pieces
+// of 256 KiB to 1 MiB suit it. It is safe for concurrent use.
+type Limiter struct {
+	client pb.RepairClient
+}
+
+// NewLimiter returns a limiter that asks core.
+func NewLimiter(core grpc.ClientConnInterface) *Limiter {
+	return &Limiter{client: pb.NewRepairClient(core)}
+}
+
+// WaitToSend returns when the caller may send byteCount bytes to another site.
+func (l *Limiter) WaitToSend(ctx context.Context, byteCount int) error {
+	return l.waitForGrant(ctx, &pb.AcquireBandwidthRequest{SendBytes: uint64(byteCount)})
+}
+
+// WaitToReceive returns when the caller may request byteCount bytes from another site.
+func (l *Limiter) WaitToReceive(ctx context.Context, byteCount int) error {
+	return l.waitForGrant(ctx, &pb.AcquireBandwidthRequest{ReceiveBytes: uint64(byteCount)})
+}
+
+func (l *Limiter) waitForGrant(ctx context.Context, request *pb.AcquireBandwidthRequest) error {
+	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := l.client.AcquireBandwidth(requestContext, request)
+	if err != nil || response.DelayNs <= 0 {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(time.Duration(response.DelayNs)):
+		return nil
+	}
+}

@@ -1,0 +1,32 @@
+package coreclient
+
+import (
+	"context"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+)
+
+// RefreshDirectory updates the connection's Trust from a core.
+func (c *Connection) RefreshDirectory(ctx context.Context) error {
+	directory, err := pb.NewMembershipClient(c).GetDirectory(ctx, &pb.GetDirectoryRequest{})
+	if err == nil {
+		c.trust.Update(directory)
+	}
+	return err
+}
+
+// WatchDirectory keeps the connection's Trust current until ctx ends.
+func (c *Connection) WatchDirectory(ctx context.Context) {
+	client := pb.NewMembershipClient(c)
+	for ctx.Err() == nil {
+		version := c.trust.GetDirectory().GetVersion()
+		directory, err := client.GetDirectory(ctx, &pb.GetDirectoryRequest{AfterVersion: version}, LongPoll)
+		if err == nil && directory.GetVersion() > version {
+			c.trust.Update(directory)
+		}
+		if c.trust.GetDirectory().GetVersion() == version {
+			_ = watchdog.Sleep(ctx, maxRetryDelay)
+		}
+	}
+}

@@ -1,0 +1,152 @@
+package enrollment
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/network/coreclient"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/transport"
+)
+
+// JoinSite asks the site that issued token to admit candidate. It can be repeated.
+func JoinSite(ctx context.Context, token *Token, candidate *pb.Site, proxy transport.Proxy) (*pb.JoinSiteResponse, error) {
+	trust := identity.NewTrust(token.Issuer)
+	dialer := transport.NewDialer(nil, trust, proxy)
+	defer dialer.Close()
+	return pb.NewMembershipClient(coreclient.New(dialer, trust, "")).JoinSite(ctx, token.signJoinRequest(candidate))
+}
+
+// EnrollUser redeems token for a certificate of key. It can be repeated with the same key.
+func EnrollUser(ctx context.Context, token *Token, key ed25519.PrivateKey, proxy transport.Proxy) (*identity.Credentials, *pb.Directory, error) {
+	dialer := transport.NewDialer(nil, identity.NewTrust(token.Issuer), proxy)
+	defer dialer.Close()
+	site, federationID, publicKey := token.Issuer.Sites[0], token.Issuer.FederationId, key.Public().(ed25519.PublicKey)
+	user := principal.Principal{Site: site.Name, Role: principal.RoleUser, Name: token.Name}
+	request := &pb.EnrollUserRequest{
+		Redemption: &pb.RedeemTokenRequest{
+			Name: user.Name, PublicKey: publicKey,
+			TokenSignature: ed25519.Sign(token.key, principal.EncodeLoginProof(federationID, user.GetAddress(), publicKey)),
+		},
+		KeySignature: ed25519.Sign(key, identity.EncodeKeyProof(federationID, user, publicKey)),
+	}
+	response, err := CallGateway(ctx, dialer, site, pb.NewEnrollmentClient, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+		return client.EnrollUser(ctx, request)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	credentials, err := identity.NewCredentials(key, response.Certificate)
+	return credentials, response.Directory, err
+}
+
+// SignIn has key certified for the user who authenticates at the identity provider of the site in
+// siteFile. It passes the provider's prompt to showPrompt, and then waits for the user, however
+// long that takes. connectTimeout bounds the time before the prompt.
+func SignIn(ctx context.Context, siteFile *Token, key ed25519.PrivateKey, proxy transport.Proxy, connectTimeout time.Duration, showPrompt func(*pb.SignInPrompt)) (*identity.Credentials, *pb.Directory, error) {
+	dialer := transport.NewDialer(nil, identity.NewTrust(siteFile.Issuer), proxy)
+	defer dialer.Close()
+	site, publicKey := siteFile.Issuer.Sites[0], key.Public().(ed25519.PublicKey)
+	proof := identity.EncodeKeyProof(siteFile.Issuer.FederationId, principal.Principal{Site: site.Name, Role: principal.RoleUser}, publicKey)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(connectTimeout, cancel)
+	defer timer.Stop()
+	response, err := CallGateway(ctx, dialer, site, pb.NewEnrollmentClient, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+		stream, err := client.SignIn(ctx, &pb.SignInRequest{PublicKey: publicKey, KeySignature: ed25519.Sign(key, proof)})
+		var progress *pb.SignInProgress
+		for err == nil && progress.GetEnrollment() == nil {
+			if progress, err = stream.Recv(); progress.GetPrompt() != nil {
+				timer.Stop()
+				defer timer.Reset(connectTimeout) // for another attempt
+				showPrompt(progress.GetPrompt())
+			}
+		}
+		return progress.GetEnrollment(), err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	credentials, err := identity.NewCredentials(key, response.Certificate)
+	return credentials, response.Directory, err
+}
+
+// EnrollNode generates a key and has it certified as node. dialer acts for the user who will own
+// an agent, or for the administrator of the site of a store or gateway.
+func EnrollNode(ctx context.Context, dialer *transport.Dialer, trust *identity.Trust, node principal.Principal) (*identity.Credentials, *pb.EnrollmentResponse, error) {
+	key := identity.NewKey()
+	publicKey := key.Public().(ed25519.PublicKey)
+	request := &pb.EnrollNodeRequest{
+		Role: string(node.Role), Name: node.Name, PublicKey: publicKey,
+		KeySignature: ed25519.Sign(key, identity.EncodeKeyProof(trust.GetDirectory().FederationId, node, publicKey)),
+	}
+	response, err := CallGateway(ctx, dialer, trust.GetSite(node.Site), pb.NewEnrollmentClient, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+		return client.EnrollNode(ctx, request)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	credentials, err := identity.NewCredentials(key, response.Certificate)
+	return credentials, response, err
+}
+
+// RenewCertificate replaces the certificate of credentials, even an expired one, and saves it in
+// state. It uses the site's authority if state holds it, and otherwise asks a gateway.
+func RenewCertificate(ctx context.Context, credentials *identity.Credentials, state *statedir.Store, trust *identity.Trust, proxy transport.Proxy) error {
+	principal := credentials.GetPrincipal()
+	var certificate []byte
+	if authority, err := identity.LoadAuthority(state, principal.Site); err == nil {
+		if certificate, err = authority.Issue(principal, credentials.GetPublicKey(), identity.CertificateLifetime); err != nil {
+			return err
+		}
+	} else {
+		dialer := transport.NewDialer(credentials, trust, proxy)
+		defer dialer.Close()
+		response, err := CallGateway(ctx, dialer, trust.GetSite(principal.Site), pb.NewEnrollmentClient, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
+			return client.RenewCertificate(ctx, &pb.Empty{})
+		})
+		if err != nil {
+			return err
+		}
+		certificate = response.Certificate
+		trust.Update(response.Directory)
+	}
+	if err := credentials.SetCertificate(certificate); err != nil {
+		return err
+	}
+	return credentials.Save(state)
+}
+
+// CallGateway tries the gateways of site in turn while they are unavailable, until ctx ends.
+func CallGateway[Client, Response any](
+	ctx context.Context, dialer *transport.Dialer, site *pb.Site, newClient func(grpc.ClientConnInterface) Client, call func(Client) (*Response, error),
+) (*Response, error) {
+	cause := errors.New("no answer")
+	for failureCount := 0; ; failureCount++ {
+		for _, gateway := range transport.GetGatewayTargets(site) {
+			connection, err := dialer.GetConnection(gateway, "")
+			if err != nil {
+				return nil, err
+			}
+			response, err := call(newClient(connection))
+			if err == nil || errcode.Get(err) != errcode.Unavailable && ctx.Err() == nil {
+				return response, errcode.FromRPC(err)
+			}
+			if ctx.Err() == nil {
+				cause = errors.New(transport.GetRPCMessage(err))
+			}
+		}
+		if watchdog.WaitBeforeRetry(ctx, failureCount) != nil {
+			return nil, errcode.New(errcode.Unavailable, "no gateway of site %s could serve the request: %w", site.GetName(), cause)
+		}
+	}
+}

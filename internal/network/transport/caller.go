@@ -1,0 +1,124 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
+	"sync/atomic"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/identity"
+)
+
+// caller is the client of one connection. The handshake proves only that it holds the key of its
+// certificate. The issuer is verified at the first call, so a refusal reaches the client as an
+// error with a cause, and a connection from a site that is not yet admitted starts to work later.
+type caller struct {
+	trust            *identity.Trust
+	certificate      *identity.Certificate
+	certificateError error // set if certificate is nil
+	isVerified       atomic.Bool
+}
+
+func newCaller(trust *identity.Trust, state tls.ConnectionState) *caller {
+	result := &caller{trust: trust}
+	if len(state.PeerCertificates) == 0 {
+		result.certificateError = errcode.New(errcode.Denied, "the caller presented no certificate")
+	} else {
+		result.certificate, result.certificateError = identity.ParseCertificate(state.PeerCertificates[0].Raw)
+	}
+	return result
+}
+
+// AuthType implements credentials.AuthInfo.
+func (*caller) AuthType() string { return "fedstore" }
+
+func (c *caller) authenticateCaller(ctx context.Context) (principal.Principal, error) {
+	if c.certificate == nil {
+		return principal.Principal{}, c.certificateError
+	}
+	var err error
+	subject := c.certificate.Principal
+	if c.isVerified.Load() {
+		err = principal.VerifyNotRevoked(c.trust.GetSite(subject.Site), subject)
+	} else if err = c.trust.Verify(ctx, c.certificate); err == nil {
+		c.isVerified.Store(true)
+	}
+	switch {
+	case err == nil:
+		return subject, nil
+	case subject.Role.IsSiteNode() || subject.Role == principal.RoleAgent:
+		// A node passes errors on to the reader that it serves, to whom Denied means a revocation.
+		return principal.Principal{}, errcode.New(errcode.Unavailable, "%s", err.Error())
+	default:
+		return principal.Principal{}, err
+	}
+}
+
+func (c *caller) requireRole(ctx context.Context, roles []principal.Role) (principal.Principal, error) {
+	subject, err := c.authenticateCaller(ctx)
+	if err == nil {
+		err = c.trust.VerifyNotLost(subject)
+	}
+	if err == nil && !slices.Contains(roles, subject.Role) {
+		err = errcode.New(errcode.Denied, "%s is refused: this operation needs a profile or node with one of the roles %q", subject, roles)
+	}
+	if err != nil {
+		return principal.Principal{}, err
+	}
+	return subject, nil
+}
+
+func getCaller(ctx context.Context) *caller {
+	if remote, found := peer.FromContext(ctx); found {
+		if result, isCaller := remote.AuthInfo.(*caller); isCaller {
+			return result
+		}
+	}
+	return &caller{certificateError: errcode.New(errcode.Denied, "the call did not arrive on an authenticated connection")}
+}
+
+// RequirePeer returns the caller of a gRPC or bulk handler. It returns errcode.Denied if the
+// caller has none of roles, and errcode.Unavailable for a node whose site is lost or whose
+// certificate is not valid. Without roles, it accepts every role.
+func RequirePeer(ctx context.Context, roles ...principal.Role) (principal.Principal, error) {
+	if len(roles) == 0 {
+		roles = principal.AllRoles
+	}
+	return getCaller(ctx).requireRole(ctx, roles)
+}
+
+// AuthenticatePeer is RequirePeer for public methods that also serve the nodes of a lost site.
+func AuthenticatePeer(ctx context.Context) (principal.Principal, error) {
+	return getCaller(ctx).authenticateCaller(ctx)
+}
+
+// GetUnverifiedCertificate returns the certificate whose key the caller holds. Its issuer and its
+// validity period have not been checked.
+func GetUnverifiedCertificate(ctx context.Context) (*identity.Certificate, error) {
+	result := getCaller(ctx)
+	return result.certificate, result.certificateError
+}
+
+// establishedCredentials passes the caller of an established connection to the gRPC server.
+type establishedCredentials struct{}
+
+func (establishedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return connection, connection.(*secureConnection).caller, nil
+}
+
+func (establishedCredentials) ClientHandshake(context.Context, string, net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return nil, nil, errors.ErrUnsupported
+}
+
+func (establishedCredentials) Info() credentials.ProtocolInfo {
+	return credentials.ProtocolInfo{SecurityProtocol: "tls"}
+}
+func (c establishedCredentials) Clone() credentials.TransportCredentials { return c }
+func (establishedCredentials) OverrideServerName(string) error           { return nil }

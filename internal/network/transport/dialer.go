@@ -1,0 +1,229 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/identity"
+)
+
+const (
+	// MaxMessageSize bounds one gRPC message, in bytes: four times the largest Raft command.
+	MaxMessageSize = 64 << 20
+	// streamWindowSize lets one stream fill 1 Gbit/s at a round trip of 100 ms from its first byte.
+	streamWindowSize = 16 << 20
+	// connectionWindowSize never limits before the stream windows do.
+	connectionWindowSize = 4 * streamWindowSize
+
+	// connectTimeout bounds TCP, proxy and TLS set-up together.
+	connectTimeout = 10 * time.Second
+	// A gRPC connection with an open call is closed after keepaliveInterval (the least that gRPC
+	// allows) plus keepaliveTimeout without a byte from the peer.
+	keepaliveInterval = 10 * time.Second
+	keepaliveTimeout  = 10 * time.Second
+	minReconnectDelay = 50 * time.Millisecond
+	maxReconnectDelay = time.Second
+	// rpcIdleTimeout closes a gRPC connection, or stops its reconnection, when it has no calls.
+	rpcIdleTimeout = 10 * time.Minute
+)
+
+// emptySettingsFrame is an HTTP/2 SETTINGS frame that keeps the defaults.
+var emptySettingsFrame = []byte{0, 0, 0, 4, 0, 0, 0, 0, 0}
+
+var errDialerClosed = errcode.New(errcode.Unavailable, "the dialer is closed")
+
+// Dialer opens and pools the outbound connections of one principal. It is safe for concurrent use.
+type Dialer struct {
+	Traffic Traffic
+
+	credentials *identity.Credentials
+	trust       *identity.Trust
+	proxy       Proxy
+	ctx         context.Context // ends at Close
+	cancel      context.CancelFunc
+
+	mutex          sync.RWMutex
+	rpcConnections map[laneKey]*grpc.ClientConn
+	// idleConnections holds the pooled bulk connections, the most recently used last.
+	idleConnections map[Target][]*bulkConnection
+}
+
+type laneKey struct {
+	target Target
+	lane   string
+}
+
+// NewDialer returns a dialer that presents credentials and verifies servers against trust. With
+// nil credentials it can call only public methods.
+func NewDialer(credentials *identity.Credentials, trust *identity.Trust, proxy Proxy) *Dialer {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Dialer{
+		credentials: credentials, trust: trust, proxy: proxy, ctx: ctx, cancel: cancel,
+		rpcConnections:  make(map[laneKey]*grpc.ClientConn),
+		idleConnections: make(map[Target][]*bulkConnection),
+	}
+}
+
+// VerifyNotLost returns an error if the dialer acts for a node whose site is known to be lost.
+func (d *Dialer) VerifyNotLost() error {
+	if d.credentials == nil {
+		return nil
+	}
+	return d.trust.VerifyNotLost(d.credentials.GetPrincipal())
+}
+
+// GetProxy returns the dialer's proxy setting.
+func (d *Dialer) GetProxy() Proxy { return d.proxy }
+
+// GetConnection returns the cached gRPC connection to target; the caller must not close it. Each
+// lane is its own TCP connection. It connects at the first call, and reconnects by itself.
+func (d *Dialer) GetConnection(target Target, lane string) (*grpc.ClientConn, error) {
+	key := laneKey{target, lane}
+	d.mutex.RLock()
+	connection := d.rpcConnections[key]
+	d.mutex.RUnlock()
+	if connection != nil {
+		return connection, nil
+	}
+
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.ctx.Err() != nil {
+		return nil, errDialerClosed
+	}
+	if connection = d.rpcConnections[key]; connection != nil {
+		return connection, nil
+	}
+	connection, err := grpc.NewClient("passthrough:///fedstore",
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			secure, err := d.dialTLS(ctx, target, protocolRPC)
+			if err != nil {
+				return nil, err
+			}
+			// gRPC would wait a round trip for the server's SETTINGS before its first call. HTTP/2
+			// does not require that, and the real frame then applies as an update.
+			return NewPrefixedConnection(secure, emptySettingsFrame), nil
+		}),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), // dialTLS has already set up TLS.
+		grpc.WithStaticStreamWindowSize(streamWindowSize),
+		grpc.WithStaticConnWindowSize(connectionWindowSize),
+		grpc.WithDisableRetry(),
+		grpc.WithIdleTimeout(rpcIdleTimeout),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.MaxCallSendMsgSize(MaxMessageSize)),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: minReconnectDelay, Multiplier: 1.5, Jitter: 0.2, MaxDelay: maxReconnectDelay},
+			MinConnectTimeout: connectTimeout,
+		}),
+	)
+	if err != nil {
+		return nil, fmt.Errorf("create connection to %s: %w", target, err)
+	}
+	d.rpcConnections[key] = connection
+	return connection, nil
+}
+
+// GetRPCMessage returns the message of a gRPC error without the library's wrapping of a failure
+// to connect.
+func GetRPCMessage(err error) string {
+	message := status.Convert(err).Message()
+	if quoted, found := strings.CutPrefix(message, "connection error: desc = "); found {
+		if unquoted, err := strconv.Unquote(quoted); err == nil {
+			return strings.TrimPrefix(unquoted, "transport: Error while dialing: ")
+		}
+	}
+	return message
+}
+
+// DialRelay authenticates an agent to gateway and returns the TCP connection beneath TLS, which
+// the gateway hands to Relay.AddConnection. Neither side sends a TLS record after the handshake.
+func (d *Dialer) DialRelay(ctx context.Context, gateway Target) (net.Conn, error) {
+	connection, err := d.dialTLS(ctx, gateway, protocolRelay)
+	if err != nil {
+		return nil, err
+	}
+	return connection.socket.Conn, nil
+}
+
+// Close closes the gRPC connections and the idle bulk connections.
+func (d *Dialer) Close() error {
+	d.cancel()
+	d.mutex.Lock()
+	rpcConnections, idleConnections := d.rpcConnections, d.idleConnections
+	d.rpcConnections, d.idleConnections = nil, nil
+	d.mutex.Unlock()
+	for _, connection := range rpcConnections {
+		_ = connection.Close() // It fails only if it is already closed.
+	}
+	for _, connections := range idleConnections {
+		for _, connection := range connections {
+			_ = connection.Close()
+		}
+	}
+	return nil
+}
+
+// dialTLS returns a verified connection. Every failure is errcode.Unavailable, since another node or
+// a later attempt may succeed.
+func (d *Dialer) dialTLS(ctx context.Context, target Target, protocol string) (*secureConnection, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	raw, err := d.proxy.Dial(ctx, target.Address)
+	if err != nil {
+		return nil, errcode.New(errcode.Unavailable, "connect to %s: %w", target, err)
+	}
+	config := &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  []string{protocol},
+		DynamicRecordSizingDisabled: true,
+		InsecureSkipVerify:          true, // VerifyConnection checks the principal in place of a host name.
+		VerifyConnection:            func(state tls.ConnectionState) error { return d.verifyServer(ctx, target, state) },
+	}
+	if d.credentials != nil {
+		config.Certificates = []tls.Certificate{*d.credentials.GetTLSCertificate()}
+	}
+	config.ServerName = nodeServerName
+	if target.Peer.Role == principal.RoleAgent {
+		config.ServerName = target.Peer.Name + agentServerNameSuffix
+	}
+	socket := &socket{Conn: raw, traffic: &d.Traffic}
+	secure := tls.Client(socket, config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		_ = raw.Close()
+		if config.ServerName != nodeServerName && strings.HasSuffix(err.Error(), "tls: unrecognized name") {
+			err = errors.New("the agent is not connected to its gateway")
+		}
+		return nil, errcode.New(errcode.Unavailable, "connect to %s: %w", target, err)
+	}
+	if protocol != protocolRelay {
+		socket.Conn = newRawConnection(raw)
+	}
+	return &secureConnection{Conn: secure, socket: socket}, nil
+}
+
+func (d *Dialer) verifyServer(ctx context.Context, target Target, state tls.ConnectionState) error {
+	certificate, err := identity.ParseCertificate(state.PeerCertificates[0].Raw)
+	if err != nil {
+		return err
+	}
+	expected, actual := target.Peer, certificate.Principal
+	if actual.Site != expected.Site || actual.Role != expected.Role || expected.Name != "" && actual.Name != expected.Name {
+		return fmt.Errorf("the server is %s", actual)
+	}
+	return d.trust.Verify(ctx, certificate)
+}

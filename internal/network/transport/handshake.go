@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/principal"
+)
+
+// expiredConnectionLifetime lets a caller renew its expired certificate. Closing the connection
+// then makes it present the new one.
+const expiredConnectionLifetime = time.Minute
+
+// dispatchConnection completes the handshake and passes the connection to the server of its
+// protocol, or forwards it to an agent without answering.
+func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueue, bulkQueue *ConnectionQueue) {
+	recorder := &helloRecorder{Conn: raw, isRecording: s.relay != nil, web: s.web}
+	socket := &socket{Conn: recorder, traffic: &s.Traffic}
+	config := &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  []string{protocolRPC, protocolBulk},
+		Certificates:                []tls.Certificate{*s.credentials.GetTLSCertificate()},
+		ClientAuth:                  tls.RequestClientCert, // See caller.
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+	if s.relay != nil {
+		config.NextProtos = append(config.NextProtos, protocolRelay)
+		config.GetConfigForClient = recorder.inspectHello
+	}
+	if s.lookupHandler != nil {
+		config.NextProtos = append(config.NextProtos, protocolLookup)
+	}
+	secure := tls.Server(socket, config)
+	handshakeContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	err := secure.HandshakeContext(handshakeContext)
+	cancel()
+	if recorder.agentName != "" {
+		s.relay.Forward(ctx, recorder.agentName, raw, recorder.recorded)
+		return
+	}
+	if err == nil && recorder.isWeb {
+		s.web.AddConnection(&secureConnection{Conn: secure, socket: socket})
+		return
+	}
+	if err == nil {
+		connection := &secureConnection{Conn: secure, socket: socket, caller: newCaller(s.trust, secure.ConnectionState())}
+		if certificate := connection.caller.certificate; certificate != nil && time.Now().After(certificate.NotAfter) {
+			time.AfterFunc(expiredConnectionLifetime, func() { _ = raw.Close() })
+		}
+		socket.Conn = newRawConnection(raw)
+		switch secure.ConnectionState().NegotiatedProtocol {
+		case protocolRPC:
+			rpcQueue.Add(connection)
+			return
+		case protocolLookup:
+			s.serveLookups(ctx, connection)
+			return
+		case protocolRelay:
+			var agent principal.Principal
+			if agent, err = connection.caller.requireRole(ctx, []principal.Role{principal.RoleAgent}); err == nil {
+				s.relay.AddConnection(ctx, agent, raw)
+				return
+			}
+		default:
+			bulkQueue.Add(connection)
+			return
+		}
+	}
+	s.logger.Debug("connection refused", "address", raw.RemoteAddr(), "error", err)
+	_ = raw.Close()
+}
+
+// helloRecorder keeps the bytes of a ClientHello, in case it is meant for an agent.
+type helloRecorder struct {
+	net.Conn
+	isRecording bool
+	recorded    []byte // crypto/tls bounds it by the size of one handshake message
+	agentName   string // once set, the handshake is abandoned and its alert is discarded
+	web         *Web
+	isWeb       bool
+}
+
+func (r *helloRecorder) inspectHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	r.isRecording = false
+	if name, found := strings.CutSuffix(hello.ServerName, agentServerNameSuffix); found && name != "" {
+		r.agentName = name
+		return nil, errors.New("the connection is for an agent")
+	}
+	r.recorded = nil
+	if r.isWeb = r.web != nil && hello.ServerName != nodeServerName; r.isWeb {
+		return r.web.Config, nil
+	}
+	return nil, nil
+}
+
+func (r *helloRecorder) Read(p []byte) (int, error) {
+	n, err := r.Conn.Read(p)
+	if r.isRecording {
+		r.recorded = append(r.recorded, p[:n]...)
+	}
+	return n, err
+}
+
+func (r *helloRecorder) Write(p []byte) (int, error) {
+	if r.agentName != "" {
+		return len(p), nil
+	}
+	return r.Conn.Write(p)
+}

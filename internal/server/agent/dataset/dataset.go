@@ -1,0 +1,130 @@
+// Package dataset reads a published directory tree. It never writes in it, never follows a symbolic
+// link beneath a publish root, and never opens anything outside one. Paths are raw bytes, relative
+// and canonical. The implementation needs Linux; elsewhere OpenRoot fails.
+package dataset
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// TypeSpecial is the type of devices, FIFOs and sockets, which are never indexed.
+const TypeSpecial pb.EntryType = -1
+
+// Stat is the metadata by which a change is detected. The size of a directory is 0.
+type Stat struct {
+	Type       pb.EntryType
+	Mode       uint32
+	Size       uint64
+	MtimeNanos int64
+	CtimeNanos int64
+	Inode      uint64
+}
+
+// Entry is a name in a directory.
+type Entry struct {
+	Name string
+	Type pb.EntryType
+}
+
+// Event is a notification that the entry at Path may have changed.
+type Event struct {
+	Path string
+	// IsSubtree is set if a directory appeared or vanished. With the empty Path, it means that
+	// notifications were lost.
+	IsSubtree bool
+	IsRemoval bool
+}
+
+// IsAbsent reports whether err proves that no entry of the expected type exists at a path. A path
+// through a symbolic link does not exist. Any other error says nothing about existence.
+func IsAbsent(err error) bool {
+	return errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP)
+}
+
+// JoinPath returns the path of name in directory, which is empty for the root.
+func JoinPath(directory, name string) string {
+	if directory == "" {
+		return name
+	}
+	return directory + "/" + name
+}
+
+// SplitPath is the inverse of JoinPath.
+func SplitPath(path string) (directory, name string) {
+	separator := strings.LastIndexByte(path, '/')
+	return path[:max(separator, 0)], path[separator+1:]
+}
+
+// GetRelativePath returns the path of target beneath directory, both absolute and clean, and
+// reports whether target is directory or beneath it.
+func GetRelativePath(directory, target string) (string, bool) {
+	if target == directory {
+		return "", true
+	}
+	return strings.CutPrefix(target, strings.TrimSuffix(directory, "/")+"/")
+}
+
+// ResolveRoot resolves the symbolic links in a directory that a user asks to publish. It returns
+// errcode.Denied unless the result is beneath one of publishRoots.
+func ResolveRoot(publishRoots []string, root string) (string, error) {
+	if !filepath.IsAbs(root) {
+		return "", errcode.New(errcode.Invalid, "directory %q is not an absolute path", root)
+	}
+	resolved, err := filepath.EvalSymlinks(root)
+	if err == nil {
+		var directory *Directory
+		if directory, err = OpenRoot(publishRoots, resolved); err == nil {
+			directory.Close()
+			return resolved, nil
+		}
+	}
+	if errcode.Get(err) == errcode.Denied {
+		return "", err
+	}
+	code := errcode.Other
+	if IsAbsent(err) {
+		code = errcode.NotFound
+	} else if errors.Is(err, fs.ErrPermission) {
+		code = errcode.Denied
+	}
+	var pathErr *fs.PathError
+	if errors.As(err, &pathErr) {
+		err = pathErr.Err
+	}
+	return "", errcode.New(code, "the agent cannot open directory %q: %w", root, err)
+}
+
+// OpenRoot opens a result of ResolveRoot through the publish root that contains it.
+func OpenRoot(publishRoots []string, root string) (*Directory, error) {
+	root = filepath.Clean(root)
+	var resolveErr error
+	for _, publishRoot := range publishRoots {
+		resolved, err := filepath.EvalSymlinks(publishRoot)
+		if err != nil {
+			if _, isBeneath := GetRelativePath(filepath.Clean(publishRoot), root); isBeneath {
+				resolveErr = fmt.Errorf("resolve publish root: %w", err)
+			}
+			continue
+		}
+		if relativePath, isBeneath := GetRelativePath(resolved, root); isBeneath {
+			parent, err := openAbsolute(resolved)
+			if err != nil {
+				return nil, err
+			}
+			defer parent.Close()
+			return parent.OpenDirectory(relativePath)
+		}
+	}
+	if resolveErr != nil {
+		return nil, resolveErr
+	}
+	return nil, errcode.New(errcode.Denied, "directory %q is not beneath the agent's publish roots %q", root, publishRoots)
+}

@@ -1,0 +1,238 @@
+package dataset
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fedstore/fedstore/internal/base/bufferpool"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+const (
+	// directoryFlags open a directory for lookups only, which needs no read permission.
+	directoryFlags = unix.O_PATH | unix.O_DIRECTORY
+	// listBufferSize holds about 1,000 names.
+	listBufferSize = 32 << 10
+)
+
+// hasOpenat2 is false before Linux 5.6 and under some seccomp filters.
+var hasOpenat2 = sync.OnceValue(func() bool {
+	descriptor, err := unix.Openat2(unix.AT_FDCWD, "/", &unix.OpenHow{Flags: directoryFlags | unix.O_CLOEXEC})
+	return err == nil && unix.Close(descriptor) == nil
+})
+
+// Directory is an open directory. It is safe for concurrent use. Its errors are bare syscall.Errno
+// values, so that they reveal no absolute path.
+type Directory struct {
+	descriptor int
+	// hasForeignFiles is set once O_NOATIME has been refused, which happens for other users' files.
+	hasForeignFiles atomic.Bool
+}
+
+func openAbsolute(path string) (*Directory, error) {
+	descriptor, err := retryInterrupted(func() (int, error) { return unix.Open(path, directoryFlags|unix.O_CLOEXEC, 0) })
+	if err != nil {
+		return nil, err
+	}
+	return &Directory{descriptor: descriptor}, nil
+}
+
+// Close releases the directory.
+func (d *Directory) Close() { _ = unix.Close(d.descriptor) }
+
+// OpenDirectory opens a directory beneath d. The empty path is d itself.
+func (d *Directory) OpenDirectory(path string) (*Directory, error) {
+	if path == "" {
+		path = "."
+	}
+	descriptor, err := openBeneath(d.descriptor, path, directoryFlags)
+	if err != nil {
+		return nil, err
+	}
+	return &Directory{descriptor: descriptor}, nil
+}
+
+// OpenFile opens a path beneath d for reading, without blocking on a FIFO and, where permitted,
+// without changing its access time. The caller checks its type with File.GetStat.
+func (d *Directory) OpenFile(path string) (File, error) {
+	const flags = unix.O_RDONLY | unix.O_NONBLOCK | unix.O_NOCTTY
+	if !d.hasForeignFiles.Load() {
+		if descriptor, err := openBeneath(d.descriptor, path, flags|unix.O_NOATIME); err != unix.EPERM { //nolint:errorlint // A bare Errno.
+			return File(descriptor), err
+		}
+		d.hasForeignFiles.Store(true)
+	}
+	descriptor, err := openBeneath(d.descriptor, path, flags)
+	return File(descriptor), err
+}
+
+// GetStat describes the entry name of d, without following a symbolic link.
+func (d *Directory) GetStat(name string) (Stat, error) {
+	var stat unix.Stat_t
+	_, err := retryInterrupted(func() (int, error) { return 0, unix.Fstatat(d.descriptor, name, &stat, unix.AT_SYMLINK_NOFOLLOW) })
+	return convertStat(&stat), err
+}
+
+// ReadLink returns the target of the symbolic link name of d. If name is of another type, the
+// error satisfies IsAbsent.
+func (d *Directory) ReadLink(name string) ([]byte, error) {
+	target := make([]byte, unix.PathMax)
+	size, err := retryInterrupted(func() (int, error) { return unix.Readlinkat(d.descriptor, name, target) })
+	if err == unix.EINVAL { //nolint:errorlint // A bare Errno.
+		return nil, unix.ENOENT
+	} else if err != nil {
+		return nil, err
+	}
+	return target[:size], nil
+}
+
+// IsMountPoint reports whether a file system is mounted on d. Before Linux 5.8 it misses a bind
+// mount from the same file system.
+func (d *Directory) IsMountPoint() (bool, error) {
+	var extended unix.Statx_t
+	if unix.Statx(d.descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &extended) == nil && extended.Attributes_mask&unix.STATX_ATTR_MOUNT_ROOT != 0 {
+		return extended.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, nil
+	}
+	var stat, parentStat unix.Stat_t
+	if err := unix.Fstat(d.descriptor, &stat); err != nil {
+		return false, err
+	}
+	if err := unix.Fstatat(d.descriptor, "..", &parentStat, 0); err != nil {
+		return false, err
+	}
+	return stat.Dev != parentStat.Dev, nil
+}
+
+// ListEntries passes the entries of d to visit in unordered chunks, which visit may keep. It stops
+// at the first error, or when visit returns false.
+func (d *Directory) ListEntries(visit func([]Entry) bool) error {
+	descriptor, err := openBeneath(d.descriptor, ".", unix.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(descriptor)
+	buffer := bufferpool.Get(listBufferSize)
+	defer bufferpool.Put(buffer)
+	for {
+		size, err := retryInterrupted(func() (int, error) { return unix.Getdents(descriptor, buffer) })
+		if err != nil || size == 0 {
+			return err
+		}
+		if entries := d.decodeEntries(buffer[:size]); len(entries) > 0 && !visit(entries) {
+			return nil
+		}
+	}
+}
+
+// decodeEntries parses linux_dirent64 records: inode (8 bytes), offset (8), size (2), type (1), name.
+func (d *Directory) decodeEntries(records []byte) []Entry {
+	const sizeOffset, typeOffset, nameOffset = 16, 18, 19
+	entries := make([]Entry, 0, len(records)/32)
+	text := string(records) // One allocation holds all names.
+	for offset := 0; offset < len(records); offset += int(binary.NativeEndian.Uint16(records[offset+sizeOffset:])) {
+		name := text[offset+nameOffset:][:bytes.IndexByte(records[offset+nameOffset:], 0)]
+		if name == "." || name == ".." {
+			continue
+		}
+		entry := Entry{Name: name, Type: convertType(uint32(records[offset+typeOffset]) << 12)}
+		if records[offset+typeOffset] == unix.DT_UNKNOWN {
+			// If this fails too, the entry passes as a file, whose examination reports the error.
+			entry.Type = pb.EntryType_ENTRY_TYPE_FILE
+			if stat, err := d.GetStat(name); err == nil {
+				entry.Type = stat.Type
+			}
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// File is an open file. It is a bare descriptor, because os.File adds system calls to every open.
+type File int
+
+// GetStat describes the file.
+func (f File) GetStat() (Stat, error) {
+	var stat unix.Stat_t
+	_, err := retryInterrupted(func() (int, error) { return 0, unix.Fstat(int(f), &stat) })
+	return convertStat(&stat), err
+}
+
+// ReadAt implements io.ReaderAt.
+func (f File) ReadAt(data []byte, offset int64) (int, error) {
+	total := 0
+	for total < len(data) {
+		size, err := retryInterrupted(func() (int, error) { return unix.Pread(int(f), data[total:], offset+int64(total)) })
+		if err != nil {
+			return total, err
+		}
+		if size == 0 {
+			return total, io.EOF
+		}
+		total += size
+	}
+	return total, nil
+}
+
+// Close releases the file. No other call may be running or follow.
+func (f File) Close() error { return unix.Close(int(f)) }
+
+func openBeneath(directory int, path string, flags int) (int, error) {
+	flags |= unix.O_NOFOLLOW | unix.O_CLOEXEC
+	if !hasOpenat2() || len(path) >= unix.PathMax {
+		return openByComponent(directory, path, flags)
+	}
+	how := unix.OpenHow{Flags: uint64(flags), Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
+	return retryInterrupted(func() (int, error) { return unix.Openat2(directory, path, &how) })
+}
+
+// openByComponent gives the result of openat2 with one openat per component.
+func openByComponent(directory int, path string, flags int) (int, error) {
+	name, rest, hasRest := strings.Cut(path, "/")
+	if name == ".." || name == "" {
+		return -1, unix.EXDEV
+	}
+	if !hasRest {
+		return retryInterrupted(func() (int, error) { return unix.Openat(directory, name, flags, 0) })
+	}
+	child, err := openByComponent(directory, name, directoryFlags|unix.O_NOFOLLOW|unix.O_CLOEXEC)
+	if err != nil {
+		return -1, err
+	}
+	defer unix.Close(child)
+	return openByComponent(child, rest, flags)
+}
+
+func retryInterrupted(call func() (int, error)) (int, error) {
+	for {
+		if result, err := call(); err != unix.EINTR { //nolint:errorlint // A bare Errno.
+			return result, err
+		}
+	}
+}
+
+func convertStat(stat *unix.Stat_t) Stat {
+	converted := Stat{Type: convertType(stat.Mode), Mode: stat.Mode & 0o777, Inode: stat.Ino, MtimeNanos: stat.Mtim.Nano(), CtimeNanos: stat.Ctim.Nano()}
+	if converted.Type != pb.EntryType_ENTRY_TYPE_DIRECTORY {
+		converted.Size = uint64(stat.Size)
+	}
+	return converted
+}
+
+func convertType(mode uint32) pb.EntryType {
+	switch mode & unix.S_IFMT {
+	case unix.S_IFREG:
+		return pb.EntryType_ENTRY_TYPE_FILE
+	case unix.S_IFDIR:
+		return pb.EntryType_ENTRY_TYPE_DIRECTORY
+	case unix.S_IFLNK:
+		return pb.EntryType_ENTRY_TYPE_SYMLINK
+	default:
+		return TypeSpecial
+	}
+}

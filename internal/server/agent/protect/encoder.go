@@ -1,0 +1,201 @@
+package protect
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fedstore/fedstore/internal/base/bufferpool"
+	"github.com/fedstore/fedstore/internal/format/erasure"
+)
+
+const (
+	// batchPayloadSize is the work of one goroutine: one row of the default layout. Both segments at
+	// a batch's edges are encoded twice, which costs 6% of the reading and encryption.
+	batchPayloadSize = 4 << 20
+	// sharedWindowSize is the number of batches that a pass for all groups holds: 40 MiB with the
+	// default layout, or 0.3 s of a 1 Gbit/s link.
+	sharedWindowSize = 8
+	// singleWindowSize is the same for a pass for one group.
+	singleWindowSize = 4
+	// allGroups selects every group of a pass.
+	allGroups = -1
+	// reservationLeadTime is how long before a pass ends the next stripe is reserved: several round
+	// trips, yet late enough to know which sites are slow.
+	reservationLeadTime = time.Second
+)
+
+// getWorkerCount is at least 4, so that reads from a slow file system overlap on a small machine.
+func getWorkerCount() int { return max(4, runtime.GOMAXPROCS(0)) }
+
+// stripeEncoder turns a payload into group streams.
+type stripeEncoder struct {
+	payload  *payload
+	geometry erasure.Geometry
+	// workers bounds the batches being encoded, over all stripes of a job, and admits them in order.
+	workers      *semaphore.Weighted
+	rowsPerBatch int
+	running      sync.WaitGroup
+}
+
+func newStripeEncoder(payload *payload, geometry erasure.Geometry, workers *semaphore.Weighted) *stripeEncoder {
+	rowSize := geometry.GetDataGroupCount() * geometry.GetDataFragmentCount() * erasure.MaxCellSize
+	return &stripeEncoder{payload: payload, geometry: geometry, workers: workers, rowsPerBatch: max(1, batchPayloadSize/rowSize)}
+}
+
+func (e *stripeEncoder) getBatchCount() int {
+	return (e.geometry.GetRowCount() + e.rowsPerBatch - 1) / e.rowsPerBatch
+}
+
+// batch is consecutive rows of the groups of one pass.
+type batch struct {
+	// ready is closed once err, or else rows, is set.
+	ready chan struct{}
+	err   error
+	// rows is indexed by row in the batch, and then by group.
+	rows    [][][]byte
+	buffers [2][]byte
+	// referenceCount counts the encoder and the streams that have yet to pass the batch.
+	referenceCount atomic.Int32
+}
+
+// encoderPass encodes a stripe once, from one batch to the end, for one group or for all. It runs
+// ahead of its slowest stream by at most its window.
+type encoderPass struct {
+	encoder    *stripeEncoder
+	groupIndex int
+	batches    []batch
+	// window has a value for each batch that holds buffers.
+	window      chan struct{}
+	streamCount atomic.Int32
+	cancel      context.CancelFunc
+}
+
+// passEvents tells the pipeline how far a pass is. Each function may be called more than once.
+type passEvents struct {
+	// nearEnd is called about reservationLeadTime before ended.
+	nearEnd func()
+	// ended is called when the last batch has been started, or the pass has been cancelled.
+	ended func()
+}
+
+// startPass starts a pass that is read by one stream for each of its groups.
+func (e *stripeEncoder) startPass(ctx context.Context, groupIndex, firstBatch int, events passEvents) *encoderPass {
+	streamCount, windowSize := 1, singleWindowSize
+	if groupIndex == allGroups {
+		streamCount, windowSize = e.geometry.GetGroupCount(), sharedWindowSize
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	pass := &encoderPass{
+		encoder: e, groupIndex: groupIndex, batches: make([]batch, e.getBatchCount()),
+		window: make(chan struct{}, windowSize), cancel: cancel,
+	}
+	pass.streamCount.Store(int32(streamCount))
+	for index := firstBatch; index < len(pass.batches); index++ {
+		pass.batches[index].ready = make(chan struct{})
+		pass.batches[index].referenceCount.Store(int32(streamCount + 1))
+	}
+	e.running.Go(func() { pass.produceBatches(ctx, firstBatch, events) })
+	return pass
+}
+
+func (p *encoderPass) produceBatches(ctx context.Context, firstBatch int, events passEvents) {
+	if events.ended != nil {
+		defer events.ended()
+	}
+	start := time.Now()
+	for index := firstBatch; index < len(p.batches); index++ {
+		select {
+		case p.window <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
+		if p.encoder.workers.Acquire(ctx, 1) != nil {
+			return
+		}
+		p.encoder.running.Go(func() {
+			defer p.encoder.workers.Release(1)
+			p.batches[index].err = p.encodeBatch(ctx, index)
+			close(p.batches[index].ready)
+			p.releaseBatch(index)
+		})
+		// The first batches only fill the window and the socket buffers, and do not show the rate.
+		sentCount := index - firstBatch - 2*cap(p.window)
+		if events.nearEnd != nil && sentCount > 0 && time.Since(start)*time.Duration(len(p.batches)-index) < reservationLeadTime*time.Duration(sentCount) {
+			events.nearEnd()
+		}
+	}
+}
+
+func (p *encoderPass) encodeBatch(ctx context.Context, batchIndex int) error {
+	geometry, target := p.encoder.geometry, &p.batches[batchIndex]
+	firstRow := batchIndex * p.encoder.rowsPerBatch
+	target.rows = make([][][]byte, min(p.encoder.rowsPerBatch, geometry.GetRowCount()-firstRow))
+	dataGroupCount := geometry.GetDataGroupCount()
+	getSliceSize := func(rowIndex int) int { return geometry.GetRow(rowIndex).CellSize * geometry.GetDataFragmentCount() }
+	groupSize := 0
+	for index := range target.rows {
+		target.rows[index] = make([][]byte, geometry.GetGroupCount())
+		groupSize += getSliceSize(firstRow + index)
+	}
+
+	if p.groupIndex != allGroups && p.groupIndex < dataGroupCount {
+		// A data group is a subset of the payload, so the rest need not be read.
+		data := bufferpool.Get(groupSize)
+		target.buffers[0] = data
+		for index, slices := range target.rows {
+			sliceSize := getSliceSize(firstRow + index)
+			slices[p.groupIndex], data = data[:sliceSize], data[sliceSize:]
+			offset := geometry.GetRow(firstRow+index).PayloadOffset + uint64(p.groupIndex*sliceSize)
+			if err := p.encoder.payload.fillRange(ctx, slices[p.groupIndex], offset); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+
+	data, parity := bufferpool.Get(groupSize*dataGroupCount), bufferpool.Get(groupSize*erasure.GlobalParityCount)
+	target.buffers = [2][]byte{data, parity}
+	if err := p.encoder.payload.fillRange(ctx, data, geometry.GetRow(firstRow).PayloadOffset); err != nil {
+		return err
+	}
+	for index, slices := range target.rows {
+		sliceSize := getSliceSize(firstRow + index)
+		for groupIndex := range slices {
+			if groupIndex < dataGroupCount {
+				slices[groupIndex], data = data[:sliceSize], data[sliceSize:]
+			} else {
+				slices[groupIndex], parity = parity[:sliceSize], parity[sliceSize:]
+			}
+		}
+		if err := geometry.Encode(slices); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// releaseBatch drops one reference to a batch. The last one frees its buffers and its part of the window.
+func (p *encoderPass) releaseBatch(batchIndex int) {
+	if released := &p.batches[batchIndex]; released.referenceCount.Add(-1) == 0 {
+		for _, buffer := range released.buffers {
+			bufferpool.Put(buffer)
+		}
+		released.rows, released.buffers = nil, [2][]byte{}
+		<-p.window
+	}
+}
+
+// removeStream drops a stream's references from firstBatch on. The pass ends with its last stream.
+func (p *encoderPass) removeStream(firstBatch int) {
+	if p.streamCount.Add(-1) == 0 {
+		p.cancel()
+	}
+	for index := firstBatch; index < len(p.batches); index++ {
+		p.releaseBatch(index)
+	}
+}

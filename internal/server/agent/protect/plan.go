@@ -1,0 +1,122 @@
+package protect
+
+import (
+	"iter"
+	"sync/atomic"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/format/pack"
+)
+
+// stripeLimits bounds what one stripe holds.
+type stripeLimits struct {
+	maxPayloadSize uint64 // fits at least one record of one block
+	maxRecordCount int
+	// maxPathBytes bounds the size of the commit's log entry.
+	maxPathBytes int
+	// A record below minSplitSize moves whole to the next stripe, so that reading it takes one
+	// stripe and one key.
+	minSplitSize uint64
+}
+
+var defaultLimits = stripeLimits{
+	maxPayloadSize: erasure.MaxPayloadSize,
+	maxRecordCount: pack.MaxItemCount,
+	maxPathBytes:   2 << 20,
+	minSplitSize:   4 << 20,
+}
+
+// sourceFile is the state of one file version, shared by all its stripes.
+type sourceFile struct {
+	version *pb.FileVersion
+	// hasFailed is set, and never cleared, before any block of the file is replaced with zeros.
+	hasFailed       atomic.Bool
+	savedBlockCount atomic.Uint64
+}
+
+// blockRun is the part of a file that goes into one stripe.
+type blockRun struct {
+	file       *sourceFile
+	firstBlock uint64
+	blockCount uint64
+}
+
+func (r blockRun) getRecordSize() uint64 {
+	return pack.GetRecordSize(r.file.version.GetSize(), r.firstBlock, r.blockCount)
+}
+
+// stripePlan lists a stripe's records in payload order.
+type stripePlan struct {
+	runs        []blockRun
+	payloadSize uint64
+	pathBytes   int
+}
+
+func (p *stripePlan) addRun(run blockRun) {
+	p.runs = append(p.runs, run)
+	p.payloadSize += run.getRecordSize()
+	p.pathBytes += len(run.file.version.GetPath())
+}
+
+// removeFailedFiles returns the plan without the files that have failed.
+func (p *stripePlan) removeFailedFiles() *stripePlan {
+	remaining := &stripePlan{}
+	for _, run := range p.runs {
+		if !run.file.hasFailed.Load() {
+			remaining.addRun(run)
+		}
+	}
+	return remaining
+}
+
+// getFittingBlockCount returns how many blocks from the start of run fit in the plan.
+func (p *stripePlan) getFittingBlockCount(run blockRun, limits stripeLimits) uint64 {
+	isEmpty := len(p.runs) == 0
+	if !isEmpty && (len(p.runs) == limits.maxRecordCount || p.pathBytes+len(run.file.version.GetPath()) > limits.maxPathBytes) {
+		return 0
+	}
+	freeSize, recordSize := limits.maxPayloadSize-p.payloadSize, run.getRecordSize()
+	if recordSize <= freeSize {
+		return run.blockCount
+	}
+	if freeSize < pack.CapsuleSize || !isEmpty && recordSize < limits.minSplitSize {
+		return 0
+	}
+	segmentSize := uint64(content.GetProofSize(run.file.version.GetSize()) + content.BlockSize + pack.TagSize)
+	return (freeSize - pack.CapsuleSize) / segmentSize
+}
+
+// planStripes packs files into stripes in order. It stops planning a file that has failed. After an
+// error from files, it yields the files before the error, and then the error.
+func planStripes(files iter.Seq2[*pb.FileVersion, error], limits stripeLimits) iter.Seq2[*stripePlan, error] {
+	return func(yield func(*stripePlan, error) bool) {
+		plan := &stripePlan{}
+		var listError error
+		for version, err := range files {
+			if listError = err; err != nil {
+				break
+			}
+			rest := blockRun{file: &sourceFile{version: version}, blockCount: content.GetBlockCount(version.GetSize())}
+			for rest.blockCount > 0 && !rest.file.hasFailed.Load() {
+				if blockCount := plan.getFittingBlockCount(rest, limits); blockCount > 0 {
+					plan.addRun(blockRun{rest.file, rest.firstBlock, blockCount})
+					rest.firstBlock, rest.blockCount = rest.firstBlock+blockCount, rest.blockCount-blockCount
+				}
+				if rest.blockCount > 0 {
+					if !yield(plan, nil) {
+						return
+					}
+					plan = &stripePlan{}
+				}
+			}
+		}
+		if len(plan.runs) > 0 && !yield(plan, nil) {
+			return
+		}
+		if listError != nil {
+			yield(nil, listError)
+		}
+	}
+}

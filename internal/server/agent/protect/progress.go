@@ -1,0 +1,95 @@
+package protect
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/format/content"
+)
+
+const (
+	reportInterval = 100 * time.Millisecond
+	// maxFailuresPerReport keeps a report with the longest paths under gRPC's 4 MiB message limit.
+	maxFailuresPerReport = 256
+)
+
+// progressTracker accumulates a job's counts. Planned and sent bytes are in payload bytes, and both grow
+// by what is sent again.
+type progressTracker struct {
+	mutex      sync.Mutex
+	current    *pb.ProtectProgress
+	hasChanged bool
+}
+
+func (p *progressTracker) updateCounts(change func(*pb.ProtectProgress)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	change(p.current)
+	p.hasChanged = true
+}
+
+func (p *progressTracker) addFailure(file *pb.FileVersion, err error) {
+	p.updateCounts(func(current *pb.ProtectProgress) {
+		current.Failures = append(current.Failures, &pb.FileFailure{Path: file.GetPath(), Failure: errcode.ToFailure(err)})
+	})
+}
+
+// addCommit counts a committed stripe, and the files whose last blocks it saved. items is parallel to plan.runs.
+func (p *progressTracker) addCommit(plan *stripePlan, items []*pb.PackItem, storedBytes, logIndex uint64) {
+	p.updateCounts(func(current *pb.ProtectProgress) {
+		current.StripeCount++
+		current.StoredBytes += storedBytes
+		if len(current.Positions) == 0 || current.Positions[0].GetIndex() < logIndex {
+			current.Positions = []*pb.Position{{Group: raftgroup.Durability, Index: logIndex}}
+		}
+		for index, run := range plan.runs {
+			version := run.file.version
+			if items[index].GetAbandoned() || run.file.savedBlockCount.Add(run.blockCount) != content.GetBlockCount(version.GetSize()) {
+				continue
+			}
+			if current.TotalBytes += version.GetSize(); version.GetType() != pb.EntryType_ENTRY_TYPE_DIRECTORY {
+				current.FileCount++
+			}
+		}
+	})
+}
+
+// takeReport returns the counts with the failures and positions that are new, or nil if nothing changed.
+func (p *progressTracker) takeReport() *pb.ProtectProgress {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.hasChanged {
+		return nil
+	}
+	failures := p.current.Failures
+	p.current.Failures = nil
+	report := proto.CloneOf(p.current)
+	count := min(len(failures), maxFailuresPerReport)
+	report.Failures, p.current.Failures, p.current.Positions = failures[:count:count], failures[count:], nil
+	p.hasChanged = count < len(failures)
+	return report
+}
+
+// sendReports passes changes to report until ctx ends, and then the final counts.
+func (p *progressTracker) sendReports(ctx context.Context, report func(*pb.ProtectProgress)) {
+	ticker := time.NewTicker(reportInterval)
+	defer ticker.Stop()
+	for isFinal := false; !isFinal; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			isFinal = true
+		}
+		for next := p.takeReport(); next != nil; next = p.takeReport() {
+			if report(next); !isFinal && len(next.GetFailures()) < maxFailuresPerReport {
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,288 @@
+// Package protect saves durable copies of file versions.
+//
+// A job packs its files into stripes and takes each through reserve, upload and commit. Stripes
+// overlap, so the uplink carries the next while one is synced and committed. Every block is verified
+// against its indexed hash before it is encrypted, and every reservation gets a fresh seed, so one
+// key and nonce never seal two different plaintexts. A file counts as saved only after all its
+// stripes have committed. Memory use does not depend on the size or the number of files.
+package protect
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/node"
+)
+
+const (
+	// maxOpenStripeCount bounds one lane's stripes between reservation and commit. Two send at full
+	// rate; the others wait for syncs, a commit, or a slow site that finishes in the background.
+	maxOpenStripeCount = 8
+	// One TCP stream carries about streamBytesPerSecond on a long path with default buffers. A job
+	// sends enough stripes side by side, each in a lane, to fill its site's declared link.
+	streamBytesPerSecond = 20e6
+	minStreamCount       = 8
+	// maxLaneCount fills 10 Gbit/s with the default layout, in about 500 MiB of buffers.
+	maxLaneCount = 7
+)
+
+// Job describes one run over files of one collection.
+type Job struct {
+	Runtime    *node.Runtime
+	Source     content.Source
+	Collection *pb.Collection
+	// Region narrows the collection's region if it is not empty.
+	Region           string
+	RetainUntilNanos int64
+	// Files yields the versions that have no durable copy, in path order.
+	Files iter.Seq2[*pb.FileVersion, error]
+	// Report receives the job's cumulative counts when they change. Calls do not overlap, and the
+	// last one precedes the return of Run.
+	Report func(*pb.ProtectProgress)
+}
+
+// Run saves the job's files. A file that has changed or cannot be read is reported as a failure, and
+// the others are saved. An error means that the job stopped early; the counted files are saved.
+func Run(ctx context.Context, job Job) error {
+	return newPipeline(job, pb.NewDurabilityClient(job.Runtime.Core), defaultLimits).runJob(ctx)
+}
+
+// jobPipeline runs one job.
+type jobPipeline struct {
+	job      Job
+	limits   stripeLimits
+	dialer   *transport.Dialer
+	logger   *slog.Logger
+	session  *session
+	progress *progressTracker
+	workers  *semaphore.Weighted
+	// sendingStripeCount counts the stripes that most stores have yet to acknowledge. At zero, only
+	// slow groups use the uplink.
+	sendingStripeCount atomic.Int32
+	// mayHaveSession is set before the first reservation is requested.
+	mayHaveSession atomic.Bool
+}
+
+func newPipeline(job Job, durability pb.DurabilityClient, limits stripeLimits) *jobPipeline {
+	return &jobPipeline{
+		job: job, limits: limits, dialer: job.Runtime.Dialer, logger: job.Runtime.Logger,
+		session:  newSession(durability, job),
+		progress: &progressTracker{current: &pb.ProtectProgress{}},
+		workers:  semaphore.NewWeighted(int64(getWorkerCount())),
+	}
+}
+
+// oneTimeSignal is an event that happens once.
+type oneTimeSignal struct {
+	done chan struct{}
+	fire func()
+}
+
+func newSignal() oneTimeSignal {
+	done := make(chan struct{})
+	return oneTimeSignal{done, sync.OnceFunc(func() { close(done) })}
+}
+
+// stripeSignals marks the stages of a stripe that its successors wait for, in order of occurrence.
+type stripeSignals struct {
+	nearEnd, encoded, mostlySent oneTimeSignal
+}
+
+func newStripeSignals() *stripeSignals { return &stripeSignals{newSignal(), newSignal(), newSignal()} }
+
+func (s *stripeSignals) markEncoded() {
+	s.nearEnd.fire()
+	s.encoded.fire()
+}
+
+func (s *stripeSignals) markDone() {
+	s.markEncoded()
+	s.mostlySent.fire()
+}
+
+func (p *jobPipeline) runJob(ctx context.Context) error {
+	var background sync.WaitGroup
+	reportContext, stopReports := context.WithCancel(context.WithoutCancel(ctx))
+	background.Go(func() { p.progress.sendReports(reportContext, p.job.Report) })
+	renewalContext, stopRenewals := context.WithCancel(ctx)
+	background.Go(func() { p.session.renewUntilDone(renewalContext) })
+
+	err := p.writeStripes(ctx)
+	stopRenewals()
+	stopReports()
+	background.Wait()
+
+	// Saved files do not depend on the end of the session, so the caller does not wait for it.
+	if p.mayHaveSession.Load() {
+		go func() {
+			if err := p.session.endSession(ctx); err != nil {
+				p.logger.Warn("ending a protect session failed, so it will expire", "error", err)
+			}
+		}()
+	}
+	if errcode.Get(err) == errcode.Conflict {
+		return errcode.New(errcode.Unavailable, "%w; run protect again to save the remaining files", err)
+	}
+	return err
+}
+
+// writeStripes writes all planned stripes. After an error it starts no more, but lets the open ones finish.
+func (p *jobPipeline) writeStripes(ctx context.Context) error {
+	startContext, stopStarting := context.WithCancelCause(ctx)
+	defer stopStarting(nil)
+	var running sync.WaitGroup
+	plans := make(chan *stripePlan, 1)
+	var planError error
+	running.Go(func() {
+		defer close(plans)
+		planError = p.sendPlans(startContext, plans)
+	})
+	var firstError atomic.Pointer[error]
+	lanes := &laneGroup{pipeline: p, plans: plans, startContext: startContext, running: &running}
+	lanes.fail = func(err error) {
+		firstError.CompareAndSwap(nil, &err)
+		stopStarting(err)
+	}
+	// The first reservation tells the layout, and so the number of streams in a stripe.
+	var addLanes sync.Once
+	lanes.observeReservation = func(stripe *pb.Stripe) {
+		addLanes.Do(func() {
+			site := p.job.Runtime.Trust.GetSite(p.job.Runtime.Principal.Site)
+			for range getLaneCount(site.GetLinkBytesPerSecond(), len(stripe.GetGroups())) - 1 {
+				running.Go(func() { lanes.runLane(ctx) })
+			}
+		})
+	}
+	running.Go(func() { lanes.runLane(ctx) })
+	running.Wait()
+	if err := firstError.Load(); err != nil {
+		return *err
+	}
+	return planError
+}
+
+// getLaneCount takes 0 for a link whose rate is not declared.
+func getLaneCount(linkBytesPerSecond uint64, groupCount int) int {
+	streamCount := max(minStreamCount, linkBytesPerSecond/streamBytesPerSecond)
+	return int(min(maxLaneCount, (streamCount-1)/uint64(max(1, groupCount))+1))
+}
+
+// laneGroup has what the lanes of one job share.
+type laneGroup struct {
+	pipeline *jobPipeline
+	plans    <-chan *stripePlan
+	// startContext ends when no more stripes may start.
+	startContext       context.Context
+	running            *sync.WaitGroup
+	fail               func(error)
+	observeReservation func(*pb.Stripe)
+}
+
+// runLane starts stripes one after another, each when its predecessors are far enough.
+func (l *laneGroup) runLane(ctx context.Context) {
+	openStripes := semaphore.NewWeighted(maxOpenStripeCount)
+	previous, beforePrevious := newStripeSignals(), newStripeSignals()
+	previous.markDone()
+	beforePrevious.markDone()
+	for {
+		<-previous.nearEnd.done
+		plan, isOpen := <-l.plans
+		if !isOpen {
+			return
+		}
+		var stripe *reservedStripe
+		err := openStripes.Acquire(l.startContext, 1)
+		if err == nil {
+			stripe, err = l.pipeline.reserveStripe(l.startContext, plan)
+		}
+		if err != nil {
+			l.fail(err)
+			return
+		}
+		if stripe == nil {
+			openStripes.Release(1)
+			continue
+		}
+		l.observeReservation(stripe.reservation.GetStripes()[0])
+		<-previous.encoded.done
+		<-beforePrevious.mostlySent.done
+		signals := newStripeSignals()
+		previous, beforePrevious = signals, previous
+		l.running.Go(func() {
+			defer openStripes.Release(1)
+			defer signals.markDone()
+			if err := l.pipeline.writeStripe(ctx, stripe, signals); err != nil {
+				l.fail(err)
+			}
+		})
+	}
+}
+
+func (p *jobPipeline) sendPlans(ctx context.Context, plans chan<- *stripePlan) error {
+	for plan, err := range planStripes(p.job.Files, p.limits) {
+		if err != nil {
+			return err
+		}
+		p.progress.updateCounts(func(current *pb.ProtectProgress) { current.PlannedBytes += plan.payloadSize })
+		select {
+		case plans <- plan:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// reservedStripe is a plan with its reservation.
+type reservedStripe struct {
+	plan        *stripePlan
+	reservation *pb.ReserveStripesResponse
+}
+
+// reserveStripe reserves the files of plan that have not failed. It returns nil if there are none.
+func (p *jobPipeline) reserveStripe(ctx context.Context, plan *stripePlan) (*reservedStripe, error) {
+	remaining := plan.removeFailedFiles()
+	if removedSize := plan.payloadSize - remaining.payloadSize; removedSize > 0 {
+		p.progress.updateCounts(func(current *pb.ProtectProgress) { current.PlannedBytes -= removedSize })
+	}
+	if len(remaining.runs) == 0 {
+		return nil, nil
+	}
+	p.mayHaveSession.Store(true)
+	reservation, err := p.session.reserveStripe(ctx, remaining.payloadSize)
+	if err != nil {
+		return nil, fmt.Errorf("reserve a stripe of %d bytes: %w", remaining.payloadSize, err)
+	}
+	return &reservedStripe{remaining, reservation}, nil
+}
+
+// writeStripe uploads and commits a stripe. If a failed file makes it obsolete, the other files get a
+// new reservation and seed. Each repetition has fewer files, so the loop ends.
+func (p *jobPipeline) writeStripe(ctx context.Context, stripe *reservedStripe, signals *stripeSignals) error {
+	for stripe != nil {
+		err := p.uploadAndCommit(ctx, stripe, signals)
+		if !errors.Is(err, errStripeObsolete) {
+			return err
+		}
+		stripeID, plan := stripe.reservation.GetStripes()[0].GetId(), stripe.plan
+		if err := p.session.abortStripe(ctx, stripeID); err != nil {
+			return fmt.Errorf("abort stripe %d: %w", stripeID, err)
+		}
+		p.progress.updateCounts(func(current *pb.ProtectProgress) { current.PlannedBytes += plan.payloadSize })
+		if stripe, err = p.reserveStripe(ctx, plan); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,221 @@
+package protect
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/network/bandwidth"
+	"github.com/fedstore/fedstore/internal/network/keyclient"
+	"github.com/fedstore/fedstore/internal/network/storeclient"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+const (
+	// maxRegenerationCount bounds the item lists in memory, of up to 3 MiB each. Small groups need
+	// this many at a time to hide the round trips to the key holders.
+	maxRegenerationCount = 64
+	// maxRegenerationBytes bounds the encoders' windows.
+	maxRegenerationBytes = 256 << 20
+)
+
+// SourceOpener returns one of the agent's collections with a source of its files, and a function
+// that closes the source.
+type SourceOpener func(ctx context.Context, collectionID uint64) (collection *pb.Collection, source content.Source, closeSource func(), err error)
+
+// regenerator encodes lost groups again from the originals, for the stores that repair them.
+type regenerator struct {
+	runtime      *node.Runtime
+	openSource   SourceOpener
+	keys         *keyclient.Client
+	limiter      *bandwidth.Limiter
+	seeds        *seedCache
+	preparations *semaphore.Weighted
+	requests     *semaphore.Weighted
+	memory       *semaphore.Weighted
+	workers      *semaphore.Weighted
+}
+
+// RegisterRegeneration serves regenerated groups on runtime.Server. The agent stores no seed.
+// No byte leaves before the whole group has matched the manifest's hashes.
+func RegisterRegeneration(runtime *node.Runtime, openSource SourceOpener) {
+	r := &regenerator{
+		runtime: runtime, openSource: openSource, keys: keyclient.New(runtime.Dialer, runtime.Trust), limiter: bandwidth.NewLimiter(runtime.Core),
+		requests: semaphore.NewWeighted(maxRegenerationCount), memory: semaphore.NewWeighted(maxRegenerationBytes),
+		workers: semaphore.NewWeighted(int64(getWorkerCount())), preparations: semaphore.NewWeighted(maxPreparationCount),
+	}
+	r.seeds = newSeedCache(r.unwrapSeeds)
+	runtime.Server.HandleBulk("POST /v1/regenerations", r.handlePreparation)
+	runtime.Server.HandleBulk("GET /v1/regenerated-groups/{stripe}/{group}/{log_index}", r.handleRequest)
+}
+
+func (r *regenerator) handleRequest(writer http.ResponseWriter, request *http.Request) error {
+	ctx := request.Context()
+	peer, err := transport.RequirePeer(ctx, principal.RoleStore)
+	if err != nil {
+		return err
+	}
+	numbers, err := storeclient.ParsePathNumbers(request, "stripe", "group", "log_index")
+	if err != nil {
+		return err
+	}
+	stripeID, groupIndex := numbers[0], uint32(numbers[1])
+	if err := r.requests.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.requests.Release(1)
+	opened, err := r.openStripe(ctx, peer, &pb.Regeneration{StripeId: stripeID, GroupIndex: groupIndex, LogIndex: numbers[2]})
+	if err != nil {
+		return err
+	}
+	defer opened.closeSource()
+	stripe, geometry := opened.stripe, opened.geometry
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	payload, err := r.openPayload(ctx, opened, func(_ *pb.FileVersion, err error) {
+		r.logRefusal(stripeID, err)
+		cancel(errcode.New(errcode.Corrupt, "an original of stripe %d has changed or cannot be read", stripeID))
+	})
+	if err != nil {
+		return err
+	}
+	defer payload.closeReaders()
+	weight := int64(min(geometry.GetGroupSize()*uint64(geometry.GetGroupCount()), singleWindowSize*2*batchPayloadSize))
+	if err := r.memory.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer r.memory.Release(weight)
+	return sendRegeneratedGroup(ctx, writer, newStripeEncoder(payload, geometry, r.workers), stripe, int(groupIndex), r.limiter.WaitToSend)
+}
+
+// openedStripe is a manifest with the source of its originals.
+type openedStripe struct {
+	stripe         *pb.Stripe
+	items          []*pb.PackItem
+	geometry       erasure.Geometry
+	collectionName string
+	source         content.Source
+	closeSource    func()
+}
+
+// openStripe returns errcode.Denied unless peer is the target of regeneration.
+func (r *regenerator) openStripe(ctx context.Context, peer principal.Principal, regeneration *pb.Regeneration) (*openedStripe, error) {
+	stripeID, groupIndex := regeneration.GetStripeId(), regeneration.GetGroupIndex()
+	manifest, err := callCore(ctx, pb.NewDurabilityClient(r.runtime.Core).GetStripe, &pb.GetStripeRequest{StripeId: stripeID, MinLogIndex: regeneration.GetLogIndex(), IncludeItems: true})
+	if err != nil {
+		return nil, err
+	}
+	stripe := manifest.GetStripe()
+	if target := placement.GetPendingGroup(stripe, groupIndex).GetGroup(); target.GetSite() != peer.Site || target.GetStore() != peer.Name {
+		return nil, errcode.New(errcode.Denied, "store %s is not repairing group %d of stripe %d", peer.GetAddress(), groupIndex, stripeID)
+	}
+	geometry, err := erasure.GetStripeGeometry(stripe)
+	if err != nil {
+		return nil, err
+	}
+	collection, source, closeSource, err := r.openSource(ctx, stripe.GetCollectionId())
+	if err != nil {
+		return nil, err
+	}
+	return &openedStripe{stripe, manifest.GetItems(), geometry, collection.GetName(), source, closeSource}, nil
+}
+
+// logRefusal keeps the cause at the agent. The store is no reader of the collection, so it learns
+// neither the path nor the hash.
+func (r *regenerator) logRefusal(stripeID uint64, err error) {
+	r.runtime.Logger.Info("cannot regenerate a group", "stripe_id", stripeID, "error", err)
+}
+
+func (r *regenerator) unwrapSeeds(ctx context.Context, collectionName string, stripeIDs []uint64) (unwrappedSeeds, error) {
+	epoch, err := pb.NewKeysClient(r.runtime.Core).GetKeyEpoch(ctx, &pb.Empty{})
+	if err != nil {
+		return unwrappedSeeds{}, err
+	}
+	seeds, err := r.keys.GetPackSeeds(ctx, epoch, collectionName, stripeIDs)
+	if err != nil {
+		return unwrappedSeeds{}, errcode.New(errcode.Unavailable, "unwrap the seeds of %d stripes: %w", len(stripeIDs), err)
+	}
+	return unwrappedSeeds{epoch.GetPublicKey(), seeds}, nil
+}
+
+// openPayload obtains the stripe's seed, and lays out its items as its writer did.
+func (r *regenerator) openPayload(ctx context.Context, opened *openedStripe, reportFailure func(*pb.FileVersion, error)) (*payload, error) {
+	stripeID := opened.stripe.GetId()
+	unwrapped, err := r.seeds.getSeeds(ctx, opened.collectionName, stripeID)
+	if err != nil {
+		return nil, err
+	}
+	seed, isEntitled := unwrapped.seeds[stripeID]
+	if !isEntitled {
+		return nil, errcode.New(errcode.Denied, "the key holders refused the seed of stripe %d", stripeID)
+	}
+	plan := newPlanFromItems(opened.items)
+	if plan.payloadSize != opened.stripe.GetPayloadSize() {
+		return nil, errcode.New(errcode.Corrupt, "the items of stripe %d have %d bytes, expected %d", stripeID, plan.payloadSize, opened.stripe.GetPayloadSize())
+	}
+	return newPayload(opened.source, plan, stripeID, unwrapped.publicKey, seed, reportFailure)
+}
+
+// newPlanFromItems takes every abandoned record to be all zeros, which holds if its first block failed.
+func newPlanFromItems(items []*pb.PackItem) *stripePlan {
+	plan := &stripePlan{}
+	for _, item := range items {
+		file := &sourceFile{version: item.GetFile()}
+		file.hasFailed.Store(item.GetAbandoned())
+		plan.addRun(blockRun{file, item.GetExtent().GetFirstBlock(), item.GetExtent().GetBlockCount()})
+	}
+	return plan
+}
+
+// sendRegeneratedGroup encodes the group twice: to compare its hashes with the manifest, and to send
+// it. The second pass yields the same bytes or fails, because it verifies every block again.
+func sendRegeneratedGroup(ctx context.Context, writer http.ResponseWriter, encoder *stripeEncoder, stripe *pb.Stripe, groupIndex int, waitToSend func(context.Context, int) error) error {
+	defer encoder.running.Wait()
+	encodeGroup := func(writer io.Writer) ([]content.Hash, error) {
+		stream := encoder.openStream(ctx, groupIndex, nil)
+		_, err := stream.WriteTo(writer)
+		hashes, _ := stream.closeStream()
+		return hashes, cmp.Or(context.Cause(ctx), err)
+	}
+	hashes, err := encodeGroup(io.Discard)
+	if err != nil {
+		return err
+	}
+	if !hasFragmentHashes(stripe.GetGroups()[groupIndex].GetFragments(), hashes) {
+		return errcode.New(errcode.Corrupt, "regenerated group %d of stripe %d does not match its manifest", groupIndex, stripe.GetId())
+	}
+	groupSize := encoder.geometry.GetGroupSize()
+	writer.Header().Set("Content-Length", strconv.FormatUint(groupSize, 10))
+	_, err = encodeGroup(pacedWriter{ctx, writer, bandwidth.NewPacer(waitToSend, groupSize)})
+	return err
+}
+
+func hasFragmentHashes(fragments []*pb.Fragment, hashes []content.Hash) bool {
+	return len(hashes) > 0 && slices.EqualFunc(fragments, hashes, func(fragment *pb.Fragment, hash content.Hash) bool { return bytes.Equal(fragment.GetHash(), hash[:]) })
+}
+
+type pacedWriter struct {
+	ctx    context.Context
+	writer io.Writer
+	pacer  *bandwidth.Pacer
+}
+
+func (w pacedWriter) Write(data []byte) (int, error) {
+	if err := w.pacer.WaitForBytes(w.ctx, len(data)); err != nil {
+		return 0, err
+	}
+	return w.writer.Write(data)
+}

@@ -1,0 +1,138 @@
+package protect
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+)
+
+const (
+	// renewalInterval is a sixth of the time after which the core expires a session.
+	renewalInterval = 10 * time.Second
+	// coreTimeout bounds one call with its retries. It is below a command's default timeout, so
+	// that the user sees the core's reason.
+	coreTimeout = 45 * time.Second
+	// endTimeout bounds the wait for the end of a session, which expires anyway.
+	endTimeout = 10 * time.Second
+	// avoidanceDuration is how long a slow or failing site is avoided before it is tried again.
+	avoidanceDuration = 5 * time.Minute
+	// failureSlowdown ranks a failing site as worse than any slow one.
+	failureSlowdown = 1e9
+)
+
+// session is a job's protect session at the core. It is safe for concurrent use.
+type session struct {
+	durability pb.DurabilityClient
+	// template has the fields that all reservations share.
+	template *pb.ReserveStripesRequest
+
+	mutex        sync.Mutex
+	avoidedSites map[string]siteAvoidance
+}
+
+type siteAvoidance struct {
+	// slowdown is the site's time for a group divided by that of the stripe's median site.
+	slowdown float64
+	expiry   time.Time
+}
+
+func newSession(durability pb.DurabilityClient, job Job) *session {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // never fails
+	return &session{
+		durability: durability,
+		template: &pb.ReserveStripesRequest{
+			SessionId:    binary.BigEndian.Uint64(random[:]) | 1,
+			CollectionId: job.Collection.GetId(), Region: job.Region, RetainUntilNs: job.RetainUntilNanos,
+		},
+		avoidedSites: map[string]siteAvoidance{},
+	}
+}
+
+// callCore makes an idempotent call, which the connection repeats while it is Unavailable.
+func callCore[Request, Response any](ctx context.Context, call func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	defer cancel()
+	return call(ctx, request)
+}
+
+func (s *session) reserveStripe(ctx context.Context, payloadSize uint64) (*pb.ReserveStripesResponse, error) {
+	response, err := callCore(ctx, s.durability.ReserveStripes, &pb.ReserveStripesRequest{
+		SessionId: s.template.SessionId, RequestId: []byte(rand.Text()), CollectionId: s.template.CollectionId,
+		Region: s.template.Region, RetainUntilNs: s.template.RetainUntilNs,
+		PayloadSizes: []uint64{payloadSize}, AvoidSites: s.listAvoidedSites(),
+	})
+	if err == nil && (len(response.GetStripes()) != 1 || response.GetStripes()[0].GetPayloadSize() != payloadSize) {
+		return nil, errcode.New(errcode.Other, "the core reserved %d stripes, expected one of %d bytes", len(response.GetStripes()), payloadSize)
+	}
+	return response, err
+}
+
+// reassignGroup returns the stripe with a new placement of one group. If the request is optional, it
+// fails with Placement unless a site that is not avoided can take the group.
+func (s *session) reassignGroup(ctx context.Context, request *pb.ReassignGroupsRequest) (*pb.GetStripeResponse, error) {
+	request.SessionId, request.RequestId, request.AvoidSites = s.template.SessionId, []byte(rand.Text()), s.listAvoidedSites()
+	return callCore(ctx, s.durability.ReassignGroups, request)
+}
+
+func (s *session) commitStripe(ctx context.Context, request *pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
+	request.SessionId = s.template.SessionId
+	return callCore(ctx, s.durability.CommitStripe, request)
+}
+
+func (s *session) abortStripe(ctx context.Context, stripeID uint64) error {
+	_, err := callCore(ctx, s.durability.AbortStripe, &pb.AbortStripeRequest{SessionId: s.template.SessionId, StripeId: stripeID})
+	return err
+}
+
+// renewUntilDone keeps the session open until ctx ends. If it expires anyway, the next commit fails.
+func (s *session) renewUntilDone(ctx context.Context) {
+	for watchdog.Sleep(ctx, renewalInterval) == nil {
+		callContext, cancel := context.WithTimeout(ctx, renewalInterval)
+		_, _ = callCore(callContext, s.durability.RenewSession, &pb.SessionRequest{SessionId: s.template.SessionId})
+		cancel()
+	}
+}
+
+// endSession aborts open reservations and releases the stripes that no saved file uses. It also runs after
+// ctx has been cancelled.
+func (s *session) endSession(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endTimeout)
+	defer cancel()
+	_, err := callCore(ctx, s.durability.EndSession, &pb.SessionRequest{SessionId: s.template.SessionId})
+	return err
+}
+
+// avoidSite makes later placements prefer other sites.
+func (s *session) avoidSite(site string, slowdown float64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.avoidedSites[site] = siteAvoidance{slowdown, time.Now().Add(avoidanceDuration)}
+}
+
+func (s *session) stopAvoidingSite(site string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.avoidedSites, site)
+}
+
+// listAvoidedSites returns the avoided sites, worst first.
+func (s *session) listAvoidedSites() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.avoidedSites, func(_ string, avoidance siteAvoidance) bool { return time.Now().After(avoidance.expiry) })
+	return slices.SortedFunc(maps.Keys(s.avoidedSites), func(left, right string) int {
+		return cmp.Or(cmp.Compare(s.avoidedSites[right].slowdown, s.avoidedSites[left].slowdown), cmp.Compare(left, right))
+	})
+}

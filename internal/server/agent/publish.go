@@ -1,0 +1,162 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
+)
+
+const (
+	progressInterval = 100 * time.Millisecond
+	// maxPendingReportCount is the number of failures and warnings at which a scan waits for the
+	// client. It keeps a message with the longest paths under 4 MiB.
+	maxPendingReportCount = 256
+)
+
+var errUnstable = errcode.New(errcode.Unavailable, "skipped because it is being written; the agent indexes it when it stops changing")
+
+// Publish implements pb.AgentServer.
+func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServer) error {
+	ctx := stream.Context()
+	if err := a.requireOwner(ctx); err != nil {
+		return err
+	}
+	if err := names.ValidateName(request.Name); err != nil {
+		return err
+	}
+	if _, err := dataset.NewFilter(request.Excludes, nil); err != nil {
+		return err
+	}
+	root, err := dataset.ResolveRoot(a.runtime.Config.PublishRoots, string(request.Root))
+	if err != nil {
+		return err
+	}
+	if _, err := a.findPrivatePaths(root); err != nil {
+		return err
+	}
+	updater := a.getUpdater(request.Name)
+	reporter := &publishReporter{stream: stream, updater: updater}
+	stopReports := watchdog.RepeatUntilStopped(progressInterval, reporter.sendProgress)
+	if monitor := a.getMonitor(request.Name); monitor != nil {
+		monitor.interruptRound()
+	}
+	err = updater.runExclusive(ctx, func(current *epoch) error {
+		collection, isEmpty, err := a.registerCollection(ctx, request, root, reporter)
+		if err != nil {
+			return err
+		}
+		// A repeated attempt counts the files again, but not the changes that were committed.
+		reporter.counts.FileCount.Store(0)
+		reporter.counts.TotalBytes.Store(0)
+		reporter.counts.SkippedCount.Store(0)
+		job := scan.Job{ConfirmDeletions: request.ConfirmDeletions, Counts: &reporter.counts, ReportFailure: reporter.addFailure}
+		job.ReportUnstable = func(path string) {
+			reporter.addWarning(path, errUnstable)
+			a.queueChange(request.Name, path, 0)
+		}
+		if request.DryRun {
+			job.Mode = scan.ModeCount
+		} else if monitor := a.getMonitor(request.Name); monitor != nil {
+			job.Watcher = monitor.watcher
+		}
+		position, err := updater.updateIndex(ctx, indexUpdate{
+			epoch: current, collection: collection, isIndexEmpty: isEmpty, confirmsEpoch: !isEmpty, targets: scan.WholeTree, job: job,
+		})
+		reporter.addPosition(position, false)
+		return err
+	})
+	stopReports()
+	reporter.sendProgress()
+	return err
+}
+
+// registerCollection returns the collection with the request's options, and whether its index is
+// known to be empty. A dry run changes nothing, and gives a new collection the unused ID 0.
+func (a *agent) registerCollection(ctx context.Context, request *pb.PublishRequest, root string, reporter *publishReporter) (*pb.Collection, bool, error) {
+	if request.DryRun {
+		known := a.findCollection(request.Name)
+		collection := &pb.Collection{Name: request.Name, Excludes: known.GetExcludes()}
+		if known != nil && !known.Unpublished {
+			collection = proto.CloneOf(known)
+		}
+		collection.Root = []byte(root)
+		if len(request.Excludes) > 0 {
+			collection.Excludes = request.Excludes
+		}
+		return collection, collection.Id == 0, nil
+	}
+	response, err := a.publishing.RegisterCollection(ctx, &pb.RegisterCollectionRequest{
+		Name: request.Name, Root: []byte(root), Excludes: request.Excludes, Region: request.Region,
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	a.setCollection(response.Collection, a.runtime.Config.GetRescanInterval())
+	reporter.addPosition(response.Position, response.Created)
+	return response.Collection, response.Created, nil
+}
+
+// publishReporter turns the progress of a scan into messages. It is safe for concurrent use.
+type publishReporter struct {
+	stream  pb.Agent_PublishServer
+	updater *updater
+	counts  scan.Counts
+
+	mutex              sync.Mutex
+	failures, warnings []*pb.FileFailure
+	positions          []*pb.Position
+	isCreated          bool
+	// lastMessage is the last message sent, without its lists.
+	lastMessage *pb.PublishProgress
+}
+
+func (r *publishReporter) addFailure(path string, err error) { r.addReport(&r.failures, path, err) }
+func (r *publishReporter) addWarning(path string, err error) { r.addReport(&r.warnings, path, err) }
+
+func (r *publishReporter) addReport(reports *[]*pb.FileFailure, path string, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	*reports = append(*reports, &pb.FileFailure{Path: []byte(cmp.Or(path, ".")), Failure: errcode.ToFailure(err)})
+	if len(r.failures)+len(r.warnings) >= maxPendingReportCount {
+		r.sendLocked()
+	}
+}
+
+func (r *publishReporter) addPosition(position *pb.Position, isCreated bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isCreated = r.isCreated || isCreated
+	if position != nil {
+		r.positions = append(r.positions, position)
+	}
+}
+
+// sendProgress sends a message if anything has changed.
+func (r *publishReporter) sendProgress() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.sendLocked()
+}
+
+func (r *publishReporter) sendLocked() {
+	totals := &pb.PublishProgress{
+		FileCount: r.counts.FileCount.Load(), TotalBytes: r.counts.TotalBytes.Load(), ChangedCount: r.counts.ChangedCount.Load(),
+		SkippedCount: r.counts.SkippedCount.Load(), HashedBytes: r.counts.HashedBytes.Load(), WorkCount: r.updater.workCount.Load(), Created: r.isCreated,
+	}
+	message := proto.CloneOf(totals)
+	message.Failures, message.Warnings, message.Positions = r.failures, r.warnings, r.positions
+	if !proto.Equal(message, r.lastMessage) {
+		r.lastMessage, r.failures, r.warnings, r.positions = totals, nil, nil, nil
+		_ = r.stream.Send(message) // A broken stream cancels the scan's context.
+	}
+}

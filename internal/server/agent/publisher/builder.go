@@ -1,0 +1,49 @@
+package publisher
+
+import (
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+const (
+	// MaxBatchChangeCount and MaxBatchSize, in bytes, are the limits of a pb.ChangeBatch.
+	MaxBatchChangeCount = 4096
+	MaxBatchSize        = 1 << 20
+	// changeOverhead bounds the encoded size in bytes of a change without its path, and of a
+	// batch without its changes.
+	changeOverhead = 80
+)
+
+// Builder collects the changes of one batch. A path may occur once in it. The zero value is empty.
+type Builder struct {
+	deletedPaths [][]byte
+	files        []*pb.FileVersion
+	size         int
+}
+
+// AddFile adds or replaces file. The builder must not be full.
+func (b *Builder) AddFile(file *pb.FileVersion) {
+	b.files = append(b.files, file)
+	b.size += len(file.Path) + changeOverhead
+}
+
+// AddDeletion deletes path. The builder must not be full.
+func (b *Builder) AddDeletion(path []byte) {
+	b.deletedPaths = append(b.deletedPaths, path)
+	b.size += len(path) + changeOverhead
+}
+
+// GetChangeCount returns the number of changes since the last TakeBatch.
+func (b *Builder) GetChangeCount() int { return len(b.files) + len(b.deletedPaths) }
+
+// IsFull reports whether another change might exceed a limit.
+func (b *Builder) IsFull() bool {
+	return b.GetChangeCount() >= MaxBatchChangeCount || b.size+names.MaxPathSize+2*changeOverhead > MaxBatchSize
+}
+
+// TakeBatch returns the changes as a batch for Session.Send, and empties the builder.
+func (b *Builder) TakeBatch(collectionID uint64) *pb.ChangeBatch {
+	batch := &pb.ChangeBatch{CollectionId: collectionID, DeletedPaths: b.deletedPaths, Files: b.files}
+	*b = Builder{}
+	return batch
+}

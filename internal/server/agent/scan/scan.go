@@ -1,0 +1,364 @@
+// Package scan finds the differences between a directory tree and its records in the stat cache.
+//
+// A scan has two parallel passes over one snapshot of the records. The first examines every
+// recorded path, and the second lists the directories for paths without a record. So each path is
+// handled once, and memory depends on neither the number of files nor the size of a directory.
+//
+// A deletion needs proof of absence. An error, or a file system that may be unmounted, leaves the
+// records as they are and is reported.
+package scan
+
+import (
+	"context"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
+)
+
+const (
+	// A unit of parallel work examines chunkPathCount paths, or looks up chunkEntryCount names.
+	chunkPathCount  = 128
+	chunkEntryCount = 1024
+	// maxSortedEntryCount bounds the names of one directory in memory: about 4 MiB.
+	maxSortedEntryCount = 1 << 16
+	// namesPerToken is the number of listed names that cost as much as examining one path.
+	namesPerToken = 16
+	// minWorkerCount hides the latency of cold disks and network file systems on small machines.
+	minWorkerCount = 16
+	// maxReportedDirectoryCount bounds the memory that keeps a directory from being reported twice.
+	maxReportedDirectoryCount = 1 << 16
+)
+
+// Counts are the running totals of a scan. Directories are not counted as files or changes.
+type Counts struct {
+	FileCount, TotalBytes, ChangedCount, SkippedCount, HashedBytes atomic.Uint64
+}
+
+// Mode is what a scan does about a difference.
+type Mode int
+
+const (
+	// ModeIndex hashes files and submits their records. Cache must equal the index, and have no other
+	// writer of records during the scan.
+	ModeIndex Mode = iota
+	// ModeCount stores and submits nothing, and reads a file only if its ctime or inode alone differs.
+	ModeCount
+	// ModeDetect reads no file, and submits the paths that may differ. Their records are meaningless.
+	ModeDetect
+)
+
+// Job describes a scan. Its functions are called concurrently.
+type Job struct {
+	Root   *dataset.Directory
+	Filter *dataset.Filter
+	Cache  statcache.Collection
+	Mode   Mode
+	// ConfirmDeletions treats absent files as deleted even where a file system may be unmounted.
+	ConfirmDeletions bool
+	// A file that has changed within QuietPeriod is reported as unstable without being read.
+	QuietPeriod time.Duration
+	// FileLimiter and ByteLimiter, if set, pace the examined paths and the hashed bytes.
+	FileLimiter, ByteLimiter *rate.Limiter
+	// Watcher, if set, gets every directory before it is listed.
+	Watcher *dataset.Watcher
+
+	Counts *Counts
+	// WorkCount grows with all work.
+	WorkCount *atomic.Uint64
+	// Submit sends changes to the index, and stores them in Cache once they are committed.
+	Submit func(context.Context, []statcache.Change) error
+	// ReportFailure names a path that could not be examined.
+	ReportFailure func(path string, err error)
+	// ReportUnstable names a file that was skipped because it is being written.
+	ReportUnstable func(path string)
+}
+
+// Scope extends the examination of a path. Its values combine as bits.
+type Scope uint8
+
+const (
+	// ScopeSubtree also covers everything beneath the path.
+	ScopeSubtree Scope = 1 << iota
+	// ScopeContent hashes the file even if its metadata is unchanged.
+	ScopeContent
+)
+
+type scanner struct {
+	Job
+	// mountPoints are the directories that were mount points in earlier scans.
+	mountPoints []string
+	// targets holds the paths to examine. The root, whose path is empty, is never an entry.
+	targets map[string]Scope
+
+	snapshot   *statcache.Snapshot
+	hasRecords bool
+	workers    *errgroup.Group
+
+	mutex               sync.Mutex
+	reportedDirectories map[string]bool
+}
+
+// WholeTree is the targets of a full scan. It must not be modified.
+var WholeTree = map[string]Scope{"": ScopeSubtree}
+
+// ScanPaths submits the differences at targets, and those of their directories, which may have
+// become or ceased to be empty.
+func ScanPaths(ctx context.Context, job Job, targets map[string]Scope) error {
+	s := &scanner{Job: job, targets: maps.Clone(targets), reportedDirectories: map[string]bool{}, snapshot: job.Cache.OpenSnapshot()}
+	defer s.snapshot.Close()
+	if err := s.checkMounts(); err != nil {
+		return err
+	}
+	for path := range targets {
+		directory, _ := dataset.SplitPath(path)
+		s.targets[directory] |= 0
+	}
+	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(s.targets)), s.isBeneathTarget)
+	if err := s.runPass(ctx, func(ctx context.Context) error { return s.examineRecords(ctx, paths) }); err != nil {
+		return err
+	}
+	return s.runPass(ctx, func(ctx context.Context) error {
+		for _, path := range paths {
+			if s.targets[path]&ScopeSubtree == 0 || s.Filter.IsSubtreeExcluded(path) {
+				continue
+			}
+			if err := s.runTask(func() error { return s.walkDirectory(ctx, path) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// isBeneathTarget reports whether the subtree of another target covers path.
+func (s *scanner) isBeneathTarget(path string) bool {
+	for path != "" {
+		if path, _ = dataset.SplitPath(path); s.targets[path]&ScopeSubtree != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// runPass calls produce, and waits for it and for the workers that it starts.
+func (s *scanner) runPass(ctx context.Context, produce func(context.Context) error) error {
+	s.workers, ctx = errgroup.WithContext(ctx)
+	s.workers.SetLimit(1 + max(minWorkerCount, runtime.GOMAXPROCS(0)))
+	s.workers.Go(func() error { return produce(ctx) })
+	return s.workers.Wait()
+}
+
+// runTask gives task to an idle worker, or else runs it itself, so that no queue can grow.
+func (s *scanner) runTask(task func() error) error {
+	if s.workers.TryGo(task) {
+		return nil
+	}
+	return task()
+}
+
+// knownPath is a path with its record, which is nil if it has none.
+type knownPath struct {
+	path   string
+	record *statcache.Record
+}
+
+// examineRecords is the first pass. It covers paths themselves, and the records in their subtrees.
+func (s *scanner) examineRecords(ctx context.Context, paths []string) error {
+	var chunk []knownPath
+	addPath := func(path string, record *statcache.Record) error {
+		if chunk = append(chunk, knownPath{path, record}); len(chunk) < chunkPathCount {
+			return nil
+		}
+		fullChunk := chunk
+		chunk = make([]knownPath, 0, chunkPathCount)
+		s.workers.Go(func() error { return s.examineChunk(ctx, fullChunk) })
+		return ctx.Err()
+	}
+	for _, path := range paths {
+		if path != "" {
+			record, err := s.Cache.GetRecord(path)
+			if err == nil {
+				err = addPath(path, record)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if s.targets[path]&ScopeSubtree == 0 {
+			continue
+		}
+		for cached, err := range s.snapshot.ListRecords(dataset.JoinPath(path, "")) {
+			if err != nil {
+				return err
+			}
+			if err := addPath(cached.Path, &cached.Record); err != nil {
+				return err
+			}
+		}
+	}
+	return s.examineChunk(ctx, chunk)
+}
+
+func (s *scanner) examineChunk(ctx context.Context, chunk []knownPath) error {
+	waitForTokens(ctx, s.FileLimiter, len(chunk))
+	examiner := examiner{scanner: s}
+	defer examiner.closeDirectory()
+	for _, known := range chunk {
+		if err := examiner.examinePath(ctx, known.path, known.record); err != nil {
+			return err
+		}
+	}
+	return examiner.flushResults(ctx)
+}
+
+// waitForTokens returns early when ctx ends.
+func waitForTokens(ctx context.Context, limiter *rate.Limiter, tokenCount int) {
+	for ; limiter != nil && tokenCount > 0; tokenCount -= limiter.Burst() {
+		_ = limiter.WaitN(ctx, min(tokenCount, limiter.Burst()))
+	}
+}
+
+// walkDirectory is the second pass.
+func (s *scanner) walkDirectory(ctx context.Context, path string) error {
+	s.WorkCount.Add(1)
+	if err := ctx.Err(); err != nil || s.isDirectoryReported(path) || s.reportMissingMount(path) {
+		return err
+	}
+	directory, readErr := s.Root.OpenDirectory(path)
+	isEmpty := true
+	if readErr == nil {
+		defer directory.Close()
+		err := s.recordMountPoint(path, directory)
+		if err != nil {
+			return err
+		}
+		if s.Watcher != nil {
+			s.Watcher.AddDirectory(directory, path)
+		}
+		var pending []dataset.Entry
+		readErr = directory.ListEntries(func(entries []dataset.Entry) bool {
+			waitForTokens(ctx, s.FileLimiter, 1+len(entries)/namesPerToken)
+			isEmpty = isEmpty && !s.hasIndexedEntry(path, entries)
+			if pending = append(pending, entries...); len(pending) >= maxSortedEntryCount {
+				pending, err = nil, s.distributeEntries(ctx, path, pending)
+			}
+			return err == nil
+		})
+		if err == nil {
+			err = s.distributeEntries(ctx, path, pending)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	switch {
+	case readErr != nil && path == "":
+		return errcode.New(errcode.Other, "list the published directory: %w", readErr)
+	case readErr != nil && !dataset.IsAbsent(readErr):
+		s.reportDirectory(path, wrapReadError("list directory", readErr))
+	case readErr == nil && isEmpty && s.isBeneathTarget(path):
+		return s.examineUnknownPaths(ctx, []string{path})
+	}
+	return nil
+}
+
+// distributeEntries sorts entries, so that each worker looks up neighbouring records.
+func (s *scanner) distributeEntries(ctx context.Context, directory string, entries []dataset.Entry) error {
+	slices.SortFunc(entries, func(a, b dataset.Entry) int { return strings.Compare(a.Name, b.Name) })
+	for len(entries) > chunkEntryCount {
+		chunk := entries[:chunkEntryCount]
+		if err := s.runTask(func() error { return s.visitEntries(ctx, directory, chunk) }); err != nil {
+			return err
+		}
+		entries = entries[chunkEntryCount:]
+	}
+	return s.visitEntries(ctx, directory, entries)
+}
+
+func (s *scanner) visitEntries(ctx context.Context, directory string, entries []dataset.Entry) error {
+	s.WorkCount.Add(1)
+	paths := make([]string, 0, len(entries))
+	for _, entry := range entries {
+		path, isDirectory := dataset.JoinPath(directory, entry.Name), entry.Type == pb.EntryType_ENTRY_TYPE_DIRECTORY
+		switch {
+		case entry.Type == dataset.TypeSpecial || s.Filter.IsExcluded(path, isDirectory):
+			s.Counts.SkippedCount.Add(1)
+		case len(path) > names.MaxPathSize:
+			s.ReportFailure(path, errcode.New(errcode.Other, "the path has %d bytes; the maximum is %d", len(path), names.MaxPathSize))
+		case isDirectory:
+			if err := s.runTask(func() error { return s.walkDirectory(ctx, path) }); err != nil {
+				return err
+			}
+		default:
+			paths = append(paths, path)
+		}
+	}
+	if len(paths) == 0 {
+		return ctx.Err()
+	}
+	return s.examineUnknownPaths(ctx, paths)
+}
+
+// examineUnknownPaths examines those of the sorted paths that the first pass did not.
+func (s *scanner) examineUnknownPaths(ctx context.Context, paths []string) error {
+	if s.hasRecords {
+		var err error
+		if paths, err = s.snapshot.RemoveKnownPaths(paths); err != nil {
+			return err
+		}
+	}
+	for chunk := range slices.Chunk(paths, chunkPathCount) {
+		newPaths := make([]knownPath, len(chunk))
+		for i, path := range chunk {
+			newPaths[i].path = path
+		}
+		if err := s.runTask(func() error { return s.examineChunk(ctx, newPaths) }); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// hasIndexedEntry reports whether entries keep their directory from being indexed as empty.
+func (s *scanner) hasIndexedEntry(directory string, entries []dataset.Entry) bool {
+	return slices.ContainsFunc(entries, func(entry dataset.Entry) bool {
+		return entry.Type != dataset.TypeSpecial &&
+			!s.Filter.IsExcluded(dataset.JoinPath(directory, entry.Name), entry.Type == pb.EntryType_ENTRY_TYPE_DIRECTORY)
+	})
+}
+
+// reportDirectory reports a failure once per directory, which the second pass then skips.
+func (s *scanner) reportDirectory(path string, err error) {
+	s.mutex.Lock()
+	isReported := s.reportedDirectories[path]
+	if len(s.reportedDirectories) < maxReportedDirectoryCount {
+		s.reportedDirectories[path] = true
+	}
+	s.mutex.Unlock()
+	if !isReported {
+		s.ReportFailure(path, err)
+	}
+}
+
+func (s *scanner) isDirectoryReported(path string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.reportedDirectories[path]
+}
+
+func wrapReadError(operation string, err error) error {
+	return errcode.New(errcode.Other, "%s: %w; the index keeps its previous state", operation, err)
+}

@@ -1,0 +1,322 @@
+//go:build linux
+
+package scan
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+	"pgregory.net/rapid"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
+)
+
+// fixture scans a directory into a map that stands for the index.
+type fixture struct {
+	t     require.TestingT
+	root  string
+	cache statcache.Collection
+
+	mutex              sync.Mutex
+	index              map[string]string
+	failures, unstable []string
+	counts             *Counts
+}
+
+func openDatabase(t *testing.T) *statcache.Database {
+	cache, err := statcache.Open([]string{t.TempDir()}, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(cache.Close)
+	database, err := cache.Acquire()
+	require.NoError(t, err)
+	t.Cleanup(database.Release)
+	return database
+}
+
+// newFixture returns a fixture that has scanned files at paths.
+func newFixture(t *testing.T, paths ...string) *fixture {
+	f := &fixture{t: t, root: t.TempDir(), cache: openDatabase(t).GetCollection(1), index: map[string]string{}}
+	for _, path := range paths {
+		require.NoError(t, os.MkdirAll(filepath.Dir(f.getPath(path)), 0o755))
+		require.NoError(t, os.WriteFile(f.getPath(path), []byte(path), 0o644))
+	}
+	require.NoError(t, f.runScan(Job{}))
+	require.Len(t, f.index, len(paths))
+	return f
+}
+
+func (f *fixture) getPath(path string) string { return filepath.Join(f.root, path) }
+
+func describeEntry(entryType pb.EntryType, mode uint32, hash content.Hash) string {
+	return fmt.Sprintf("%s %o %x", entryType, mode, hash[:4])
+}
+
+// runScan scans the subtrees at paths, or everything if there are none.
+func (f *fixture) runScan(job Job, paths ...string) error {
+	root, err := dataset.OpenRoot([]string{"/"}, f.root)
+	require.NoError(f.t, err)
+	defer root.Close()
+	f.failures, f.unstable, f.counts = nil, nil, &Counts{}
+	job.Root, job.Cache, job.Filter, job.Counts, job.WorkCount = root, f.cache, &dataset.Filter{}, f.counts, &atomic.Uint64{}
+	appendPath := func(paths *[]string, path string) {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		*paths = append(*paths, path)
+	}
+	job.ReportFailure = func(path string, _ error) { appendPath(&f.failures, path) }
+	job.ReportUnstable = func(path string) { appendPath(&f.unstable, path) }
+	job.Submit = func(_ context.Context, changes []statcache.Change) error {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		for _, change := range changes {
+			if delete(f.index, change.Path); change.Record != nil {
+				f.index[change.Path] = describeEntry(change.Record.Type, change.Record.Mode, change.Record.Hash)
+			}
+		}
+		return f.cache.ApplyChanges(changes, nil)
+	}
+	if len(paths) == 0 {
+		return ScanPaths(context.Background(), job, WholeTree)
+	}
+	targets := map[string]Scope{}
+	for _, path := range paths {
+		targets[path] = ScopeSubtree
+	}
+	return ScanPaths(context.Background(), job, targets)
+}
+
+// listExpectedEntries is the reference implementation of a scan.
+func (f *fixture) listExpectedEntries() map[string]string {
+	expected := map[string]string{}
+	require.NoError(f.t, filepath.Walk(f.root, func(path string, info fs.FileInfo, err error) error {
+		if err != nil || path == f.root || info.Mode()&fs.ModeNamedPipe != 0 {
+			return err
+		}
+		entryType, data := pb.EntryType_ENTRY_TYPE_DIRECTORY, []byte(nil)
+		if info.Mode().IsRegular() {
+			entryType = pb.EntryType_ENTRY_TYPE_FILE
+			data, err = os.ReadFile(path)
+		} else if target, linkErr := os.Readlink(path); linkErr == nil {
+			entryType, data = pb.EntryType_ENTRY_TYPE_SYMLINK, []byte(target)
+		}
+		path = path[len(f.root)+1:]
+		delete(expected, filepath.Dir(path))
+		expected[path] = describeEntry(entryType, uint32(info.Mode().Perm()), content.Sum(data))
+		return err
+	}))
+	return expected
+}
+
+// findFirstAbsent returns the path for which creating path would cause a notification.
+func (f *fixture) findFirstAbsent(path string) string {
+	if _, err := os.Lstat(f.getPath(filepath.Dir(path))); err != nil {
+		return f.findFirstAbsent(filepath.Dir(path))
+	}
+	return path
+}
+
+func TestScanEqualsReferenceAfterRandomChanges(t *testing.T) {
+	database, collectionID := openDatabase(t), uint64(0)
+	// "a.b" sorts between "a" and "a/b".
+	paths := rapid.Map(rapid.SliceOfN(rapid.SampledFrom([]string{"a", "a.b", "b"}), 1, 3), func(names []string) string { return strings.Join(names, "/") })
+	rapid.Check(t, func(r *rapid.T) {
+		collectionID++
+		f := &fixture{t: r, root: t.TempDir(), cache: database.GetCollection(collectionID), index: map[string]string{}}
+		require.NoError(r, os.WriteFile(f.getPath("permanent"), nil, 0o644))
+		require.NoError(r, f.runScan(Job{}))
+		for range 2 {
+			changedPaths := []string{"permanent"}
+			for range rapid.IntRange(0, 12).Draw(r, "operationCount") {
+				// An operation that does not fit the current tree fails without effect.
+				relativePath, newPath := paths.Draw(r, "path"), paths.Draw(r, "newPath")
+				changedPaths = append(changedPaths, f.findFirstAbsent(relativePath), f.findFirstAbsent(newPath))
+				path := f.getPath(relativePath)
+				_ = os.MkdirAll(filepath.Dir(path), 0o755)
+				switch rapid.IntRange(0, 6).Draw(r, "operation") {
+				case 0, 1:
+					if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
+						_ = os.WriteFile(path, []byte{rapid.Byte().Draw(r, "content")}, 0o644)
+						_ = os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0))
+					}
+				case 2:
+					_ = os.Mkdir(path, 0o750)
+				case 3:
+					_ = syscall.Mkfifo(path, 0o644)
+				case 4:
+					_ = os.Symlink(f.getPath("permanent"), path)
+				case 5:
+					_ = os.Rename(path, f.getPath(newPath))
+				case 6:
+					if info, err := os.Stat(filepath.Dir(path)); err == nil && info.IsDir() {
+						_ = os.RemoveAll(path)
+					}
+				}
+			}
+			if rapid.Bool().Draw(r, "scansEverything") {
+				changedPaths = nil
+			}
+			require.NoError(r, f.runScan(Job{}, changedPaths...))
+			require.Equal(r, f.listExpectedEntries(), f.index)
+			require.Empty(r, f.failures)
+		}
+		require.NoError(r, f.runScan(Job{}))
+		require.Zero(r, f.counts.ChangedCount.Load()+f.counts.HashedBytes.Load())
+	})
+}
+
+func TestDirectoryLargerThanOneListing(t *testing.T) {
+	var paths []string
+	for i := range 3000 {
+		paths = append(paths, fmt.Sprint("flat/", i))
+	}
+	f := newFixture(t, paths...)
+	require.NoError(t, os.Rename(f.getPath("flat/7"), f.getPath("flat/seven")))
+	require.NoError(t, f.runScan(Job{}))
+	require.Equal(t, f.listExpectedEntries(), f.index)
+	require.Equal(t, []uint64{3000, 2}, []uint64{f.counts.FileCount.Load(), f.counts.ChangedCount.Load()})
+}
+
+func TestEmptyRootDeletesNothingUntilConfirmed(t *testing.T) {
+	f := newFixture(t, "file")
+	require.NoError(t, os.Remove(f.getPath("file")))
+	require.ErrorIs(t, f.runScan(Job{}), errEmptyRoot)
+	require.Len(t, f.index, 1)
+	require.NoError(t, f.runScan(Job{ConfirmDeletions: true}))
+	require.Empty(t, f.index)
+}
+
+// Mounting needs privileges, so the test writes the mount point that a scan would have recorded.
+func TestFormerMountPointDeletesNothingUntilConfirmed(t *testing.T) {
+	f := newFixture(t, "mount/a", "mount/deep/b", "kept", "removed")
+	require.NoError(t, f.cache.AddMountPoint("mount"))
+	expected := f.listExpectedEntries()
+	delete(expected, "removed")
+	require.NoError(t, os.Remove(f.getPath("removed")))
+	require.NoError(t, os.RemoveAll(f.getPath("mount")))
+	for _, change := range []func() error{
+		func() error { return nil },
+		func() error { return os.Mkdir(f.getPath("mount"), 0o755) },
+		func() error { return os.WriteFile(f.getPath("mount/stray"), nil, 0o644) },
+	} {
+		require.NoError(t, change())
+		require.NoError(t, f.runScan(Job{}))
+		require.Equal(t, expected, f.index)
+		require.Equal(t, []string{"mount"}, f.failures)
+	}
+	require.NoError(t, f.runScan(Job{ConfirmDeletions: true}))
+	require.NoError(t, f.runScan(Job{}))
+	require.Equal(t, f.listExpectedEntries(), f.index)
+	require.Empty(t, f.failures)
+}
+
+func TestEmptyDirectoryDeletesNothingAfterLossOfTheCache(t *testing.T) {
+	f := newFixture(t, "mount/deep/a", "kept")
+	expected, unexamined := f.listExpectedEntries(), statcache.NewRecord(&pb.FileVersion{})
+	require.NoError(t, f.cache.ApplyChanges([]statcache.Change{{Path: "mount/deep/a", Record: &unexamined}}, nil))
+	require.NoError(t, os.RemoveAll(f.getPath("mount/deep")))
+	require.NoError(t, f.runScan(Job{}))
+	require.Equal(t, expected, f.index)
+	require.Equal(t, []string{"mount"}, f.failures)
+}
+
+func TestReadErrorDeletesNothing(t *testing.T) {
+	if os.Geteuid() == 0 {
+		const nobody = 65534 // Permissions do not restrict root.
+		command := exec.Command("/proc/self/exe", "-test.run=^"+t.Name()+"$")
+		command.Dir, command.Env, command.SysProcAttr = "/", []string{}, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return
+	}
+	f := newFixture(t, "closed/a", "closed/b", "unlistable/a", "unreadable")
+	expected := f.listExpectedEntries()
+	for path, mode := range map[string]fs.FileMode{"closed": 0, "unlistable": 0o100, "unreadable": 0} {
+		require.NoError(t, os.Chmod(f.getPath(path), mode))
+		t.Cleanup(func() { _ = os.Chmod(f.getPath(path), 0o700) })
+	}
+	require.NoError(t, f.runScan(Job{}))
+	require.Equal(t, expected, f.index)
+	require.ElementsMatch(t, []string{"closed", "unlistable", "unreadable"}, f.failures)
+}
+
+// No file system produces these errors on demand, so the test passes them to the code that decides.
+func TestIOErrorDeletesNothing(t *testing.T) {
+	for _, err := range []error{syscall.EIO, syscall.ESTALE, syscall.ENOTCONN, syscall.EMFILE, syscall.ETIMEDOUT} {
+		for _, directoryErr := range []error{nil, err} {
+			var reported []error
+			job := Job{ReportFailure: func(_ string, err error) { reported = append(reported, err) }}
+			e := examiner{scanner: &scanner{Job: job, reportedDirectories: map[string]bool{}}, directoryErr: directoryErr}
+			e.handleStatError("file", &statcache.Record{}, err)
+			require.Empty(t, e.changes)
+			require.Len(t, reported, 1)
+			require.ErrorIs(t, reported[0], err)
+		}
+	}
+}
+
+func TestScheduledScanIsPacedAndReadsNothing(t *testing.T) {
+	f := newFixture(t, "same", "edited")
+	require.NoError(t, os.WriteFile(f.getPath("edited"), []byte("EDITED"), 0o644))
+	limiter := rate.NewLimiter(1e-9, 100)
+	require.NoError(t, f.runScan(Job{Mode: ModeDetect, FileLimiter: limiter}))
+	require.Equal(t, []uint64{1, 0}, []uint64{f.counts.ChangedCount.Load(), f.counts.HashedBytes.Load()})
+	require.InDelta(t, 100-3, limiter.Tokens(), 0.1, "two files and one directory")
+}
+
+func TestFileThatChangesWhileHashedIsUnstable(t *testing.T) {
+	f := newFixture(t, "growing")
+	root, err := dataset.OpenRoot([]string{"/"}, f.root)
+	require.NoError(t, err)
+	defer root.Close()
+	stat, err := root.GetStat("growing")
+	require.NoError(t, err)
+	file, err := root.OpenFile("growing")
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = HashStableFile(t.Context(), file, stat, content.HashOptions{ReportProgress: func(int) {
+		require.NoError(t, os.WriteFile(f.getPath("growing"), []byte("GROWING"), 0o644))
+	}})
+	require.ErrorIs(t, err, ErrUnstable)
+}
+
+func TestRecentTimestampIsOutwaitedOrNotTrusted(t *testing.T) {
+	fine := time.Now().UnixNano() | 1
+	require.True(t, waitForNextTimestamp(dataset.Stat{CtimeNanos: fine}))
+	require.GreaterOrEqual(t, time.Since(time.Unix(0, fine)), fineTick)
+	coarse := time.Now().Truncate(time.Second)
+	require.True(t, waitForNextTimestamp(dataset.Stat{CtimeNanos: coarse.Add(-time.Minute).UnixNano()}))
+	require.False(t, waitForNextTimestamp(dataset.Stat{CtimeNanos: coarse.Add(time.Minute).UnixNano()}))
+	require.False(t, waitForNextTimestamp(dataset.Stat{CtimeNanos: coarse.Add(time.Hour).UnixNano() + 1}))
+}
+
+func TestUnmountDeletesNothing(t *testing.T) {
+	f := newFixture(t, "kept")
+	require.NoError(t, os.Mkdir(f.getPath("mount"), 0o755))
+	if err := syscall.Mount("none", f.getPath("mount"), "tmpfs", 0, ""); err != nil {
+		t.Skipf("mounting is not permitted: %v", err)
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(f.getPath("mount"), syscall.MNT_DETACH) })
+	require.NoError(t, os.WriteFile(f.getPath("mount/file"), nil, 0o644))
+	require.NoError(t, f.runScan(Job{}))
+	expected := f.listExpectedEntries()
+	require.NoError(t, syscall.Unmount(f.getPath("mount"), syscall.MNT_DETACH))
+	require.NoError(t, f.runScan(Job{}))
+	require.Equal(t, expected, f.index)
+	require.Equal(t, []string{"mount"}, f.failures)
+}

@@ -1,0 +1,52 @@
+package agent
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/origin"
+	"github.com/fedstore/fedstore/internal/network/transport"
+)
+
+// authorizationTimeout bounds the search for a core with a majority.
+const authorizationTimeout = 15 * time.Second
+
+// serveOrigin handles POST /v1/origin.
+func (a *agent) serveOrigin(response http.ResponseWriter, httpRequest *http.Request) error {
+	ctx := httpRequest.Context()
+	peer, err := transport.RequirePeer(ctx, principal.RoleUser, principal.RoleAgent)
+	if err != nil {
+		return err
+	}
+	request, err := origin.DecodeRequest(httpRequest.Body)
+	if err != nil {
+		return err
+	}
+	refusals, err := a.authorizeRead(ctx, peer, request)
+	if err != nil {
+		return err
+	}
+	source := a.newSource()
+	defer source.closeRoots()
+	return origin.WriteResponse(ctx, response, request, source, refusals)
+}
+
+// authorizeRead returns the refused runs by index, or an error if peer may read nothing.
+func (a *agent) authorizeRead(ctx context.Context, peer principal.Principal, request *pb.ReadOriginRequest) (map[uint32]*pb.Failure, error) {
+	ctx, cancel := context.WithTimeout(ctx, authorizationTimeout)
+	defer cancel()
+	files := make([]*pb.FileVersion, len(request.Runs))
+	for i, run := range request.Runs {
+		files[i] = &pb.FileVersion{CollectionId: run.File.CollectionId, Path: run.File.Path, Hash: run.File.Hash}
+	}
+	response, err := a.catalog.Authorize(ctx, &pb.AuthorizeRequest{
+		Subject: transport.ToSubject(peer), Name: request.Name, Purpose: pb.ReadPurpose_READ_PURPOSE_ORIGIN, Files: files,
+	})
+	if err == nil {
+		_, err = a.getOwner(ctx) // After a restart, the collections arrive with the owner.
+	}
+	return response.GetRefusedFiles(), err
+}

@@ -1,0 +1,157 @@
+package statcache
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+)
+
+var logger = slog.New(slog.DiscardHandler)
+
+// useCache opens a cache, calls use, and closes it.
+func useCache(t *testing.T, stateDirectories []string, use func(*Cache, *Database)) {
+	cache, err := Open(stateDirectories, logger)
+	require.NoError(t, err)
+	defer cache.Close()
+	database, err := cache.Acquire()
+	require.NoError(t, err)
+	defer database.Release()
+	use(cache, database)
+}
+
+func TestRecordsStayReconciledOnlyAtTheirCheckpoint(t *testing.T) {
+	directories := []string{t.TempDir()}
+	record := &Record{Hash: content.Hash{1}, IsTrusted: true, Stat: dataset.Stat{Type: 2, Mode: 0o777, Size: 1 << 40, MtimeNanos: -1, CtimeNanos: 5, Inode: 1 << 63}}
+	useCache(t, directories, func(_ *Cache, database *Database) {
+		require.NoError(t, database.GetCollection(1).MarkReconciled(0))
+		require.NoError(t, database.GetCollection(1).ApplyChanges([]Change{{Path: "file", Record: record}}, &Checkpoint{"agent", 3, 7}))
+	})
+	for _, sequence := range []uint64{7, 8} {
+		useCache(t, directories, func(_ *Cache, database *Database) {
+			require.NoError(t, database.Resume(Checkpoint{"agent", 3, sequence}))
+			isReconciled, err := database.GetCollection(1).IsReconciled(0)
+			require.NoError(t, err)
+			require.Equal(t, sequence == 7, isReconciled)
+			actual, err := database.GetCollection(1).GetRecord("file")
+			require.NoError(t, err)
+			require.Equal(t, record, actual)
+		})
+	}
+}
+
+func TestShrinkingAFileRemovesItsSurplusPages(t *testing.T) {
+	useCache(t, []string{t.TempDir()}, func(_ *Cache, database *Database) {
+		const oldSize = 1 << 30
+		collection := database.GetCollection(1)
+		for id := range content.ListPageIDs(oldSize) {
+			require.NoError(t, collection.StorePage("file", id, []byte{1}))
+		}
+		require.NoError(t, collection.ApplyChanges([]Change{{Path: "file", Record: &Record{Stat: dataset.Stat{Size: 1 << 20}}, OldSize: oldSize}}, nil))
+		for id := range content.ListPageIDs(oldSize) {
+			page, err := collection.LoadPage("file", id)
+			require.NoError(t, err)
+			require.Equal(t, id == content.PageID{}, page != nil)
+		}
+	})
+}
+
+func TestFailedDatabaseMovesToTheNextDisk(t *testing.T) {
+	directories := []string{t.TempDir(), t.TempDir()}
+	useCache(t, directories, func(cache *Cache, database *Database) {
+		require.NoError(t, database.GetCollection(1).MarkReconciled(0))
+		require.NoError(t, os.Rename(database.directory, filepath.Join(t.TempDir(), "lost")))
+		database.StartFlush()
+		require.Eventually(t, func() bool { return database.GetFailure() != nil }, time.Minute, time.Millisecond)
+		require.ErrorIs(t, database.GetCollection(1).MarkReconciled(0), ErrFailed)
+
+		replacement, err := cache.Acquire()
+		require.NoError(t, err)
+		defer replacement.Release()
+		require.Equal(t, directories[1], filepath.Dir(replacement.directory))
+		isReconciled, err := replacement.GetCollection(1).IsReconciled(0)
+		require.NoError(t, err)
+		require.False(t, isReconciled)
+	})
+}
+
+func TestDamagedDatabaseIsReplaced(t *testing.T) {
+	directories := []string{t.TempDir()}
+	var damagedDirectory string
+	useCache(t, directories, func(_ *Cache, database *Database) {
+		damagedDirectory = database.directory
+		require.NoError(t, database.GetCollection(1).MarkReconciled(0))
+	})
+	tables, err := filepath.Glob(filepath.Join(damagedDirectory, "*.sst"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(tables[0]))
+	useCache(t, directories, func(_ *Cache, database *Database) { require.NotEqual(t, damagedDirectory, database.directory) })
+	require.NoDirExists(t, damagedDirectory)
+}
+
+func TestOpenRefusesALockedOrNewerDatabase(t *testing.T) {
+	directories := []string{t.TempDir()}
+	useCache(t, directories, func(_ *Cache, database *Database) {
+		_, err := Open(directories, logger)
+		require.ErrorIs(t, err, errLocked)
+		require.DirExists(t, database.directory)
+	})
+	require.NoError(t, os.Mkdir(filepath.Join(directories[0], "cache-v2-1"), 0o700))
+	_, err := Open(directories, logger)
+	require.ErrorContains(t, err, "format version 2")
+}
+
+// Each run fills the disk at a later operation of two starts that write and flush.
+func TestFullDiskAtAnyOperationFailsOnlyTheDatabase(t *testing.T) {
+	for failingOperation, hasFailed := int64(1), true; hasFailed; failingOperation++ {
+		var operationCount atomic.Int64
+		var isFreed atomic.Bool
+		directories := []string{t.TempDir()}
+		fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && !isFreed.Load() && operationCount.Add(1) >= failingOperation {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		writeRecord := func(cache *Cache) error {
+			database, err := cache.Acquire()
+			if err != nil {
+				return err
+			}
+			defer database.Release()
+			if err := database.GetCollection(1).MarkReconciled(0); err != nil {
+				return err
+			}
+			select {
+			case <-database.StartFlush():
+			case <-database.failed:
+			}
+			return database.GetFailure()
+		}
+		for start := range 2 {
+			cache, err := openCache(fileSystem, directories, logger)
+			require.NoError(t, err)
+			if err := writeRecord(cache); err != nil {
+				require.Equal(t, errcode.Unavailable, errcode.Get(err), "operation %d: %v", failingOperation, err)
+			}
+			if start == 1 {
+				isFreed.Store(true)
+				_ = writeRecord(cache) // It may report a failure in the background from before.
+				require.NoError(t, writeRecord(cache), "operation %d", failingOperation)
+			}
+			cache.Close()
+		}
+		hasFailed = operationCount.Load() >= failingOperation
+	}
+}

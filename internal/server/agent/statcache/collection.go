@@ -1,0 +1,187 @@
+package statcache
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/format/content"
+)
+
+// A key starts with one of these bytes. All but the checkpoint continue with a collection ID.
+const (
+	keyCheckpoint = 'c'
+	keyMountPoint = 'm' // then the path
+	keyRecord     = 'r' // then the path
+	keyReconciled = 's'
+	keyPage       = 't' // then the path, a NUL byte, the tier and the page index
+
+	keyPrefixSize = 9
+)
+
+// Checkpoint identifies the last batch whose changes the records include.
+type Checkpoint struct {
+	// Publisher distinguishes agents and federations.
+	Publisher       string
+	Epoch, Sequence uint64
+}
+
+func (c Checkpoint) encodeValue() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(c.Publisher), c.Epoch), c.Sequence)
+}
+
+// Change replaces or deletes the record at Path.
+type Change struct {
+	Path string
+	// Record is nil for a deletion.
+	Record *Record
+	// OldSize is the size of the previous version, whose tree pages may become obsolete.
+	OldSize uint64
+}
+
+// Resume begins an epoch in which the index is at checkpoint. If the records are at any other, no
+// collection remains reconciled.
+func (d *Database) Resume(checkpoint Checkpoint) error {
+	stored, err := d.getValue([]byte{keyCheckpoint})
+	if err != nil || bytes.Equal(stored, checkpoint.encodeValue()) {
+		return err
+	}
+	return d.commitBatch(func(batch *pebble.Batch) {
+		_ = batch.DeleteRange([]byte{keyReconciled}, []byte{keyReconciled + 1}, nil)
+		_ = batch.Set([]byte{keyCheckpoint}, checkpoint.encodeValue(), nil)
+	})
+}
+
+// Collection is the part of a Database that describes one collection.
+type Collection struct {
+	database *Database
+	id       uint64
+}
+
+// GetCollection returns the part of d for collection id.
+func (d *Database) GetCollection(id uint64) Collection { return Collection{d, id} }
+
+// IsReconciled reports whether the records equal that incarnation of the index at the checkpoint.
+func (c Collection) IsReconciled(incarnation uint64) (bool, error) {
+	value, err := c.database.getValue(c.getKey(keyReconciled, ""))
+	return bytes.Equal(value, binary.BigEndian.AppendUint64(nil, incarnation)), err
+}
+
+// MarkReconciled states that the records equal that incarnation of the index.
+func (c Collection) MarkReconciled(incarnation uint64) error {
+	return c.database.commitBatch(func(batch *pebble.Batch) {
+		_ = batch.Set(c.getKey(keyReconciled, ""), binary.BigEndian.AppendUint64(nil, incarnation), nil)
+	})
+}
+
+// GetRecord returns the record at path, or nil.
+func (c Collection) GetRecord(path string) (*Record, error) {
+	value, err := c.database.getValue(c.getKey(keyRecord, path))
+	if value == nil {
+		return nil, err
+	}
+	record, err := decodeRecord(value)
+	return &record, c.database.recordError(err)
+}
+
+// ApplyChanges stores changes and checkpoint atomically. checkpoint is nil for changes that leave
+// the index as it is.
+func (c Collection) ApplyChanges(changes []Change, checkpoint *Checkpoint) error {
+	return c.database.commitBatch(func(batch *pebble.Batch) {
+		key := c.getKey(keyRecord, "")
+		for _, change := range changes {
+			key = append(key[:keyPrefixSize], change.Path...)
+			var newSize uint64
+			if change.Record == nil {
+				_ = batch.Delete(key, nil)
+			} else {
+				value := change.Record.encodeValue()
+				_ = batch.Set(key, value[:], nil)
+				newSize = change.Record.Size
+			}
+			for id := range content.ListPageIDs(change.OldSize) {
+				if !content.HasPage(newSize, id) {
+					_ = batch.Delete(c.getPageKey(change.Path, id), nil)
+				}
+			}
+		}
+		if checkpoint != nil {
+			_ = batch.Set([]byte{keyCheckpoint}, checkpoint.encodeValue(), nil)
+		}
+	})
+}
+
+// StorePage stores a page of the block tree of the file at path.
+func (c Collection) StorePage(path string, id content.PageID, page []byte) error {
+	return c.database.commitBatch(func(batch *pebble.Batch) { _ = batch.Set(c.getPageKey(path, id), page, nil) })
+}
+
+// LoadPage returns a stored page, or nil. It may belong to any version of the file.
+func (c Collection) LoadPage(path string, id content.PageID) ([]byte, error) {
+	return c.database.getValue(c.getPageKey(path, id))
+}
+
+// AddMountPoint remembers that a file system is mounted at path.
+func (c Collection) AddMountPoint(path string) error {
+	return c.database.commitBatch(func(batch *pebble.Batch) { _ = batch.Set(c.getKey(keyMountPoint, path), nil, nil) })
+}
+
+// RemoveMountPoint reverses AddMountPoint.
+func (c Collection) RemoveMountPoint(path string) error {
+	return c.database.commitBatch(func(batch *pebble.Batch) { _ = batch.Delete(c.getKey(keyMountPoint, path), nil) })
+}
+
+// ListMountPoints returns the remembered mount points in byte order.
+func (c Collection) ListMountPoints() ([]string, error) {
+	iterator, err := c.newIterator(c.database.db, keyMountPoint, "")
+	if err != nil {
+		return nil, err
+	}
+	var paths []string
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		paths = append(paths, string(iterator.Key()[keyPrefixSize:]))
+	}
+	return paths, c.database.recordError(iterator.Close())
+}
+
+func (c Collection) getKey(kind byte, path string) []byte {
+	key := append(make([]byte, 0, keyPrefixSize+len(path)+10), kind)
+	return append(binary.BigEndian.AppendUint64(key, c.id), path...)
+}
+
+func (c Collection) getPageKey(path string, id content.PageID) []byte {
+	return binary.BigEndian.AppendUint64(append(c.getKey(keyPage, path), 0, id.Tier), id.Index)
+}
+
+func (c Collection) newIterator(reader pebble.Reader, kind byte, pathPrefix string) (*pebble.Iterator, error) {
+	prefix := c.getKey(kind, pathPrefix)
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: kv.GetPrefixEnd(prefix)})
+	return iterator, c.database.recordError(err)
+}
+
+// getValue returns nil if key is absent.
+func (d *Database) getValue(key []byte) ([]byte, error) {
+	value, closer, err := d.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, d.recordError(err)
+	}
+	defer closer.Close()
+	return bytes.Clone(value), nil
+}
+
+// commitBatch applies the operations that fill adds. Adding to an unindexed batch cannot fail.
+// A failed database takes no writes, because they would block on a flush that never succeeds.
+func (d *Database) commitBatch(fill func(*pebble.Batch)) error {
+	if err := d.GetFailure(); err != nil {
+		return err
+	}
+	batch := d.db.NewBatch()
+	defer batch.Close()
+	fill(batch)
+	return d.recordError(batch.Commit(pebble.NoSync))
+}

@@ -1,0 +1,56 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
+)
+
+// restoreTree hashes file again. Concurrent readers share the work, and it outlives them, so that a
+// reader who times out on a huge file finds the tree when it tries again.
+func (a *agent) restoreTree(ctx context.Context, file *pb.FileVersion) error {
+	key := fmt.Sprintf("%d/%d/%x/%s", file.CollectionId, file.Size, file.Hash, file.Path)
+	select {
+	case result := <-a.treeRebuilds.DoChan(key, func() (any, error) { return nil, a.rebuildTree(a.lifetime, file) }):
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (a *agent) rebuildTree(ctx context.Context, file *pb.FileVersion) error {
+	database, err := a.cache.Acquire()
+	if err != nil {
+		return err
+	}
+	defer database.Release()
+	root, err := a.openRoot(file.CollectionId)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	descriptor, stat, err := openRegularFile(root, file)
+	if err != nil {
+		return err
+	}
+	defer descriptor.Close()
+
+	errChanged := errcode.New(errcode.Corrupt, "content changed: %q no longer has hash %x", file.Path, file.Hash)
+	cache, path := database.GetCollection(file.CollectionId), string(file.Path)
+	if record, _ := cache.GetRecord(path); record != nil && record.IsTrusted && record.Stat == stat && !bytes.Equal(record.Hash[:], file.Hash) {
+		return errChanged
+	}
+	hash, err := scan.HashStableFile(ctx, descriptor, stat, content.HashOptions{
+		StorePage: func(id content.PageID, page []byte) error { return cache.StorePage(path, id, page) },
+	})
+	if errors.Is(err, scan.ErrUnstable) || err == nil && !bytes.Equal(hash[:], file.Hash) {
+		return errChanged
+	}
+	return err
+}

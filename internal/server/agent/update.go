@@ -1,0 +1,234 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/publisher"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
+)
+
+const (
+	// maxUpdateAttemptCount bounds the repetitions of an update whose epoch or cache failed.
+	maxUpdateAttemptCount = 3
+	// batchDelay is the longest time that a change waits for its batch to fill.
+	batchDelay = 50 * time.Millisecond
+)
+
+// updater serializes the index updates of one collection.
+type updater struct {
+	agent *agent
+	name  string
+	// lock holds a token during an update.
+	lock      chan struct{}
+	workCount atomic.Uint64
+
+	// monitor is nil while the collection is not published. agent.mutex guards it.
+	monitor *monitor
+}
+
+// indexUpdate describes a scan whose differences go to the index.
+type indexUpdate struct {
+	epoch      *epoch
+	collection *pb.Collection
+	// isIndexEmpty saves the listing of a collection that has just been created.
+	isIndexEmpty bool
+	// confirmsEpoch sends a batch even if nothing changed, to prove that no other process has written
+	// the index.
+	confirmsEpoch bool
+	// job needs only its options, Counts and report functions.
+	job     scan.Job
+	targets map[string]scan.Scope
+}
+
+func (a *agent) getUpdater(name string) *updater {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.getUpdaterLocked(name)
+}
+
+func (a *agent) getUpdaterLocked(name string) *updater {
+	if a.updaters[name] == nil {
+		a.updaters[name] = &updater{agent: a, name: name, lock: make(chan struct{}, 1)}
+	}
+	return a.updaters[name]
+}
+
+// runExclusive calls update while no other runs for the collection, and again if it lost its epoch
+// or its cache.
+func (u *updater) runExclusive(ctx context.Context, update func(*epoch) error) error {
+	select {
+	case u.lock <- struct{}{}:
+		defer func() { <-u.lock }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for attempt := 1; ; attempt++ {
+		current, err := u.agent.getEpoch(ctx)
+		if err != nil {
+			return err
+		}
+		err = update(current)
+		if err == nil || attempt == maxUpdateAttemptCount || !current.hasEnded() && !errors.Is(err, statcache.ErrFailed) {
+			return err
+		}
+	}
+}
+
+// prepareJob reconciles the cache, within runExclusive, and returns the job for update. The caller
+// calls release when the scan has ended.
+func (u *updater) prepareJob(ctx context.Context, update indexUpdate) (job scan.Job, release func(), err error) {
+	a, job, root := u.agent, update.job, string(update.collection.Root)
+	// The batches of an interrupted update may still be on their way to the index and the cache.
+	if _, err := update.epoch.session.Flush(ctx); err != nil {
+		return job, nil, err
+	}
+	privatePaths, err := a.findPrivatePaths(root)
+	if err == nil {
+		job.Filter, err = dataset.NewFilter(update.collection.Excludes, privatePaths)
+	}
+	if err != nil {
+		return job, nil, err
+	}
+	database, err := a.cache.Acquire()
+	if err != nil {
+		return job, nil, err
+	}
+	job.Cache, job.WorkCount = database.GetCollection(update.collection.Id), &u.workCount
+	if err = u.reconcileCache(ctx, update, job.Cache); err == nil {
+		if job.Root, err = dataset.OpenRoot(a.runtime.Config.PublishRoots, root); err != nil {
+			err = fmt.Errorf("open directory %q: %w", root, err)
+		}
+	}
+	if err != nil {
+		database.Release()
+		return job, nil, err
+	}
+	return job, func() {
+		job.Root.Close()
+		database.StartFlush()
+		database.Release()
+	}, nil
+}
+
+// updateIndex runs a scan within runExclusive, and returns once its changes are committed.
+func (u *updater) updateIndex(ctx context.Context, update indexUpdate) (*pb.Position, error) {
+	job, release, err := u.prepareJob(ctx, update)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if job.Mode == scan.ModeCount {
+		return nil, scan.ScanPaths(ctx, job, update.targets)
+	}
+	session := update.epoch.session
+	batches := &batcher{updater: u, session: session, collectionID: update.collection.Id}
+	job.Submit = batches.submitChanges
+	if update.confirmsEpoch {
+		if err := batches.sendBatch(ctx); err != nil {
+			return nil, err
+		}
+	}
+	stopTimer := watchdog.RepeatUntilStopped(batchDelay, func() { _ = batches.sendPending(ctx) })
+	scanErr := scan.ScanPaths(ctx, job, update.targets)
+	stopTimer()
+	if err := batches.sendPending(ctx); err != nil {
+		return nil, err
+	}
+	position, err := session.Flush(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return position, scanErr
+}
+
+// findPrivatePaths returns the agent's state directories beneath root. They hold its keys and
+// change during every scan, so they are never published.
+func (a *agent) findPrivatePaths(root string) ([]string, error) {
+	var paths []string
+	for _, directory := range slices.Concat(a.runtime.Config.StateDirectories, a.runtime.Config.SpareDirectories) {
+		if resolved, err := filepath.EvalSymlinks(directory); err == nil {
+			directory = resolved
+		}
+		if _, isInside := dataset.GetRelativePath(directory, root); isInside {
+			return nil, errcode.New(errcode.Denied, "directory %q is part of the agent's state directory %q", root, directory)
+		}
+		if path, isBeneath := dataset.GetRelativePath(root, directory); isBeneath {
+			paths = append(paths, path)
+		}
+	}
+	return paths, nil
+}
+
+// batcher packs the changes of concurrent scan workers into batches.
+type batcher struct {
+	updater      *updater
+	session      *publisher.Session
+	collectionID uint64
+
+	mutex   sync.Mutex
+	builder publisher.Builder
+	// changes is the content of builder, for the cache.
+	changes []statcache.Change
+	// err is the first error of Send, after which changes have been lost.
+	err error
+}
+
+func (b *batcher) submitChanges(ctx context.Context, changes []statcache.Change) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, change := range changes {
+		if change.Record == nil {
+			b.builder.AddDeletion([]byte(change.Path))
+		} else {
+			b.builder.AddFile(change.Record.ToFileVersion(change.Path))
+		}
+		if b.changes = append(b.changes, change); b.builder.IsFull() && b.sendBatch(ctx) != nil {
+			break
+		}
+	}
+	return b.err
+}
+
+func (b *batcher) sendPending(ctx context.Context) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.changes) == 0 {
+		return b.err
+	}
+	return b.sendBatch(ctx)
+}
+
+// sendBatch requires b.mutex, or that b is not yet shared.
+func (b *batcher) sendBatch(ctx context.Context) error {
+	batch, changes := b.builder.TakeBatch(b.collectionID), b.changes
+	b.changes = nil
+	if b.err == nil {
+		b.err = b.session.Send(ctx, batch, func() { b.storeBatch(batch, changes) })
+	}
+	return b.err
+}
+
+// storeBatch applies a committed batch to the cache. After an error the next database is empty and
+// gets reconciled, so nothing else needs to be done.
+func (b *batcher) storeBatch(batch *pb.ChangeBatch, changes []statcache.Change) {
+	b.updater.workCount.Add(1)
+	a := b.updater.agent
+	a.metrics.committedChanges.Add(float64(len(changes)))
+	if database, err := a.cache.Acquire(); err == nil {
+		defer database.Release()
+		checkpoint := a.newCheckpoint(batch.Epoch, batch.Sequence)
+		_ = database.GetCollection(b.collectionID).ApplyChanges(changes, &checkpoint)
+	}
+}

@@ -1,0 +1,86 @@
+// Package administration lets a site's administrators inspect, back up and recover the replica of
+// their own core.
+package administration
+
+import (
+	"context"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/node"
+)
+
+type service struct {
+	pb.UnimplementedReplicaAdministrationServer
+	runtime *node.Runtime
+	replica *consensus.Node
+}
+
+// New registers the service on runtime.Server. It has no background work.
+func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
+	pb.RegisterReplicaAdministrationServer(runtime.Server, &service{runtime: runtime, replica: replica})
+	return func(ctx context.Context) error { <-ctx.Done(); return nil }, nil
+}
+
+func (s *service) requireOwnAdministrator(ctx context.Context) (principal.Principal, error) {
+	caller, err := transport.RequirePeer(ctx, principal.RoleAdmin)
+	if site := s.runtime.Principal.Site; err == nil && caller.Site != site {
+		err = errcode.New(errcode.Denied, "%s does not administer site %q", caller, site)
+	}
+	return caller, err
+}
+
+func (s *service) GetReplicaStatus(ctx context.Context, request *pb.ReplicaStatusRequest) (*pb.ReplicaStatus, error) {
+	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil || request.GetIncludeDigests() {
+		if _, err := s.requireOwnAdministrator(ctx); err != nil {
+			return nil, err
+		}
+	}
+	result := &pb.ReplicaStatus{MirrorCount: uint32(s.replica.GetMirrorCount())}
+	for group := range raftgroup.ID(s.replica.GetGroupCount()) {
+		status := s.replica.GetStatus(group)
+		encoded := &pb.ReplicaGroupStatus{
+			Group: group, Leader: status.Leader, Voters: status.Voters, Term: status.Term, CommitIndex: status.CommitIndex,
+			AppliedIndex: status.AppliedIndex, StalenessNs: int64(s.replica.GetStaleness(group)), IsRecovering: status.IsRecovering, IsVoting: status.IsVoting,
+		}
+		if request.GetIncludeDigests() {
+			var err error
+			if encoded.Digest, encoded.AppliedIndex, err = s.replica.HashState(ctx, group); err != nil {
+				return nil, err
+			}
+		}
+		result.Groups = append(result.Groups, encoded)
+	}
+	return result, nil
+}
+
+func (s *service) TrustDisk(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
+	caller, err := s.requireOwnAdministrator(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.runtime.Logger.Warn("an administrator vouches for the metadata disk", "administrator", caller.GetAddress())
+	return &pb.Empty{}, s.replica.TrustDisk(ctx)
+}
+
+func (s *service) BackUp(request *pb.BackUpRequest, stream pb.ReplicaAdministration_BackUpServer) error {
+	caller, err := s.requireOwnAdministrator(stream.Context())
+	if err != nil {
+		return err
+	}
+	if !request.GetAllowStale() {
+		groups := make([]raftgroup.ID, s.replica.GetGroupCount())
+		for i := range groups {
+			groups[i] = raftgroup.ID(i)
+		}
+		if err := s.replica.WaitLinearizable(stream.Context(), groups...); err != nil {
+			return errcode.New(errcode.Get(err), "%w; --allow-stale takes this site's state as it is", err)
+		}
+	}
+	s.runtime.Logger.Info("backing up the metadata", "administrator", caller.GetAddress())
+	return s.replica.BackUp(stream.Send)
+}

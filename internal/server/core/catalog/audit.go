@@ -1,0 +1,216 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+)
+
+// siteAuditTimeout is how long a site may take to begin its answer before it counts as unreachable.
+const siteAuditTimeout = 5 * time.Second
+
+// recordRead completes record and returns once it is durable.
+func (s *server) recordRead(resolved *resolution, record *pb.AuditRecord) error {
+	record.User, record.Name, record.IsProject, record.Site = resolved.User, resolved.Name, resolved.Project != nil, s.runtime.Principal.Site
+	return s.auditLog.Append(record)
+}
+
+// scanLocalReads visits this site's records of reads through a name. For a collection they include
+// reads of its files through projects, without the paths of other collections.
+func (s *server) scanLocalReads(message *pb.ReadAuditRequest, visit func(*pb.AuditRecord) error) error {
+	root := []byte(message.Name)
+	return s.auditLog.Scan(message.SinceNs, func(record *pb.AuditRecord) error {
+		if record.Name != message.Name {
+			record.Paths = slices.DeleteFunc(record.Paths, func(path []byte) bool { return !record.IsProject || !names.IsWithin(path, root) })
+			if len(record.Paths) == 0 {
+				return nil
+			}
+		}
+		return visit(record)
+	})
+}
+
+// auditPager sends records in pages of about maxPageBytes.
+type auditPager struct {
+	send func(*pb.AuditPage) error
+	page *pb.AuditPage
+	size int
+}
+
+func (p *auditPager) addRecord(record *pb.AuditRecord) error {
+	p.page.Records = append(p.page.Records, record)
+	if p.size += proto.Size(record); p.size < maxPageBytes {
+		return nil
+	}
+	full := p.page
+	p.page, p.size = &pb.AuditPage{}, 0
+	return p.send(full)
+}
+
+func (s *server) ReadSiteAudit(message *pb.ReadAuditRequest, stream grpc.ServerStreamingServer[pb.AuditPage]) error {
+	if _, err := transport.RequirePeer(stream.Context(), principal.RoleCore); err != nil {
+		return err
+	}
+	if err := names.ValidateName(message.Name); err != nil {
+		return err
+	}
+	// The empty page tells the caller that this site is reachable, however long the scan takes.
+	if err := stream.Send(&pb.AuditPage{}); err != nil {
+		return err
+	}
+	pager := &auditPager{send: stream.Send, page: &pb.AuditPage{}}
+	scanErr := s.scanLocalReads(message, pager.addRecord)
+	if err := stream.Send(pager.page); err != nil {
+		return err
+	}
+	return scanErr
+}
+
+func (s *server) scanRemoteReads(ctx context.Context, site *pb.Site, message *pb.ReadAuditRequest, visit func(*pb.AuditRecord) error) error {
+	if site.State == pb.SiteState_SITE_STATE_LOST {
+		if site.StateSinceNs+int64(identity.MaxClockSkew) < message.SinceNs {
+			return nil // A lost site authorizes no reads.
+		}
+		return errcode.New(errcode.Unavailable, "site %s is lost", site.Name)
+	}
+	client, err := s.connectToCore(site.Name, streamLane)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(siteAuditTimeout, cancel)
+	defer timer.Stop()
+	pages, err := client.ReadSiteAudit(ctx, message)
+	if err != nil {
+		return err
+	}
+	return receivePages(pages, func(page *pb.AuditPage) error {
+		timer.Stop()
+		for _, record := range page.Records {
+			if err := visit(record); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// auditSource is one input of the merge, in time order.
+type auditSource struct {
+	// site is empty for the history of changes.
+	site    string
+	records chan *pb.AuditRecord
+	// err is set before records is closed.
+	err error
+	// head is the next record, or nil at the end.
+	head *pb.AuditRecord
+}
+
+func startAuditSource(ctx context.Context, site string, scan func(visit func(*pb.AuditRecord) error) error) *auditSource {
+	source := &auditSource{site: site, records: make(chan *pb.AuditRecord)}
+	go func() {
+		defer close(source.records)
+		source.err = scan(func(record *pb.AuditRecord) error {
+			select {
+			case source.records <- record:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	}()
+	return source
+}
+
+func (s *server) ReadAudit(message *pb.ReadAuditRequest, stream grpc.ServerStreamingServer[pb.AuditPage]) error {
+	return serveStream(s, message, stream, (*request).readAudit, pb.CatalogClient.ReadAudit)
+}
+
+func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, send func(*pb.AuditPage) error) error {
+	if err := r.confirmGroups(ctx, raftgroup.Access); err != nil {
+		return err
+	}
+	resolved, err := r.resolveName(ctx, message.Name)
+	if err != nil {
+		return err
+	}
+	if err := resolved.RequireRole(sharing.RoleManager); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	sources := r.startAuditSources(ctx, resolved, message)
+	defer func() {
+		cancel()
+		for _, source := range sources {
+			for range source.records {
+			}
+		}
+	}()
+	pager := &auditPager{send: send, page: &pb.AuditPage{}}
+	if err := mergeAuditSources(sources, pager.addRecord); err != nil {
+		return err
+	}
+	for _, source := range sources {
+		if source.err != nil && source.site == "" {
+			return source.err
+		}
+		if source.err != nil {
+			pager.page.UnreachableSites = append(pager.page.UnreachableSites, source.site)
+		}
+	}
+	return send(pager.page)
+}
+
+func (s *server) startAuditSources(ctx context.Context, resolved *resolution, message *pb.ReadAuditRequest) []*auditSource {
+	sources := []*auditSource{startAuditSource(ctx, "", func(visit func(*pb.AuditRecord) error) error {
+		return sharing.ScanHistory(s.replica.GetReader(raftgroup.Access), resolved.GetID(), func(record *pb.AuditRecord) error {
+			if record.TimeNs < message.SinceNs {
+				return nil
+			}
+			return visit(record)
+		})
+	})}
+	for _, site := range s.runtime.Trust.GetDirectory().GetSites() {
+		sources = append(sources, startAuditSource(ctx, site.Name, func(visit func(*pb.AuditRecord) error) error {
+			if site.Name == s.runtime.Principal.Site {
+				return s.scanLocalReads(message, visit)
+			}
+			return s.scanRemoteReads(ctx, site, message, visit)
+		}))
+	}
+	return sources
+}
+
+func mergeAuditSources(sources []*auditSource, visit func(*pb.AuditRecord) error) error {
+	for _, source := range sources {
+		source.head = <-source.records
+	}
+	for {
+		var earliest *auditSource
+		for _, source := range sources {
+			if source.head != nil && (earliest == nil || source.head.TimeNs < earliest.head.TimeNs) {
+				earliest = source
+			}
+		}
+		if earliest == nil {
+			return nil
+		}
+		if err := visit(earliest.head); err != nil {
+			return err
+		}
+		earliest.head = <-earliest.records
+	}
+}

@@ -1,0 +1,273 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+// These bound the work of one call. They are eight full stripes of files, and 4 TiB of stripes.
+const (
+	maxAuthorizeFileCount   = 1 << 16
+	maxAuthorizeStripeCount = 1 << 12
+)
+
+// purposes gives the one role that serves each kind of read, and its action in the audit log.
+var purposes = map[pb.ReadPurpose]struct {
+	role   principal.Role
+	action string
+}{
+	pb.ReadPurpose_READ_PURPOSE_ORIGIN:    {principal.RoleAgent, "read-origin"},
+	pb.ReadPurpose_READ_PURPOSE_FRAGMENTS: {principal.RoleStore, "read-fragments"},
+	pb.ReadPurpose_READ_PURPOSE_KEYS:      {principal.RoleGateway, "read-keys"},
+}
+
+func (s *server) Authorize(ctx context.Context, message *pb.AuthorizeRequest) (*pb.AuthorizeResponse, error) {
+	purpose, isKnown := purposes[message.Purpose]
+	if !isKnown {
+		return nil, errcode.New(errcode.Invalid, "read purpose %d is unknown", message.Purpose)
+	}
+	return serveUnary(ctx, s, message, (*request).authorizeRead, pb.CatalogClient.Authorize, purpose.role)
+}
+
+func validateAuthorizeRequest(message *pb.AuthorizeRequest) error {
+	fileCount, stripeCount := len(message.Files), len(message.StripeIds)
+	switch {
+	case fileCount > maxAuthorizeFileCount || stripeCount > maxAuthorizeStripeCount:
+		return errcode.New(errcode.Invalid, "authorization has %d files and %d stripes, expected at most %d and %d",
+			fileCount, stripeCount, maxAuthorizeFileCount, maxAuthorizeStripeCount)
+	case message.Purpose == pb.ReadPurpose_READ_PURPOSE_FRAGMENTS && (fileCount != 1 || stripeCount != 1):
+		return errcode.New(errcode.Invalid, "authorization of fragments has %d files and %d stripes, expected one of each", fileCount, stripeCount)
+	case message.Purpose == pb.ReadPurpose_READ_PURPOSE_ORIGIN && stripeCount != 0:
+		return errcode.New(errcode.Invalid, "authorization of origin data has %d stripes, expected none", stripeCount)
+	}
+	return nil
+}
+
+func (r *request) authorizeRead(ctx context.Context, message *pb.AuthorizeRequest) (*pb.AuthorizeResponse, error) {
+	if err := validateAuthorizeRequest(message); err != nil {
+		return nil, err
+	}
+	if err := r.confirmGroups(ctx, raftgroup.Access); err != nil {
+		return nil, err
+	}
+	resolved, err := r.resolutions.resolveName(principal.FromSubject(message.Subject), message.Name)
+	if err != nil {
+		return nil, err
+	}
+	// An agent runs under a user's control, so it learns nothing about names that it does not serve.
+	if r.caller.Role == principal.RoleAgent && !slices.ContainsFunc(resolved.collections, r.isServedByCaller) {
+		return nil, sharing.NewHiddenNameError(resolved.User, message.Name)
+	}
+	// Entitlement depends only on access and on the items that it names. A refusal that rests on the
+	// current entries or on the manifests is confirmed, because this replica may lack recent ones.
+	result, err := r.evaluateRead(ctx, resolved, message)
+	if err == nil && len(result.unconfirmedGroups) > 0 {
+		if err = r.confirmGroups(ctx, result.unconfirmedGroups...); err == nil {
+			result, err = r.evaluateRead(ctx, resolved, message)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(result.record.Paths) > 0 {
+		err = r.recordRead(resolved, result.record)
+	}
+	return result.response, err
+}
+
+func (r *request) isServedByCaller(collection *pb.Collection) bool {
+	return collection.AgentSite == r.caller.Site && collection.AgentName == r.caller.Name
+}
+
+// hashCursor finds the hash that a name has at a path. Ascending paths make it a merge join.
+type hashCursor interface {
+	FindHash(path []byte) ([]byte, error)
+	Close() error
+}
+
+// evaluation is one pass of an authorization over the local replica.
+type evaluation struct {
+	*request
+	resolved *resolution
+	purpose  pb.ReadPurpose
+	// cursors holds a project's items, or a collection's entries, by collection ID.
+	cursors map[uint64]hashCursor
+
+	response *pb.AuthorizeResponse
+	record   *pb.AuditRecord
+	// unconfirmedGroups could, if they are stale, be the cause of a refusal.
+	unconfirmedGroups []raftgroup.ID
+}
+
+func (r *request) evaluateRead(ctx context.Context, resolved *resolution, message *pb.AuthorizeRequest) (_ *evaluation, err error) {
+	e := &evaluation{
+		request: r, resolved: resolved, purpose: message.Purpose, cursors: map[uint64]hashCursor{},
+		response: &pb.AuthorizeResponse{RefusedFiles: map[uint32]*pb.Failure{}},
+		record:   &pb.AuditRecord{Action: purposes[message.Purpose].action},
+	}
+	defer func() {
+		for _, cursor := range e.cursors {
+			err = errors.Join(err, cursor.Close())
+		}
+	}()
+	var collection *pb.Collection
+	for i, file := range message.Files {
+		if collection.GetId() != file.CollectionId {
+			collection = resolved.findCollection(file.CollectionId)
+		}
+		refusal, err := e.checkFile(ctx, collection, file)
+		if err == nil && refusal == nil && e.purpose == pb.ReadPurpose_READ_PURPOSE_FRAGMENTS {
+			refusal, err = e.checkExtent(file, message.StripeIds[0])
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case refusal != nil:
+			e.response.RefusedFiles[uint32(i)] = refusal
+		case i == 0 || !bytes.Equal(file.Path, message.Files[i-1].Path) || file.CollectionId != message.Files[i-1].CollectionId || e.response.RefusedFiles[uint32(i-1)] != nil:
+			e.record.Paths = append(e.record.Paths, resolved.toNamePath(collection, file.Path))
+		}
+	}
+	if e.purpose == pb.ReadPurpose_READ_PURPOSE_KEYS {
+		for _, stripeID := range message.StripeIds {
+			if err := e.checkPackSeed(ctx, stripeID); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return e, nil
+}
+
+func newRefusal(code errcode.Code, format string, arguments ...any) *pb.Failure {
+	return errcode.ToFailure(errcode.New(code, format, arguments...))
+}
+
+func (e *evaluation) markUnconfirmed(group raftgroup.ID) {
+	if !slices.Contains(e.confirmedGroups, group) && !slices.Contains(e.unconfirmedGroups, group) {
+		e.unconfirmedGroups = append(e.unconfirmedGroups, group)
+	}
+}
+
+// openCursor returns a cursor over the name's files of collection, which the caller must close.
+func (e *evaluation) openCursor(ctx context.Context, collection *pb.Collection) (hashCursor, error) {
+	project := e.resolved.Project
+	if project == nil {
+		return index.NewEntryCursor(e.getShardReader(collection), collection.Id)
+	}
+	if err := e.waitForItems(ctx, project, []raftgroup.ID{raftgroup.GetIndexID(collection.Shard)}); err != nil {
+		return nil, err
+	}
+	return index.NewItemCursor(e.getShardReader(collection), project.Id, collection.Id, nil, e.resolved.visibility)
+}
+
+func (e *evaluation) findHash(ctx context.Context, collection *pb.Collection, path []byte) (_ []byte, err error) {
+	cursor := e.cursors[collection.Id]
+	if cursor == nil {
+		if cursor, err = e.openCursor(ctx, collection); err != nil {
+			return nil, err
+		}
+		e.cursors[collection.Id] = cursor
+	}
+	return cursor.FindHash(path)
+}
+
+// checkFile returns the refusal of file, or nil. collection is nil if the name does not draw on it.
+func (e *evaluation) checkFile(ctx context.Context, collection *pb.Collection, file *pb.FileVersion) (*pb.Failure, error) {
+	name, isProject, isOrigin := e.resolved.Name, e.resolved.Project != nil, e.purpose == pb.ReadPurpose_READ_PURPOSE_ORIGIN
+	if collection == nil || isOrigin && !e.isServedByCaller(collection) {
+		return newRefusal(errcode.Denied, "%.200q of collection %d is not shared through %q", file.Path, file.CollectionId, name), nil
+	}
+	if !isProject && !isOrigin {
+		return nil, nil // The owner reads every durable version.
+	}
+	hash, err := e.findHash(ctx, collection, file.Path)
+	switch {
+	case err != nil:
+		return nil, err
+	case hash == nil && isProject:
+		return newRefusal(errcode.Denied, "%.200q of collection %d is not shared through %q", file.Path, file.CollectionId, name), nil
+	case hash == nil || !bytes.Equal(hash, file.Hash):
+		if !isProject {
+			e.markUnconfirmed(raftgroup.GetIndexID(collection.Shard))
+		}
+		return newRefusal(errcode.Corrupt, "content changed: %q no longer has version %.32x of %.200q", name, file.Hash, file.Path), nil
+	case isOrigin && collection.Unpublished:
+		return newRefusal(errcode.Corrupt, "content changed: collection %q of %.200q is unpublished", collection.Name, file.Path), nil
+	}
+	return nil, nil
+}
+
+// getCommittedStripe returns nil for a stripe that this replica does not have as a manifest.
+func (e *evaluation) getCommittedStripe(stripeID uint64) (*pb.Stripe, error) {
+	stripe, err := durability.GetStripeWithoutHashes(e.replica.GetReader(raftgroup.Durability), stripeID)
+	if stripe.GetState() != pb.StripeState_STRIPE_STATE_COMMITTED {
+		e.markUnconfirmed(raftgroup.Durability)
+		return nil, err
+	}
+	return stripe, err
+}
+
+// checkExtent permits a stripe if it holds a part of file.
+func (e *evaluation) checkExtent(file *pb.FileVersion, stripeID uint64) (*pb.Failure, error) {
+	durableCopy, err := durability.GetCopy(e.replica.GetReader(raftgroup.Durability), file.CollectionId, file.Path, file.Hash)
+	if err != nil {
+		return nil, err
+	}
+	var stripe *pb.Stripe
+	if slices.ContainsFunc(durableCopy.GetExtents(), func(extent *pb.Extent) bool { return extent.StripeId == stripeID }) {
+		if stripe, err = e.getCommittedStripe(stripeID); err != nil {
+			return nil, err
+		}
+	}
+	if stripe == nil {
+		e.markUnconfirmed(raftgroup.Durability)
+		return newRefusal(errcode.Denied, "stripe %d holds no part of version %.32x of %.200q", stripeID, file.Hash, file.Path), nil
+	}
+	e.permitStripe(stripe)
+	return nil, nil
+}
+
+// checkPackSeed permits a stripe if the subject is entitled to every record that its seed opens,
+// which includes the abandoned ones.
+func (e *evaluation) checkPackSeed(ctx context.Context, stripeID uint64) error {
+	stripe, err := e.getCommittedStripe(stripeID)
+	if stripe == nil {
+		return err
+	}
+	collection := e.resolved.findCollection(stripe.CollectionId)
+	if collection == nil {
+		return nil
+	}
+	if project := e.resolved.Project; project != nil {
+		isCovered, err := e.coverages.getCoverage(coverageKey{visibilityKey{project.Id, project.ItemVersion}, stripeID}, func() (bool, error) {
+			items, err := e.openCursor(ctx, collection)
+			if err != nil {
+				return false, err
+			}
+			return scanCoverage(e.replica.GetReader(raftgroup.Durability), stripeID, items)
+		})
+		if err != nil || !isCovered {
+			return err
+		}
+	}
+	e.permitStripe(stripe)
+	if root := e.resolved.toNamePath(collection, nil); len(e.record.Paths) == 0 || !bytes.Equal(e.record.Paths[len(e.record.Paths)-1], root) {
+		e.record.Paths = append(e.record.Paths, root)
+	}
+	return nil
+}
+
+func (e *evaluation) permitStripe(stripe *pb.Stripe) {
+	e.response.Stripes = append(e.response.Stripes, trimStripe(stripe))
+	e.record.StripeIds = append(e.record.StripeIds, stripe.Id)
+}

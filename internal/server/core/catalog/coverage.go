@@ -1,0 +1,62 @@
+package catalog
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// maxCachedCoverageCount empties the cache, which then takes about 5 MB.
+const maxCachedCoverageCount = 1 << 16
+
+// coverageKey names two immutable sets: the items of one version of a project, and the records of a
+// committed stripe. No ID is ever reused.
+type coverageKey struct {
+	visibilityKey
+	stripeID uint64
+}
+
+// coverageCache memoizes whether a project pins every record of a stripe. It holds nothing about users or
+// grants, and any change of a project's items changes the key. Its zero value is an empty cache.
+type coverageCache struct {
+	mutex   sync.RWMutex
+	results map[coverageKey]bool
+}
+
+// getCoverage returns the result for key, and calls scan if it is unknown. It never stores a failure.
+func (c *coverageCache) getCoverage(key coverageKey, scan func() (bool, error)) (bool, error) {
+	c.mutex.RLock()
+	isCovered, isCached := c.results[key]
+	c.mutex.RUnlock()
+	if isCached {
+		return isCovered, nil
+	}
+	isCovered, err := scan()
+	if err != nil {
+		return false, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.results == nil || len(c.results) >= maxCachedCoverageCount {
+		c.results = map[coverageKey]bool{}
+	}
+	c.results[key] = isCovered
+	return isCovered, nil
+}
+
+// scanCoverage reports whether items pins every record of a stripe, including the abandoned ones. It
+// closes items, because a cursor reports a read error only then.
+func scanCoverage(manifests kv.Reader, stripeID uint64, items hashCursor) (isCovered bool, _ error) {
+	err := durability.ScanPackItems(manifests, stripeID, func(record *pb.PackItem) error {
+		hash, err := items.FindHash(record.File.Path)
+		if isCovered = hash != nil && bytes.Equal(hash, record.File.Hash); err == nil && !isCovered {
+			return kv.ErrStopScan
+		}
+		return err
+	})
+	return isCovered, errors.Join(err, items.Close())
+}

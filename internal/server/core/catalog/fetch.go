@@ -1,0 +1,90 @@
+package catalog
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+func (s *server) ResolveFetch(message *pb.ResolveFetchRequest, stream grpc.ServerStreamingServer[pb.FetchPage]) error {
+	return serveStream(s, message, stream, (*request).resolveFetch, pb.CatalogClient.ResolveFetch)
+}
+
+func (r *request) resolveFetch(ctx context.Context, message *pb.ResolveFetchRequest, send func(*pb.FetchPage) error) error {
+	listing := &query{path: message.Path, startAfter: message.StartAfter, recursive: true, includeExtents: true, atNanos: message.AtNs}
+	isAudited := false
+	return r.scanPages(ctx, message.Name, &pb.Consistency{Linearizable: true}, listing, func(resolved *resolution, _ []raftgroup.ID, result *page) error {
+		if !isAudited {
+			if err := r.recordRead(resolved, &pb.AuditRecord{Action: "fetch", Paths: getFetchedPaths(resolved, message.Path)}); err != nil {
+				return err
+			}
+			isAudited = true
+		}
+		fetchPage, err := r.buildFetchPage(resolved, result.entries)
+		if err != nil {
+			return err
+		}
+		message.StartAfter = result.resumeAfter
+		return send(fetchPage)
+	})
+}
+
+// getFetchedPaths names each collection of a whole project, so that its owner sees the fetch.
+func getFetchedPaths(resolved *resolution, path []byte) [][]byte {
+	var paths [][]byte
+	for _, collection := range resolved.selectCollections(path) {
+		paths = append(paths, resolved.toNamePath(collection, resolved.toCollectionPath(path)))
+	}
+	return paths
+}
+
+// buildFetchPage adds the collections, stripes and key epoch that entries need.
+func (s *server) buildFetchPage(resolved *resolution, entries []*pb.Entry) (_ *pb.FetchPage, err error) {
+	fetchPage := &pb.FetchPage{Entries: entries}
+	if fetchPage.KeyEpoch, err = keyepoch.GetCurrent(s.replica.GetReader(raftgroup.Access)); err != nil {
+		return nil, err
+	}
+	reader := s.replica.GetReader(raftgroup.Durability)
+	hasStripe := map[uint64]bool{}
+	for i, entry := range entries {
+		if id := entry.File.CollectionId; i == 0 || id != entries[i-1].File.CollectionId {
+			fetchPage.Collections = append(fetchPage.Collections, redactCollection(resolved.findCollection(id), resolved.User))
+		}
+		for _, extent := range entry.Extents {
+			if hasStripe[extent.StripeId] {
+				continue
+			}
+			stripe, err := durability.GetStripeWithoutHashes(reader, extent.StripeId)
+			if err != nil {
+				return nil, err
+			}
+			if stripe == nil {
+				return nil, errcode.New(errcode.Unavailable, "stripe %d of %q was deleted during the request", extent.StripeId, entry.Path)
+			}
+			hasStripe[extent.StripeId], fetchPage.Stripes = true, append(fetchPage.Stripes, trimStripe(stripe))
+		}
+	}
+	if len(fetchPage.Stripes) == 0 {
+		return fetchPage, nil
+	}
+	table, err := durability.LoadSiteTable(reader)
+	if err != nil {
+		return nil, err
+	}
+	for _, stripe := range fetchPage.Stripes {
+		table.Annotate(stripe)
+	}
+	return fetchPage, nil
+}
+
+// trimStripe clears the fields that only writers and repair use.
+func trimStripe(stripe *pb.Stripe) *pb.Stripe {
+	stripe.SessionId, stripe.RetiredGroups, stripe.PendingGroups = 0, nil, nil
+	return stripe
+}

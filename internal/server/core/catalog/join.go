@@ -1,0 +1,215 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+// copyCursor adapts a durability.CopyCursor to a merge join. Its targets must ascend.
+type copyCursor struct {
+	cursor            *durability.CopyCursor
+	positioned, valid bool
+}
+
+func (c *copyCursor) getPath() []byte {
+	path, _ := c.cursor.GetVersion()
+	return path
+}
+
+func (c *copyCursor) isBehind(target []byte) bool {
+	return c.valid && bytes.Compare(c.getPath(), target) < 0
+}
+
+func (c *copyCursor) seekPath(target []byte) ([]byte, bool) {
+	if c.isBehind(target) {
+		c.valid = c.cursor.Next()
+	}
+	if !c.positioned || c.isBehind(target) {
+		c.positioned, c.valid = true, c.cursor.Seek(target)
+	}
+	if !c.valid {
+		return nil, false
+	}
+	return c.getPath(), true
+}
+
+// appendCopies consumes the copies of path, and appends those with hash, or all if hash is nil.
+func (c *copyCursor) appendCopies(copies []*pb.DurableCopy, path, hash []byte) ([]*pb.DurableCopy, error) {
+	for c.seekPath(path); c.valid; c.valid = c.cursor.Next() {
+		actualPath, actualHash := c.cursor.GetVersion()
+		if !bytes.Equal(actualPath, path) {
+			break
+		}
+		if hash == nil || bytes.Equal(actualHash, hash) {
+			durableCopy, err := c.cursor.GetCopy()
+			if err != nil {
+				return nil, err
+			}
+			copies = append(copies, durableCopy)
+		}
+	}
+	return copies, nil
+}
+
+// joinCursor is the merge join of one collection's project items, current entries and durable
+// copies. It implements names.PathCursor for ascending targets.
+type joinCursor struct {
+	query *query
+	// items is nil unless the name is a project.
+	items *index.ItemCursor
+	// entries is nil for an unpublished collection.
+	entries *index.EntryCursor
+	copies  copyCursor
+	losses  durability.LossDetector
+	// path and copyBuffer are reused from one path to the next.
+	path       []byte
+	copyBuffer []*pb.DurableCopy
+}
+
+func (s *server) getShardReader(collection *pb.Collection) kv.Reader {
+	return s.replica.GetReader(raftgroup.GetIndexID(collection.Shard))
+}
+
+// openJoin returns a cursor over the part of query that is in collection.
+func (s *server) openJoin(resolved *resolution, collection *pb.Collection, query *query) (*joinCursor, error) {
+	reader := s.replica.GetReader(raftgroup.Durability)
+	copies, err := durability.NewCopyCursor(reader, collection.Id)
+	if err != nil {
+		return nil, err
+	}
+	join := &joinCursor{query: query, copies: copyCursor{cursor: copies}, losses: durability.LossDetector{Reader: reader}}
+	if resolved.Project != nil {
+		join.items, err = index.NewItemCursor(s.getShardReader(collection), resolved.Project.Id, collection.Id, resolved.toCollectionPath(query.path), resolved.visibility)
+	}
+	if err == nil && !collection.Unpublished {
+		join.entries, err = index.NewEntryCursor(s.getShardReader(collection), collection.Id)
+	}
+	if err != nil {
+		return nil, errors.Join(err, join.Close())
+	}
+	return join, nil
+}
+
+func (j *joinCursor) Close() error {
+	err := j.copies.cursor.Close()
+	if j.items != nil {
+		err = errors.Join(err, j.items.Close())
+	}
+	if j.entries != nil {
+		err = errors.Join(err, j.entries.Close())
+	}
+	return err
+}
+
+func (j *joinCursor) Seek(target []byte) (path []byte, found bool) {
+	if j.items != nil {
+		path, found = j.items.Seek(target)
+	} else if j.entries != nil && j.query.atNanos == 0 {
+		path, found = j.entries.Seek(target)
+	}
+	if j.items == nil && (j.query.includeVersions || j.query.atNanos != 0) {
+		if copyPath, hasCopy := j.copies.seekPath(target); hasCopy && (!found || bytes.Compare(copyPath, path) < 0) {
+			path, found = copyPath, true
+		}
+	}
+	j.path = append(j.path[:0], path...)
+	return j.path, found
+}
+
+// appendEntries appends the entries at the path that Seek found, without their paths in the name.
+func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err error) {
+	var currentHash []byte
+	if j.entries != nil {
+		if currentHash, err = j.entries.FindHash(j.path); err != nil {
+			return nil, err
+		}
+	}
+	// file is the version that the name has at the path, and copyHash selects the copies to read.
+	var file *pb.FileVersion
+	var copyHash []byte
+	if j.items != nil {
+		file, err = j.items.GetFile()
+	} else if currentHash != nil && j.query.atNanos == 0 {
+		file, err = j.entries.GetFile()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !j.query.isForProtect && (j.items != nil || !j.query.includeVersions) {
+		copyHash = file.GetHash()
+	}
+	if j.copyBuffer, err = j.copies.appendCopies(j.copyBuffer[:0], j.path, copyHash); err != nil {
+		return nil, err
+	}
+	copies := j.copyBuffer
+	atNanos := cmp.Or(j.query.atNanos, math.MaxInt64)
+	slices.SortStableFunc(copies, func(a, b *pb.DurableCopy) int {
+		return cmp.Compare(getProtectTime(b, atNanos), getProtectTime(a, atNanos))
+	})
+	if j.query.atNanos != 0 {
+		if len(copies) == 0 || copies[0].ProtectedNs > atNanos {
+			return entries, nil
+		}
+		return append(entries, newEntry(cmp.Or(file, copies[0].File), currentHash, copies[0], j.query.includeExtents)), nil
+	}
+	if file != nil {
+		var fileCopy *pb.DurableCopy
+		copyIndex := slices.IndexFunc(copies, func(durableCopy *pb.DurableCopy) bool { return bytes.Equal(durableCopy.File.Hash, file.Hash) })
+		if copyIndex >= 0 {
+			fileCopy = copies[copyIndex]
+			copies = slices.Delete(copies, copyIndex, copyIndex+1)
+		}
+		entry := newEntry(file, currentHash, fileCopy, j.query.includeExtents)
+		if entries = append(entries, entry); j.query.isForProtect {
+			if entry.Durable {
+				var isLost bool
+				isLost, err = j.losses.IsCopyLost(fileCopy)
+				entry.Durable = !isLost && (copyIndex == 0 || entry.Superseded)
+			}
+			return entries, err
+		}
+	}
+	for _, durableCopy := range copies {
+		entries = append(entries, newEntry(durableCopy.File, currentHash, durableCopy, j.query.includeExtents))
+	}
+	return entries, nil
+}
+
+// getProtectTime returns the last time up to atNanos at which durableCopy was saved, or math.MinInt64.
+func getProtectTime(durableCopy *pb.DurableCopy, atNanos int64) int64 {
+	if durableCopy.ProtectedNs > atNanos {
+		return math.MinInt64
+	}
+	latestNanos := durableCopy.ProtectedNs
+	for _, nanos := range durableCopy.ReprotectedNs {
+		if nanos <= atNanos {
+			latestNanos = max(latestNanos, nanos)
+		}
+	}
+	return latestNanos
+}
+
+// newEntry describes file. currentHash is the indexed hash of its path, and durableCopy its copy;
+// either may be nil. A released copy is still readable, so it counts as durable with its extents.
+func newEntry(file *pb.FileVersion, currentHash []byte, durableCopy *pb.DurableCopy, includeExtents bool) *pb.Entry {
+	entry := &pb.Entry{File: file, Superseded: !bytes.Equal(file.Hash, currentHash)}
+	if durableCopy == nil {
+		return entry
+	}
+	entry.Durable = includeExtents || durableCopy.DeleteAfterNs == 0
+	entry.ProtectedNs, entry.DeleteAfterNs = durableCopy.ProtectedNs, durableCopy.DeleteAfterNs
+	entry.Region, entry.RetainUntilNs = durableCopy.Region, durableCopy.RetainUntilNs
+	if includeExtents {
+		entry.Extents = durableCopy.Extents
+	}
+	return entry
+}

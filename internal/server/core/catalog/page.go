@@ -1,0 +1,225 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+)
+
+const (
+	// maxPagePathCount and maxPageBytes bound a page, and so the memory of a listing and the time
+	// for which it holds iterators.
+	maxPagePathCount = 1024
+	maxPageBytes     = 1 << 20
+	// Estimates of encoded sizes, for maxPageBytes.
+	entryOverheadBytes = 128
+	stripeBytes        = 2048
+)
+
+// query selects entries of a name.
+type query struct {
+	// path is a file or a subtree.
+	path []byte
+	// startAfter is the last path of the previous page. A trailing slash also skips its subtree.
+	startAfter []byte
+	recursive  bool
+	// includeVersions adds a collection's durable copies of changed and deleted files.
+	includeVersions bool
+	includeExtents  bool
+	// isForProtect is pb.ListRequest.is_for_protect.
+	isForProtect bool
+	// atNanos, if not 0, selects the latest version of each path that was protected by then.
+	atNanos int64
+	// maxPathCount is maxPagePathCount if it is 0.
+	maxPathCount int
+}
+
+// page is a run of a query's results. The versions of one path are never split between pages.
+type page struct {
+	entries []*pb.Entry
+	// resumeAfter is the startAfter of the next page.
+	resumeAfter []byte
+	// isFull is false for the last page.
+	isFull bool
+
+	pathCount, estimatedBytes int
+	lastStripeID              uint64
+}
+
+func newDirectoryEntry(path []byte) *pb.Entry {
+	return &pb.Entry{Path: path, File: &pb.FileVersion{Type: pb.EntryType_ENTRY_TYPE_DIRECTORY}}
+}
+
+// getStart returns the least path in collection that comes after startAfter in the name, or false
+// if every path comes before it.
+func getStart(resolved *resolution, collection *pb.Collection, startAfter []byte) ([]byte, bool) {
+	if len(startAfter) == 0 {
+		return nil, true
+	}
+	start := names.AppendSuccessor(nil, startAfter)
+	if directory, isDirectory := bytes.CutSuffix(startAfter, []byte{'/'}); isDirectory {
+		start = names.AppendSubtreeEnd(nil, directory)
+	}
+	if resolved.Project == nil {
+		return start, true
+	}
+	prefix := []byte(collection.Name + "/")
+	if rest, isInside := bytes.CutPrefix(start, prefix); isInside {
+		return rest, true
+	}
+	return nil, bytes.Compare(start, prefix) < 0
+}
+
+// findChildDirectory returns the child of directory that has path beneath it, with a trailing
+// slash, or nil if path is directory itself or a child of it.
+func findChildDirectory(directory, path []byte) []byte {
+	childOffset := 0
+	if len(directory) > 0 {
+		childOffset = min(len(directory)+1, len(path))
+	}
+	if childSize := bytes.IndexByte(path[childOffset:], '/'); childSize >= 0 {
+		return bytes.Clone(path[:childOffset+childSize+1])
+	}
+	return nil
+}
+
+// readPage reads the local replica, which must hold the items of resolved.
+func (s *server) readPage(resolved *resolution, query *query) (*page, error) {
+	result := &page{resumeAfter: query.startAfter}
+	for _, collection := range resolved.selectCollections(query.path) {
+		if _, hasPaths := getStart(resolved, collection, result.resumeAfter); !hasPaths {
+			continue
+		}
+		join, err := s.openJoin(resolved, collection, query)
+		if err != nil {
+			return nil, err
+		}
+		for again := true; again && err == nil && !result.isFull; {
+			again, err = result.appendRun(resolved, collection, join)
+		}
+		if err = errors.Join(err, join.Close()); err != nil || result.isFull {
+			return result, err
+		}
+	}
+	return result, nil
+}
+
+// appendRun appends entries until the collection ends or the page is full. In a listing that is
+// not recursive, it returns true after a directory, whose subtree the next run skips.
+func (p *page) appendRun(resolved *resolution, collection *pb.Collection, join *joinCursor) (again bool, err error) {
+	start, hasPaths := getStart(resolved, collection, p.resumeAfter)
+	if !hasPaths {
+		return false, nil
+	}
+	query := join.query
+	for path := range names.WalkSubtree(join, resolved.toCollectionPath(query.path), start) {
+		if !query.recursive {
+			if directory := findChildDirectory(query.path, resolved.toNamePath(collection, path)); directory != nil {
+				p.entries = append(p.entries, newDirectoryEntry(directory[:len(directory)-1]))
+				p.finishPath(query, directory, p.entries[len(p.entries)-1:])
+				return true, nil
+			}
+		}
+		previousCount := len(p.entries)
+		if p.entries, err = join.appendEntries(p.entries); err != nil {
+			return false, err
+		}
+		added := p.entries[previousCount:]
+		if len(added) > 0 {
+			path = added[0].File.Path
+		} else {
+			path = bytes.Clone(path)
+		}
+		path = resolved.toNamePath(collection, path)
+		for _, entry := range added {
+			entry.Path = path
+		}
+		if p.finishPath(query, path, added); p.isFull {
+			break
+		}
+	}
+	return false, nil
+}
+
+func (p *page) finishPath(query *query, resumeAfter []byte, added []*pb.Entry) {
+	for _, entry := range added {
+		p.estimatedBytes += 2*len(entry.Path) + entryOverheadBytes
+		for _, extent := range entry.Extents {
+			if extent.StripeId != p.lastStripeID {
+				p.lastStripeID, p.estimatedBytes = extent.StripeId, p.estimatedBytes+stripeBytes
+			}
+		}
+	}
+	p.resumeAfter = resumeAfter
+	p.pathCount++
+	p.isFull = p.pathCount == query.maxPathCount || p.pathCount == maxPagePathCount || p.estimatedBytes >= maxPageBytes
+}
+
+// scanPages visits the non-empty pages of query, and keeps query.startAfter current. It resolves
+// name for each page, so a revocation ends a listing and a slow reader pins no storage.
+func (r *request) scanPages(ctx context.Context, name string, consistency *pb.Consistency, query *query,
+	visit func(resolved *resolution, groups []raftgroup.ID, result *page) error,
+) error {
+	if size := len(query.startAfter); size > 2*names.MaxPathSize || bytes.IndexByte(query.startAfter, 0) >= 0 {
+		return errcode.New(errcode.Invalid, "start_after %.80q is not a path", query.startAfter)
+	}
+	isMatched := len(query.startAfter) > 0
+	for {
+		resolved, groups, err := r.prepareRead(ctx, name, query.path, consistency)
+		if err != nil {
+			return err
+		}
+		result, err := r.readPage(resolved, query)
+		if err != nil {
+			return err
+		}
+		if len(result.entries) > 0 {
+			isMatched = true
+			if err := visit(resolved, groups, result); err != nil {
+				return err
+			}
+		}
+		query.startAfter = result.resumeAfter
+		switch {
+		case !result.isFull && isMatched:
+			return nil
+		case !result.isFull:
+			if err := r.explainAbsence(resolved, query); err != nil {
+				return err
+			}
+			return visit(resolved, groups, result)
+		case ctx.Err() != nil:
+			return ctx.Err()
+		}
+	}
+}
+
+// explainAbsence returns the error for a query without results, or nil for a name that is empty.
+func (r *request) explainAbsence(resolved *resolution, absent *query) error {
+	if err := r.checkStaleness(); err != nil {
+		return err
+	}
+	target := resolved.Name + ":" + string(absent.path)
+	if absent.atNanos != 0 {
+		return errcode.New(errcode.NotFound, "%q has no file that was protected at the requested time", target)
+	}
+	// A fetch of a collection whose files are all gone must not succeed with no files.
+	if resolved.Project == nil && (len(absent.path) > 0 || absent.includeExtents) {
+		versions, err := r.readPage(resolved, &query{path: absent.path, recursive: true, includeVersions: true, maxPathCount: 1})
+		if err != nil {
+			return err
+		}
+		if len(versions.entries) > 0 {
+			return errcode.New(errcode.NotFound, "%q is no longer published, but has durable copies: list them with ls --versions and restore them with fetch --at", target)
+		}
+	}
+	if len(absent.path) > 0 {
+		return errcode.New(errcode.NotFound, "%q does not exist", target)
+	}
+	return nil
+}

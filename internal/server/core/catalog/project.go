@@ -1,0 +1,134 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+// changeProject proposes command for the calling user. The state machine checks the user's role.
+func (s *server) changeProject(ctx context.Context, message *pb.ProjectRequest, command *pb.SharingCommand) (*pb.ProjectResponse, error) {
+	user, err := transport.RequirePeer(ctx, principal.RoleUser)
+	if err != nil {
+		return nil, err
+	}
+	return s.proposeProjectChange(ctx, user, message, command)
+}
+
+func (s *server) proposeProjectChange(ctx context.Context, user principal.Principal, message *pb.ProjectRequest, command *pb.SharingCommand) (*pb.ProjectResponse, error) {
+	if err := names.ValidateName(message.Project); err != nil {
+		return nil, err
+	}
+	command.Actor = transport.ToSubject(user)
+	command.User, command.Name, command.ReadVersion = user.GetAddress(), message.Project, message.ReadVersion
+	result, position, err := s.proposeSharing(ctx, message, command)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ProjectResponse{Project: result.Project, FileCount: result.FileCount, Positions: []*pb.Position{position}}, nil
+}
+
+func (s *server) CreateProject(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	return s.changeProject(ctx, message, &pb.SharingCommand{Command: &pb.SharingCommand_CreateProject{CreateProject: &pb.Empty{}}})
+}
+
+func (s *server) FreezeProject(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	return s.changeProject(ctx, message, &pb.SharingCommand{Command: &pb.SharingCommand_FreezeProject{FreezeProject: &pb.Empty{}}})
+}
+
+func (s *server) AddGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	grant := &pb.Grant{User: message.Grant.GetUser(), Role: message.Grant.GetRole(), ExpiresNs: message.Grant.GetExpiresNs()}
+	if _, _, err := principal.ParseAddress(grant.User); err != nil {
+		return nil, err
+	}
+	return s.changeProject(ctx, message, &pb.SharingCommand{Command: &pb.SharingCommand_AddGrant{AddGrant: grant}})
+}
+
+func (s *server) RevokeGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	if _, _, err := principal.ParseAddress(message.Grant.GetUser()); err != nil {
+		return nil, err
+	}
+	return s.changeProject(ctx, message, &pb.SharingCommand{Command: &pb.SharingCommand_RevokeGrant{RevokeGrant: message.Grant.User}})
+}
+
+func (s *server) RemoveItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	return serveUnary(ctx, s, message, (*request).removeItems, pb.CatalogClient.RemoveItems, principal.RoleUser)
+}
+
+// removeItems commits the removal before it reads any shard, and then counts what it covered.
+func (r *request) removeItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	selectors, err := parseSelectors(message.Paths)
+	if err != nil {
+		return nil, err
+	}
+	if len(message.RequestId) == 0 {
+		// The leader must recognize the removal if the count is forwarded to it.
+		message.RequestId = []byte(rand.Text())
+	}
+	removal := &pb.SharingCommand_RemoveItems{RemoveItems: &pb.ProjectRemoval{Paths: message.Paths}}
+	response, err := r.proposeProjectChange(ctx, r.caller, message, &pb.SharingCommand{Command: removal})
+	if err != nil {
+		return nil, err
+	}
+	if err := r.waitApplied(ctx, raftgroup.Access, response.Positions[0].Index); err != nil {
+		return nil, err
+	}
+	reader, project := r.replica.GetReader(raftgroup.Access), response.Project
+	previous, err := sharing.LoadVisibility(reader, project.Id, project.Version-1)
+	if err != nil {
+		return nil, err
+	}
+	collections, err := sharing.ListProjectCollections(reader, project)
+	if err != nil {
+		return nil, err
+	}
+	for _, collection := range collections {
+		if slices.ContainsFunc(selectors, func(selected *selector) bool { return selected.collectionName == collection.Name }) {
+			r.markForPruning(project, collection)
+		}
+		for _, selected := range selectors {
+			if selected.collectionName != collection.Name {
+				continue
+			}
+			if err := r.waitForItems(ctx, project, []raftgroup.ID{raftgroup.GetIndexID(collection.Shard)}); err != nil {
+				return nil, err
+			}
+			if err := r.countItems(project, collection, previous, selected); err != nil {
+				return nil, err
+			}
+		}
+	}
+	response.FileCount, response.Failures = summarizeSelectors(selectors, "%q is not in the project")
+	return response, nil
+}
+
+// countItems counts the visible items within selected. Items that were removed before match it
+// without counting, so that the command can be rerun while a mistyped path still fails.
+func (s *server) countItems(project *pb.Project, collection *pb.Collection, visibility *sharing.Visibility, selected *selector) (err error) {
+	items, err := index.NewItemCursor(s.getShardReader(collection), project.Id, collection.Id, selected.path, visibility.IgnoreRemovals())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, items.Close()) }()
+	for path := range names.WalkSubtree(items, selected.path, nil) {
+		selected.isMatched = true
+		if items.GetVersion() < visibility.GetRemovalVersion(collection.Id, path) {
+			continue
+		}
+		file, err := items.GetFile()
+		if err != nil {
+			return err
+		}
+		selected.countFile(file)
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package catalog
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+)
+
+// beginAgentRequest authenticates an agent and returns its record.
+func (s *server) beginAgentRequest(ctx context.Context) (r *request, publisher *pb.Publisher, err error) {
+	if r, err = s.beginDirectRequest(ctx, principal.RoleAgent); err != nil {
+		return nil, nil, err
+	}
+	err = r.checkAccess(ctx, func() error {
+		publisher, err = getPublisher(s.replica.GetReader(raftgroup.Access), r.caller)
+		return err
+	})
+	return r, publisher, err
+}
+
+func (s *server) RegisterCollection(ctx context.Context, message *pb.RegisterCollectionRequest) (*pb.RegisterCollectionResponse, error) {
+	r, publisher, err := s.beginAgentRequest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := names.ValidateName(message.Name); err != nil {
+		return nil, err
+	}
+	options := &pb.CollectionOptions{AgentSite: publisher.Site, AgentName: publisher.Name, Root: message.Root, Excludes: message.Excludes, Region: message.Region}
+	result, position, err := s.proposeSharing(ctx, nil, &pb.SharingCommand{
+		User: publisher.Owner, Actor: transport.ToSubject(r.caller), Name: message.Name, Command: &pb.SharingCommand_RegisterCollection{RegisterCollection: options},
+	})
+	if err != nil {
+		return nil, err
+	}
+	// An interrupted unpublish may have left entries.
+	if result.Collection.Incarnation > 0 {
+		if err := s.clearCollection(ctx, result.Collection); err != nil {
+			return nil, err
+		}
+	}
+	return &pb.RegisterCollectionResponse{Collection: result.Collection, Position: position, Created: result.Created}, nil
+}
+
+func (s *server) BeginEpoch(ctx context.Context, message *pb.BeginEpochRequest) (*pb.BeginEpochResponse, error) {
+	r, publisher, err := s.beginAgentRequest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	proposal, err := newIndexProposal(publisher.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_BeginEpoch{BeginEpoch: publisher.Id}})
+	if err != nil {
+		return nil, err
+	}
+	if proposal.RequestID, err = deriveRequestID(r.caller.GetAddress(), "BeginEpoch", message); err != nil {
+		return nil, err
+	}
+	future := s.replica.ProposeAsync(ctx, proposal)
+	if err := r.confirmGroups(ctx, raftgroup.Access); err != nil {
+		return nil, err
+	}
+	collections, err := sharing.ListPublisherCollections(s.replica.GetReader(raftgroup.Access), publisher.Id)
+	if err != nil {
+		return nil, err
+	}
+	committed, err := future.Wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var state pb.IndexPublisherState
+	if err := proto.Unmarshal(committed.Value, &state); err != nil {
+		return nil, err
+	}
+	return &pb.BeginEpochResponse{
+		Publisher: publisher, Collections: collections,
+		Epoch: state.Epoch, LastBatchEpoch: state.LastBatchEpoch, LastBatchSequence: state.LastBatchSequence,
+	}, nil
+}

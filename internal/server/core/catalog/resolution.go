@@ -1,0 +1,207 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+)
+
+// The caches are emptied when they pass these sizes. Each is then a few tens of megabytes.
+const (
+	maxCachedCollectionCount       = 1 << 16
+	maxCachedVisibilityRecordCount = 1 << 19
+)
+
+// resolution is what one user may see of a name at one position of the access log. It is shared
+// between requests and immutable.
+type resolution struct {
+	*sharing.Access
+	// collections is the collection itself, or those of the project in the order of their paths.
+	collections []*pb.Collection
+	// visibility is nil for a collection.
+	visibility *sharing.Visibility
+}
+
+// compareCollectionNames orders collections as the paths "NAME/..." sort.
+func compareCollectionNames(a, b string) int { return strings.Compare(a+"/", b+"/") }
+
+// selectCollections returns the collections that may have entries within path.
+func (r *resolution) selectCollections(path []byte) []*pb.Collection {
+	if r.Project == nil || len(path) == 0 {
+		return r.collections
+	}
+	name, _ := names.SplitProjectPath(path)
+	i, found := slices.BinarySearchFunc(r.collections, name, func(collection *pb.Collection, name string) int {
+		return compareCollectionNames(collection.Name, name)
+	})
+	if !found {
+		return nil
+	}
+	return r.collections[i : i+1]
+}
+
+// findCollection returns nil if the name does not draw on the collection with id.
+func (r *resolution) findCollection(id uint64) *pb.Collection {
+	for _, collection := range r.collections {
+		if collection.Id == id {
+			return collection
+		}
+	}
+	return nil
+}
+
+// toCollectionPath converts a path within the name to a path within its collection.
+func (r *resolution) toCollectionPath(path []byte) []byte {
+	if r.Project != nil {
+		_, path = names.SplitProjectPath(path)
+	}
+	return path
+}
+
+// toNamePath converts a path within collection to a path within the name.
+func (r *resolution) toNamePath(collection *pb.Collection, path []byte) []byte {
+	if r.Project != nil {
+		return names.JoinProjectPath(collection.Name, path)
+	}
+	return path
+}
+
+// redactCollection returns collection without the fields that only its owner may see.
+func redactCollection(collection *pb.Collection, user string) *pb.Collection {
+	if collection.Owner == user {
+		return collection
+	}
+	return &pb.Collection{
+		Id: collection.Id, Name: collection.Name, Owner: collection.Owner, PublisherId: collection.PublisherId,
+		AgentSite: collection.AgentSite, AgentName: collection.AgentName, Shard: collection.Shard,
+		Region: collection.Region, Unpublished: collection.Unpublished,
+	}
+}
+
+// getUser returns the enabled user as whom principal acts.
+func getUser(reader kv.Reader, subject principal.Principal) (string, error) {
+	switch subject.Role {
+	case principal.RoleUser:
+		return subject.GetAddress(), membership.VerifyAccess(reader, subject, subject.GetAddress())
+	case principal.RoleAgent:
+		publisher, err := getPublisher(reader, subject)
+		return publisher.GetOwner(), err
+	default:
+		return "", errcode.New(errcode.Denied, "the role %q of %q gives no access to data", subject.Role, subject.GetAddress())
+	}
+}
+
+// getPublisher returns the record of an agent whose owner is enabled.
+func getPublisher(reader kv.Reader, agent principal.Principal) (*pb.Publisher, error) {
+	publisher, err := membership.GetPublisher(reader, agent.Site, agent.Name)
+	if err != nil {
+		return nil, err
+	}
+	return publisher, membership.VerifyAccess(reader, agent, publisher.Owner)
+}
+
+type resolutionKey struct {
+	principal principal.Principal
+	name      string
+}
+
+type visibilityKey struct{ projectID, itemVersion uint64 }
+
+// resolutionCache memoizes reads of the access state. Every applied access entry invalidates all
+// resolutions, so a cached one equals a fresh read and cannot outlive a revocation.
+type resolutionCache struct {
+	replica *consensus.Node
+
+	mutex sync.RWMutex
+	// appliedIndex is the access position at which all of resolutions were read.
+	appliedIndex    uint64
+	resolutions     map[resolutionKey]*resolution
+	collectionCount int
+	visibilities    map[visibilityKey]*sharing.Visibility
+	recordCount     int
+}
+
+func newResolutionCache(replica *consensus.Node) *resolutionCache {
+	return &resolutionCache{replica: replica, resolutions: map[resolutionKey]*resolution{}, visibilities: map[visibilityKey]*sharing.Visibility{}}
+}
+
+// resolveName returns what principal may see of name according to the local replica.
+func (c *resolutionCache) resolveName(principal principal.Principal, name string) (*resolution, error) {
+	key, appliedIndex := resolutionKey{principal, name}, c.replica.GetAppliedIndex(raftgroup.Access)
+	c.mutex.RLock()
+	resolved, isCurrent := c.resolutions[key], c.appliedIndex >= appliedIndex
+	c.mutex.RUnlock()
+	if resolved != nil && isCurrent {
+		return resolved, nil
+	}
+	if err := names.ValidateName(name); err != nil {
+		return nil, err
+	}
+	view := c.replica.OpenView(raftgroup.Access)
+	defer view.Close()
+	user, err := getUser(view, principal)
+	if err != nil {
+		return nil, err
+	}
+	access, err := sharing.GetAccess(view, user, name)
+	if err != nil {
+		return nil, err
+	}
+	if resolved, err = c.loadResolution(view, access); err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if view.AppliedIndex > c.appliedIndex || c.collectionCount > maxCachedCollectionCount {
+		c.appliedIndex, c.resolutions, c.collectionCount = max(c.appliedIndex, view.AppliedIndex), map[resolutionKey]*resolution{}, 0
+	}
+	if view.AppliedIndex == c.appliedIndex {
+		c.resolutions[key] = resolved
+		c.collectionCount += 1 + len(resolved.collections)
+	}
+	return resolved, nil
+}
+
+func (c *resolutionCache) loadResolution(reader kv.Reader, access *sharing.Access) (*resolution, error) {
+	if access.Project == nil {
+		return &resolution{Access: access, collections: []*pb.Collection{access.Collection}}, nil
+	}
+	collections, err := sharing.ListProjectCollections(reader, access.Project)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(collections, func(a, b *pb.Collection) int { return compareCollectionNames(a.Name, b.Name) })
+	visibility, err := c.loadVisibility(reader, visibilityKey{access.Project.Id, access.Project.ItemVersion})
+	return &resolution{Access: access, collections: collections, visibility: visibility}, err
+}
+
+func (c *resolutionCache) loadVisibility(reader kv.Reader, key visibilityKey) (*sharing.Visibility, error) {
+	c.mutex.RLock()
+	visibility := c.visibilities[key]
+	c.mutex.RUnlock()
+	if visibility != nil {
+		return visibility, nil
+	}
+	visibility, err := sharing.LoadVisibility(reader, key.projectID, key.itemVersion)
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.recordCount > maxCachedVisibilityRecordCount {
+		c.visibilities, c.recordCount = map[visibilityKey]*sharing.Visibility{}, 0
+	}
+	c.visibilities[key] = visibility
+	c.recordCount += 1 + visibility.GetRecordCount()
+	return visibility, nil
+}

@@ -1,0 +1,112 @@
+// Package core assembles a core node: the site's replica of every Raft group, and the services
+// that read and change them.
+package core
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/parallelism"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/server/core/administration"
+	"github.com/fedstore/fedstore/internal/server/core/catalog"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice"
+	"github.com/fedstore/fedstore/internal/server/core/federation"
+	"github.com/fedstore/fedstore/internal/server/core/keyservice"
+	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/state/access"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+// NewReplicaConfig returns the configuration, without a dialer, of site's replica under the core's
+// stateDirectories.
+func NewReplicaConfig(site *pb.Site, indexShardCount uint32, stateDirectories []string, logger *slog.Logger) consensus.Config {
+	config := consensus.Config{
+		Site: site.GetName(), SiteID: site.GetId(), Directories: stateDirectories, Logger: logger,
+		Machines: []kv.ApplyFunc{raftgroup.Access: access.Apply, raftgroup.Durability: applyDurabilityEntry},
+	}
+	for range indexShardCount {
+		config.Machines = append(config.Machines, index.Apply)
+	}
+	return config
+}
+
+// applyDurabilityEntry keeps lookups from waiting for a repair batch, which applies for up to 100 ms.
+func applyDurabilityEntry(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
+	if durability.IsRepairCommand(entry.Command) {
+		parallelism.ReserveProcessors()
+	}
+	return durability.Apply(tx, entry)
+}
+
+// New opens the replica and registers the core's services on runtime.Server.
+func New(runtime *node.Runtime) (node.Service, error) {
+	site, err := runtime.Trust.WaitForSite(context.Background(), runtime.Config.Site)
+	if err != nil {
+		return nil, err
+	}
+	config := NewReplicaConfig(site, runtime.Trust.GetDirectory().GetIndexShardCount(), runtime.Config.StateDirectories, runtime.Logger)
+	config.Dialer, config.SpareDirectories = runtime.Dialer, runtime.Config.SpareDirectories
+	replica, err := openReplica(runtime, config)
+	if err != nil {
+		return nil, err
+	}
+	replica.Register(runtime.Server)
+	runtime.ServeReports(func() (staleness time.Duration) {
+		for group := range config.Machines {
+			staleness = max(staleness, replica.GetStaleness(raftgroup.ID(group)))
+		}
+		return staleness
+	})
+	services := []node.Service{replica.Run}
+	for _, newService := range []func(*node.Runtime, *consensus.Node) (node.Service, error){federation.New, catalog.New, durabilityservice.New, keyservice.New, administration.New} {
+		service, err := newService(runtime, replica)
+		if err != nil {
+			return nil, errors.Join(err, replica.Close())
+		}
+		services = append(services, service)
+	}
+	return func(ctx context.Context) error {
+		group, groupContext := errgroup.WithContext(ctx)
+		for _, service := range services {
+			group.Go(func() error { return service(groupContext) })
+		}
+		err := group.Wait()
+		if err != nil && ctx.Err() == nil {
+			return err // handlers still read the replica, and the process exits
+		}
+		return errors.Join(err, replica.Close())
+	}, nil
+}
+
+// openReplica is consensus.Open, except that it replaces a replica that other sites have reported
+// as rolled back by an empty one, and adopts their directory.
+func openReplica(runtime *node.Runtime, config consensus.Config) (*consensus.Node, error) {
+	replica, err := consensus.Open(config)
+	rollback, isRollback := errors.AsType[*consensus.RollbackError](err)
+	if !isRollback {
+		return replica, err
+	}
+	if err := identity.SaveDirectory(runtime.State, rollback.Directory); err != nil {
+		return nil, err
+	}
+	paths, err := consensus.Reset(config)
+	if err != nil {
+		return nil, err
+	}
+	runtime.Logger.Warn("moved the rolled-back metadata aside; copying it from the other sites", "paths", paths)
+	if runtime.Trust.Update(rollback.Directory); !proto.Equal(runtime.Trust.GetDirectory(), rollback.Directory) {
+		return nil, errors.New("the cached directory was of the rolled-back metadata and has been replaced; start the core again")
+	}
+	return consensus.Open(config)
+}

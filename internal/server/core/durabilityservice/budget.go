@@ -1,0 +1,125 @@
+package durabilityservice
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+const (
+	// maxGrantBytes is the largest payload, and so exceeds every group.
+	maxGrantBytes = 1 << 30
+	// A link may catch up on this much unused time. An uplink's requests come from many stores, at
+	// irregular times. A downlink's burst adds to that of bandwidth.ReceiveWindow.
+	maxSendCredit    = 200 * time.Millisecond
+	maxReceiveCredit = 100 * time.Millisecond
+	// maxBudgetDebt bounds how long after a burst of consensus traffic repair is slowed.
+	maxBudgetDebt = 5 * time.Second
+	// A grant is charged grantOverheadBytes for its requests, and one part in framingDivisor for TLS records.
+	grantOverheadBytes = 1 << 10
+	framingDivisor     = 512
+)
+
+// budgetTable paces the repair traffic of each site that asks this core; normally only its own.
+type budgetTable struct {
+	mutex sync.Mutex
+	links map[linkDirection]*linkBudget
+}
+
+type linkDirection struct {
+	site      string
+	isSending bool
+}
+
+type linkBudget struct {
+	// freeAt is when the bytes granted so far will have crossed the link at its budget.
+	freeAt time.Time
+	// debt is the time that consensus traffic took from the budget, and that neither a grant nor
+	// idleness has repaid. It includes the traffic up to consensusBytes, which was read at chargedAt.
+	debt           time.Duration
+	consensusBytes uint64
+	chargedAt      time.Time
+}
+
+// getLink requires b.mutex.
+func (b *budgetTable) getLink(direction linkDirection) *linkBudget {
+	if b.links == nil {
+		b.links = map[linkDirection]*linkBudget{}
+	}
+	if b.links[direction] == nil {
+		b.links[direction] = &linkBudget{}
+	}
+	return b.links[direction]
+}
+
+func getTransferTime(byteCount, bytesPerSecond uint64) time.Duration {
+	return time.Duration(float64(byteCount) / float64(bytesPerSecond) * float64(time.Second))
+}
+
+// chargeConsensus adds to the debt of a link the growth of totalBytes since the last call.
+func (b *budgetTable) chargeConsensus(direction linkDirection, totalBytes, bytesPerSecond uint64, now time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	link := b.getLink(direction)
+	if totalBytes < link.consensusBytes {
+		return // a concurrent caller had a newer reading
+	}
+	idleTime := max(0, min(now.Sub(link.freeAt), now.Sub(link.chargedAt)))
+	link.debt = min(max(0, link.debt-idleTime)+getTransferTime(totalBytes-link.consensusBytes, bytesPerSecond), maxBudgetDebt)
+	link.consensusBytes, link.chargedAt = totalBytes, now
+}
+
+// reserveBytes returns how long after now byteCount bytes may start. A grant repays at most its own
+// duration of debt, so repair keeps half of the budget under any consensus traffic.
+func (b *budgetTable) reserveBytes(direction linkDirection, byteCount, bytesPerSecond uint64, now time.Time) time.Duration {
+	if byteCount == 0 {
+		return 0
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	link := b.getLink(direction)
+	start, credit := link.freeAt, maxReceiveCredit
+	if direction.isSending {
+		credit = maxSendCredit
+	}
+	if earliest := now.Add(-credit); start.Before(earliest) {
+		start = earliest
+	}
+	duration := getTransferTime(byteCount+byteCount/framingDivisor+grantOverheadBytes, bytesPerSecond)
+	repayment := min(link.debt, duration)
+	link.freeAt, link.debt = start.Add(duration+repayment), link.debt-repayment
+	return max(0, start.Sub(now))
+}
+
+// chargeConsensusTraffic charges this core's traffic to the budget of its site. Repair causes much of
+// it: the log carries every repair, and each regeneration makes the key holders read the grants.
+func (s *service) chargeConsensusTraffic(now time.Time) {
+	budget := placement.GetRepairBudget(s.trust.GetSite(s.site))
+	sentBytes, receivedBytes := s.replica.GetTraffic()
+	s.budgets.chargeConsensus(linkDirection{site: s.site, isSending: true}, sentBytes, budget, now)
+	s.budgets.chargeConsensus(linkDirection{site: s.site}, receivedBytes, budget, now)
+}
+
+// AcquireBandwidth implements pb.RepairServer.
+func (s *service) AcquireBandwidth(ctx context.Context, request *pb.AcquireBandwidthRequest) (*pb.AcquireBandwidthResponse, error) {
+	caller, err := transport.RequirePeer(ctx, principal.RoleStore, principal.RoleAgent)
+	if err != nil {
+		return nil, err
+	}
+	if byteCount := max(request.SendBytes, request.ReceiveBytes); byteCount > maxGrantBytes {
+		return nil, errcode.New(errcode.Invalid, "the request is for %d bytes; the maximum is %d", byteCount, maxGrantBytes)
+	}
+	budget, now := placement.GetRepairBudget(s.trust.GetSite(caller.Site)), time.Now()
+	s.chargeConsensusTraffic(now)
+	delay := max(
+		s.budgets.reserveBytes(linkDirection{site: caller.Site, isSending: true}, request.SendBytes, budget, now),
+		s.budgets.reserveBytes(linkDirection{site: caller.Site}, request.ReceiveBytes, budget, now),
+	)
+	return &pb.AcquireBandwidthResponse{DelayNs: int64(delay)}, nil
+}

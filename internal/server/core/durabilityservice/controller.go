@@ -1,0 +1,189 @@
+package durabilityservice
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+const (
+	controlInterval = time.Second
+	// passTimeout bounds the proposals of one pass; the next pass repeats what is left.
+	passTimeout = 10 * time.Second
+	// storeTimeout is five heartbeats.
+	storeTimeout = 10 * time.Second
+	// sessionTimeout is six renewals.
+	sessionTimeout = time.Minute
+	// maxObservationGap is the longest pause of this core, or lag of its replica, after which it
+	// still trusts the silence that it observed.
+	maxObservationGap = 5 * time.Second
+)
+
+// controller proposes the commands that no request triggers. Timeouts are measured on this
+// process's monotonic clock and affect only liveness.
+type controller struct {
+	*service
+	// observingSince is when this core last started to run, and to be current, without a gap.
+	observingSince, lastPass time.Time
+	// renewals holds, on the leader, when it first saw each open session's latest renewal.
+	renewals map[uint64]renewal
+}
+
+type renewal struct {
+	logIndex uint64
+	seenAt   time.Time
+}
+
+func (c *controller) runLoop(ctx context.Context) {
+	ticker := time.NewTicker(controlInterval)
+	defer ticker.Stop()
+	for {
+		directoryChanged := c.trust.GetChangeSignal()
+		if err := c.runPass(ctx, time.Now()); err != nil && ctx.Err() == nil {
+			c.logger.Warn("durability controller pass failed", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-directoryChanged:
+		case <-ticker.C:
+		}
+	}
+}
+
+func (c *controller) runPass(ctx context.Context, now time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, passTimeout)
+	defer cancel()
+	if now.Sub(c.lastPass) > maxObservationGap || c.replica.GetStaleness(raftgroup.Durability) > maxObservationGap {
+		c.observingSince, c.renewals = now, nil
+	}
+	c.lastPass = now
+	c.chargeConsensusTraffic(now)
+	state, err := c.openSnapshot()
+	if err != nil {
+		return err
+	}
+	defer state.Close()
+	err = errors.Join(c.markSilentStores(ctx, state.table, now), c.repairRate.addSample(state, now))
+	if !c.replica.IsLeader(raftgroup.Durability) {
+		c.renewals = nil
+		return err
+	}
+	return errors.Join(err, c.syncSites(ctx), c.expireSessions(ctx, now), c.removeEmptyDisks(ctx, state), c.completeLeaves(ctx, state.table))
+}
+
+// syncSites copies the local directory into the durability group if it is newer, and waits for the
+// local replica to apply it.
+func (s *service) syncSites(ctx context.Context) error {
+	directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
+	if err != nil {
+		return err
+	}
+	header, err := durability.GetHeader(s.replica.GetReader(raftgroup.Durability))
+	if err != nil || header.DirectoryVersion >= directory.Version {
+		return err
+	}
+	return s.proposeAndApply(ctx, durability.NewSyncSitesCommand(directory))
+}
+
+// markSilentStores marks the stores of this core's site down when their heartbeats stop. The
+// directory covers the case that the core is down too.
+func (c *controller) markSilentStores(ctx context.Context, table *durability.SiteTable, now time.Time) error {
+	if now.Sub(c.observingSince) < storeTimeout {
+		return nil
+	}
+	for _, store := range table.GetSite(c.site).GetStores() {
+		if store.Down || now.Sub(c.heartbeats.getLastHeartbeat(store.Name)) < storeTimeout {
+			continue
+		}
+		c.logger.Warn("store stopped reporting", "store", store.Name, "timeout", storeTimeout)
+		// A store that reports through another core marks itself up again; this limits the flapping.
+		c.heartbeats.recordHeartbeat(store.Name)
+		if err := c.updateStore(ctx, c.site, &pb.StorageStore{Name: store.Name, Down: true}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *controller) removeEmptyDisks(ctx context.Context, state snapshot) error {
+	for _, site := range state.table.Sites {
+		for _, store := range site.Stores {
+			for _, disk := range store.Disks {
+				if !disk.Evacuating {
+					continue
+				}
+				isEmpty, err := durability.IsDiskEmpty(state, store, disk)
+				if isEmpty && err == nil {
+					err = c.changeDisk(ctx, &pb.ChangeDiskCommand{Site: site.Name, DiskId: disk.Id, Action: pb.DiskAction_DISK_ACTION_REMOVE})
+				}
+				if err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// completeLeaves retires each draining site that holds no fragment, vote or key share. The table
+// shows it as draining, so no later entry places a group there.
+func (c *controller) completeLeaves(ctx context.Context, table *durability.SiteTable) error {
+	epoch, err := keyepoch.GetCurrent(c.replica.GetReader(raftgroup.Access))
+	if err != nil {
+		return err
+	}
+	for _, site := range table.Sites {
+		if site.State != pb.SiteState_SITE_STATE_DRAINING || site.UsedBytes > 0 || keyepoch.GetHolder(epoch, site.Name) != nil ||
+			slices.ContainsFunc(c.getGroupStatuses(), func(group consensus.GroupStatus) bool {
+				return group.IsChanging || slices.Contains(group.Voters, site.Name)
+			}) {
+			continue
+		}
+		command, err := membership.EncodeCommand(&pb.MembershipCommand{
+			ActorSite: c.site, Command: &pb.MembershipCommand_CompleteLeave{CompleteLeave: &pb.SiteRequest{Site: site.Name}},
+		})
+		if err == nil {
+			_, err = c.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Access, Command: command})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *controller) expireSessions(ctx context.Context, now time.Time) error {
+	renewals := map[uint64]renewal{}
+	err := durability.ScanSessions(c.replica.GetReader(raftgroup.Durability), func(sessionID uint64, session *pb.ProtectSession) error {
+		if renewals[sessionID] = c.renewals[sessionID]; renewals[sessionID].logIndex != session.RenewalIndex {
+			renewals[sessionID] = renewal{logIndex: session.RenewalIndex, seenAt: now}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	c.renewals = renewals
+	for sessionID, last := range renewals {
+		if now.Sub(last.seenAt) < sessionTimeout {
+			continue
+		}
+		c.logger.Info("protect session expired", "session_id", sessionID, "timeout", sessionTimeout)
+		_, _, err := c.proposeCommand(ctx, &pb.DurabilityCommand{
+			SessionId: sessionID, Command: &pb.DurabilityCommand_EndSession{EndSession: &pb.EndSessionCommand{ExpiredRenewalIndex: last.logIndex}},
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+package durabilityservice
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+const (
+	// retentionInterval separates the searches for released copies whose time has come.
+	retentionInterval = 5 * time.Second
+	// maxDeletedStripeCount ends a batch of deletions, each of whose stripes queues up to 90 fragments.
+	maxDeletedStripeCount = 256
+)
+
+// runRetention deletes released copies while this core leads the durability group.
+func (s *service) runRetention(ctx context.Context) {
+	for watchdog.Sleep(ctx, retentionInterval) == nil {
+		for hasMore := true; hasMore && s.replica.IsLeader(raftgroup.Durability); {
+			var err error
+			if hasMore, err = s.deleteExpiredCopies(ctx); err != nil && ctx.Err() == nil {
+				s.logger.Warn("deleting released copies failed", "error", err)
+			}
+		}
+	}
+}
+
+// deleteExpiredCopies handles one batch, and reports whether it made progress. A version that a
+// project has frozen since its release is restored instead.
+func (s *service) deleteExpiredCopies(ctx context.Context) (bool, error) {
+	files, err := listExpiredCopies(s.replica.GetReader(raftgroup.Durability))
+	if err != nil || len(files) == 0 {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, passTimeout)
+	defer cancel()
+	if err := s.replica.WaitLinearizable(ctx, raftgroup.Access); err != nil {
+		return false, err
+	}
+	projectByFile, err := s.findFrozenFiles(ctx, files)
+	if err != nil {
+		return false, err
+	}
+	command := &pb.UpdateCopiesCommand{Action: pb.CopyAction_COPY_ACTION_DELETE, Files: files}
+	if len(projectByFile) > 0 {
+		command.Action = pb.CopyAction_COPY_ACTION_RESTORE
+		command.Files = slices.DeleteFunc(files, func(file *pb.FileVersion) bool { return projectByFile[file] == "" })
+	}
+	result, logIndex, err := s.proposeCommand(ctx, newUpdateCopiesCommand(command))
+	if err == nil {
+		err = s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
+	}
+	return err == nil && (len(projectByFile) > 0 || result.AcceptedCount > 0), err
+}
+
+// listExpiredCopies returns one batch of the copies that are due, all of one collection.
+func listExpiredCopies(reader kv.Reader) (files []*pb.FileVersion, err error) {
+	stripeIDs := map[uint64]bool{}
+	err = durability.ScanExpiredCopies(reader, time.Now().UnixNano(), func(file *pb.FileVersion) error {
+		if len(files) == durability.MaxCopyBatchSize || len(stripeIDs) >= maxDeletedStripeCount || len(files) > 0 && file.CollectionId != files[0].CollectionId {
+			return kv.ErrStopScan
+		}
+		durableCopy, err := durability.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
+		for _, extent := range durableCopy.GetExtents() {
+			stripeIDs[extent.StripeId] = true
+		}
+		files = append(files, file)
+		return err
+	})
+	return files, err
+}

@@ -1,0 +1,89 @@
+package durabilityservice
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+const (
+	maxProblemCount  = 100
+	progressInterval = time.Second
+)
+
+// GetStorageSites implements pb.StorageMaintenanceServer.
+func (s *service) GetStorageSites(ctx context.Context, _ *pb.Empty) (*pb.StorageSites, error) {
+	if _, err := transport.RequirePeer(ctx, principal.RoleAdmin); err != nil {
+		return nil, err
+	}
+	if err := s.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	table, err := s.loadSiteTable()
+	if err != nil {
+		return nil, err
+	}
+	return &pb.StorageSites{Sites: table.Sites}, nil
+}
+
+// ChangeDisk implements pb.StorageMaintenanceServer.
+func (s *service) ChangeDisk(ctx context.Context, request *pb.ChangeDiskCommand) (*pb.Empty, error) {
+	caller, err := transport.RequirePeer(ctx, principal.RoleAdmin)
+	if err != nil {
+		return nil, err
+	}
+	if request.Site != caller.Site {
+		return nil, errcode.New(errcode.Denied, "an administrator of %s cannot change a disk of site %.80q", caller.Site, request.Site)
+	}
+	return &pb.Empty{}, s.changeDisk(ctx, request)
+}
+
+func (s *service) changeDisk(ctx context.Context, command *pb.ChangeDiskCommand) error {
+	_, _, err := s.proposeCommand(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeDisk{ChangeDisk: command}})
+	return err
+}
+
+// CheckManifests implements pb.StorageMaintenanceServer.
+func (s *service) CheckManifests(_ *pb.Empty, stream grpc.ServerStreamingServer[pb.CheckManifestsProgress]) error {
+	if _, err := transport.RequirePeer(stream.Context(), principal.RoleAdmin); err != nil {
+		return err
+	}
+	state, err := s.openCurrentSnapshot(stream.Context())
+	if err != nil {
+		return err
+	}
+	defer state.Close()
+	var (
+		checker        = &durability.Checker{Reader: state}
+		violationCount uint64
+		problems       []string
+		lastSend       time.Time
+	)
+	sendProgress := func() error {
+		progress := &pb.CheckManifestsProgress{StripeCount: checker.StripeCount, ViolationCount: violationCount, Problems: problems}
+		problems, lastSend = nil, time.Now()
+		return stream.Send(progress)
+	}
+	checker.ReportViolation = func(problem string) {
+		if violationCount++; violationCount <= maxProblemCount {
+			problems = append(problems, problem)
+		}
+	}
+	checker.ReportProgress = func() error {
+		if time.Since(lastSend) < progressInterval {
+			return nil
+		}
+		return sendProgress()
+	}
+	if err := checker.Run(); err != nil {
+		return err
+	}
+	return sendProgress()
+}

@@ -1,0 +1,97 @@
+package durabilityservice
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// stripePageSize keeps a page of default manifests near 1 MiB.
+const stripePageSize = 200
+
+// GetStripe implements pb.DurabilityServer. An agent sees only the stripes of its collections, and
+// only it receives their items.
+func (s *service) GetStripe(ctx context.Context, request *pb.GetStripeRequest) (*pb.GetStripeResponse, error) {
+	caller, err := transport.RequirePeer(ctx, principal.RoleStore, principal.RoleGateway, principal.RoleAgent)
+	if err != nil {
+		return nil, err
+	}
+	if request.IncludeItems && caller.Role != principal.RoleAgent {
+		return nil, errcode.New(errcode.Denied, "role %s may not list the items of a stripe", caller.Role)
+	}
+	if err := s.replica.WaitApplied(ctx, raftgroup.Durability, request.MinLogIndex); err != nil {
+		return nil, err
+	}
+	state, err := s.openSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer state.Close()
+	header, err := durability.GetHeader(state)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.GetStripeResponse{LogIndex: state.AppliedIndex, Restores: header.Restores}
+	if response.Stripe, err = durability.GetStripe(state, request.StripeId); response.Stripe == nil {
+		return response, err
+	}
+	state.table.Annotate(response.Stripe)
+	if response.Writer, err = s.getOwnerAgent(ctx, response.Stripe); err != nil {
+		return nil, err
+	}
+	if caller.Role == principal.RoleAgent && !caller.HasSameName(principal.FromSubject(response.Writer)) {
+		return nil, errcode.New(errcode.Denied, "stripe %d belongs to another agent", request.StripeId)
+	}
+	if request.IncludeItems {
+		err = durability.ScanPackItems(state, request.StripeId, func(item *pb.PackItem) error {
+			response.Items = append(response.Items, item)
+			return nil
+		})
+	}
+	return response, err
+}
+
+// ListStripes implements pb.DurabilityServer. Each page is read from a new snapshot, so that a slow
+// reader holds none.
+func (s *service) ListStripes(request *pb.ListStripesRequest, stream grpc.ServerStreamingServer[pb.StripePage]) error {
+	if _, err := transport.RequirePeer(stream.Context(), principal.RoleAdmin); err != nil {
+		return err
+	}
+	if err := s.replica.WaitLinearizable(stream.Context(), raftgroup.Durability); err != nil {
+		return err
+	}
+	for startAfter := request.StartAfter; ; {
+		page, err := s.readStripePage(startAfter)
+		if err != nil || len(page.Stripes) == 0 {
+			return err
+		}
+		if err := stream.Send(page); err != nil {
+			return err
+		}
+		startAfter = page.Stripes[len(page.Stripes)-1].Id
+	}
+}
+
+func (s *service) readStripePage(startAfter uint64) (*pb.StripePage, error) {
+	state, err := s.openSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer state.Close()
+	page := &pb.StripePage{}
+	return page, durability.ScanStripes(state, startAfter, func(stripe *pb.Stripe) error {
+		state.table.Annotate(stripe)
+		if page.Stripes = append(page.Stripes, stripe); len(page.Stripes) == stripePageSize {
+			return kv.ErrStopScan
+		}
+		return nil
+	})
+}

@@ -1,0 +1,38 @@
+package durabilityservice
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/fedstore/fedstore/internal/server/node"
+)
+
+// collectMetrics exports the figures of `fedstore status`.
+func (s *service) collectMetrics(ctx context.Context, samples node.Samples) error {
+	status, err := s.getStatus(ctx, s.site)
+	if err != nil {
+		return err
+	}
+	stripes, repair := status.GetStripes(), status.GetRepair()
+	samples.AddGauge("stripes", "Saved stripes.", float64(stripes.GetTotal()))
+	samples.AddGauge("stripes_reserved", "Stripes that are being written.", float64(stripes.GetReserved()))
+	samples.AddGauge("stripes_degraded", "Readable stripes with an unavailable fragment.", float64(stripes.GetDegraded()))
+	samples.AddGauge("stripes_unreadable", "Stripes that cannot be read now.", float64(stripes.GetUnreadable()))
+	for margin, count := range stripes.GetByMargin() {
+		samples.AddGauge("stripes_by_margin", "Readable stripes by the number of further site losses that they survive.", float64(count), "margin", strconv.Itoa(margin))
+	}
+	samples.AddGauge("repair_remaining_bytes", "Fragment bytes that repair must still write.", float64(repair.GetRemainingBytes()))
+	samples.AddCounter("repaired_bytes_total", "Fragment bytes that repair has written in the whole federation.", repair.GetRepairedBytes())
+	samples.AddFlag("durable_writes_ready", "1 if a durable write in the site's default region would be accepted.", status.DurableWriteRefusal == "")
+	samples.AddGauge("voters", "Sites that vote in every group.", float64(len(status.Voters)))
+	samples.AddGauge("key_epoch", "Current epoch of the federation key.", float64(status.KeyEpoch))
+	samples.AddGauge("key_threshold", "Number of shares that decrypt.", float64(status.KeyThreshold))
+	samples.AddGauge("key_holders", "Sites that hold a share of the current epoch.", float64(len(status.KeyHolders)))
+	for _, site := range status.Sites {
+		samples.AddGauge("site_pledged_bytes", "Capacity that a site has pledged.", float64(site.PledgedBytes), "peer", site.Name)
+		samples.AddGauge("site_used_bytes", "Part of a site's pledge that is used or reserved.", float64(site.UsedBytes), "peer", site.Name)
+		samples.AddGauge("site_disks", "Working fragment disks of a site.", float64(site.DiskCount), "peer", site.Name)
+		samples.AddGauge("site_failed_disks", "Failed fragment disks of a site.", float64(site.FailedDiskCount), "peer", site.Name)
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package durabilityservice
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+const (
+	// readinessTimeout is how long one call waits for a degraded federation. The writer retries
+	// until its own timeout, which outlasts the replacement of a voter.
+	readinessTimeout      = 10 * time.Second
+	readinessPollInterval = 50 * time.Millisecond
+	// peerSilenceTimeout makes a silent site count as lost before the directory says so.
+	peerSilenceTimeout = 5 * time.Second
+	minMirrorCount     = 2
+)
+
+// waitUntilReady polls check until it succeeds, and returns its last error after readinessTimeout.
+func (s *service) waitUntilReady(ctx context.Context, check func() error) error {
+	deadline := time.Now().Add(readinessTimeout)
+	for {
+		err := check()
+		if errcode.Get(err) != errcode.Unavailable || time.Now().After(deadline) || watchdog.Sleep(ctx, readinessPollInterval) != nil {
+			return err
+		}
+	}
+}
+
+func (s *service) getKeyEpoch() (*pb.KeyEpoch, error) {
+	epoch, err := keyepoch.GetCurrent(s.replica.GetReader(raftgroup.Access))
+	if err == nil && epoch.GetEpoch() == 0 {
+		err = errcode.New(errcode.Unavailable, "the federation key has not been generated yet")
+	}
+	return epoch, err
+}
+
+func (s *service) waitForPublicKey(ctx context.Context) ([]byte, error) {
+	var epoch *pb.KeyEpoch
+	err := s.waitUntilReady(ctx, func() (err error) {
+		epoch, err = s.getKeyEpoch()
+		return err
+	})
+	return epoch.GetPublicKey(), err
+}
+
+// checkLossTolerance returns errcode.Unavailable unless the metadata and the federation key would
+// survive the loss of any two more sites.
+func (s *service) checkLossTolerance() error {
+	epoch, err := s.getKeyEpoch()
+	if err != nil {
+		return err
+	}
+	directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
+	if err != nil {
+		return err
+	}
+	var onlineSites, mirroredSites []string
+	peers := s.replica.GetPeers()
+	for _, site := range directory.Sites {
+		if placement.IsOnline(site.State) && (site.Name == s.site || time.Since(peers[site.Name].LastHeard) < peerSilenceTimeout) {
+			onlineSites = append(onlineSites, site.Name)
+			if site.Name == s.site && s.replica.GetMirrorCount() >= minMirrorCount || peers[site.Name].MirrorCount >= minMirrorCount {
+				mirroredSites = append(mirroredSites, site.Name)
+			}
+		}
+	}
+	return checkQuorums(onlineSites, mirroredSites, s.getGroupStatuses(), epoch)
+}
+
+func (s *service) getGroupStatuses() []consensus.GroupStatus {
+	statuses := make([]consensus.GroupStatus, s.replica.GetGroupCount())
+	for group := range statuses {
+		statuses[group] = s.replica.GetStatus(raftgroup.ID(group))
+	}
+	return statuses
+}
+
+// checkQuorums requires that, less any two sites, mirroredSites hold a majority of every group and
+// onlineSites the key threshold.
+func checkQuorums(onlineSites, mirroredSites []string, groups []consensus.GroupStatus, epoch *pb.KeyEpoch) error {
+	intersect := func(sites, others []string) []string {
+		return slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return !slices.Contains(others, site) })
+	}
+	for groupID, group := range groups {
+		requiredCount := len(group.Voters)/2 + 1 + placement.ParityGroupCount
+		if online := intersect(group.Voters, mirroredSites); len(online) < requiredCount {
+			return errcode.New(errcode.Unavailable, "the metadata would not survive two more site losses: group %d needs %d of its %d voters online with their metadata on two disks, and has %d: %q",
+				groupID, requiredCount, len(group.Voters), len(online), online)
+		}
+	}
+	requiredCount := int(epoch.Threshold) + placement.ParityGroupCount
+	if online := intersect(getHolderSites(epoch), onlineSites); len(online) < requiredCount {
+		return errcode.New(errcode.Unavailable, "the federation key would not survive two more site losses: it needs %d of its %d holders online, and has %d: %q",
+			requiredCount, len(epoch.Holders), len(online), online)
+	}
+	return nil
+}
+
+// getHolderSites returns the sites that have a share of epoch.
+func getHolderSites(epoch *pb.KeyEpoch) []string {
+	var sites []string
+	for _, holder := range epoch.GetHolders() {
+		if !holder.ShareMissing {
+			sites = append(sites, holder.Site)
+		}
+	}
+	return sites
+}

@@ -1,0 +1,203 @@
+package durabilityservice
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+// UpdateCopies implements pb.StorageMaintenanceServer.
+func (s *service) UpdateCopies(request *pb.UpdateCopiesRequest, stream grpc.ServerStreamingServer[pb.UpdateCopiesProgress]) error {
+	ctx := stream.Context()
+	caller, err := transport.RequirePeer(ctx, principal.RoleUser)
+	if err != nil {
+		return err
+	}
+	if request.Action != pb.CopyAction_COPY_ACTION_RELEASE && request.Action != pb.CopyAction_COPY_ACTION_RESTORE {
+		return errcode.New(errcode.Invalid, "action is %s; expected a release or its cancellation", request.Action)
+	}
+	if err := cmp.Or(names.ValidateName(request.Collection), names.ValidatePrefix(request.Path)); err != nil {
+		return err
+	}
+	if err := s.replica.WaitLinearizable(ctx, raftgroup.Access, raftgroup.Durability); err != nil {
+		return err
+	}
+	access := s.replica.GetReader(raftgroup.Access)
+	if err := membership.VerifyAccess(access, caller, caller.GetAddress()); err != nil {
+		return err
+	}
+	collection, err := sharing.GetOwnedCollection(access, caller.GetAddress(), request.Collection)
+	if err != nil {
+		return err
+	}
+	total, hasCopies := &pb.UpdateCopiesProgress{}, false
+	for startAfter := (&pb.FileVersion{}); ; hasCopies = true {
+		files, err := listCopies(s.replica.GetReader(raftgroup.Durability), collection.Id, request.Path, startAfter)
+		if err != nil {
+			return err
+		}
+		if len(files) == 0 {
+			break
+		}
+		startAfter = files[len(files)-1]
+		if total, err = s.updateCopyBatch(ctx, request, files, total); err != nil {
+			return err
+		}
+		if err := stream.Send(total); err != nil {
+			return err
+		}
+	}
+	if !hasCopies {
+		return errcode.New(errcode.NotFound, "%q has no durable copy", request.Collection+":"+string(request.Path))
+	}
+	return nil
+}
+
+// ExtendRetention implements pb.DurabilityServer.
+func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetentionRequest) (*pb.Empty, error) {
+	publisher, err := s.requirePublisher(ctx)
+	if err != nil || len(request.Files) == 0 {
+		return &pb.Empty{}, err
+	}
+	collection, err := s.requireCollection(ctx, publisher, request.Files[0].CollectionId)
+	if err != nil {
+		return nil, err
+	}
+	command := &pb.UpdateCopiesCommand{Action: pb.CopyAction_COPY_ACTION_RETAIN, RetainUntilNs: request.RetainUntilNs}
+	for _, file := range request.Files {
+		if file.CollectionId != collection.Id {
+			return nil, errcode.New(errcode.Invalid, "files belong to collections %d and %d; expected one", collection.Id, file.CollectionId)
+		}
+		command.Files = append(command.Files, &pb.FileVersion{CollectionId: collection.Id, Path: file.Path, Hash: file.Hash})
+	}
+	return &pb.Empty{}, s.proposeAndApply(ctx, newUpdateCopiesCommand(command))
+}
+
+// listCopies returns the next batch of the versions within scope that have a durable copy.
+func listCopies(reader kv.Reader, collectionID uint64, scope []byte, startAfter *pb.FileVersion) (files []*pb.FileVersion, err error) {
+	cursor, err := durability.NewCopyCursor(reader, collectionID)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, cursor.Close()) }()
+	start := scope
+	if startAfter.Path != nil {
+		start = startAfter.Path
+	}
+	for valid := cursor.Seek(start); valid && len(files) < durability.MaxCopyBatchSize; valid = cursor.Next() {
+		path, hash := cursor.GetVersion()
+		if !bytes.HasPrefix(path, scope) {
+			break
+		}
+		if !names.IsWithin(path, scope) || bytes.Equal(path, startAfter.Path) && bytes.Compare(hash, startAfter.Hash) <= 0 {
+			continue
+		}
+		durableCopy, err := cursor.GetCopy()
+		if err != nil {
+			return nil, err
+		}
+		file := durableCopy.File
+		files = append(files, &pb.FileVersion{CollectionId: collectionID, Path: file.Path, Hash: file.Hash, Size: file.Size})
+	}
+	return files, nil
+}
+
+// updateCopyBatch applies request to files, and returns previous with their counts and failures.
+func (s *service) updateCopyBatch(ctx context.Context, request *pb.UpdateCopiesRequest, files []*pb.FileVersion, previous *pb.UpdateCopiesProgress) (*pb.UpdateCopiesProgress, error) {
+	progress := &pb.UpdateCopiesProgress{FileCount: previous.FileCount, TotalBytes: previous.TotalBytes}
+	refuse := func(file *pb.FileVersion, format string, argument any) {
+		progress.Failures = append(progress.Failures, &pb.FileFailure{Path: file.Path, Failure: errcode.ToFailure(errcode.New(errcode.Denied, format, argument))})
+	}
+	if request.Action == pb.CopyAction_COPY_ACTION_RELEASE {
+		projectByFile, err := s.findFrozenFiles(ctx, files)
+		if err != nil {
+			return nil, err
+		}
+		files = slices.DeleteFunc(slices.Clone(files), func(file *pb.FileVersion) bool {
+			if project := projectByFile[file]; project != "" {
+				refuse(file, "frozen project %q pins this version", project)
+			}
+			return projectByFile[file] != ""
+		})
+	}
+	result, logIndex, err := s.proposeCommand(ctx, newUpdateCopiesCommand(&pb.UpdateCopiesCommand{
+		Action: request.Action, Files: files, RetentionPeriodNs: s.trust.GetDirectory().GetRetentionPeriodNs(),
+	}))
+	if err != nil {
+		return nil, err
+	}
+	for i, file := range files {
+		if retainUntilNanos, isRetained := result.RetainUntilNs[uint32(i)]; isRetained {
+			refuse(file, "this version is retained until %s", time.Unix(0, retainUntilNanos).UTC().Format(time.RFC3339))
+		} else {
+			progress.FileCount++
+			progress.TotalBytes += file.Size
+		}
+	}
+	progress.Position = &pb.Position{Group: raftgroup.Durability, Index: logIndex}
+	progress.DeleteAfterNs = max(previous.DeleteAfterNs, result.DeleteAfterNs)
+	return progress, nil
+}
+
+func newUpdateCopiesCommand(command *pb.UpdateCopiesCommand) *pb.DurabilityCommand {
+	return &pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: command}}
+}
+
+// findFrozenFiles returns, for each of files that a frozen project pins, that project's name. files
+// belong to one collection.
+func (s *service) findFrozenFiles(ctx context.Context, files []*pb.FileVersion) (map[*pb.FileVersion]string, error) {
+	access := s.replica.GetReader(raftgroup.Access)
+	collection, err := sharing.GetCollection(access, files[0].CollectionId)
+	if err != nil {
+		return nil, err
+	}
+	projects, err := sharing.ListFrozenProjects(access, collection.Id)
+	if err != nil || len(projects) == 0 {
+		return nil, err
+	}
+	shard := raftgroup.GetIndexID(collection.Shard)
+	if err := s.replica.WaitLinearizable(ctx, shard); err != nil {
+		return nil, err
+	}
+	projectByFile := map[*pb.FileVersion]string{}
+	for _, project := range projects {
+		visibility, err := sharing.LoadVisibility(access, project.Id, project.ItemVersion)
+		if err != nil {
+			return nil, err
+		}
+		items, err := index.NewItemCursor(s.replica.GetReader(shard), project.Id, collection.Id, nil, visibility)
+		if err != nil {
+			return nil, err
+		}
+		for _, file := range files {
+			var hash []byte
+			if hash, err = items.FindHash(file.Path); err != nil {
+				break
+			}
+			if bytes.Equal(hash, file.Hash) {
+				projectByFile[file] = project.Name
+			}
+		}
+		if err := errors.Join(err, items.Close()); err != nil {
+			return nil, err
+		}
+	}
+	return projectByFile, nil
+}

@@ -1,0 +1,56 @@
+package durabilityservice
+
+import (
+	"context"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/repair"
+)
+
+// runScheduler plans repairs while this core leads the durability group.
+func (s *service) runScheduler(ctx context.Context) {
+	scheduler := repair.NewScheduler(newRandom())
+	planPass := func() (repair.Plan, error) { return s.planRepairs(scheduler) }
+	applyCommand := func(command *pb.DurabilityCommand) error {
+		ctx, cancel := context.WithTimeout(ctx, passTimeout)
+		defer cancel()
+		return s.proposeAndApply(ctx, command)
+	}
+	for delay := time.Duration(0); watchdog.Sleep(ctx, delay) == nil; {
+		if s.replica.IsLeader(raftgroup.Durability) {
+			var err error
+			if delay, err = repair.RunPasses(planPass, applyCommand); err == nil {
+				continue
+			}
+			if ctx.Err() == nil {
+				s.logger.Warn("repair scheduling failed", "error", err)
+			}
+		}
+		scheduler.RestartScans()
+		delay = repair.IdlePassInterval
+	}
+}
+
+// planRepairs returns an empty plan once this core has lost the leadership.
+func (s *service) planRepairs(scheduler *repair.Scheduler) (repair.Plan, error) {
+	if !s.replica.IsLeader(raftgroup.Durability) {
+		return repair.Plan{}, nil
+	}
+	collections := map[uint64]*pb.Collection{}
+	getOwnerSite := func(collectionID uint64) (string, bool) {
+		collection, isCached := collections[collectionID]
+		if !isCached {
+			// A collection that cannot be read costs only the chance of regeneration.
+			collection, _ = sharing.GetCollection(s.replica.GetReader(raftgroup.Access), collectionID)
+			collections[collectionID] = collection
+		}
+		return collection.GetAgentSite(), !collection.GetUnpublished()
+	}
+	view := s.replica.OpenView(raftgroup.Durability)
+	defer view.Close()
+	return scheduler.PlanPass(repair.Input{Reader: view, NowNanos: time.Now().UnixNano(), LeaderSite: s.site, GetOwnerSite: getOwnerSite})
+}

@@ -1,0 +1,172 @@
+package durabilityservice
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+const (
+	// A disk is full when less than the smaller of maxFreeReserveBytes and 1/20 of it is free, and
+	// stays full until twice that is.
+	maxFreeReserveBytes = 1 << 30
+	// maxReportTextSize bounds an address or a path; it is PATH_MAX.
+	maxReportTextSize = 4096
+)
+
+// heartbeatTable records when each store of this core's site last reported.
+type heartbeatTable struct {
+	mutex      sync.Mutex
+	lastByName map[string]time.Time
+}
+
+func (h *heartbeatTable) recordHeartbeat(store string) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.lastByName == nil {
+		h.lastByName = map[string]time.Time{}
+	}
+	h.lastByName[store] = time.Now()
+}
+
+func (h *heartbeatTable) getLastHeartbeat(store string) time.Time {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.lastByName[store]
+}
+
+// ReportStore implements pb.DurabilityServer. A report reaches the log only if it changes the table.
+func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreRequest) (*pb.ReportStoreResponse, error) {
+	caller, err := transport.RequirePeer(ctx, principal.RoleStore)
+	if err != nil {
+		return nil, err
+	}
+	if err := validateReport(request); err != nil {
+		return nil, err
+	}
+	if caller.Site == s.site {
+		s.heartbeats.recordHeartbeat(caller.Name)
+	}
+	state, err := s.openSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	known := state.table.GetStore(caller.Site, caller.Name)
+	deletions, err := durability.ListDeletions(state, known, 1)
+	state.Close()
+	if err != nil {
+		return nil, err
+	}
+	if update := newStoreUpdate(caller.Name, known, request); isStoreChanged(known, update) {
+		if state.table.GetSite(caller.Site) == nil {
+			if err := s.catchUp(ctx); err != nil {
+				return nil, err
+			}
+		}
+		if err := s.updateStore(ctx, caller.Site, update); err != nil {
+			return nil, err
+		}
+	}
+	return &pb.ReportStoreResponse{HasDeletions: len(deletions) > 0}, nil
+}
+
+func (s *service) updateStore(ctx context.Context, site string, store *pb.StorageStore) error {
+	_, _, err := s.proposeCommand(ctx, &pb.DurabilityCommand{
+		Command: &pb.DurabilityCommand_UpdateStore{UpdateStore: &pb.UpdateStoreCommand{Site: site, Store: store}},
+	})
+	return err
+}
+
+func validateReport(request *pb.ReportStoreRequest) error {
+	if _, _, err := net.SplitHostPort(request.Address); err != nil || len(request.Address) > maxReportTextSize {
+		return errcode.New(errcode.Invalid, "store address %.100q is not HOST:PORT", request.Address)
+	}
+	if len(request.PublicKey) != ed25519.PublicKeySize {
+		return errcode.New(errcode.Invalid, "public_key has %d bytes; expected %d", len(request.PublicKey), ed25519.PublicKeySize)
+	}
+	if len(request.Disks) > durability.MaxDisksPerStore {
+		return errcode.New(errcode.Invalid, "the report has %d disks; the maximum is %d", len(request.Disks), durability.MaxDisksPerStore)
+	}
+	for i, disk := range request.Disks {
+		if len(disk.Path) > maxReportTextSize {
+			return errcode.New(errcode.Invalid, "disk path %.100q is longer than %d bytes", disk.Path, maxReportTextSize)
+		}
+		for _, other := range request.Disks[:i] {
+			if disk.Id != 0 && other.Id == disk.Id && !disk.Failed && !other.Failed {
+				return errcode.New(errcode.Invalid, "disks %q and %q have the same ID %d", other.Path, disk.Path, disk.Id)
+			}
+		}
+	}
+	return nil
+}
+
+// newStoreUpdate returns the working disks of a report, without the changes that do not matter:
+// free space counts only as full or not, and capacity only when it moves by a twentieth.
+func newStoreUpdate(name string, known *pb.StorageStore, request *pb.ReportStoreRequest) *pb.StorageStore {
+	update := &pb.StorageStore{Name: name, Address: request.Address, PublicKey: request.PublicKey}
+	for _, report := range request.Disks {
+		if report.Failed || report.Id == 0 || placement.IsDiskRemoved(known, report.Id) {
+			continue
+		}
+		knownDisk := placement.GetDisk(known, report.Id)
+		reserveBytes, capacityBytes := min(maxFreeReserveBytes, report.CapacityBytes/20), knownDisk.GetCapacityBytes()
+		if knownDisk.GetFull() {
+			reserveBytes *= 2
+		}
+		if max(capacityBytes, report.CapacityBytes)-min(capacityBytes, report.CapacityBytes) > capacityBytes/20 {
+			capacityBytes = report.CapacityBytes
+		}
+		update.Disks = append(update.Disks, &pb.StorageDisk{Id: report.Id, Path: report.Path, CapacityBytes: capacityBytes, Full: report.FreeBytes < reserveBytes})
+	}
+	return update
+}
+
+func isStoreChanged(known, update *pb.StorageStore) bool {
+	if known == nil || known.Down || known.Address != update.Address || !slices.Equal(known.PublicKey, update.PublicKey) {
+		return true
+	}
+	for _, disk := range update.Disks {
+		knownDisk := placement.GetDisk(known, disk.Id)
+		if knownDisk == nil || knownDisk.Failed || knownDisk.Path != disk.Path || knownDisk.CapacityBytes != disk.CapacityBytes || knownDisk.Full != disk.Full {
+			return true
+		}
+	}
+	return slices.ContainsFunc(known.Disks, func(disk *pb.StorageDisk) bool { return !disk.Failed && placement.GetDisk(update, disk.Id) == nil })
+}
+
+// ListDeletions implements pb.DurabilityServer.
+func (s *service) ListDeletions(ctx context.Context, _ *pb.Empty) (*pb.FragmentDeletions, error) {
+	caller, err := transport.RequirePeer(ctx, principal.RoleStore)
+	if err != nil {
+		return nil, err
+	}
+	state, err := s.openCurrentSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer state.Close()
+	deletions, err := durability.ListDeletions(state, state.table.GetStore(caller.Site, caller.Name), durability.MaxDeletionBatchSize)
+	return &pb.FragmentDeletions{Deletions: deletions, LogIndex: state.AppliedIndex}, err
+}
+
+// ConfirmDeletions implements pb.DurabilityServer.
+func (s *service) ConfirmDeletions(ctx context.Context, request *pb.FragmentDeletions) (*pb.Empty, error) {
+	caller, err := transport.RequirePeer(ctx, principal.RoleStore)
+	if err != nil || len(request.Deletions) == 0 {
+		return &pb.Empty{}, err
+	}
+	_, _, err = s.proposeCommand(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ConfirmDeletions{
+		ConfirmDeletions: &pb.ConfirmDeletionsCommand{Site: caller.Site, Store: caller.Name, Deletions: request.Deletions},
+	}})
+	return &pb.Empty{}, err
+}

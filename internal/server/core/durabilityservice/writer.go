@@ -1,0 +1,268 @@
+package durabilityservice
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// requirePublisher returns the record of the calling agent, whose user must be enabled.
+func (s *service) requirePublisher(ctx context.Context) (*pb.Publisher, error) {
+	agent, err := transport.RequirePeer(ctx, principal.RoleAgent)
+	if err != nil {
+		return nil, err
+	}
+	return retryIfStale(ctx, s, func() (*pb.Publisher, error) {
+		access := s.replica.GetReader(raftgroup.Access)
+		publisher, err := membership.GetPublisher(access, agent.Site, agent.Name)
+		if err != nil {
+			return nil, err
+		}
+		return publisher, membership.VerifyAccess(access, agent, publisher.Owner)
+	}, raftgroup.Access)
+}
+
+// requireCollection returns a collection that publisher publishes for its owner.
+func (s *service) requireCollection(ctx context.Context, publisher *pb.Publisher, collectionID uint64) (*pb.Collection, error) {
+	return retryIfStale(ctx, s, func() (*pb.Collection, error) {
+		collection, err := sharing.GetCollection(s.replica.GetReader(raftgroup.Access), collectionID)
+		if err == nil && (collection.PublisherId != publisher.Id || collection.Owner != publisher.Owner) {
+			err = errcode.New(errcode.Denied, "agent %q does not publish collection %d for its owner", publisher.Name, collectionID)
+		}
+		return collection, err
+	}, raftgroup.Access)
+}
+
+// ReserveStripes implements pb.DurabilityServer.
+func (s *service) ReserveStripes(ctx context.Context, request *pb.ReserveStripesRequest) (*pb.ReserveStripesResponse, error) {
+	publisher, err := s.requirePublisher(ctx)
+	if err != nil {
+		return nil, err
+	}
+	collection, err := s.requireCollection(ctx, publisher, request.CollectionId)
+	if err != nil {
+		return nil, err
+	}
+	if count := len(request.PayloadSizes); count == 0 || count > durability.MaxStripesPerReservation {
+		return nil, errcode.New(errcode.Invalid, "payload_sizes has %d elements; expected 1 to %d", count, durability.MaxStripesPerReservation)
+	}
+	var publicKey []byte
+	stripes, logIndex, err := s.proposePlan(ctx, func(state snapshot) (*pb.DurabilityCommand, error) {
+		command, err := planReservation(state, publisher, collection, request)
+		if err != nil {
+			return nil, err
+		}
+		// After planning, so that a federation too small for a key is refused with that reason.
+		publicKey, err = s.waitForPublicKey(ctx)
+		return command, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ReserveStripesResponse{Stripes: stripes, LogIndex: logIndex, FederationPublicKey: publicKey}, nil
+}
+
+func planReservation(state snapshot, publisher *pb.Publisher, collection *pb.Collection, request *pb.ReserveStripesRequest) (*pb.DurabilityCommand, error) {
+	reservation := &pb.ReserveStripesCommand{RequestId: request.RequestId, RetainUntilNs: request.RetainUntilNs}
+	command := &pb.DurabilityCommand{
+		SessionId: request.SessionId, PublisherId: publisher.Id, Command: &pb.DurabilityCommand_ReserveStripes{ReserveStripes: reservation},
+	}
+	// A retry needs no plan, and its first attempt may have taken the last of the pledges.
+	if stripes, err := durability.GetRequestResult(state, request.SessionId, publisher.Id, request.RequestId); err != nil || stripes != nil {
+		return command, err
+	}
+	collectionRegion := cmp.Or(collection.Region, getDefaultRegion(state.table, publisher.Site))
+	planner := placement.Planner{Table: state.table, Random: newRandom(), OwnerSite: publisher.Site, AvoidSites: request.AvoidSites}
+	for _, payloadSize := range request.PayloadSizes {
+		stripe := &pb.Stripe{
+			FormatVersion: erasure.FormatVersion, CollectionId: collection.Id, Region: cmp.Or(request.Region, collectionRegion), PayloadSize: payloadSize,
+		}
+		if stripe.Region != collectionRegion {
+			stripe.CollectionRegion = collectionRegion
+		}
+		reservation.Stripes = append(reservation.Stripes, stripe)
+	}
+	return command, planner.PlanReservation(reservation)
+}
+
+func getDefaultRegion(table *durability.SiteTable, site string) string {
+	if regions := table.GetSite(site).GetRegions(); len(regions) > 0 {
+		return regions[0]
+	}
+	return ""
+}
+
+// ReassignGroups implements pb.DurabilityServer.
+func (s *service) ReassignGroups(ctx context.Context, request *pb.ReassignGroupsRequest) (*pb.GetStripeResponse, error) {
+	publisher, err := s.requirePublisher(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stripes, logIndex, err := s.proposePlan(ctx, func(state snapshot) (*pb.DurabilityCommand, error) {
+		return planReassignment(state, publisher, request)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.GetStripeResponse{Stripe: stripes[0], LogIndex: logIndex}, nil
+}
+
+func planReassignment(state snapshot, publisher *pb.Publisher, request *pb.ReassignGroupsRequest) (*pb.DurabilityCommand, error) {
+	reassignment := &pb.ReassignGroupsCommand{RequestId: request.RequestId, StripeId: request.StripeId}
+	command := &pb.DurabilityCommand{
+		SessionId: request.SessionId, PublisherId: publisher.Id, Command: &pb.DurabilityCommand_ReassignGroups{ReassignGroups: reassignment},
+	}
+	if stripes, err := durability.GetRequestResult(state, request.SessionId, publisher.Id, request.RequestId); err != nil || stripes != nil {
+		return command, err
+	}
+	stripe, err := durability.GetSessionStripe(state, request.SessionId, publisher.Id, request.StripeId)
+	if err != nil {
+		return nil, err
+	}
+	planner := placement.Planner{Table: state.table, Random: newRandom(), OwnerSite: publisher.Site, AvoidSites: request.AvoidSites}
+	for _, groupIndex := range slices.Compact(slices.Sorted(slices.Values(request.GroupIndexes))) {
+		if int(groupIndex) >= len(stripe.Groups) {
+			return nil, errcode.New(errcode.Invalid, "stripe %d has no group %d", stripe.Id, groupIndex)
+		}
+		current := stripe.Groups[groupIndex]
+		replacement, err := planner.PlanReassignment(stripe, int(groupIndex))
+		if err != nil {
+			return nil, err
+		}
+		if request.Optional && (replacement.Site == current.Site || replacement.Site == publisher.Site || slices.Contains(request.AvoidSites, replacement.Site)) {
+			return nil, errcode.New(errcode.Placement, "no partner outside avoid_sites %q can take group %d of stripe %d", request.AvoidSites, groupIndex, stripe.Id)
+		}
+		replacement.Generation = current.Generation
+		reassignment.Placements = append(reassignment.Placements, &pb.GroupPlacement{GroupIndex: groupIndex, Group: replacement})
+		stripe.Groups[groupIndex] = replacement
+		stripe.RetiredGroups = append(stripe.RetiredGroups, &pb.GroupPlacement{GroupIndex: groupIndex, Group: current})
+	}
+	return command, nil
+}
+
+// CommitStripe implements pb.DurabilityServer.
+func (s *service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
+	publisher, err := s.requirePublisher(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stripe, staleGroupIndexes, err := s.verifyCommit(publisher, request)
+	if err != nil || len(staleGroupIndexes) > 0 {
+		if err := s.replica.WaitLinearizable(ctx, raftgroup.Durability); err != nil {
+			return nil, err
+		}
+		if stripe, staleGroupIndexes, err = s.verifyCommit(publisher, request); err != nil {
+			return nil, err
+		}
+	}
+	if len(staleGroupIndexes) > 0 {
+		return &pb.CommitStripeResponse{StaleGroupIndexes: staleGroupIndexes}, nil
+	}
+	for _, item := range request.Items {
+		if file := item.GetFile(); len(file.GetHash()) != len(content.Hash{}) || file.GetCollectionId() != stripe.CollectionId {
+			return nil, errcode.New(errcode.Invalid, "item %q has a hash of %d bytes and collection %d; expected %d bytes and collection %d",
+				file.GetPath(), len(file.GetHash()), file.GetCollectionId(), len(content.Hash{}), stripe.CollectionId)
+		}
+	}
+	for _, acknowledgement := range request.Acknowledgements {
+		acknowledgement.Signature = nil
+	}
+	if err := s.waitUntilReady(ctx, s.checkLossTolerance); err != nil {
+		return nil, err
+	}
+	result, logIndex, err := s.proposeCommand(ctx, &pb.DurabilityCommand{
+		SessionId: request.SessionId, PublisherId: publisher.Id,
+		Command: &pb.DurabilityCommand_CommitStripe{CommitStripe: &pb.CommitStripeCommand{
+			StripeId: stripe.Id, PackCapsule: request.PackCapsule, Items: durability.EncodeItems(stripe.CollectionId, request.Items),
+			FragmentHashes: request.FragmentHashes, Acknowledgements: request.Acknowledgements,
+		}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.CommitStripeResponse{LogIndex: logIndex, StaleGroupIndexes: result.StaleGroupIndexes}, nil
+}
+
+// verifyCommit returns the stripe of request, and the groups whose acknowledgement was not signed
+// by their present store for their present generation. A generation names one store forever, so
+// what passes here cannot come from another store when the command is applied.
+func (s *service) verifyCommit(publisher *pb.Publisher, request *pb.CommitStripeRequest) (*pb.Stripe, []uint32, error) {
+	state, err := s.openSnapshot()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer state.Close()
+	stripe, err := durability.GetSessionStripe(state, request.SessionId, publisher.Id, request.StripeId)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(request.Acknowledgements) != len(stripe.Groups) {
+		return nil, nil, errcode.New(errcode.Invalid, "stripe %d has %d groups, but the commit has %d acknowledgements", stripe.Id, len(stripe.Groups), len(request.Acknowledgements))
+	}
+	var staleGroupIndexes []uint32
+	for _, acknowledgement := range request.Acknowledgements {
+		if int(acknowledgement.GroupIndex) >= len(stripe.Groups) {
+			return nil, nil, errcode.New(errcode.Invalid, "stripe %d has no group %d", stripe.Id, acknowledgement.GroupIndex)
+		}
+		// A retry of a commit that succeeded needs no evidence, and its groups may have moved since.
+		if stripe.State == pb.StripeState_STRIPE_STATE_RESERVED && !isSignedFor(state.table, stripe.Groups[acknowledgement.GroupIndex], acknowledgement) {
+			staleGroupIndexes = append(staleGroupIndexes, acknowledgement.GroupIndex)
+		}
+	}
+	return stripe, staleGroupIndexes, nil
+}
+
+// isSignedFor reports whether the store of group signed acknowledgement for the generation of group.
+func isSignedFor(table *durability.SiteTable, group *pb.Group, acknowledgement *pb.GroupAcknowledgement) bool {
+	publicKey := table.GetStore(group.Site, group.Store).GetPublicKey()
+	return acknowledgement.Generation == group.Generation && len(publicKey) == ed25519.PublicKeySize &&
+		ed25519.Verify(publicKey, erasure.EncodeAcknowledgement(acknowledgement), acknowledgement.Signature)
+}
+
+// proposeForSession proposes command for a session of the calling agent, and returns its log index.
+func (s *service) proposeForSession(ctx context.Context, sessionID uint64, command *pb.DurabilityCommand) (uint64, error) {
+	publisher, err := s.requirePublisher(ctx)
+	if err != nil {
+		return 0, err
+	}
+	command.SessionId, command.PublisherId = sessionID, publisher.Id
+	_, logIndex, err := s.proposeCommand(ctx, command)
+	return logIndex, err
+}
+
+// AbortStripe implements pb.DurabilityServer.
+func (s *service) AbortStripe(ctx context.Context, request *pb.AbortStripeRequest) (*pb.Empty, error) {
+	_, err := s.proposeForSession(ctx, request.SessionId, &pb.DurabilityCommand{
+		Command: &pb.DurabilityCommand_AbortStripe{AbortStripe: &pb.AbortStripeCommand{StripeId: request.StripeId}},
+	})
+	return &pb.Empty{}, err
+}
+
+// RenewSession implements pb.DurabilityServer.
+func (s *service) RenewSession(ctx context.Context, request *pb.SessionRequest) (*pb.Empty, error) {
+	_, err := s.proposeForSession(ctx, request.SessionId, &pb.DurabilityCommand{
+		Command: &pb.DurabilityCommand_RenewSession{RenewSession: &pb.RenewSessionCommand{}},
+	})
+	return &pb.Empty{}, err
+}
+
+// EndSession implements pb.DurabilityServer.
+func (s *service) EndSession(ctx context.Context, request *pb.SessionRequest) (*pb.Position, error) {
+	logIndex, err := s.proposeForSession(ctx, request.SessionId, &pb.DurabilityCommand{
+		Command: &pb.DurabilityCommand_EndSession{EndSession: &pb.EndSessionCommand{}},
+	})
+	return &pb.Position{Group: raftgroup.Durability, Index: logIndex}, err
+}

@@ -1,0 +1,172 @@
+package federation
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+)
+
+const (
+	// detectorInterval separates two passes of the failure detector.
+	detectorInterval = 500 * time.Millisecond
+	// unreachableTimeout is the silence after which a site is unreachable. It exceeds a restart of
+	// its core and an election.
+	unreachableTimeout = 10 * time.Second
+	// reachableTimeout is how recently an unreachable site must have been heard to be up again.
+	reachableTimeout = unreachableTimeout / 2
+	// voterReplacementTimeout is the silence after which a voter is replaced.
+	voterReplacementTimeout = 30 * time.Second
+	// maxObservationGap is the longest time between passes that still counts as having listened.
+	maxObservationGap = 3 * time.Second
+)
+
+// observation is what the leader of the access group knows about the other cores.
+type observation struct {
+	now     time.Time
+	ownSite string
+	// listeningSince begins the period in which this core has led without a pause. Earlier silence
+	// may have been its own fault, and does not count.
+	listeningSince time.Time
+	peers          map[string]consensus.PeerStatus
+	// stateStarts holds when this core first saw each site's current state.
+	stateStarts map[string]stateStart
+}
+
+// stateStart pairs a site's StateSinceNs with a time on this core's monotonic clock.
+type stateStart struct {
+	logNanos  int64
+	localTime time.Time
+}
+
+func (o observation) isHeard(site *pb.Site) bool {
+	return site.Name == o.ownSite || o.now.Sub(o.peers[site.Name].LastHeard) < reachableTimeout
+}
+
+func (o observation) isSilent(site *pb.Site) bool {
+	return site.Name != o.ownSite && o.now.Sub(o.peers[site.Name].LastHeard) >= unreachableTimeout && o.now.Sub(o.listeningSince) >= unreachableTimeout
+}
+
+// getStateAge does not rely on the log's time alone, which an earlier leader with a fast clock may
+// have moved ahead of this core's clock.
+func (o observation) getStateAge(site *pb.Site) time.Duration {
+	start, found := o.stateStarts[site.Name]
+	if !found || start.logNanos != site.StateSinceNs {
+		start = stateStart{site.StateSinceNs, o.now}
+		o.stateStarts[site.Name] = start
+	}
+	return max(o.now.Sub(start.localTime), o.now.Sub(time.Unix(0, site.StateSinceNs)))
+}
+
+// planState returns the state that site should have.
+func (o observation) planState(site *pb.Site, gracePeriod time.Duration) pb.SiteState {
+	present, age := membership.GetPresentState(site, max(o.now.UnixNano(), site.StateSinceNs)), o.getStateAge(site)
+	switch {
+	case site.State == pb.SiteState_SITE_STATE_LOST:
+		return site.State // Its core asks to return.
+	case present == pb.SiteState_SITE_STATE_AWAY || o.isHeard(site):
+		return present
+	case site.State == pb.SiteState_SITE_STATE_UNREACHABLE:
+		if o.isSilent(site) && age >= gracePeriod {
+			return pb.SiteState_SITE_STATE_LOST
+		}
+		return site.State
+	case site.State == pb.SiteState_SITE_STATE_AWAY, o.isSilent(site) && age >= unreachableTimeout:
+		return pb.SiteState_SITE_STATE_UNREACHABLE
+	default:
+		return site.State
+	}
+}
+
+// planVoters returns the voter set that directory should have. It keeps every voter that works,
+// and fills the set with the nearest sites that are up. A voter that is away or has been silent
+// stays only while no site can replace it; one that is leaving stays only if it is the last.
+func (o observation) planVoters(directory *pb.Directory) []string {
+	var voters, candidates, absentVoters []string
+	for _, site := range directory.Sites {
+		isUp := site.State == pb.SiteState_SITE_STATE_UP
+		isBrieflySilent := site.State == pb.SiteState_SITE_STATE_UNREACHABLE && o.getStateAge(site) < voterReplacementTimeout-unreachableTimeout
+		switch {
+		case site.Leaving:
+		case !slices.Contains(directory.Voters, site.Name):
+			if isUp && o.isHeard(site) {
+				candidates = append(candidates, site.Name)
+			}
+		case isUp || isBrieflySilent:
+			voters = append(voters, site.Name)
+		default:
+			absentVoters = append(absentVoters, site.Name)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b string) int { return cmp.Compare(o.peers[a].RoundTrip, o.peers[b].RoundTrip) })
+	presentCount := len(voters) + len(candidates)
+	voters = slices.Concat(voters, candidates, absentVoters)
+	voters = voters[:min(len(voters), membership.MaxVoterCount)]
+	if 2*presentCount <= len(voters) {
+		return directory.Voters // The new set would have no working majority.
+	}
+	return voters
+}
+
+func (s *service) runDetector(ctx context.Context) {
+	current := observation{ownSite: s.runtime.Principal.Site, stateStarts: make(map[string]stateStart)}
+	for ; ctx.Err() == nil; _ = watchdog.Sleep(ctx, detectorInterval) {
+		isLeading := s.replica.IsLeader(raftgroup.Access) && s.replica.GetStaleness(raftgroup.Access) < maxObservationGap
+		if !isLeading {
+			current.now = time.Time{}
+			continue
+		}
+		if time.Since(current.now) > maxObservationGap {
+			current.listeningSince = time.Now()
+		}
+		current.now, current.peers = time.Now(), s.replica.GetPeers()
+		if err := s.applyPlan(ctx, current); err != nil && ctx.Err() == nil {
+			s.runtime.Logger.Info("membership change not applied", "error", err)
+		}
+	}
+}
+
+// applyPlan proposes the changes that current calls for. Each is conditional on the directory that
+// it was planned from, so a delayed one has no effect.
+func (s *service) applyPlan(ctx context.Context, current observation) error {
+	directory := s.runtime.Trust.GetDirectory()
+	for _, site := range directory.Sites {
+		if state := current.planState(site, time.Duration(directory.RepairGracePeriodNs)); state != site.State {
+			changed, err := s.proposeState(ctx, site, state)
+			if err != nil {
+				s.runtime.Logger.Debug("site state not changed", "peer", site.Name, "error", err)
+				continue
+			}
+			directory = changed
+		}
+		if time.Since(current.now) > maxObservationGap {
+			return nil // The observation is too old to act on.
+		}
+	}
+	voters := current.planVoters(directory)
+	if slices.Equal(slices.Sorted(slices.Values(voters)), slices.Sorted(slices.Values(directory.Voters))) {
+		return nil
+	}
+	command := &pb.SetVotersCommand{ExpectedVersion: directory.Version, Voters: voters}
+	_, err := proposeCommand(ctx, s, &pb.MembershipCommand{ActorSite: current.ownSite, Command: &pb.MembershipCommand_SetVoters{SetVoters: command}}, &pb.Directory{})
+	if err == nil {
+		s.runtime.Logger.Info("target voter set changed", "from", directory.Voters, "to", voters)
+	}
+	return err
+}
+
+func (s *service) proposeState(ctx context.Context, site *pb.Site, state pb.SiteState) (*pb.Directory, error) {
+	command := &pb.SetSiteStateCommand{Site: site.Name, ExpectedState: site.State, ExpectedSinceNs: site.StateSinceNs, State: state}
+	directory, err := proposeCommand(ctx, s, &pb.MembershipCommand{ActorSite: s.runtime.Principal.Site, Command: &pb.MembershipCommand_SetSiteState{SetSiteState: command}}, &pb.Directory{})
+	if err == nil {
+		s.runtime.Logger.Info("site state changed", "peer", site.Name, "from", membership.FormatState(site.State),
+			"to", membership.FormatState(membership.FindSite(directory, site.Name).GetState()))
+	}
+	return directory, err
+}

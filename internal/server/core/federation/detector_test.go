@@ -1,0 +1,99 @@
+package federation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/consensus"
+)
+
+const (
+	up          = pb.SiteState_SITE_STATE_UP
+	away        = pb.SiteState_SITE_STATE_AWAY
+	unreachable = pb.SiteState_SITE_STATE_UNREACHABLE
+	draining    = pb.SiteState_SITE_STATE_DRAINING
+	lost        = pb.SiteState_SITE_STATE_LOST
+)
+
+var testTime = time.Unix(1e9, 0)
+
+func getPastNanos(age time.Duration) int64 { return testTime.Add(-age).UnixNano() }
+
+func TestPlanState(t *testing.T) {
+	const long, short, gracePeriod = time.Minute, time.Second, time.Hour
+	for name, test := range map[string]struct {
+		site               *pb.Site
+		silence, listening time.Duration
+		expected           pb.SiteState
+	}{
+		"heard":                    {&pb.Site{}, short, long, up},
+		"silent":                   {&pb.Site{}, long, long, unreachable},
+		"leader was paused":        {&pb.Site{}, long, short, up},
+		"just admitted":            {&pb.Site{StateSinceNs: getPastNanos(short)}, long, long, up},
+		"heard again":              {&pb.Site{State: unreachable}, short, short, up},
+		"new leader hears nothing": {&pb.Site{State: unreachable}, long, short, unreachable},
+		"within grace period":      {&pb.Site{State: unreachable, StateSinceNs: getPastNanos(long)}, long, long, unreachable},
+		"past grace period":        {&pb.Site{State: unreachable, StateSinceNs: getPastNanos(gracePeriod)}, long, long, lost},
+		"lost and heard":           {&pb.Site{State: lost}, short, long, lost},
+		"leaving and heard again":  {&pb.Site{State: unreachable, Leaving: true}, short, long, draining},
+		"window begins":            {&pb.Site{AwayStartNs: getPastNanos(short), AwayEndNs: getPastNanos(-long)}, short, long, away},
+		"silent in window":         {&pb.Site{State: away, AwayEndNs: getPastNanos(-long)}, long, long, away},
+		"back after window":        {&pb.Site{State: away, AwayEndNs: getPastNanos(short)}, short, long, up},
+		"silent after window":      {&pb.Site{State: away, AwayEndNs: getPastNanos(short)}, long, long, unreachable},
+	} {
+		test.site.Name = "peer"
+		current := observation{
+			now: testTime, ownSite: "leader", listeningSince: testTime.Add(-test.listening), stateStarts: make(map[string]stateStart),
+			peers: map[string]consensus.PeerStatus{"peer": {LastHeard: testTime.Add(-test.silence)}},
+		}
+		require.Equal(t, test.expected, current.planState(test.site, gracePeriod), name)
+	}
+}
+
+func TestPlanStateWhenLogTimeIsAhead(t *testing.T) {
+	site := &pb.Site{Name: "peer", StateSinceNs: getPastNanos(-10 * time.Minute)}
+	current := observation{now: testTime, ownSite: "leader", stateStarts: make(map[string]stateStart)}
+	require.Equal(t, up, current.planState(site, time.Hour))
+	current.now = current.now.Add(unreachableTimeout)
+	require.Equal(t, unreachable, current.planState(site, time.Hour))
+}
+
+func TestPlanVoters(t *testing.T) {
+	// Each character is one site, named by its index: up, briefly silent, silent, away, draining or
+	// lost. Later sites are nearer to the leader.
+	for _, test := range []struct{ sites, voters, expected string }{
+		{"uuuuuuuuu", "0123456", "0123456"},
+		{"ubuuuuuuu", "0123456", "0123456"},
+		{"usuuuuuuu", "0123456", "0234568"},
+		{"usauuuuuu", "0123456", "0345678"},
+		{"usuuuuuus", "0123456", "0234567"},
+		{"ussuuuuu", "0123456", "0134567"},
+		{"usuuu", "01234", "01234"},
+		{"uduuu", "01234", "0234"},
+		{"ulluuuuuu", "03456", "0345678"},
+		{"dds", "012", "012"},
+	} {
+		current := observation{now: testTime, ownSite: "0", peers: make(map[string]consensus.PeerStatus), stateStarts: make(map[string]stateStart)}
+		directory := &pb.Directory{}
+		for i, kind := range test.sites {
+			site := &pb.Site{Name: string(rune('0' + i)), Leaving: kind == 'd'}
+			site.State = map[rune]pb.SiteState{'u': up, 'b': unreachable, 's': unreachable, 'a': away, 'd': draining, 'l': lost}[kind]
+			if kind == 'b' {
+				site.StateSinceNs = getPastNanos(time.Second)
+			}
+			current.peers[site.Name] = consensus.PeerStatus{LastHeard: testTime, RoundTrip: time.Duration(100 - i)}
+			directory.Sites = append(directory.Sites, site)
+		}
+		var expected []string
+		for _, name := range test.voters {
+			directory.Voters = append(directory.Voters, string(name))
+		}
+		for _, name := range test.expected {
+			expected = append(expected, string(name))
+		}
+		require.ElementsMatch(t, expected, current.planVoters(directory), test.sites)
+	}
+}

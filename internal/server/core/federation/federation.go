@@ -1,0 +1,126 @@
+// Package federation is the part of a core that manages the federation's sites and users. It serves
+// the Membership service, feeds the directory to the node and its replica, and, at the leader of the
+// access group, turns the silence of sites into site states and voter changes.
+package federation
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+)
+
+const (
+	// maxDirectoryStaleness is the staleness of the access group past which a core asks other cores
+	// for the directory.
+	maxDirectoryStaleness = 3 * time.Second
+	// peerPollTimeout is how long it waits at one of them for a newer directory.
+	peerPollTimeout = 2 * time.Second
+)
+
+// service implements pb.MembershipServer.
+type service struct {
+	pb.UnimplementedMembershipServer
+	runtime *node.Runtime
+	replica *consensus.Node
+}
+
+// New registers the Membership service and gives replica the cached directory.
+func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
+	s := &service{runtime: runtime, replica: replica}
+	pb.RegisterMembershipServer(runtime.Server, s)
+	runtime.Server.SetPublic(pb.Membership_GetDirectory_FullMethodName, pb.Membership_JoinSite_FullMethodName, pb.Membership_ReturnSite_FullMethodName)
+	runtime.AddCollector(s.collectMetrics)
+	runtime.AddHealthCheck(s.checkHealth)
+	replica.SetDirectory(runtime.Trust.GetDirectory())
+	return s.runLoops, nil
+}
+
+func (s *service) runLoops(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() { s.feedReplica(ctx) })
+	group.Go(func() { s.followPeers(ctx) })
+	group.Go(func() { s.runDetector(ctx) })
+	return s.followAccessState(ctx)
+}
+
+// followAccessState copies each applied directory to the node's Trust.
+func (s *service) followAccessState(ctx context.Context) error {
+	for ctx.Err() == nil {
+		appliedIndex := s.replica.GetAppliedIndex(raftgroup.Access)
+		directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
+		if err == nil {
+			s.runtime.Trust.Update(directory)
+		} else if errcode.Get(err) != errcode.Unavailable {
+			return err
+		}
+		if s.replica.WaitApplied(ctx, raftgroup.Access, appliedIndex+1) != nil {
+			_ = watchdog.Sleep(ctx, detectorInterval)
+		}
+	}
+	return nil
+}
+
+func (s *service) feedReplica(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed := s.runtime.Trust.GetChangeSignal()
+		s.replica.SetDirectory(s.runtime.Trust.GetDirectory())
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// followPeers fetches the directory from other cores while the local replica is stale. The replica
+// may be stale precisely because its directory is: the leader's site may have joined, or moved,
+// while this core was down, or this site may have been lost.
+func (s *service) followPeers(ctx context.Context) {
+	for turn := 0; ctx.Err() == nil; turn++ {
+		directory := s.runtime.Trust.GetDirectory()
+		peer := directory.Sites[turn%len(directory.Sites)]
+		if s.replica.GetStaleness(raftgroup.Access) < maxDirectoryStaleness {
+			_ = watchdog.Sleep(ctx, detectorInterval)
+			continue
+		}
+		if peer.Name == s.runtime.Principal.Site || peer.State == pb.SiteState_SITE_STATE_LOST || s.pollPeer(ctx, peer) != nil {
+			_ = watchdog.Sleep(ctx, detectorInterval/10)
+		}
+	}
+}
+
+// pollPeer waits for a newer directory at peer, or asks it to readmit this site if that is lost.
+func (s *service) pollPeer(ctx context.Context, peer *pb.Site) error {
+	ctx, cancel := context.WithTimeout(ctx, peerPollTimeout)
+	defer cancel()
+	connection, err := s.runtime.Dialer.GetConnection(transport.GetCoreTarget(peer), "")
+	if err != nil {
+		return err
+	}
+	client, trust := pb.NewMembershipClient(connection), s.runtime.Trust
+	var directory *pb.Directory
+	if own := trust.GetSite(s.runtime.Principal.Site); own.GetState() == pb.SiteState_SITE_STATE_LOST && !own.GetRetired() {
+		directory, err = client.ReturnSite(ctx, &pb.Empty{})
+	} else {
+		directory, err = client.GetDirectory(ctx, &pb.GetDirectoryRequest{AfterVersion: trust.GetDirectory().Version})
+	}
+	if err != nil {
+		return err
+	}
+	trust.Update(directory)
+	if trust.GetSite(s.runtime.Principal.Site).GetRetired() {
+		s.runtime.Logger.Warn("this site has left or was declared lost, so other sites refuse its nodes; run 'fedstore site resume' to return")
+	}
+	return nil
+}

@@ -1,0 +1,300 @@
+package federation
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+)
+
+const (
+	// directoryPollTimeout ends a GetDirectory call that sees no change.
+	directoryPollTimeout = time.Minute
+	// consensusTimeout bounds one proposal or linearizable read. The caller then tries another core.
+	consensusTimeout = 5 * time.Second
+	// maxCommandSize bounds a membership command in bytes; the largest valid one is under 16 KiB.
+	maxCommandSize = 64 << 10
+)
+
+// proposeCommand commits command and decodes its result into result.
+func proposeCommand[T proto.Message](ctx context.Context, s *service, command *pb.MembershipCommand, result T) (_ T, err error) {
+	var none T
+	encoded, err := membership.EncodeCommand(command)
+	if err != nil || len(encoded) > maxCommandSize {
+		return none, errcode.New(errcode.Invalid, "the request has %d bytes, expected a valid one of at most %d", proto.Size(command), maxCommandSize)
+	}
+	ctx, cancel := context.WithTimeout(ctx, consensusTimeout)
+	defer cancel()
+	outcome, err := s.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Access, Command: encoded})
+	if err != nil {
+		return none, convertTimeout(ctx, err)
+	}
+	// The caller's next request is likely to read this replica. The command stands either way.
+	_ = s.replica.WaitApplied(ctx, raftgroup.Access, outcome.Index)
+	return result, proto.Unmarshal(outcome.Value, result)
+}
+
+// proposeAs commits command for the site of a caller who has role.
+func proposeAs[T proto.Message](ctx context.Context, s *service, role principal.Role, command *pb.MembershipCommand, result T) (none T, _ error) {
+	caller, err := transport.RequirePeer(ctx, role)
+	if err != nil {
+		return none, err
+	}
+	command.ActorSite, command.Actor = caller.Site, transport.ToSubject(caller)
+	return proposeCommand(ctx, s, command, result)
+}
+
+func convertTimeout(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return errcode.New(errcode.Unavailable, "no majority of the core answered within %s", consensusTimeout)
+	}
+	return err
+}
+
+// getCurrentState returns the access state once it holds every command committed before the call.
+func (s *service) getCurrentState(ctx context.Context) (kv.Reader, error) {
+	ctx, cancel := context.WithTimeout(ctx, consensusTimeout)
+	defer cancel()
+	if err := s.replica.WaitLinearizable(ctx, raftgroup.Access); err != nil {
+		return nil, convertTimeout(ctx, err)
+	}
+	return s.replica.GetReader(raftgroup.Access), nil
+}
+
+func (s *service) getCurrentDirectory(ctx context.Context) (*pb.Directory, error) {
+	state, err := s.getCurrentState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return membership.GetDirectory(state)
+}
+
+func (s *service) GetDirectory(ctx context.Context, request *pb.GetDirectoryRequest) (*pb.Directory, error) {
+	if _, err := transport.AuthenticatePeer(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, directoryPollTimeout)
+	defer cancel()
+	for {
+		changed := s.runtime.Trust.GetChangeSignal()
+		if directory := s.runtime.Trust.GetDirectory(); directory.Version > request.AfterVersion || ctx.Err() != nil {
+			return directory, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *service) GetPublisher(ctx context.Context, _ *pb.Empty) (*pb.Publisher, error) {
+	agent, err := transport.RequirePeer(ctx, principal.RoleAgent)
+	if err != nil {
+		return nil, err
+	}
+	// A publisher never changes, so only its absence needs a linearizable read.
+	if publisher, err := membership.GetPublisher(s.replica.GetReader(raftgroup.Access), agent.Site, agent.Name); err == nil {
+		return publisher, nil
+	}
+	state, err := s.getCurrentState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return membership.GetPublisher(state, agent.Site, agent.Name)
+}
+
+// JoinSite checks the invitation before it proposes, so that unauthenticated callers cannot write to the log.
+func (s *service) JoinSite(ctx context.Context, request *pb.JoinSiteRequest) (*pb.JoinSiteResponse, error) {
+	candidate := request.GetCandidate()
+	if err := membership.ValidateSite(candidate); err != nil {
+		return nil, err
+	}
+	if _, err := identity.ParseAuthorityCertificate(candidate.Name, candidate.CaCertificate); err != nil {
+		return nil, err
+	}
+	if err := validateAddresses(append([]string{candidate.CoreAddress}, candidate.GatewayAddresses...)); err != nil {
+		return nil, err
+	}
+	state, err := s.getCurrentState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	admission, err := membership.GetAdmission(state, candidate.Name)
+	if err != nil {
+		return nil, err
+	}
+	proof := principal.EncodeJoinProof(s.runtime.Trust.GetDirectory().FederationId, candidate)
+	if err := membership.VerifyTokenSignature(admission.GetToken(), proof, request.TokenSignature); err != nil {
+		return nil, err
+	}
+	admission, err = proposeCommand(ctx, s, &pb.MembershipCommand{Command: &pb.MembershipCommand_JoinSite{JoinSite: request}}, &pb.SiteAdmission{})
+	if err != nil {
+		return nil, err
+	}
+	directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
+	return &pb.JoinSiteResponse{Admission: admission, Directory: directory}, err
+}
+
+func validateAddresses(addresses []string) error {
+	for _, address := range addresses {
+		if err := config.ValidateAddress(address); err != nil {
+			return errcode.New(errcode.Invalid, "address %.300q: %w", address, err)
+		}
+	}
+	return nil
+}
+
+func (s *service) ReturnSite(ctx context.Context, _ *pb.Empty) (*pb.Directory, error) {
+	caller, err := transport.AuthenticatePeer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if caller.Role != principal.RoleCore {
+		return nil, errcode.New(errcode.Denied, "%s is refused: only a core can report the return of its site", caller)
+	}
+	directory, err := s.getCurrentDirectory(ctx)
+	site := membership.FindSite(directory, caller.Site)
+	if site.GetState() != pb.SiteState_SITE_STATE_LOST || site.GetRetired() {
+		return directory, err
+	}
+	return s.proposeState(ctx, site, pb.SiteState_SITE_STATE_UP)
+}
+
+func (s *service) InviteSite(ctx context.Context, request *pb.InviteSiteRequest) (*pb.SiteAdmission, error) {
+	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_InviteSite{InviteSite: request}}, &pb.SiteAdmission{})
+}
+
+func (s *service) ApproveSite(ctx context.Context, request *pb.ApproveSiteRequest) (*pb.SiteAdmission, error) {
+	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_ApproveSite{ApproveSite: request}}, &pb.SiteAdmission{})
+}
+
+func (s *service) ListAdmissions(ctx context.Context, _ *pb.Empty) (*pb.ListAdmissionsResponse, error) {
+	if _, err := transport.RequirePeer(ctx, principal.RoleAdmin); err != nil {
+		return nil, err
+	}
+	state, err := s.getCurrentState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	admissions, err := membership.ListPendingAdmissions(state)
+	return &pb.ListAdmissionsResponse{Admissions: admissions}, err
+}
+
+// DeclareSiteLost gives the failure detector time to notice a site that has only just gone silent.
+func (s *service) DeclareSiteLost(ctx context.Context, request *pb.SiteRequest) (*pb.Directory, error) {
+	if _, err := transport.RequirePeer(ctx, principal.RoleAdmin); err != nil {
+		return nil, err
+	}
+	for start := time.Now(); ctx.Err() == nil && time.Since(start) < 3*unreachableTimeout; _ = watchdog.Sleep(ctx, detectorInterval/4) {
+		site := s.runtime.Trust.GetSite(request.Site)
+		isPresent := site.GetState() == pb.SiteState_SITE_STATE_UP || site.GetState() == pb.SiteState_SITE_STATE_DRAINING
+		if site == nil || !isPresent || site.Name == s.runtime.Principal.Site || s.replica.GetPeers()[site.Name].LastHeard.After(start) {
+			break
+		}
+	}
+	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_DeclareSiteLost{DeclareSiteLost: request}}, &pb.Directory{})
+}
+
+func (s *service) UpdateSite(ctx context.Context, request *pb.UpdateSiteRequest) (*pb.Directory, error) {
+	addresses := request.GatewayAddresses
+	if request.CoreAddress != nil {
+		addresses = append([]string{*request.CoreAddress}, addresses...)
+	}
+	if err := validateAddresses(addresses); err != nil {
+		return nil, err
+	}
+	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_UpdateSite{UpdateSite: request}}, &pb.Directory{})
+}
+
+func (s *service) BookAbsence(ctx context.Context, request *pb.BookAbsenceRequest) (*pb.Directory, error) {
+	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_BookAbsence{BookAbsence: request}}, &pb.Directory{})
+}
+
+func (s *service) ResumeSite(ctx context.Context, request *pb.SiteRequest) (*pb.Directory, error) {
+	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_ResumeSite{ResumeSite: request}}, &pb.Directory{})
+}
+
+func (s *service) LeaveSite(ctx context.Context, request *pb.SiteRequest) (*pb.Directory, error) {
+	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_LeaveSite{LeaveSite: request}}, &pb.Directory{})
+}
+
+func (s *service) AddUser(ctx context.Context, request *pb.AddUserRequest) (*pb.User, error) {
+	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_AddUser{AddUser: request}}, &pb.User{})
+}
+
+func (s *service) SetUserDisabled(ctx context.Context, request *pb.SetUserDisabledRequest) (*pb.User, error) {
+	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_SetUserDisabled{SetUserDisabled: request}}, &pb.User{})
+}
+
+func (s *service) RevokeCredentials(ctx context.Context, request *pb.RevokeCredentialsRequest) (*pb.Directory, error) {
+	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_RevokeCredentials{RevokeCredentials: request}}, &pb.Directory{})
+}
+
+func (s *service) ListUsers(_ *pb.Empty, stream grpc.ServerStreamingServer[pb.User]) error {
+	admin, err := transport.RequirePeer(stream.Context(), principal.RoleAdmin)
+	if err != nil {
+		return err
+	}
+	state, err := s.getCurrentState(stream.Context())
+	if err != nil {
+		return err
+	}
+	return membership.ScanUsers(state, admin.Site, stream.Send)
+}
+
+func (s *service) GetUser(ctx context.Context, request *pb.GetUserRequest) (*pb.User, error) {
+	caller, err := transport.RequirePeer(ctx, principal.RoleGateway, principal.RoleAdmin)
+	if err == nil {
+		err = principal.ValidateName("user", request.Name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	state, err := s.getCurrentState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return membership.GetUser(state, request.Name+"@"+caller.Site)
+}
+
+// RedeemToken checks the token before it proposes, since the gateway relays it from an unauthenticated caller.
+func (s *service) RedeemToken(ctx context.Context, request *pb.RedeemTokenRequest) (*pb.User, error) {
+	gateway, err := transport.RequirePeer(ctx, principal.RoleGateway)
+	if err != nil {
+		return nil, err
+	}
+	state, err := s.getCurrentState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	token, err := membership.GetUserToken(state, gateway.Site, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	proof := principal.EncodeLoginProof(s.runtime.Trust.GetDirectory().FederationId, request.Name+"@"+gateway.Site, request.PublicKey)
+	if err := membership.VerifyTokenSignature(token, proof, request.TokenSignature); err != nil {
+		return nil, err
+	}
+	return proposeAs(ctx, s, principal.RoleGateway, &pb.MembershipCommand{Command: &pb.MembershipCommand_RedeemToken{RedeemToken: request}}, &pb.User{})
+}
+
+func (s *service) SignInUser(ctx context.Context, request *pb.SignInUserRequest) (*pb.User, error) {
+	return proposeAs(ctx, s, principal.RoleGateway, &pb.MembershipCommand{Command: &pb.MembershipCommand_SignInUser{SignInUser: request}}, &pb.User{})
+}
+
+func (s *service) RegisterPublisher(ctx context.Context, request *pb.RegisterPublisherRequest) (*pb.Publisher, error) {
+	return proposeAs(ctx, s, principal.RoleGateway, &pb.MembershipCommand{Command: &pb.MembershipCommand_RegisterPublisher{RegisterPublisher: request}}, &pb.Publisher{})
+}

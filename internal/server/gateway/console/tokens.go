@@ -1,0 +1,67 @@
+package console
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/principal"
+)
+
+// maxTokensPerPrincipal bounds a table; a further token replaces the principal's oldest.
+const maxTokensPerPrincipal = 32
+
+// tokenTable maps random tokens to principals, in memory. The zero value is empty.
+type tokenTable struct {
+	mutex sync.Mutex
+	// entries is by the hash of the token, so that the time of a lookup reveals nothing.
+	entries map[[sha256.Size]byte]tokenEntry
+}
+
+type tokenEntry struct {
+	principal principal.Principal
+	expiry    time.Time
+}
+
+func (t *tokenTable) addToken(principal principal.Principal, lifetime time.Duration) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.entries == nil {
+		t.entries = map[[sha256.Size]byte]tokenEntry{}
+	}
+	now, ownCount := time.Now(), 0
+	var oldestKey [sha256.Size]byte
+	for key, entry := range t.entries {
+		if now.After(entry.expiry) {
+			delete(t.entries, key)
+		} else if entry.principal == principal {
+			if ownCount++; ownCount == 1 || entry.expiry.Before(t.entries[oldestKey].expiry) {
+				oldestKey = key
+			}
+		}
+	}
+	if ownCount >= maxTokensPerPrincipal {
+		delete(t.entries, oldestKey)
+	}
+	token := rand.Text()
+	t.entries[sha256.Sum256([]byte(token))] = tokenEntry{principal, now.Add(lifetime)}
+	return token
+}
+
+func (t *tokenTable) findToken(token string) (principal.Principal, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entry := t.entries[sha256.Sum256([]byte(token))]
+	return entry.principal, time.Now().Before(entry.expiry)
+}
+
+// takeToken is findToken, and removes the token.
+func (t *tokenTable) takeToken(token string) (principal.Principal, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	key := sha256.Sum256([]byte(token))
+	entry := t.entries[key]
+	delete(t.entries, key)
+	return entry.principal, time.Now().Before(entry.expiry)
+}

@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"context"
+	"crypto/ed25519"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+)
+
+// coreTimeout bounds the core's part of one request.
+const coreTimeout = 20 * time.Second
+
+// enrollment implements pb.EnrollmentServer.
+type enrollment struct {
+	pb.UnimplementedEnrollmentServer
+	runtime   *node.Runtime
+	authority *identity.Authority
+	core      pb.MembershipClient
+	provider  *provider // nil without OpenID Connect
+}
+
+func (e *enrollment) EnrollUser(ctx context.Context, request *pb.EnrollUserRequest) (*pb.EnrollmentResponse, error) {
+	redemption := request.GetRedemption()
+	user := principal.Principal{Site: e.runtime.Principal.Site, Role: principal.RoleUser, Name: redemption.GetName()}
+	if err := principal.ValidateName("user", user.Name); err != nil {
+		return nil, err
+	}
+	if err := e.verifyKeyProof(user, redemption.GetPublicKey(), request.KeySignature); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	defer cancel()
+	record, err := e.core.RedeemToken(ctx, redemption)
+	if err != nil {
+		return nil, err
+	}
+	user.Generation = record.Version
+	return e.issueCertificate(user, redemption.PublicKey)
+}
+
+// enrollingRoles maps the role of a new node to the role that may enrol it.
+var enrollingRoles = map[principal.Role]principal.Role{
+	principal.RoleAgent: principal.RoleUser, principal.RoleStore: principal.RoleAdmin, principal.RoleGateway: principal.RoleAdmin,
+}
+
+func (e *enrollment) EnrollNode(ctx context.Context, request *pb.EnrollNodeRequest) (*pb.EnrollmentResponse, error) {
+	enrolled := principal.Principal{Site: e.runtime.Principal.Site, Role: principal.Role(request.Role), Name: request.Name}
+	if enrollingRoles[enrolled.Role] == "" {
+		return nil, errcode.New(errcode.Invalid, "role %.80q is not agent, store or gateway", request.Role)
+	}
+	caller, err := transport.RequirePeer(ctx, enrollingRoles[enrolled.Role])
+	if err != nil {
+		return nil, err
+	}
+	if caller.Site != enrolled.Site {
+		return nil, errcode.New(errcode.Denied, "%s cannot enrol a node at site %s", caller, enrolled.Site)
+	}
+	if err := principal.ValidateName(request.Role, enrolled.Name); err != nil {
+		return nil, err
+	}
+	if err := e.verifyKeyProof(enrolled, request.PublicKey, request.KeySignature); err != nil {
+		return nil, err
+	}
+	if enrolled.Role == principal.RoleAgent {
+		ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+		defer cancel()
+		enrolled.Generation = caller.Generation
+		if _, err := e.core.RegisterPublisher(ctx, &pb.RegisterPublisherRequest{Name: enrolled.Name, OwnerName: caller.Name, OwnerGeneration: caller.Generation}); err != nil {
+			return nil, err
+		}
+	}
+	response, err := e.issueCertificate(enrolled, request.PublicKey)
+	if err == nil && enrolled.Role == principal.RoleGateway {
+		response.AuthoritySeed = e.authority.GetSeed()
+	}
+	return response, err
+}
+
+// RenewCertificate accepts an expired certificate, so that a machine that was off for months needs
+// no operator. It keeps the generation, so a revoked certificate stays revoked. It needs the core
+// only for users, so that a site whose nodes have all expired can start.
+func (e *enrollment) RenewCertificate(ctx context.Context, _ *pb.Empty) (*pb.EnrollmentResponse, error) {
+	certificate, err := transport.GetUnverifiedCertificate(ctx)
+	if err == nil {
+		err = certificate.VerifyIssuer(e.authority.GetCertificate())
+	}
+	if err != nil {
+		return nil, err
+	}
+	if certificate.NotAfter.Sub(certificate.NotBefore) < identity.CertificateLifetime {
+		return nil, errcode.New(errcode.Denied, "the short-lived certificate of %s cannot be renewed", certificate.Principal)
+	}
+	if certificate.Principal.Role == principal.RoleUser {
+		ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+		defer cancel()
+		user, err := e.core.GetUser(ctx, &pb.GetUserRequest{Name: certificate.Principal.Name})
+		if err == nil {
+			err = membership.VerifyEnabled(user)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return e.issueCertificate(certificate.Principal, certificate.Key)
+}
+
+func (e *enrollment) verifyKeyProof(principal principal.Principal, key ed25519.PublicKey, signature []byte) error {
+	proof := identity.EncodeKeyProof(e.runtime.Trust.GetDirectory().FederationId, principal, key)
+	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, proof, signature) {
+		return errcode.New(errcode.Denied, "the request does not prove possession of the key for %s", principal)
+	}
+	return nil
+}
+
+func (e *enrollment) issueCertificate(principal principal.Principal, key ed25519.PublicKey) (*pb.EnrollmentResponse, error) {
+	certificate, err := e.authority.Issue(principal, key, identity.CertificateLifetime)
+	if err != nil {
+		return nil, err
+	}
+	e.runtime.Logger.Info("certificate issued", "principal", principal.String())
+	return &pb.EnrollmentResponse{Certificate: certificate, Directory: e.runtime.Trust.GetDirectory()}, nil
+}

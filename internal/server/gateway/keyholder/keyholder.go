@@ -1,0 +1,96 @@
+// Package keyholder holds a site's shares of the federation key, inside the site's first gateway.
+//
+// It gives a reader a partial decryption only of a capsule that was made for the presented label,
+// and only after a core has authorized that reader for that label, in a check begun after the
+// request arrived. It confirms a new share only once that is on disk, and erases a share only once
+// the access log shows its epoch replaced or abandoned.
+package keyholder
+
+import (
+	"context"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/network/coreclient"
+	"github.com/fedstore/fedstore/internal/server/node"
+)
+
+// retryDelay separates two attempts to watch the key state or to act on it.
+const retryDelay = 500 * time.Millisecond
+
+// New loads the site's shares, registers the KeyHolder service, and returns the loop that takes
+// part in key generation and resharing.
+func New(runtime *node.Runtime) (node.Service, error) {
+	shares, err := loadShares(runtime.State, runtime.Logger)
+	if err != nil {
+		return nil, err
+	}
+	pb.RegisterKeyHolderServer(runtime.Server, &service{shares: shares, catalog: pb.NewCatalogClient(runtime.Core)})
+	runtime.AddCollector(func(_ context.Context, samples node.Samples) error {
+		samples.AddFlag("key_share_held", "1 if the gateway has a share of the current key epoch.", shares.getShare(shares.current.Load().GetEpoch()) != nil)
+		return nil
+	})
+	holder := &participant{site: runtime.Principal.Site, shares: shares, keys: pb.NewKeysClient(runtime.Core), logger: runtime.Logger}
+	return func(ctx context.Context) error {
+		states := make(chan *pb.KeyState, 1)
+		go watchKeyState(ctx, runtime, states)
+		var state *pb.KeyState
+		var retry <-chan time.Time
+		directoryChanged, wasFirst := runtime.Trust.GetChangeSignal(), true
+		for {
+			select {
+			case <-ctx.Done():
+				return nil
+			case state = <-states:
+			case <-directoryChanged: // This gateway may have become the first.
+				directoryChanged = runtime.Trust.GetChangeSignal()
+			case <-retry:
+			}
+			retry = nil
+			if isFirst := isFirstGateway(runtime); isFirst != wasFirst {
+				wasFirst = isFirst
+				runtime.Logger.Warn("only the site's first gateway takes part in key sharing", "is_first", isFirst, "advertise_address", runtime.Config.AdvertiseAddress,
+					"gateway_addresses", runtime.Trust.GetSite(runtime.Principal.Site).GetGatewayAddresses())
+			}
+			if state == nil || !wasFirst {
+				continue
+			}
+			// After a conflict, the state that caused it is on its way.
+			if err := holder.reconcileState(ctx, state); err != nil && errcode.Get(err) != errcode.Conflict && ctx.Err() == nil {
+				runtime.Logger.Warn("key holder step failed", "error", err)
+				retry = time.After(retryDelay)
+			}
+		}
+	}, nil
+}
+
+// isFirstGateway reports whether this gateway is the one that readers ask. A site's other gateways
+// hold no share.
+func isFirstGateway(runtime *node.Runtime) bool {
+	addresses := runtime.Trust.GetSite(runtime.Principal.Site).GetGatewayAddresses()
+	return len(addresses) == 0 || addresses[0] == runtime.Config.AdvertiseAddress
+}
+
+// watchKeyState keeps the newest state in states, which has capacity 1, until ctx ends.
+func watchKeyState(ctx context.Context, runtime *node.Runtime, states chan *pb.KeyState) {
+	var version uint64
+	for ctx.Err() == nil {
+		stream, err := pb.NewKeysClient(runtime.Core).WatchKeyState(ctx, new(pb.Empty), coreclient.LongPoll)
+		for err == nil {
+			var state *pb.KeyState
+			// A watch that moves to a lagging core sees older states first.
+			if state, err = stream.Recv(); err == nil && state.GetVersion() > version {
+				version = state.GetVersion()
+				select {
+				case <-states:
+				default:
+				}
+				states <- state
+			}
+		}
+		runtime.Logger.Debug("key state watch ended", "error", err)
+		_ = watchdog.Sleep(ctx, retryDelay)
+	}
+}

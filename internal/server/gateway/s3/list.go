@@ -1,0 +1,203 @@
+package s3
+
+import (
+	"cmp"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/server/gateway/web"
+)
+
+const (
+	// maxKeyCount is the largest page of a listing, as in Amazon S3.
+	maxKeyCount = 1000
+	// minSplitSize is in bytes. No common client splits a smaller download into ranges.
+	minSplitSize = 4 << 20
+)
+
+// listQuery selects a page. Keys and common prefixes up to and including after are omitted.
+type listQuery struct {
+	prefix, delimiter, after string
+	maxKeyCount              int
+}
+
+type listPage struct {
+	files          []client.Entry
+	commonPrefixes []string
+	// lastItem is the last key or common prefix of the page.
+	lastItem    string
+	isTruncated bool
+}
+
+// keyText is a key in XML. Unlike encoding/xml, it never replaces a byte: a key that XML cannot
+// hold makes the client's parser fail, or retry with encoding-type=url, rather than name another file.
+type keyText struct {
+	Escaped string `xml:",innerxml"`
+}
+
+type listedObject struct {
+	Key                keyText
+	LastModified, ETag string
+	Size               uint64
+	StorageClass       string
+}
+
+// listResult has the fields of both versions of ListObjects.
+type listResult struct {
+	Name                                      string
+	Prefix                                    keyText
+	Delimiter, Marker, NextMarker, StartAfter *keyText
+	ContinuationToken                         string `xml:",omitempty"`
+	NextContinuationToken                     string `xml:",omitempty"`
+	EncodingType                              string `xml:",omitempty"`
+	KeyCount                                  *int
+	MaxKeys                                   int
+	IsTruncated                               bool
+	Contents                                  []listedObject
+	CommonPrefixes                            []struct{ Prefix keyText }
+}
+
+func (c *call) listObjects() error {
+	isVersion2 := c.query.Get("list-type") == "2"
+	query, err := c.parseListQuery(isVersion2)
+	if err != nil {
+		return err
+	}
+	page, err := c.readPage(query)
+	if err != nil {
+		return err
+	}
+	// A client may plan its ranges from a listed size.
+	largeFiles := slices.DeleteFunc(slices.Clone(page.files), func(file client.Entry) bool { return file.Size < minSplitSize })
+	if _, err := c.versions.recordVersions(c.key, c.target.Name, largeFiles...); err != nil {
+		return err
+	}
+	result := listResult{
+		Name: c.target.Name, Prefix: c.encodeKey(query.prefix), Delimiter: c.encodeOptionalKey(query.delimiter),
+		EncodingType: c.query.Get("encoding-type"), MaxKeys: query.maxKeyCount, IsTruncated: page.isTruncated,
+	}
+	if isVersion2 {
+		result.KeyCount = new(len(page.files) + len(page.commonPrefixes))
+		result.ContinuationToken, result.StartAfter = c.query.Get("continuation-token"), c.encodeOptionalKey(c.query.Get("start-after"))
+	} else {
+		result.Marker = new(c.encodeKey(query.after))
+	}
+	if page.isTruncated && isVersion2 {
+		result.NextContinuationToken = base64.RawURLEncoding.EncodeToString([]byte(page.lastItem))
+	} else if page.isTruncated {
+		result.NextMarker = c.encodeOptionalKey(page.lastItem)
+	}
+	for _, file := range page.files {
+		result.Contents = append(result.Contents, listedObject{c.encodeKey(file.Path), formatTime(file.ModificationTime), web.GetETag(&file), file.Size, "STANDARD"})
+	}
+	for _, prefix := range page.commonPrefixes {
+		result.CommonPrefixes = append(result.CommonPrefixes, struct{ Prefix keyText }{c.encodeKey(prefix)})
+	}
+	writeXML(c.response, http.StatusOK, "ListBucketResult", result)
+	return nil
+}
+
+func (c *call) parseListQuery(isVersion2 bool) (listQuery, error) {
+	query := listQuery{prefix: c.query.Get("prefix"), delimiter: c.query.Get("delimiter"), after: c.query.Get("marker")}
+	newInvalidError := func(name, expected string) error {
+		return newError(http.StatusBadRequest, "InvalidArgument", "%s is %q, expected %s", name, c.query.Get(name), expected)
+	}
+	count, err := strconv.ParseUint(cmp.Or(c.query.Get("max-keys"), fmt.Sprint(maxKeyCount)), 10, 64)
+	if err != nil {
+		return query, newInvalidError("max-keys", "a non-negative integer")
+	}
+	query.maxKeyCount = int(min(count, maxKeyCount))
+	if encoding := c.query.Get("encoding-type"); encoding != "" && encoding != "url" {
+		return query, newInvalidError("encoding-type", "url")
+	}
+	if isVersion2 {
+		token, err := base64.RawURLEncoding.DecodeString(c.query.Get("continuation-token"))
+		if err != nil {
+			return query, newInvalidError("continuation-token", "a token of an earlier page")
+		}
+		query.after = cmp.Or(string(token), c.query.Get("start-after"))
+	}
+	return query, nil
+}
+
+// readPage lists the directory that contains the prefix, from the first path that can match. With the
+// delimiter "/" it lists one level, so the cost does not depend on the size of the subdirectories.
+func (c *call) readPage(query listQuery) (page listPage, _ error) {
+	ctx := c.request.Context()
+	directory := client.Target{Name: c.target.Name, Path: query.prefix[:max(strings.LastIndexByte(query.prefix, '/'), 0)]}
+	// The index refuses a start that no path could have, and takes a final slash as the end of that
+	// subtree. An earlier start only repeats entries that are filtered below.
+	start, _, _ := strings.Cut(max(query.after, getPredecessor(query.prefix)), "\x00")
+	start = strings.TrimRight(start[:min(len(start), names.MaxPathSize)], "/")
+	options := client.ListOptions{Recursive: query.delimiter != "/", StartAfter: start, Linearizable: true}
+	page.lastItem = query.after
+	for entry, err := range c.user.List(ctx, directory, options) {
+		if err != nil {
+			if err = c.user.CheckAbsence(ctx, c.target.Name, err); err != nil {
+				return listPage{}, err
+			}
+			break
+		}
+		item := web.GetSortKey(&entry)
+		isCommonPrefix := strings.HasSuffix(item, "/")
+		rest, hasPrefix := strings.CutPrefix(item, query.prefix)
+		if !hasPrefix && item > query.prefix {
+			break
+		}
+		if !hasPrefix || !isCommonPrefix && entry.Type != client.TypeFile {
+			continue
+		}
+		if end := strings.Index(rest, query.delimiter); query.delimiter != "" && end >= 0 {
+			item, isCommonPrefix = query.prefix+rest[:end]+query.delimiter, true
+		}
+		if item <= page.lastItem {
+			continue
+		}
+		if len(page.files)+len(page.commonPrefixes) == query.maxKeyCount {
+			page.isTruncated = query.maxKeyCount > 0
+			break
+		}
+		if page.lastItem = item; isCommonPrefix {
+			page.commonPrefixes = append(page.commonPrefixes, item)
+		} else {
+			page.files = append(page.files, entry)
+		}
+	}
+	return page, nil
+}
+
+// getPredecessor returns a string that sorts shortly before prefix.
+func getPredecessor(prefix string) string {
+	if prefix == "" || prefix[len(prefix)-1] <= 1 {
+		return ""
+	}
+	return prefix[:len(prefix)-1] + string([]byte{prefix[len(prefix)-1] - 1, 0xff})
+}
+
+func (c *call) encodeKey(key string) keyText {
+	if c.query.Get("encoding-type") == "url" {
+		return keyText{encodeURI(key, "/")}
+	}
+	escaped := make([]byte, 0, len(key))
+	for _, character := range []byte(key) {
+		if character < ' ' || strings.IndexByte("<>&", character) >= 0 {
+			escaped = fmt.Appendf(escaped, "&#x%X;", character)
+		} else {
+			escaped = append(escaped, character)
+		}
+	}
+	return keyText{string(escaped)}
+}
+
+func (c *call) encodeOptionalKey(key string) *keyText {
+	if key == "" {
+		return nil
+	}
+	return new(c.encodeKey(key))
+}

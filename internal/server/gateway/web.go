@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/profile"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/gateway/console"
+	"github.com/fedstore/fedstore/internal/server/gateway/s3"
+	"github.com/fedstore/fedstore/internal/server/gateway/web"
+	"github.com/fedstore/fedstore/internal/server/node"
+)
+
+const (
+	// webRequestTimeout bounds the arrival of a request, and webReplyTimeout a reply other than a
+	// download, which extends it as long as bytes flow.
+	webRequestTimeout = time.Minute
+	webReplyTimeout   = 3 * time.Minute
+	// maxWebHeaderSize holds the longest path, percent-encoded, several times.
+	maxWebHeaderSize = 128 << 10
+)
+
+// webAccess implements pb.WebAccessServer, and routes the requests of browsers and S3 clients.
+type webAccess struct {
+	pb.UnimplementedWebAccessServer
+	site     string
+	endpoint *pb.WebEndpoint
+	issuer   *s3.Issuer
+	buckets  *s3.Handler
+	console  *console.Console
+}
+
+// newWebService serves S3 and the console on the gateway's own port.
+func newWebService(runtime *node.Runtime, authority *identity.Authority) (node.Service, error) {
+	access := &webAccess{site: runtime.Principal.Site, endpoint: &pb.WebEndpoint{Url: "https://" + runtime.Config.AdvertiseAddress}}
+	tlsConfig, err := access.loadCertificate(runtime)
+	if err != nil {
+		return nil, err
+	}
+	if access.issuer, err = s3.LoadIssuer(runtime.State); err != nil {
+		return nil, err
+	}
+	clients := web.NewClients(authority, func(credentials *identity.Credentials) *profile.Profile {
+		return profile.New(credentials, runtime.Trust, runtime.Dialer.GetProxy())
+	})
+	access.buckets = s3.NewHandler(access.site, access.issuer, clients, s3.NewVersionLog(runtime.Config.StateDirectories))
+	access.console = console.New(clients)
+	pb.RegisterWebAccessServer(runtime.Server, access)
+	connections := transport.NewConnectionQueue(&net.TCPAddr{})
+	runtime.Server.SetWeb(&transport.Web{Config: tlsConfig, AddConnection: connections.Add})
+
+	return func(ctx context.Context) error {
+		server := &http.Server{
+			Handler: access, BaseContext: func(net.Listener) context.Context { return ctx },
+			ReadHeaderTimeout: webRequestTimeout, IdleTimeout: webRequestTimeout, WriteTimeout: webReplyTimeout, MaxHeaderBytes: maxWebHeaderSize,
+			ErrorLog: slog.NewLogLogger(runtime.Logger.Handler(), slog.LevelError),
+		}
+		defer clients.Close()
+		defer access.console.Close()
+		context.AfterFunc(ctx, func() { _ = server.Close() })
+		_ = server.Serve(connections) // The queue fails only when it is closed.
+		return nil
+	}, nil
+}
+
+func (a *webAccess) loadCertificate(runtime *node.Runtime) (_ *tls.Config, err error) {
+	// The port has no ticket keys, so a client that asks for a ticket would fail its handshake.
+	config := &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true}
+	if runtime.Config.WebCertificateFile != "" {
+		config.GetCertificate, err = web.WatchCertificateFiles(runtime.Config.WebCertificateFile, runtime.Config.WebKeyFile)
+		return config, err
+	}
+	host, _, _ := net.SplitHostPort(runtime.Config.AdvertiseAddress) // The configuration is valid.
+	certificate, err := web.LoadSelfSigned(runtime.State, host)
+	if err != nil {
+		return nil, err
+	}
+	config.Certificates, a.endpoint.CertificatePem = []tls.Certificate{*certificate}, web.EncodeCertificate(certificate.Certificate[0])
+	return config, nil
+}
+
+// ServeHTTP does not use http.ServeMux, which would redirect keys that contain "//" or "..".
+func (a *webAccess) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	isBrowserAtRoot := request.URL.RequestURI() == "/" && request.Header.Get("Authorization") == "" && strings.Contains(request.Header.Get("Accept"), "text/html")
+	switch {
+	case strings.HasPrefix(request.URL.Path, console.PathPrefix):
+		a.console.ServeHTTP(response, request)
+	case isBrowserAtRoot:
+		http.Redirect(response, request, console.PathPrefix+"/", http.StatusFound)
+	default:
+		a.buckets.ServeHTTP(response, request)
+	}
+}
+
+// requireOwnPrincipal keeps a site from holding credentials with which it could act for another's users.
+func (a *webAccess) requireOwnPrincipal(ctx context.Context, roles ...principal.Role) (principal.Principal, error) {
+	peer, err := transport.RequirePeer(ctx, roles...)
+	if err == nil && peer.Site != a.site {
+		err = errcode.New(errcode.Denied, "the gateway of site %s does not act for %s", a.site, peer)
+	}
+	return peer, err
+}
+
+func (a *webAccess) IssueS3Credentials(ctx context.Context, request *pb.S3CredentialsRequest) (*pb.S3Credentials, error) {
+	user, err := a.requireOwnPrincipal(ctx, principal.RoleUser)
+	if err != nil {
+		return nil, err
+	}
+	lifetime := time.Duration(request.LifetimeNs)
+	if lifetime <= 0 || lifetime > identity.CertificateLifetime {
+		return nil, errcode.New(errcode.Invalid, "the lifetime of S3 credentials is %s, expected more than 0 and at most %s", lifetime, identity.CertificateLifetime)
+	}
+	expiry := time.Now().Add(lifetime).Truncate(time.Second)
+	accessKeyID, secretKey := a.issuer.IssueKeys(user.Name, user.Generation, expiry)
+	return &pb.S3Credentials{Endpoint: a.endpoint, AccessKeyId: accessKeyID, SecretAccessKey: secretKey, ExpiresNs: expiry.UnixNano()}, nil
+}
+
+func (a *webAccess) IssueConsoleLink(ctx context.Context, _ *pb.Empty) (*pb.ConsoleLink, error) {
+	subject, err := a.requireOwnPrincipal(ctx, principal.RoleUser, principal.RoleAdmin)
+	if err != nil {
+		return nil, err
+	}
+	path, expiry := a.console.IssueSignInPath(subject)
+	return &pb.ConsoleLink{Endpoint: a.endpoint, Url: a.endpoint.Url + path, ExpiresNs: expiry.UnixNano()}, nil
+}

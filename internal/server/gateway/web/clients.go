@@ -1,0 +1,165 @@
+// Package web holds what S3 and the console share: the gateway's certificate, the clients through
+// which it acts for its site's users, and the delivery of a file over HTTP.
+//
+// The gateway has no access of its own. Every request runs through package client under a
+// certificate of the user, so it is authorized, audited and verified like a command.
+package web
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/profile"
+)
+
+const (
+	// A client takes requests for maxClientAge. Its certificate, which never leaves memory, outlasts
+	// the longest download.
+	maxClientAge        = 24 * time.Hour
+	certificateLifetime = 8 * 24 * time.Hour
+	// clientIdleTimeout closes the connections of an unused client.
+	clientIdleTimeout = 2 * time.Minute
+	// progressTimeout is below the read timeout of the AWS SDKs, so that they receive the error.
+	progressTimeout = 30 * time.Second
+	// afterAllPaths makes a listing nearly empty.
+	afterAllPaths = "\xff\xff"
+)
+
+// Clients holds one client for each active principal. It is safe for concurrent use.
+type Clients struct {
+	authority   *identity.Authority
+	openProfile func(*identity.Credentials) *profile.Profile
+	// downloadMemory is in bytes.
+	downloadMemory *semaphore.Weighted
+
+	mutex   sync.Mutex
+	current map[principal.Principal]*Client
+}
+
+// Client acts as one user or administrator.
+type Client struct {
+	*client.Client
+	Profile *profile.Profile
+
+	pool         *Clients
+	creationTime time.Time
+	// pool.mutex guards useCount and releaseTime.
+	useCount    int
+	releaseTime time.Time
+	idleTimer   *time.Timer
+}
+
+// NewClients returns a pool that certifies principals with authority.
+func NewClients(authority *identity.Authority, openProfile func(*identity.Credentials) *profile.Profile) *Clients {
+	return &Clients{authority: authority, openProfile: openProfile, downloadMemory: semaphore.NewWeighted(maxDownloadMemory), current: map[principal.Principal]*Client{}}
+}
+
+// Acquire returns the client of principal, whom the caller has authenticated. It stays open until
+// Release.
+func (p *Clients) Acquire(principal principal.Principal) (*Client, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	c := p.current[principal]
+	if c == nil || time.Since(c.creationTime) > maxClientAge {
+		credentials, err := p.authority.IssueCredentials(principal, certificateLifetime)
+		if err != nil {
+			return nil, err
+		}
+		c = &Client{Profile: p.openProfile(credentials), pool: p, creationTime: time.Now()}
+		c.Client = client.NewFromProfile(c.Profile, client.Options{Timeout: progressTimeout, ConfirmRefusals: true})
+		c.idleTimer = time.AfterFunc(clientIdleTimeout, c.closeIfIdle)
+		p.current[principal] = c
+	}
+	c.useCount++
+	return c, nil
+}
+
+// Close closes the current clients.
+func (p *Clients) Close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, c := range p.current {
+		c.idleTimer.Stop()
+		_ = c.Profile.Close()
+	}
+	clear(p.current)
+}
+
+// Release ends the use that Acquire began.
+func (c *Client) Release() {
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
+	if c.useCount--; c.useCount == 0 {
+		c.releaseTime = time.Now()
+		c.idleTimer.Reset(clientIdleTimeout)
+	}
+}
+
+func (c *Client) closeIfIdle() {
+	c.pool.mutex.Lock()
+	isIdle := c.useCount == 0 && time.Since(c.releaseTime) >= clientIdleTimeout
+	if isIdle && c.pool.current[c.Profile.Principal] == c {
+		delete(c.pool.current, c.Profile.Principal)
+	}
+	c.pool.mutex.Unlock()
+	if isIdle {
+		_ = c.Profile.Close()
+	}
+}
+
+// FindFile returns the regular file at target, as of a linearizable read that is not audited. It
+// returns nil if target is absent or of another type, and client.KindDenied if the name is hidden.
+func (c *Client) FindFile(ctx context.Context, target client.Target) (*client.Entry, error) {
+	for entry, err := range c.List(ctx, target, client.ListOptions{Linearizable: true}) {
+		if err != nil {
+			return nil, c.CheckAbsence(ctx, target.Name, err)
+		}
+		if entry.Path == target.Path && entry.Type == client.TypeFile {
+			return &entry, nil
+		}
+		break
+	}
+	return nil, nil
+}
+
+// CheckAbsence returns nil if err, from a call on a path of name, only means that no such path exists.
+func (c *Client) CheckAbsence(ctx context.Context, name string, err error) error {
+	if !isAbsence(err) {
+		return err
+	}
+	return c.CheckName(ctx, name)
+}
+
+// CheckName returns client.KindDenied if name is absent or hidden, so that a revocation never looks
+// like an empty listing.
+func (c *Client) CheckName(ctx context.Context, name string) error {
+	for _, err := range c.List(ctx, client.Target{Name: name}, client.ListOptions{Linearizable: true, StartAfter: afterAllPaths}) {
+		if isAbsence(err) {
+			return errcode.New(errcode.Denied, "%w", err)
+		}
+		return err
+	}
+	return nil
+}
+
+// isAbsence counts a name or path that is not valid as absent.
+func isAbsence(err error) bool {
+	kind := client.GetErrorKind(err)
+	return kind == client.KindNotFound || kind == client.KindInvalid
+}
+
+// GetSortKey returns what orders entry in a listing: its path, with a slash if it is a directory
+// that has entries.
+func GetSortKey(entry *client.Entry) string {
+	if entry.Type == client.TypeDirectory && entry.ModificationTime.IsZero() {
+		return entry.Path + "/"
+	}
+	return entry.Path
+}

@@ -1,0 +1,180 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+)
+
+const (
+	// A download buffers at most maxReadAheadSize bytes, and all together maxDownloadMemory.
+	maxReadAheadSize  = 128 << 20
+	maxDownloadMemory = 4 << 30
+	// stallTimeout ends the download of a client that has stopped reading.
+	stallTimeout = 2 * time.Minute
+)
+
+// The conditions of a request that prevent a reply with content.
+var (
+	ErrPreconditionFailed = errors.New("the file is not the version that the request requires")
+	ErrNotModified        = errors.New("the file has not been modified")
+	ErrInvalidRange       = errors.New("the requested range is not satisfiable")
+)
+
+// Reply is the part of a file that answers a request.
+type Reply struct {
+	Offset, Length uint64
+	IsPartial      bool
+	// IsValidated says that the request for a range named this version, by If-Match or If-Range.
+	IsValidated bool
+	entry       *client.Entry
+}
+
+// GetETag returns the entity tag of a file. It cannot be mistaken for an MD5 hash, of one part or many.
+func GetETag(entry *client.Entry) string { return `"blake3-` + entry.Hash + `"` }
+
+// PlanReply applies the conditions and the range of request to entry, as RFC 9110 orders them, and
+// sets the validators in header.
+func PlanReply(header http.Header, request *http.Request, entry *client.Entry) (Reply, error) {
+	etag, modificationTime := GetETag(entry), entry.ModificationTime.Truncate(time.Second)
+	header["ETag"] = []string{etag}
+	header.Set("Last-Modified", modificationTime.UTC().Format(http.TimeFormat))
+	if tags := request.Header.Get("If-Match"); tags != "" {
+		if !containsETag(tags, etag) {
+			return Reply{}, ErrPreconditionFailed
+		}
+	} else if limit, err := http.ParseTime(request.Header.Get("If-Unmodified-Since")); err == nil && modificationTime.After(limit) {
+		return Reply{}, ErrPreconditionFailed
+	}
+	// If-Modified-Since is ignored, because content can change while its mtime does not.
+	if containsETag(request.Header.Get("If-None-Match"), etag) {
+		return Reply{}, ErrNotModified
+	}
+	whole := Reply{Length: entry.Size, entry: entry}
+	if validator := request.Header.Get("If-Range"); validator != "" && validator != etag {
+		return whole, nil
+	}
+	offset, length, isValid := parseRange(request.Header.Get("Range"), entry.Size)
+	if !isValid {
+		return whole, nil
+	}
+	if length == 0 {
+		header.Set("Content-Range", fmt.Sprintf("bytes */%d", entry.Size))
+		return Reply{}, ErrInvalidRange
+	}
+	isValidated := request.Header.Get("If-Range") == etag || isSameETag(request.Header.Get("If-Match"), etag)
+	return Reply{Offset: offset, Length: length, IsPartial: true, IsValidated: isValidated, entry: entry}, nil
+}
+
+// isSameETag also accepts a tag without quotes, as S3 does.
+func isSameETag(tag, etag string) bool { return tag == etag || `"`+tag+`"` == etag }
+
+func containsETag(list, etag string) bool {
+	for tag := range strings.SplitSeq(list, ",") {
+		if tag = strings.TrimSpace(tag); tag == "*" || isSameETag(tag, etag) {
+			return true
+		}
+	}
+	return false
+}
+
+// parseRange decodes a Range header with one range. length is 0 if it selects nothing. A header that
+// is not valid is to be ignored.
+func parseRange(text string, size uint64) (offset, length uint64, isValid bool) {
+	text, hasUnit := strings.CutPrefix(text, "bytes=")
+	firstText, lastText, hasDash := strings.Cut(text, "-")
+	first, isFirstValid := parseOffset(firstText)
+	last, isLastValid := parseOffset(lastText)
+	switch {
+	case !hasUnit || !hasDash:
+		return 0, 0, false
+	case firstText == "" && isLastValid:
+		return size - min(last, size), min(last, size), true
+	case !isFirstValid || lastText != "" && (!isLastValid || last < first):
+		return 0, 0, false
+	case first >= size:
+		return 0, 0, true
+	case lastText == "":
+		return first, size - first, true
+	default:
+		return first, min(last, size-1) - first + 1, true
+	}
+}
+
+// parseOffset saturates at the largest uint64.
+func parseOffset(text string) (uint64, bool) {
+	offset, err := strconv.ParseUint(text, 10, 64)
+	return offset, err == nil || errors.Is(err, strconv.ErrRange)
+}
+
+// WriteHeader sends the status and the headers of the reply. Its content type is never one that a
+// browser would run.
+func (r Reply) WriteHeader(response http.ResponseWriter) {
+	header := response.Header()
+	header.Set("Accept-Ranges", "bytes")
+	header.Set("Content-Type", "application/octet-stream")
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Content-Length", strconv.FormatUint(r.Length, 10))
+	if !r.IsPartial {
+		response.WriteHeader(http.StatusOK)
+		return
+	}
+	header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", r.Offset, r.Offset+r.Length-1, r.entry.Size))
+	response.WriteHeader(http.StatusPartialContent)
+}
+
+// SendFile sends reply. It returns an error, and sends nothing, if the first block cannot be read.
+// After that an error aborts the connection, so that the download is visibly short.
+func (c *Client) SendFile(ctx context.Context, response http.ResponseWriter, file *client.File, reply Reply) error {
+	memorySize := int64(min(reply.Length, maxReadAheadSize))
+	waitContext, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	if c.pool.downloadMemory.Acquire(waitContext, memorySize) != nil {
+		return errcode.New(errcode.Unavailable, "the gateway is serving too many downloads")
+	}
+	defer c.pool.downloadMemory.Release(memorySize)
+	body := &bodyWriter{response: response, controller: http.NewResponseController(response), reply: reply}
+	_, err := file.WriteRange(ctx, body, reply.Offset, reply.Length)
+	if err != nil && body.isStarted {
+		panic(http.ErrAbortHandler)
+	}
+	if err == nil && !body.isStarted {
+		reply.WriteHeader(response)
+	}
+	return err
+}
+
+type bodyWriter struct {
+	response   http.ResponseWriter
+	controller *http.ResponseController
+	reply      Reply
+	isStarted  bool
+}
+
+func (w *bodyWriter) Write(data []byte) (int, error) {
+	if !w.isStarted {
+		w.isStarted = true
+		w.reply.WriteHeader(w.response)
+	}
+	_ = w.controller.SetWriteDeadline(time.Now().Add(stallTimeout))
+	return w.response.Write(data)
+}
+
+// GetStatusCode returns the HTTP status for an error of this package or of package client.
+func GetStatusCode(err error) int {
+	for sentinel, status := range map[error]int{
+		ErrPreconditionFailed: http.StatusPreconditionFailed, ErrNotModified: http.StatusNotModified, ErrInvalidRange: http.StatusRequestedRangeNotSatisfiable,
+	} {
+		if errors.Is(err, sentinel) {
+			return status
+		}
+	}
+	return errcode.GetHTTPStatus(errcode.Get(err))
+}

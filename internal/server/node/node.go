@@ -1,0 +1,96 @@
+// Package node holds what every kind of node needs: its identity, its connections and its state.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/network/coreclient"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/transport"
+)
+
+// Service runs a role's background work until ctx ends. An error before that stops the node.
+type Service func(ctx context.Context) error
+
+// Runtime is passed to a role's constructor, which registers its handlers on Server. By then the
+// node's own site is in Trust.
+type Runtime struct {
+	Config      *config.Node
+	Principal   principal.Principal
+	Credentials *identity.Credentials
+	Trust       *identity.Trust
+	Dialer      *transport.Dialer
+	Server      *transport.Server
+	Core        *coreclient.Connection
+	State       *statedir.Store
+	Logger      *slog.Logger
+	// Metrics is served at /metrics of the metrics address. See also AddCollector.
+	Metrics *prometheus.Registry
+
+	// The role's constructor sets these two, and they are read only while isServing is set.
+	collectors   []func(context.Context, Samples) error
+	healthChecks []func() error
+	isServing    bool
+	// servingMutex guards isServing. A collector or health check holds it for reading, so that none
+	// outlives the role.
+	servingMutex sync.RWMutex
+}
+
+// Open loads the node's credentials and cached directory. It opens no connection.
+func Open(configuration *config.Node, logger *slog.Logger) (*Runtime, error) {
+	state := configuration.OpenState()
+	credentials, err := identity.LoadCredentials(state)
+	if errors.Is(err, fs.ErrNotExist) {
+		hint := "check that the site's disks are mounted"
+		if configuration.Role == principal.RoleAgent {
+			hint = "run 'fedstore agent enroll' again with the same options"
+		}
+		return nil, fmt.Errorf("state_directories %q and spare_directories hold no credentials; %s", configuration.StateDirectories, hint)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if expected, actual := configuration.GetPrincipal(), credentials.GetPrincipal(); !actual.HasSameName(expected) {
+		return nil, errcode.New(errcode.Invalid, "state_directories %q belong to %s, but the configuration is for %s", configuration.StateDirectories, actual, expected)
+	}
+	trust, err := identity.LoadTrust(state)
+	if err != nil {
+		return nil, err
+	}
+	return NewRuntime(configuration, credentials, trust, logger)
+}
+
+// NewRuntime assembles a Runtime from credentials and trust that are already loaded.
+func NewRuntime(configuration *config.Node, credentials *identity.Credentials, trust *identity.Trust, logger *slog.Logger) (*Runtime, error) {
+	proxy, err := transport.ParseProxy(configuration.Proxy, configuration.NoProxy)
+	if err != nil {
+		return nil, err
+	}
+	dialer := transport.NewDialer(credentials, trust, proxy)
+	return &Runtime{
+		Config:      configuration,
+		Principal:   credentials.GetPrincipal(),
+		Credentials: credentials,
+		Trust:       trust,
+		Dialer:      dialer,
+		Server:      transport.NewServer(credentials, trust, logger),
+		Core:        coreclient.New(dialer, trust, configuration.Site),
+		State:       configuration.OpenState(),
+		Logger:      logger,
+		Metrics:     prometheus.NewRegistry(),
+	}, nil
+}
+
+// Close closes the outbound connections.
+func (r *Runtime) Close() error { return r.Dialer.Close() }

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/transport"
+)
+
+// ServeReports, called by a role's constructor, lets the console read the node's traffic.
+// getStaleness is nil for a node without a replica.
+func (r *Runtime) ServeReports(getStaleness func() time.Duration) {
+	pb.RegisterNodeReporterServer(r.Server, reporter{runtime: r, getStaleness: getStaleness})
+}
+
+type reporter struct {
+	pb.UnimplementedNodeReporterServer
+	runtime      *Runtime
+	getStaleness func() time.Duration
+}
+
+func (r reporter) GetNodeReport(ctx context.Context, _ *pb.Empty) (*pb.NodeReport, error) {
+	if _, err := transport.RequirePeer(ctx, principal.RoleAdmin); err != nil {
+		return nil, err
+	}
+	inbound, outbound := &r.runtime.Server.Traffic, &r.runtime.Dialer.Traffic
+	report := &pb.NodeReport{
+		SentBytes:     inbound.SentBytes.Load() + outbound.SentBytes.Load(),
+		ReceivedBytes: inbound.ReceivedBytes.Load() + outbound.ReceivedBytes.Load(),
+	}
+	if r.getStaleness != nil {
+		report.StalenessNs = int64(r.getStaleness())
+	}
+	return report, nil
+}

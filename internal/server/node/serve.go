@@ -1,0 +1,152 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/network/enrollment"
+	"github.com/fedstore/fedstore/internal/network/relay"
+)
+
+const (
+	// mirrorRepairInterval is how long a small file can stay on one disk after the other is replaced.
+	mirrorRepairInterval = 5 * time.Second
+	// renewalCheckInterval separates checks of the certificate's age, and failed renewals.
+	renewalCheckInterval = time.Minute
+	renewalTimeout       = 30 * time.Second
+)
+
+// Constructor registers a role's handlers on the Runtime's server.
+type Constructor func(*Runtime) (Service, error)
+
+// Serve runs the node until ctx ends or a part of it fails. A node whose site is not yet admitted
+// waits for that before it calls construct.
+func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
+	// The port is bound first, which also keeps a second process out of the state directories.
+	var listener net.Listener
+	if r.Principal.Role != principal.RoleAgent {
+		var err error
+		if listener, err = net.Listen("tcp", r.Config.ListenAddress); err != nil {
+			return fmt.Errorf("listen_address = %q: %w", r.Config.ListenAddress, err)
+		}
+		defer listener.Close()
+	}
+	if r.Config.MetricsAddress != "" {
+		stop, err := r.startMetricsServer()
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer cancel()
+	background.Go(func() { r.repairMirrors(ctx) })
+
+	// Peers refuse an expired certificate for good, so the role must not start with one.
+	for r.Credentials.GetCertificate().NotAfter.Before(time.Now()) && ctx.Err() == nil {
+		if !r.renewCertificate(ctx) {
+			_ = watchdog.Sleep(ctx, time.Second)
+		}
+	}
+	background.Go(func() { r.keepCertificateCurrent(ctx) })
+
+	// Once a core runs, its replica is the source of its directory.
+	watchContext, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	background.Go(func() { r.Core.WatchDirectory(watchContext) })
+	if !r.waitForAdmission(ctx) {
+		return nil
+	}
+	if r.Principal.Role == principal.RoleCore {
+		stopWatching()
+	}
+
+	service, err := construct(r)
+	if err != nil {
+		return err
+	}
+	if listener == nil {
+		listener = relay.Listen(r.Dialer, r.Trust, r.Principal.Site, r.Logger)
+		defer listener.Close()
+	}
+	r.Logger.Info("serving", "address", listener.Addr().String(), "version", version.GetBuild().Version)
+	r.setServing(true)
+	group, groupContext := errgroup.WithContext(ctx)
+	// The role's state closes with its service, so that outlives the handlers and collectors.
+	serviceContext, stopService := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error {
+		defer stopService()
+		defer r.setServing(false)
+		return r.Server.Serve(groupContext, listener)
+	})
+	group.Go(func() error { return service(serviceContext) })
+	if err := group.Wait(); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// waitForAdmission reports whether the node's site is in the directory before ctx ends.
+func (r *Runtime) waitForAdmission(ctx context.Context) bool {
+	if r.Trust.GetSite(r.Principal.Site) == nil {
+		r.Logger.Info("waiting for the site to be admitted")
+	}
+	for ctx.Err() == nil {
+		if _, err := r.Trust.WaitForSite(ctx, r.Principal.Site); err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Runtime) repairMirrors(ctx context.Context) {
+	metrics := promauto.With(r.Metrics)
+	copies := metrics.NewGauge(prometheus.GaugeOpts{Name: "fedstore_key_copies", Help: "Number of disks that hold the node's keys."})
+	failing := metrics.NewGauge(prometheus.GaugeOpts{Name: "fedstore_state_directory_failing", Help: "1 if a state directory cannot be written."})
+	for wasFailing := false; ctx.Err() == nil; _ = watchdog.Sleep(ctx, mirrorRepairInterval) {
+		copyCount, err := r.State.Repair()
+		copies.Set(float64(copyCount))
+		if err != nil && !wasFailing {
+			failing.Set(1)
+			r.Logger.Error("a state directory has failed; replace its disk", "key_copy_count", copyCount, "error", err)
+		} else if err == nil && wasFailing {
+			failing.Set(0)
+			r.Logger.Info("every state directory works again")
+		}
+		wasFailing = err != nil
+	}
+}
+
+func (r *Runtime) keepCertificateCurrent(ctx context.Context) {
+	for ; ctx.Err() == nil; _ = watchdog.Sleep(ctx, renewalCheckInterval) {
+		if r.Credentials.GetCertificate().IsRenewalDue(time.Now()) {
+			r.renewCertificate(ctx)
+		}
+	}
+}
+
+// renewCertificate logs and reports whether it succeeded.
+func (r *Runtime) renewCertificate(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
+	defer cancel()
+	err := enrollment.RenewCertificate(ctx, r.Credentials, r.State, r.Trust, r.Dialer.GetProxy())
+	if expiry := r.Credentials.GetCertificate().NotAfter; err != nil {
+		r.Logger.Warn("certificate not renewed", "expires", expiry, "error", err)
+	} else {
+		r.Logger.Info("certificate renewed", "expires", expiry)
+	}
+	return err == nil
+}

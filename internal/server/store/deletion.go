@@ -1,0 +1,120 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// maxConcurrentDeletionCount stripes at a time keep every disk busy.
+const maxConcurrentDeletionCount = 16
+
+// runDeletionPass deletes and confirms one page of the fragments that the core has retired. It
+// returns how many it confirmed.
+func (s *server) runDeletionPass(ctx context.Context) (int, error) {
+	listContext, cancel := context.WithTimeout(ctx, coreTimeout)
+	defer cancel()
+	listed, err := s.durability.ListDeletions(listContext, &pb.Empty{})
+	if err != nil {
+		return 0, err
+	}
+	// From here on no write can see a listed fragment as reserved.
+	s.raiseMinLogIndex(listed.GetLogIndex())
+	s.markReady()
+
+	byStripe := map[uint64][]*pb.FragmentDeletion{}
+	for _, deletion := range listed.GetDeletions() {
+		byStripe[deletion.GetStripeId()] = append(byStripe[deletion.GetStripeId()], deletion)
+	}
+	disks := s.disks.listWritable()
+	var mutex sync.Mutex
+	deletedByDisk := map[uint64][]*pb.FragmentDeletion{}
+	var deleting errgroup.Group
+	deleting.SetLimit(maxConcurrentDeletionCount)
+	for _, deletions := range byStripe {
+		deleting.Go(func() error {
+			deleted, err := s.deleteFragments(ctx, disks, deletions)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, deletion := range deleted {
+				deletedByDisk[deletion.GetDiskId()] = append(deletedByDisk[deletion.GetDiskId()], deletion)
+			}
+			return err
+		})
+	}
+	deletionError := deleting.Wait()
+
+	confirmed := &pb.FragmentDeletions{}
+	syncError := runConcurrently(slices.Collect(maps.Keys(deletedByDisk)), func(diskID uint64) error {
+		err := s.syncDeletions(diskID, disks[diskID], deletedByDisk[diskID])
+		if err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			confirmed.Deletions = append(confirmed.Deletions, deletedByDisk[diskID]...)
+		}
+		return err
+	})
+	if len(confirmed.Deletions) > 0 {
+		confirmContext, cancel := context.WithTimeout(ctx, coreTimeout)
+		defer cancel()
+		_, err = s.durability.ConfirmDeletions(confirmContext, confirmed)
+	}
+	return len(confirmed.Deletions), errors.Join(err, deletionError, syncError)
+}
+
+// deleteFragments stops the writes of one stripe's retired placements, and returns the members of
+// deletions that are done. A disk that a live placement has taken over keeps its file.
+func (s *server) deleteFragments(ctx context.Context, disks map[uint64]*disk, deletions []*pb.FragmentDeletion) (deleted []*pb.FragmentDeletion, err error) {
+	stripeID, lock := deletions[0].GetStripeId(), &stripeLock{logIndex: 1}
+	for _, deletion := range deletions {
+		// The retiring entry may also have assigned the successor, whose write must continue.
+		lock.logIndex = max(lock.logIndex, max(deletion.GetLogIndex(), 1)-1)
+	}
+	release, err := s.locks.acquireLock(ctx, stripeID, lock)
+	if errcode.Get(err) == errcode.Conflict {
+		return nil, nil // a later pass follows that write
+	} else if err != nil {
+		return nil, err
+	}
+	defer release()
+	view, err := s.getView(ctx, stripeID, 0)
+	if err != nil {
+		return nil, err
+	}
+	view.isQueued = true
+	for _, deletion := range deletions {
+		if target := disks[deletion.GetDiskId()]; target == nil {
+			continue
+		} else if _, removalError := removeDeadFiles(s.disks, view, deletion.GetDiskId(), target); removalError != nil {
+			err = removalError
+			continue
+		}
+		deleted = append(deleted, deletion)
+	}
+	return deleted, err
+}
+
+// syncDeletions makes the absence of one disk's deleted fragments durable.
+func (s *server) syncDeletions(diskID uint64, target *disk, deletions []*pb.FragmentDeletion) error {
+	directories := map[string]bool{}
+	for _, deletion := range deletions {
+		directories[filepath.Dir(target.getFragmentPath(deletion.GetStripeId()))] = true
+	}
+	// This includes files that were already absent, because a failed write removes its own without a sync.
+	for directory := range directories {
+		if err := s.disks.syncDirectory(target, directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return s.disks.recordWriteError(target, err)
+		}
+	}
+	// The files of an unmounted disk also look absent.
+	return s.disks.confirmAttached(target, diskID)
+}

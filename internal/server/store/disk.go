@@ -1,0 +1,325 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+const (
+	// diskCheckInterval bounds how long an idle disk can be gone unnoticed. A failed operation
+	// triggers a check at once.
+	diskCheckInterval = 2 * time.Second
+	// diskCheckTimeout is how long a check may block before its disk is reported as failed.
+	diskCheckTimeout = 30 * time.Second
+	// directoryIDBitCount puts at most 2^20 consecutive stripe IDs in one directory.
+	directoryIDBitCount = 20
+	// replacementSuffix marks a file that will be renamed over a damaged copy of the same fragment.
+	replacementSuffix = ".new"
+)
+
+var errUnchecked = errors.New("the disk has not been checked yet")
+
+// disk is one configured path. Fields other than path require diskSet.mutex.
+type disk struct {
+	path string
+	// id is from the last valid label, and 0 if there never was one.
+	id    uint64
+	usage deviceUsage
+	// checkFailure is the result of the last check.
+	checkFailure error
+	// writeFailure is the first write or sync error. The kernel may have dropped the pages, so it
+	// lasts until the store restarts or the disk is replaced.
+	writeFailure error
+	// checkStart is zero unless a periodic check is running.
+	checkStart time.Time
+	// syncedDirectory is a stripe directory whose own entry is known to be durable.
+	syncedDirectory string
+}
+
+func (d *disk) getFailure() error {
+	if !d.checkStart.IsZero() && time.Since(d.checkStart) > diskCheckTimeout {
+		return fmt.Errorf("disk %q has not responded for %v", d.path, diskCheckTimeout)
+	}
+	return errors.Join(d.checkFailure, d.writeFailure)
+}
+
+// getFragmentPath returns the only name that a fragment of stripeID can have on the disk, so the
+// disk cannot hold two of them.
+func (d *disk) getFragmentPath(stripeID uint64) string {
+	return filepath.Join(d.path, fragmentDirectoryName, fmt.Sprintf("%x", stripeID>>directoryIDBitCount), fmt.Sprint(stripeID))
+}
+
+// diskSet tracks the identity and health of a store's disks.
+type diskSet struct {
+	files             fileSystem
+	site              string
+	allowSharedDevice bool
+	logger            *slog.Logger
+	// changed receives a value when a disk fails, returns or is replaced.
+	changed chan struct{}
+	// attached receives a value when a disk becomes usable.
+	attached chan struct{}
+	mutex    sync.Mutex
+	disks    []*disk
+}
+
+// openDisks checks every path. A missing or unreadable disk starts as failed; a configuration that
+// could break the placement rules is an error.
+func (s *diskSet) openDisks(paths []string) error {
+	if len(paths) == 0 {
+		return errcode.New(errcode.Invalid, "the store's configuration lists no disks")
+	}
+	s.changed, s.attached = make(chan struct{}, 1), make(chan struct{}, 1)
+	for _, added := range s.setPaths(paths) {
+		if err := s.checkDisk(added); errcode.Get(err) == errcode.Invalid {
+			return err
+		}
+	}
+	return nil
+}
+
+// setPaths makes paths the set's disks. It returns the new ones, which are unusable until checked.
+func (s *diskSet) setPaths(paths []string) (added []*disk) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.disks
+	s.disks = nil
+	for _, path := range paths {
+		if index := slices.IndexFunc(previous, func(candidate *disk) bool { return candidate.path == path }); index >= 0 {
+			s.disks, previous = append(s.disks, previous[index]), slices.Delete(previous, index, index+1)
+		} else {
+			added = append(added, &disk{path: path, checkFailure: errUnchecked})
+			s.disks = append(s.disks, added[len(added)-1])
+		}
+	}
+	notifyChannel(s.changed)
+	return added
+}
+
+func (s *diskSet) listAll() []*disk {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.disks)
+}
+
+// checkDisk reads the disk's label and usage, updates its state, and returns why it is unusable.
+func (s *diskSet) checkDisk(target *disk) error {
+	label, err := readLabel(s.files, target.path, s.site)
+	var usage deviceUsage
+	if err == nil {
+		usage, err = s.files.GetUsage(filepath.Join(target.path, fragmentDirectoryName))
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	target.checkStart = time.Time{}
+	if isResourceError(err) && target.id != 0 {
+		return err // says nothing about the disk
+	}
+	if err == nil {
+		err = s.validateIndependence(target, label.ID, usage.deviceID)
+	}
+	previousID, wasUsable, isFirstCheck := target.id, target.getFailure() == nil, errors.Is(target.checkFailure, errUnchecked)
+	if target.checkFailure = err; err == nil {
+		if target.id != label.ID {
+			target.writeFailure, target.syncedDirectory = nil, ""
+		}
+		target.id, target.usage = label.ID, usage
+	}
+	failure := target.getFailure()
+	if isFirstCheck || wasUsable != (failure == nil) || previousID != target.id {
+		s.announceChange(target)
+	}
+	return failure
+}
+
+// validateIndependence refuses a disk that duplicates a usable one. It requires s.mutex.
+func (s *diskSet) validateIndependence(target *disk, id, deviceID uint64) error {
+	for _, other := range s.disks {
+		switch {
+		case other == target || other.id == 0 || other.checkFailure != nil:
+		case other.id == id:
+			return errcode.New(errcode.Invalid, "disks %q and %q have the same ID %d: one is a copy or an alias of the other", other.path, target.path, id)
+		case other.usage.deviceID == deviceID && !s.allowSharedDevice:
+			return errcode.New(errcode.Invalid, "disks %q and %q are on one device and would fail together: use separate devices, or set allow_shared_device for a test",
+				other.path, target.path)
+		}
+	}
+	return nil
+}
+
+// announceChange requires s.mutex.
+func (s *diskSet) announceChange(target *disk) {
+	if failure := target.getFailure(); failure != nil {
+		s.logger.Error("disk failed", "path", target.path, "disk_id", target.id, "error", failure)
+	} else {
+		s.logger.Info("disk is usable", "path", target.path, "disk_id", target.id)
+		notifyChannel(s.attached)
+	}
+	notifyChannel(s.changed)
+}
+
+// notifyChannel sends on a channel of capacity 1, unless a value is already waiting.
+func notifyChannel(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// monitorDisk checks target until ctx ends or the disk leaves the set. Each disk has its own goroutine,
+// since a check can block.
+func (s *diskSet) monitorDisk(ctx context.Context, target *disk) {
+	ticker := time.NewTicker(diskCheckInterval)
+	defer ticker.Stop()
+	for slices.Contains(s.listAll(), target) {
+		s.mutex.Lock()
+		target.checkStart = time.Now()
+		s.mutex.Unlock()
+		_ = s.checkDisk(target) // recorded in target
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+// recordWriteError updates target after a failed write, sync or removal, and returns the error for
+// the caller's client.
+func (s *diskSet) recordWriteError(target *disk, err error) error {
+	isPathError := errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist)
+	if s.checkDisk(target) == nil && !isPathError && !isResourceError(err) {
+		s.mutex.Lock()
+		target.writeFailure = err
+		s.announceChange(target)
+		s.mutex.Unlock()
+	}
+	return errcode.New(errcode.Unavailable, "write to disk %q: %w", target.path, err)
+}
+
+func isResourceError(err error) bool {
+	for _, number := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
+		if errors.Is(err, number) {
+			return true
+		}
+	}
+	return false
+}
+
+// getWritable returns the disk with id, or Unavailable if it is absent or failed.
+func (s *diskSet) getWritable(id uint64) (*disk, error) {
+	target, err := s.getReadable(id)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if failure := target.getFailure(); failure != nil {
+		return nil, errcode.New(errcode.Unavailable, "disk %d has failed: %w", id, failure)
+	}
+	return target, nil
+}
+
+// getReadable is getWritable, but also returns a disk that has failed only at writing.
+func (s *diskSet) getReadable(id uint64) (*disk, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, candidate := range s.disks {
+		isResponsive := candidate.checkStart.IsZero() || time.Since(candidate.checkStart) <= diskCheckTimeout
+		if candidate.id == id && candidate.checkFailure == nil && isResponsive {
+			return candidate, nil
+		}
+	}
+	return nil, errcode.New(errcode.Unavailable, "disk %d is not attached or has failed", id)
+}
+
+// listWritable returns the disks that have not failed, by ID.
+func (s *diskSet) listWritable() map[uint64]*disk {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	disks := map[uint64]*disk{}
+	for _, candidate := range s.disks {
+		if candidate.getFailure() == nil {
+			disks[candidate.id] = candidate
+		}
+	}
+	return disks
+}
+
+// confirmAttached returns an error unless target is usable and has label id at this moment.
+func (s *diskSet) confirmAttached(target *disk, id uint64) error {
+	if err := s.checkDisk(target); err != nil {
+		return errcode.New(errcode.Unavailable, "disk %d has failed: %w", id, err)
+	}
+	if current, err := s.getWritable(id); current != target {
+		return errcode.New(errcode.Unavailable, "disk %d is no longer at %q: %v", id, target.path, err)
+	}
+	return nil
+}
+
+// makeDirectory creates a stripe directory of target unless it exists.
+func (s *diskSet) makeDirectory(target *disk, directory string) error {
+	s.setSyncedDirectory(target, "")
+	if err := s.files.MakeDirectory(directory); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// syncDirectory makes the entries of a stripe directory durable, and the directory's own entry.
+func (s *diskSet) syncDirectory(target *disk, directory string) error {
+	s.mutex.Lock()
+	isEntrySynced := target.syncedDirectory == directory
+	s.mutex.Unlock()
+	if err := s.files.SyncDirectory(directory); err != nil || isEntrySynced {
+		return err
+	}
+	if err := s.files.SyncDirectory(filepath.Dir(directory)); err != nil {
+		return err
+	}
+	s.setSyncedDirectory(target, directory)
+	return nil
+}
+
+func (s *diskSet) setSyncedDirectory(target *disk, directory string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	target.syncedDirectory = directory
+}
+
+// getReports describes every configured disk. An ID that has moved to another path is listed once.
+func (s *diskSet) getReports() []*pb.DiskReport {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	attached := map[uint64]*disk{}
+	for _, reported := range s.disks {
+		if attached[reported.id] == nil || reported.checkFailure == nil {
+			attached[reported.id] = reported
+		}
+	}
+	reports := make([]*pb.DiskReport, len(s.disks))
+	for index, reported := range s.disks {
+		reports[index] = &pb.DiskReport{
+			Path:          strings.ToValidUTF8(reported.path, "\uFFFD"),
+			CapacityBytes: reported.usage.capacityBytes,
+			FreeBytes:     reported.usage.freeBytes,
+			Failed:        reported.getFailure() != nil,
+		}
+		if attached[reported.id] == reported {
+			reports[index].Id = reported.id
+		}
+	}
+	return reports
+}

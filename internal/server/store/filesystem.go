@@ -1,0 +1,101 @@
+package store
+
+import (
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/fedstore/fedstore/internal/base/statedir"
+)
+
+const (
+	directoryMode = 0o700
+	fileMode      = 0o600
+)
+
+// fileSystem is all that a running store does to its disks. Tests wrap it to inject faults.
+type fileSystem interface {
+	// Create opens a new file for writing, and fails if path exists.
+	Create(path string) (file, error)
+	// Open opens a file for reading.
+	Open(path string) (file, error)
+	Remove(path string) error
+	Rename(oldPath, newPath string) error
+	// ListNames returns the names in a directory, in any order.
+	ListNames(path string) ([]string, error)
+	Stat(path string) (fs.FileInfo, error)
+	// MakeDirectory creates one directory, never its parents.
+	MakeDirectory(path string) error
+	SyncDirectory(path string) error
+	GetUsage(path string) (deviceUsage, error)
+}
+
+type file interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Preallocate reserves space if it can, which makes writes cheaper and the file contiguous.
+	Preallocate(size int64)
+	// StartWrite writes the concatenation of cells, which must not change until wait has returned.
+	// Page-aligned cells bypass the page cache where the file system allows it. They still need Sync.
+	StartWrite(cells [][]byte, offset int64) (wait func() error)
+	Sync() error
+}
+
+// deviceUsage describes the file system that holds a path.
+type deviceUsage struct {
+	deviceID      uint64
+	capacityBytes uint64
+	freeBytes     uint64
+}
+
+type osFileSystem struct{}
+
+type osFile struct{ *os.File }
+
+func (f osFile) StartWrite(cells [][]byte, offset int64) (wait func() error) {
+	writeRest := func(writtenCount int, err error) error {
+		for index := 0; index < len(cells) && err == nil; index++ {
+			if index >= writtenCount {
+				_, err = f.WriteAt(cells[index], offset)
+			}
+			offset += int64(len(cells[index]))
+		}
+		return err
+	}
+	if waitForDirectWrite := f.startDirectWrite(cells, offset); waitForDirectWrite != nil {
+		return func() error { return writeRest(waitForDirectWrite()) }
+	}
+	err := writeRest(0, nil)
+	return func() error { return err }
+}
+
+func openFile(path string, flags int) (file, error) {
+	opened, err := os.OpenFile(path, flags, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{opened}, nil
+}
+
+func (osFileSystem) Create(path string) (file, error) {
+	return openFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+}
+
+func (osFileSystem) Open(path string) (file, error)        { return openFile(path, os.O_RDONLY) }
+func (osFileSystem) Remove(path string) error              { return os.Remove(path) }
+func (osFileSystem) Stat(path string) (fs.FileInfo, error) { return os.Stat(path) }
+func (osFileSystem) MakeDirectory(path string) error       { return os.Mkdir(path, directoryMode) }
+
+func (osFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+func (osFileSystem) ListNames(path string) ([]string, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	return directory.Readdirnames(0)
+}
+
+func (osFileSystem) SyncDirectory(path string) error { return statedir.SyncDirectory(path) }

@@ -1,0 +1,233 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/erasure"
+)
+
+// groupLocation is one placement of one group at this store.
+type groupLocation struct {
+	stripeID   uint64
+	groupIndex int
+	geometry   erasure.Geometry
+	group      *pb.Group // has geometry.GetFragmentCount() fragments
+}
+
+// newHeader returns the header of one of the group's fragments, without hash and checksums.
+func (l groupLocation) newHeader(fragmentIndex int) *erasure.Header {
+	return &erasure.Header{
+		StripeID: l.stripeID, Generation: l.group.GetGeneration(),
+		GroupIndex: l.groupIndex, FragmentIndex: fragmentIndex, Geometry: l.geometry,
+	}
+}
+
+// readFull fills buffer from offset. A file that is too short is Corrupt.
+func readFull(source file, buffer []byte, offset int64) error {
+	size, err := source.ReadAt(buffer, offset)
+	switch {
+	case size == len(buffer):
+		return nil
+	case errors.Is(err, io.EOF):
+		return errcode.New(errcode.Corrupt, "fragment is truncated: expected %d bytes at offset %d, actual %d", len(buffer), offset, size)
+	}
+	return err
+}
+
+// readHeaderPrefix identifies the fragment at path. The error wraps fs.ErrNotExist if there is none.
+func readHeaderPrefix(files fileSystem, path string) (*erasure.Header, error) {
+	source, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	encoded := make([]byte, erasure.HeaderPrefixSize)
+	if err := readFull(source, encoded, 0); err != nil {
+		return nil, err
+	}
+	return erasure.ParseHeaderPrefix(encoded)
+}
+
+// fragmentReader reads the cells of a complete fragment.
+type fragmentReader struct {
+	file   file
+	header *erasure.Header
+}
+
+// openFragment opens one fragment of location, and checks that its header names that position and,
+// if the manifest has one, its hash. The generation may differ: it does not affect the content.
+func openFragment(files fileSystem, source *disk, location groupLocation, fragmentIndex int) (*fragmentReader, error) {
+	opened, err := files.Open(source.getFragmentPath(location.stripeID))
+	if err != nil {
+		return nil, err
+	}
+	header, err := readMatchingHeader(opened, location, fragmentIndex)
+	if err != nil {
+		_ = opened.Close()
+		return nil, err
+	}
+	return &fragmentReader{opened, header}, nil
+}
+
+func readMatchingHeader(source file, location groupLocation, fragmentIndex int) (*erasure.Header, error) {
+	encoded := make([]byte, location.geometry.GetHeaderSize())
+	if err := readFull(source, encoded, 0); err != nil {
+		return nil, err
+	}
+	header, err := erasure.ParseHeader(encoded)
+	if err != nil {
+		return nil, err
+	}
+	expectedHash := location.group.GetFragments()[fragmentIndex].GetHash()
+	switch {
+	case header.StripeID != location.stripeID || header.GroupIndex != location.groupIndex ||
+		header.FragmentIndex != fragmentIndex || header.Geometry != location.geometry:
+		return nil, errcode.New(errcode.Corrupt, "file holds fragment %d of group %d of stripe %d with %d payload bytes",
+			header.FragmentIndex, header.GroupIndex, header.StripeID, header.Geometry.GetPayloadSize())
+	case !header.IsComplete():
+		return nil, errcode.New(errcode.Corrupt, "fragment was not completely written")
+	case len(expectedHash) > 0 && !bytes.Equal(expectedHash, header.Hash[:]):
+		return nil, errcode.New(errcode.Corrupt, "fragment has hash %x, expected %x", header.Hash, expectedHash)
+	}
+	return header, nil
+}
+
+// readCell fills cell, which has the row's cell size, and verifies its checksum.
+func (r *fragmentReader) readCell(rowIndex int, cell []byte) error {
+	geometry := r.header.Geometry
+	if err := readFull(r.file, cell, int64(geometry.GetHeaderSize())+int64(geometry.GetRow(rowIndex).FragmentOffset)); err != nil {
+		return err
+	}
+	if expected, actual := r.header.Checksums[rowIndex], erasure.GetChecksum(cell); expected != actual {
+		return errcode.New(errcode.Corrupt, "cell of row %d has checksum %08x, expected %08x", rowIndex, actual, expected)
+	}
+	return nil
+}
+
+// verifyCells reads every cell, and compares their hash with the header's.
+func (r *fragmentReader) verifyCells(ctx context.Context) error {
+	geometry, hasher := r.header.Geometry, content.NewHasher()
+	buffer := make([]byte, geometry.GetRow(0).CellSize)
+	for rowIndex := range geometry.GetRowCount() {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		cell := buffer[:geometry.GetRow(rowIndex).CellSize]
+		if err := r.readCell(rowIndex, cell); err != nil {
+			return err
+		}
+		_, _ = hasher.Write(cell) // never fails
+	}
+	if actual := hasher.Sum(); actual != r.header.Hash {
+		return errcode.New(errcode.Corrupt, "cells have hash %x, expected %x", actual, r.header.Hash)
+	}
+	return nil
+}
+
+// fragmentWriter writes one fragment under its final name. The header comes first without a hash,
+// which identifies the file after a crash, and again at the end with hash and checksums.
+type fragmentWriter struct {
+	disks  *diskSet
+	disk   *disk
+	diskID uint64
+	path   string
+	header *erasure.Header
+	file   file
+	// isRetained means that an earlier upload of the same generation left the fragment intact. It may
+	// have been acknowledged, so it is synced but never written or removed.
+	isRetained bool
+	// isReplacing means that path has a complete copy of the fragment, parts of which may be needed
+	// until the new file has been verified and synced under a temporary name.
+	isReplacing bool
+	isRenamed   bool
+}
+
+func (w *fragmentWriter) getCreationPath() string {
+	if w.isReplacing {
+		return w.path + replacementSuffix
+	}
+	return w.path
+}
+
+func (w *fragmentWriter) createFile() (err error) {
+	w.file, err = w.disks.files.Create(w.getCreationPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = w.disks.makeDirectory(w.disk, filepath.Dir(w.path)); err == nil {
+			w.file, err = w.disks.files.Create(w.getCreationPath())
+		}
+	}
+	if err == nil {
+		if geometry := w.header.Geometry; geometry.HasAlignedCells() {
+			w.file.Preallocate(int64(geometry.GetFragmentFileSize()))
+		}
+		_, err = w.file.WriteAt(w.header.Encode(), 0)
+	}
+	return w.recordError(err)
+}
+
+// startWrite writes the cells of consecutive rows, as file.StartWrite does.
+func (w *fragmentWriter) startWrite(firstRow int, cells [][]byte) (wait func() error) {
+	geometry := w.header.Geometry
+	waitForFile := w.file.StartWrite(cells, int64(geometry.GetHeaderSize())+int64(geometry.GetRow(firstRow).FragmentOffset))
+	return func() error { return w.recordError(waitForFile()) }
+}
+
+// finishFragment completes the header, and makes the file and its name durable.
+func (w *fragmentWriter) finishFragment(hash content.Hash) error {
+	if w.isRetained && hash != w.header.Hash {
+		return errcode.New(errcode.Conflict, "fragment %d of generation %d is stored with hash %x, but was uploaded again with hash %x",
+			w.header.FragmentIndex, w.header.Generation, w.header.Hash, hash)
+	}
+	if !w.isRetained {
+		w.header.Hash = hash
+		if _, err := w.file.WriteAt(w.header.Encode(), 0); err != nil {
+			return w.recordError(err)
+		}
+	}
+	syncDirectory := func() error { return w.disks.syncDirectory(w.disk, filepath.Dir(w.path)) }
+	if !w.isReplacing {
+		// Neither sync depends on the other.
+		return w.recordError(runConcurrently([]func() error{w.file.Sync, syncDirectory}, func(sync func() error) error { return sync() }))
+	}
+	err := w.file.Sync()
+	if err == nil {
+		err = w.disks.files.Rename(w.getCreationPath(), w.path)
+	}
+	if w.isRenamed = err == nil; w.isRenamed {
+		err = syncDirectory()
+	}
+	return w.recordError(err)
+}
+
+// confirmPresent guards against a disk that was erased or unmounted during the upload, since
+// writing and syncing an unlinked file succeeds.
+func (w *fragmentWriter) confirmPresent() error {
+	if _, err := w.disks.files.Stat(w.path); err != nil {
+		return w.recordError(err)
+	}
+	return w.disks.confirmAttached(w.disk, w.diskID)
+}
+
+// discardFile removes a file that this writer created. A removal that fails or is undone by a crash
+// leaves an unacknowledged file, which a deletion or a reconciliation removes later.
+func (w *fragmentWriter) discardFile() {
+	if w.file != nil && !w.isRetained && !w.isRenamed {
+		_ = w.disks.files.Remove(w.getCreationPath())
+	}
+}
+
+func (w *fragmentWriter) recordError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("fragment %d: %w", w.header.FragmentIndex, w.disks.recordWriteError(w.disk, err))
+}

@@ -1,0 +1,138 @@
+package store
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/bandwidth"
+	"github.com/fedstore/fedstore/internal/network/storeclient"
+	"github.com/fedstore/fedstore/internal/network/transport"
+)
+
+// gatherSize is below a cell, so whole cells bypass the buffer.
+const gatherSize = 32 << 10
+
+// handleRead serves ranges of a group stream.
+func (s *server) handleRead(writer http.ResponseWriter, httpRequest *http.Request) error {
+	ctx := httpRequest.Context()
+	peer, err := transport.RequirePeer(ctx, principal.RoleUser, principal.RoleAgent, principal.RoleGateway, principal.RoleStore)
+	if err != nil {
+		return err
+	}
+	request := &pb.ReadGroupRequest{}
+	if err := storeclient.ReadRequest(writer, httpRequest, request); err != nil {
+		return err
+	}
+	stripe, err := s.authorizeRead(ctx, peer, request)
+	if err != nil {
+		return err
+	}
+	groupIndex := int(request.GetGroupIndex())
+	if groupIndex >= len(stripe.GetGroups()) || !isStoreOf(s.principal, stripe.GetGroups()[groupIndex]) {
+		return errcode.New(errcode.Unavailable, "group %d of stripe %d is not placed at store %s", groupIndex, stripe.GetId(), s.principal.GetAddress())
+	}
+	location, err := newGroupLocation(stripe, groupIndex, stripe.GetGroups()[groupIndex])
+	if err != nil {
+		return err
+	}
+	totalSize, err := validateRanges(request.GetRanges(), location.geometry.GetGroupSize())
+	if err != nil {
+		return err
+	}
+	var pacer *bandwidth.Pacer
+	if peer.Role == principal.RoleStore {
+		pacer = bandwidth.NewPacer(s.limiter.WaitToSend, totalSize)
+	}
+	writer.Header().Set("Content-Length", strconv.FormatUint(totalSize, 10))
+	return s.sendRanges(ctx, writer, location, request.GetRanges(), pacer)
+}
+
+// authorizeRepairRead returns the manifest if peer is the target of one of its pending groups.
+func (s *server) authorizeRepairRead(ctx context.Context, peer principal.Principal, stripeID, logIndex uint64) (*pb.Stripe, error) {
+	view, err := s.getView(ctx, stripeID, logIndex)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(view.stripe.GetPendingGroups(), func(pending *pb.GroupPlacement) bool { return isStoreOf(peer, pending.GetGroup()) }) {
+		return nil, errcode.New(errcode.Denied, "store %s is not repairing stripe %d", peer.GetAddress(), stripeID)
+	}
+	return view.stripe, nil
+}
+
+// authorizeRead returns the manifest if a core confirms, linearizably, that peer may read a file in it.
+func (s *server) authorizeRead(ctx context.Context, peer principal.Principal, request *pb.ReadGroupRequest) (*pb.Stripe, error) {
+	if peer.Role == principal.RoleStore {
+		return s.authorizeRepairRead(ctx, peer, request.GetStripeId(), request.GetRepairLogIndex())
+	}
+	if request.GetFile() == nil {
+		return nil, errcode.New(errcode.Invalid, "read of stripe %d names no file", request.GetStripeId())
+	}
+	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	defer cancel()
+	response, err := s.catalog.Authorize(ctx, &pb.AuthorizeRequest{
+		Subject: transport.ToSubject(peer), Name: request.GetName(), Purpose: pb.ReadPurpose_READ_PURPOSE_FRAGMENTS,
+		Files: []*pb.FileVersion{request.GetFile()}, StripeIds: []uint64{request.GetStripeId()},
+	})
+	if err != nil {
+		return nil, err
+	}
+	if failure := response.GetRefusedFiles()[0]; failure != nil {
+		return nil, errcode.FromFailure(failure)
+	}
+	for _, stripe := range response.GetStripes() {
+		if stripe.GetId() == request.GetStripeId() {
+			return stripe, nil
+		}
+	}
+	return nil, errcode.New(errcode.Denied, "stripe %d holds no part of %q in %q", request.GetStripeId(), request.GetFile().GetPath(), request.GetName())
+}
+
+func (s *server) sendRanges(ctx context.Context, writer io.Writer, location groupLocation, ranges []*pb.ByteRange, pacer *bandwidth.Pacer) error {
+	reader := newGroupReader(s.disks, location)
+	defer reader.closeFiles()
+	defer s.queueCorrectionIfDamaged(reader)
+	// Each write is a system call, so short ranges are gathered.
+	output := bufio.NewWriterSize(writer, gatherSize)
+	for _, byteRange := range ranges {
+		for offset, end := byteRange.GetOffset(), byteRange.GetOffset()+byteRange.GetLength(); offset < end; {
+			data, err := reader.readRange(offset, end)
+			if err == nil {
+				err = pacer.WaitForBytes(ctx, len(data))
+			}
+			if err != nil {
+				return err
+			}
+			if _, err := output.Write(data); err != nil {
+				return fmt.Errorf("send offset %d of group %d of stripe %d: %w", offset, location.groupIndex, location.stripeID, err)
+			}
+			offset += uint64(len(data))
+		}
+	}
+	return output.Flush()
+}
+
+// validateRanges returns the total size of ranges, which must be ascending, disjoint and within groupSize.
+func validateRanges(ranges []*pb.ByteRange, groupSize uint64) (totalSize uint64, err error) {
+	if len(ranges) > storeclient.MaxRangeCount {
+		return 0, errcode.New(errcode.Invalid, "read has %d ranges, and the limit is %d", len(ranges), storeclient.MaxRangeCount)
+	}
+	var previousEnd uint64
+	for index, byteRange := range ranges {
+		offset, length := byteRange.GetOffset(), byteRange.GetLength()
+		if offset < previousEnd || offset > groupSize || length > groupSize-offset {
+			return 0, errcode.New(errcode.Invalid, "range %d has offset %d and length %d, expected within offsets %d to %d",
+				index, offset, length, previousEnd, groupSize)
+		}
+		previousEnd = offset + length
+		totalSize += length
+	}
+	return totalSize, nil
+}

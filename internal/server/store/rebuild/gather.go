@@ -1,0 +1,202 @@
+package rebuild
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/fedstore/fedstore/internal/base/bufferpool"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/network/bandwidth"
+	"github.com/fedstore/fedstore/internal/network/storeclient"
+	"github.com/fedstore/fedstore/internal/network/transport"
+)
+
+const (
+	// maxChunkCount bounds the chunks that one repair has in flight: 100 MB/s of copying at 150 ms.
+	maxChunkCount = 16
+	// minChunksPerSecond of the budget make several requests fit the receive window, unless a row is larger.
+	minChunksPerSecond = 20
+)
+
+// chunk is whole rows at the same offset of several group streams, at most about one budget piece of each.
+type chunk struct {
+	offset uint64
+	size   int
+	// slices is by group index, and has pooled buffers.
+	slices [][]byte
+	err    error
+	done   chan struct{}
+}
+
+// fetchChunks writes the remaining rows in order. It runs fill ahead, for several chunks at a time,
+// each of which reads sourceCount groups.
+func (t *transfer) fetchChunks(ctx context.Context, sourceCount int, fill func(context.Context, *chunk) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	getWeight := func(c *chunk) int64 { return int64(c.size * sourceCount) }
+	chunks := make(chan *chunk, maxChunkCount)
+	firstOffset, groupSize := t.geometry.GetRow(t.nextRow).GroupOffset, t.geometry.GetGroupSize()
+	chunkSize := uint64(t.getSliceSize(0) * max(1, int(min(bandwidth.PieceSize, t.GetBudget()/minChunksPerSecond))/t.getSliceSize(0)))
+	go func() {
+		defer close(chunks)
+		for offset := firstOffset; offset < groupSize; offset += chunkSize {
+			next := &chunk{offset: offset, size: int(min(chunkSize, groupSize-offset)), slices: make([][]byte, t.geometry.GetGroupCount()), done: make(chan struct{})}
+			if t.memory.Acquire(ctx, getWeight(next)) != nil {
+				return
+			}
+			go func() {
+				next.err = fill(ctx, next)
+				close(next.done)
+			}()
+			chunks <- next
+		}
+	}()
+	var err error
+	for next := range chunks {
+		if <-next.done; err == nil {
+			if err = t.writeChunk(next); err != nil {
+				cancel()
+			}
+		}
+		for _, slice := range next.slices {
+			bufferpool.Put(slice)
+		}
+		t.memory.Release(getWeight(next))
+	}
+	if err == nil && t.nextRow < t.geometry.GetRowCount() {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func (t *transfer) writeChunk(c *chunk) error {
+	if c.err != nil {
+		return c.err
+	}
+	for rest := c.slices[t.groupIndex]; len(rest) > 0; {
+		sliceSize := t.getSliceSize(t.nextRow)
+		if err := t.writeRow(rest[:sliceSize]); err != nil {
+			return err
+		}
+		rest = rest[sliceSize:]
+	}
+	if t.supply != nil {
+		t.supply.writeBytes(c.slices[t.Supplied.GetGroupIndex()])
+	}
+	return nil
+}
+
+func (t *transfer) copyChunk(ctx context.Context, c *chunk) error {
+	return t.readSlice(ctx, c, t.groupIndex)
+}
+
+// decodeChunk reads k groups concurrently, replacing each that fails with another, and decodes.
+func (t *transfer) decodeChunk(ctx context.Context, c *chunk) error {
+	required := make([]bool, len(c.slices))
+	if required[t.groupIndex] = true; t.Supplied != nil {
+		required[t.Supplied.GetGroupIndex()] = true
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	excluded := slices.Clone(required)
+	var reading sync.WaitGroup
+	for range t.geometry.GetDataGroupCount() {
+		reading.Go(func() {
+			for ctx.Err() == nil {
+				groupIndex, release := t.claimSource(excluded, c.size)
+				if groupIndex < 0 {
+					cancel(t.newShortageError())
+					return
+				}
+				err := t.readSlice(ctx, c, groupIndex)
+				if release(); err == nil {
+					return
+				} else if ctx.Err() == nil {
+					t.failures.Store(groupIndex, err)
+				}
+			}
+		})
+	}
+	if reading.Wait(); ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	for groupIndex, isRequired := range required {
+		if isRequired {
+			c.slices[groupIndex] = bufferpool.Get(c.size)[:0]
+		}
+	}
+	return t.geometry.ReconstructSome(c.slices, required)
+}
+
+// claimSource picks the group that is not excluded and is likely to answer first, and excludes it. It
+// returns -1 if there is none.
+func (t *transfer) claimSource(excluded []bool, size int) (bestIndex int, release func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	bestIndex, bestCost := -1, 0
+	for _, groupIndex := range rand.Perm(len(excluded)) {
+		group := t.Stripe.GetGroups()[groupIndex]
+		cost := t.requestedBytes[group.GetSite()]
+		// A group that is believed to be unreadable, or has failed for another chunk, comes last.
+		if _, hasFailed := t.failures.Load(groupIndex); hasFailed || group.GetUnavailable() || group.GetDamaged() {
+			cost += 2 * maxBufferedBytes
+		}
+		if !excluded[groupIndex] && (bestIndex < 0 || cost < bestCost) {
+			bestIndex, bestCost = groupIndex, cost
+		}
+	}
+	if bestIndex < 0 {
+		return -1, nil
+	}
+	site := t.Stripe.GetGroups()[bestIndex].GetSite()
+	excluded[bestIndex] = true
+	t.requestedBytes[site] += size
+	return bestIndex, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.requestedBytes[site] -= size
+	}
+}
+
+func (t *transfer) newShortageError() error {
+	var failures []error
+	for _, failure := range t.failures.Range {
+		failures = append(failures, failure.(error))
+	}
+	return errcode.New(errcode.Unavailable, "fewer than %d groups of stripe %d are readable: %w", t.geometry.GetDataGroupCount(), t.Stripe.GetId(), errors.Join(failures...))
+}
+
+// readSlice sets c.slices[groupIndex] if it succeeds.
+func (t *transfer) readSlice(ctx context.Context, c *chunk, groupIndex int) error {
+	group := t.Stripe.GetGroups()[groupIndex]
+	release, err := t.window.AcquireBytes(ctx, group.GetSite(), c.size)
+	if err != nil {
+		return err
+	}
+	ctx, stop := t.watchSite(ctx, group.GetSite(), &watchdog.Clock{})
+	defer stop()
+	response, err := storeclient.ReadGroup(ctx, t.dialer, group, &pb.ReadGroupRequest{
+		StripeId: t.Stripe.GetId(), GroupIndex: uint32(groupIndex), RepairLogIndex: t.Pending.GetLogIndex(),
+		Ranges: []*pb.ByteRange{{Offset: c.offset, Length: uint64(c.size)}},
+	})
+	if err != nil {
+		release(c.size)
+		return err
+	}
+	defer release(0)
+	defer response.Close()
+	transport.PromiseFullReads(response)
+	buffer := bufferpool.Get(c.size)
+	if _, err := io.ReadFull(response, buffer); err != nil {
+		bufferpool.Put(buffer)
+		return err
+	}
+	c.slices[groupIndex] = buffer
+	return nil
+}

@@ -1,0 +1,114 @@
+package store
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/network/coreclient"
+	"github.com/fedstore/fedstore/internal/server/store/rebuild"
+)
+
+const (
+	// Repairs of small groups are bound by round trips or syncs, so several run at a time. Those
+	// inside the store never wait for those that need the link.
+	maxRemoteRepairCount = 64
+	maxLocalRepairCount  = 8
+	// A decode chooses its sources, and checks that it is not superseded, when it starts. It takes one slot
+	// for each decodeSlotDuration of budget that it reads, so that it starts about 2 s before its turn.
+	decodeSlotDuration = 2 * time.Second / maxRemoteRepairCount
+	maxDecodeSlotCount = 8
+	// repairPollTimeout is longer than the core holds a poll.
+	repairPollTimeout = 45 * time.Second
+	// failureReportDelay keeps a repair that fails at once from being scheduled in a tight loop.
+	failureReportDelay = 2 * time.Second
+)
+
+// runRepairs executes the repairs that the scheduler assigns to the store, which are at most a few
+// seconds of work at a time.
+func (s *server) runRepairs(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	outcomes := make(chan []*pb.RepairOutcome, maxOutcomeCount)
+	var taskCount atomic.Int64
+	running.Go(func() { s.sendOutcomes(ctx, outcomes, &taskCount) })
+	remoteSlots, localSlots := semaphore.NewWeighted(maxRemoteRepairCount), semaphore.NewWeighted(maxLocalRepairCount)
+	var cursor []byte
+	for failureCount := 0; s.waitUntilReady(ctx) == nil && ctx.Err() == nil; {
+		pollContext, cancel := context.WithTimeout(ctx, repairPollTimeout)
+		response, err := s.repair.ListRepairs(pollContext, &pb.ListRepairsRequest{Cursor: cursor}, coreclient.LongPoll)
+		cancel()
+		if err != nil {
+			failureCount++
+			_ = watchdog.WaitBeforeRetry(ctx, failureCount)
+			continue
+		}
+		cursor, failureCount = response.GetCursor(), 0
+		for _, task := range response.GetTasks() {
+			if len(task.GetPlacements()) == 0 {
+				continue
+			}
+			slots := remoteSlots
+			if task.GetPlacements()[0].GetMethod() == pb.RepairMethod_REPAIR_METHOD_LOCAL {
+				slots = localSlots
+			}
+			taskCount.Add(1)
+			running.Go(func() {
+				results := s.runRepair(ctx, task, slots)
+				taskCount.Add(-1)
+				if ctx.Err() != nil {
+					return // the task is listed again after a restart
+				}
+				select {
+				case outcomes <- results:
+				case <-ctx.Done():
+				}
+			})
+		}
+	}
+}
+
+// getSlotCount returns the share of the store's concurrency that task takes.
+func (s *server) getSlotCount(task *pb.RepairTask, isRefused bool) int64 {
+	if !isRefused && task.GetPlacements()[0].GetMethod() != pb.RepairMethod_REPAIR_METHOD_DECODE {
+		return 1
+	}
+	seconds := float64(task.GetStripe().GetPayloadSize()) / float64(s.fetcher.GetBudget())
+	return int64(min(1+seconds/decodeSlotDuration.Seconds(), maxDecodeSlotCount))
+}
+
+// runRepair returns the outcomes of task, which are invalid once ctx has ended.
+func (s *server) runRepair(ctx context.Context, task *pb.RepairTask, slots *semaphore.Weighted) (results []*pb.RepairOutcome) {
+	for _, pending := range task.GetPlacements() {
+		results = append(results, &pb.RepairOutcome{StripeId: task.GetStripe().GetId(), GroupIndex: pending.GetGroupIndex(), LogIndex: pending.GetLogIndex()})
+	}
+	var err error
+	isRefused := s.fetcher.PrepareTask(ctx, task)
+	if isRefused && rebuild.CanShareDecode(task.GetStripe(), task.GetPlacements()[0]) {
+		results[0].RequestsSharedDecode = true
+	} else if slotCount := s.getSlotCount(task, isRefused); slots.Acquire(ctx, slotCount) == nil {
+		err = s.executeRepair(ctx, task.GetOwner(), isRefused, results)
+		slots.Release(slotCount)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	method, result := strings.TrimPrefix(task.GetPlacements()[0].GetMethod().String(), "REPAIR_METHOD_"), "failed"
+	if results[0].Acknowledgement != nil {
+		result = "repaired"
+	} else if results[0].RequestsSharedDecode {
+		result = "requeued"
+	}
+	s.metrics.repairs.WithLabelValues(strings.ToLower(method), result).Inc()
+	if err != nil {
+		s.logger.Warn("repair failed", "stripe_id", task.GetStripe().GetId(), "group_index", results[0].GroupIndex, "error", err)
+		_ = watchdog.Sleep(ctx, failureReportDelay)
+	}
+	return results
+}

@@ -1,0 +1,193 @@
+// Package store keeps fragments on the disks of one node.
+//
+// It accepts a group only from the publisher that holds its reservation, and acknowledges it, with
+// signed hashes, only after its files and directories are synced. It never holds two groups of a
+// stripe, or two fragments of a stripe on one disk. It deletes a fragment only when the durability log
+// shows its generation to be dead. Every read is authorized by a core and verified by checksums, and
+// is rebuilt from local parity around one lost or corrupt fragment. The store also runs the repairs
+// that target it, and scrubs its disks.
+package store
+
+import (
+	"context"
+	"io/fs"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/network/bandwidth"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/server/store/rebuild"
+)
+
+const (
+	// reportInterval is a fifth of the silence after which the core considers a store down.
+	reportInterval = 2 * time.Second
+	// coreTimeout bounds a call to the cores, with its retries. It covers an election.
+	coreTimeout = 20 * time.Second
+)
+
+// server is the state of a running store.
+type server struct {
+	pb.UnimplementedStoreMaintenanceServer
+	principal   principal.Principal
+	credentials *identity.Credentials
+	address     string
+	durability  pb.DurabilityClient
+	catalog     pb.CatalogClient
+	repair      pb.RepairClient
+	limiter     *bandwidth.Limiter
+	fetcher     *rebuild.Fetcher
+	state       *statedir.Store
+	logger      *slog.Logger
+	disks       *diskSet
+	locks       stripeLocks
+	metrics     metrics
+	// configInfo identifies the version of the file at configPath that was last applied.
+	configPath string
+	configInfo fs.FileInfo
+
+	// minLogIndex is the newest durability log index that any change to the disks has relied on, in
+	// this run or an earlier one. Every view is at least that new. It is valid once ready is closed.
+	minLogIndex atomic.Uint64
+	ready       chan struct{}
+	markReady   func()
+	// deletionsPending receives a value when the core may have fragments to delete.
+	deletionsPending chan struct{}
+	corrections      correctionQueue
+	scrubInterval    time.Duration
+}
+
+// New opens the configured disks and registers the store's handlers.
+func New(runtime *node.Runtime) (node.Service, error) {
+	s, err := newServer(runtime, osFileSystem{})
+	if err != nil {
+		return nil, err
+	}
+	return s.runLoops, nil
+}
+
+func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
+	s := &server{
+		principal: runtime.Principal, credentials: runtime.Credentials, address: runtime.Config.AdvertiseAddress,
+		durability: pb.NewDurabilityClient(runtime.Core), catalog: pb.NewCatalogClient(runtime.Core), logger: runtime.Logger,
+		disks: &diskSet{files: files, site: runtime.Principal.Site, allowSharedDevice: runtime.Config.AllowSharedDevice, logger: runtime.Logger},
+		locks: stripeLocks{holders: map[uint64]*stripeLock{}},
+		ready: make(chan struct{}), deletionsPending: make(chan struct{}, 1),
+		repair: pb.NewRepairClient(runtime.Core), limiter: bandwidth.NewLimiter(runtime.Core), state: runtime.State,
+		corrections:   correctionQueue{stripeIDs: make(chan uint64, maxQueuedCorrectionCount)},
+		scrubInterval: runtime.Config.GetScrubInterval(), configPath: runtime.Config.Path, metrics: newMetrics(runtime.Metrics),
+	}
+	s.fetcher = rebuild.NewFetcher(runtime.Principal.Site, runtime.Dialer, runtime.Trust, s.limiter)
+	s.markReady = sync.OnceFunc(func() { close(s.ready) })
+	if err := s.disks.openDisks(runtime.Config.Disks); err != nil {
+		return nil, err
+	}
+	runtime.Server.HandleBulk("PUT /v1/groups/{stripe}/{group}/{generation}/{log_index}", s.handleUpload)
+	runtime.Server.HandleBulk("GET /v1/uploads/{stripe}", s.handleUploadStatus)
+	runtime.Server.HandleBulk("POST /v1/read", s.handleRead)
+	pb.RegisterStoreMaintenanceServer(runtime.Server, s)
+	runtime.ServeReports(nil)
+	return s, nil
+}
+
+func (s *server) runLoops(ctx context.Context) error {
+	var loops sync.WaitGroup
+	for _, target := range s.disks.listAll() {
+		// A check of a hung disk must not block shutdown, so these are not awaited.
+		go s.disks.monitorDisk(ctx, target)
+	}
+	for _, loop := range []func(context.Context){s.runReports, s.runDeletions, s.runRepairs, s.runCorrections, s.runReconciliations, s.runScrubs} {
+		loops.Go(func() { loop(ctx) })
+	}
+	loops.Wait()
+	return nil
+}
+
+// runReports sends the heartbeat, and sends it early when a disk changes.
+func (s *server) runReports(ctx context.Context) {
+	ticker := time.NewTicker(reportInterval)
+	defer ticker.Stop()
+	for wasFailing := false; ; {
+		s.reloadDisks(ctx)
+		err := s.sendReport(ctx)
+		if err != nil && !wasFailing && ctx.Err() == nil {
+			s.logger.Warn("reporting to the core failed; retrying", "error", err)
+		}
+		wasFailing = err != nil
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case <-s.disks.changed:
+		}
+	}
+}
+
+// reloadDisks applies changes to the list of disks in the configuration file. It keeps the present
+// list while the file is unreadable or invalid.
+func (s *server) reloadDisks(ctx context.Context) {
+	info, err := os.Stat(s.configPath)
+	if err != nil || s.configInfo != nil && os.SameFile(info, s.configInfo) && info.ModTime().Equal(s.configInfo.ModTime()) && info.Size() == s.configInfo.Size() {
+		return
+	}
+	s.configInfo = info
+	configuration, err := config.LoadNode(s.configPath)
+	if err != nil {
+		s.logger.Error("the changed configuration is ignored", "error", err)
+		return
+	}
+	if configuration.GetPrincipal() == s.principal {
+		for _, added := range s.disks.setPaths(configuration.Disks) {
+			go s.disks.monitorDisk(ctx, added)
+		}
+	}
+}
+
+func (s *server) sendReport(ctx context.Context) error {
+	// A short timeout keeps retries from delivering an old state of the disks.
+	ctx, cancel := context.WithTimeout(ctx, 2*reportInterval)
+	defer cancel()
+	response, err := s.durability.ReportStore(ctx, &pb.ReportStoreRequest{
+		Address: s.address, PublicKey: s.credentials.GetPublicKey(), Disks: s.disks.getReports(),
+	})
+	if err == nil && (response.GetHasDeletions() || !s.isReady()) {
+		notifyChannel(s.deletionsPending)
+	}
+	return err
+}
+
+func (s *server) isReady() bool {
+	select {
+	case <-s.ready:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *server) runDeletions(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.deletionsPending:
+		}
+		for {
+			deletedCount, err := s.runDeletionPass(ctx)
+			if err != nil && ctx.Err() == nil {
+				s.logger.Warn("deleting retired fragments failed", "error", err)
+			}
+			if err != nil || deletedCount == 0 {
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,32 @@
+// Package access is the state machine of the access group. It dispatches each command to the
+// package that owns its part of the key space: membership, sharing or keyepoch.
+package access
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+)
+
+// Apply is the kv.ApplyFunc for pb.AccessCommand entries.
+func Apply(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
+	var decoded pb.AccessCommand
+	if err := proto.Unmarshal(entry.Command, &decoded); err != nil {
+		return nil, errcode.New(errcode.Invalid, "decode access command at index %d: %w", entry.Index, err)
+	}
+	switch command := decoded.GetCommand().(type) {
+	case *pb.AccessCommand_Membership:
+		return membership.Apply(tx, entry, command.Membership)
+	case *pb.AccessCommand_Sharing:
+		return sharing.Apply(tx, entry, command.Sharing)
+	case *pb.AccessCommand_Key:
+		return keyepoch.Apply(tx, entry, command.Key)
+	default:
+		return nil, errcode.New(errcode.Invalid, "access command at index %d has an unknown type", entry.Index)
+	}
+}

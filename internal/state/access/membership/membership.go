@@ -1,0 +1,160 @@
+// Package membership is the part of the access state machine that holds sites, users, publishers
+// and the target voter set. It is deterministic, and a rejected command writes nothing.
+//
+// A command names the authenticated site that it acts for, and changes only that site's records,
+// except for admission, the failure detector's commands and declaring a silent site lost.
+package membership
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+)
+
+// The keys of this package in the access key space.
+const (
+	directoryKey      = "md" // Directory
+	publisherCountKey = "mn" // last publisher ID, 8 bytes
+	admissionPrefix   = "ma" // + site: SiteAdmission
+	userPrefix        = "mu" // + site@name: User
+	userTokenPrefix   = "mt" // + site@name: TokenRecord
+	publisherPrefix   = "mp" // + site@name: Publisher
+)
+
+// getMemberKey puts the site first, so that one site's records are adjacent.
+func getMemberKey(prefix, site, name string) []byte { return []byte(prefix + site + "@" + name) }
+
+// GetDirectory returns the directory, or errcode.Unavailable from a replica that has none yet.
+func GetDirectory(reader kv.Reader) (*pb.Directory, error) {
+	directory := &pb.Directory{}
+	found, err := kv.GetMessage(reader, []byte(directoryKey), directory)
+	if err == nil && !found {
+		err = errcode.New(errcode.Unavailable, "this core has not yet received the federation's state")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return directory, nil
+}
+
+// FindSite returns the site of directory with name, or nil.
+func FindSite(directory *pb.Directory, name string) *pb.Site {
+	index := slices.IndexFunc(directory.GetSites(), func(site *pb.Site) bool { return site.GetName() == name })
+	if index < 0 {
+		return nil
+	}
+	return directory.GetSites()[index]
+}
+
+// GetKeyThreshold returns how many of siteCount sites must cooperate to decrypt: a third, rounded
+// up, and at least 2.
+func GetKeyThreshold(siteCount int) int { return max(2, (siteCount+2)/3) }
+
+// GetRequiredApprovalCount returns how many sites' administrators must approve an admission: the
+// key threshold at the federation's largest size, or all sites that are not lost if they are fewer.
+func GetRequiredApprovalCount(directory *pb.Directory) int {
+	return min(countSites(directory, isMember), GetKeyThreshold(int(directory.GetPeakSiteCount())))
+}
+
+func isMember(site *pb.Site) bool {
+	return site != nil && site.GetState() != pb.SiteState_SITE_STATE_LOST
+}
+
+func countSites(directory *pb.Directory, matches func(*pb.Site) bool) (count int) {
+	for _, site := range directory.GetSites() {
+		if matches(site) {
+			count++
+		}
+	}
+	return count
+}
+
+// EncodeCommand returns command as an entry of the access group.
+func EncodeCommand(command *pb.MembershipCommand) ([]byte, error) {
+	return proto.Marshal(&pb.AccessCommand{Command: &pb.AccessCommand_Membership{Membership: command}})
+}
+
+// transaction is one command's view of the state.
+type transaction struct {
+	kv.Writer
+	entry     kv.LogEntry
+	actorSite string
+	// directory is a private copy, which takes effect in saveDirectory.
+	directory *pb.Directory
+}
+
+// Apply executes command. Its result is an encoded SiteAdmission, Directory, User or Publisher, as
+// the corresponding call of the Membership service returns.
+func Apply(tx kv.Writer, entry kv.LogEntry, command *pb.MembershipCommand) ([]byte, error) {
+	t := &transaction{Writer: tx, entry: entry, actorSite: command.GetActorSite()}
+	result, err := t.executeCommand(command)
+	if err != nil {
+		return nil, err
+	}
+	return proto.MarshalOptions{Deterministic: true}.Marshal(result)
+}
+
+func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Message, err error) {
+	if founding := command.GetCreateFederation(); founding != nil {
+		return t.createFederation(founding)
+	}
+	if t.directory, err = GetDirectory(t); err != nil {
+		return nil, err
+	}
+	if request := command.GetJoinSite(); request != nil {
+		return t.joinSite(request)
+	}
+	if FindSite(t.directory, t.actorSite) == nil {
+		return nil, errcode.New(errcode.Denied, "site %q is not a member of the federation", t.actorSite)
+	}
+	if err := principal.VerifyNotRevoked(FindSite(t.directory, t.actorSite), principal.FromSubject(command.GetActor())); err != nil {
+		return nil, err
+	}
+	switch command := command.GetCommand().(type) {
+	case *pb.MembershipCommand_InviteSite:
+		return t.inviteSite(command.InviteSite)
+	case *pb.MembershipCommand_ApproveSite:
+		return t.approveSite(command.ApproveSite)
+	case *pb.MembershipCommand_UpdateSite:
+		return t.updateSite(command.UpdateSite)
+	case *pb.MembershipCommand_BookAbsence:
+		return t.bookAbsence(command.BookAbsence)
+	case *pb.MembershipCommand_ResumeSite:
+		return t.resumeSite(command.ResumeSite.GetSite())
+	case *pb.MembershipCommand_LeaveSite:
+		return t.leaveSite(command.LeaveSite.GetSite())
+	case *pb.MembershipCommand_DeclareSiteLost:
+		return t.declareSiteLost(command.DeclareSiteLost.GetSite())
+	case *pb.MembershipCommand_CompleteLeave:
+		return t.completeLeave(command.CompleteLeave.GetSite())
+	case *pb.MembershipCommand_SetSiteState:
+		return t.setSiteState(command.SetSiteState)
+	case *pb.MembershipCommand_SetVoters:
+		return t.setVoters(command.SetVoters)
+	case *pb.MembershipCommand_AddUser:
+		return t.addUser(command.AddUser)
+	case *pb.MembershipCommand_SetUserDisabled:
+		return t.setUserDisabled(command.SetUserDisabled)
+	case *pb.MembershipCommand_RedeemToken:
+		return t.redeemToken(command.RedeemToken)
+	case *pb.MembershipCommand_SignInUser:
+		return t.signInUser(command.SignInUser)
+	case *pb.MembershipCommand_RegisterPublisher:
+		return t.registerPublisher(command.RegisterPublisher)
+	case *pb.MembershipCommand_RevokeCredentials:
+		return t.revokeCredentials(command.RevokeCredentials.GetName())
+	default:
+		return nil, errcode.New(errcode.Invalid, "unknown membership command")
+	}
+}
+
+func (t *transaction) saveDirectory() (*pb.Directory, error) {
+	t.directory.Version = t.entry.Index
+	t.directory.PeakSiteCount = max(t.directory.PeakSiteCount, uint32(countSites(t.directory, isMember)))
+	return t.directory, kv.SetMessage(t, []byte(directoryKey), t.directory)
+}

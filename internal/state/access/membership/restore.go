@@ -1,0 +1,40 @@
+package membership
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// PrepareRestore adapts the state of a backup to a new history that begins at entry and at the core
+// of siteName. entry.Index exceeds every index of the lost history.
+//
+// It drops all tokens, since they may have been used after the backup, and skips the site and
+// publisher IDs that may have been given out.
+func PrepareRestore(tx kv.Writer, entry kv.LogEntry, siteName string) error {
+	directory, err := GetDirectory(tx)
+	if err != nil {
+		return err
+	}
+	t := &transaction{Writer: tx, entry: entry, directory: directory}
+	site, err := t.getSite(siteName)
+	if err != nil {
+		return err
+	}
+	site.Leaving, site.Retired, site.AwayStartNs, site.AwayEndNs = false, false, 0, 0
+	if !slices.Contains(directory.Voters, siteName) {
+		directory.Voters = append([]string{siteName}, directory.Voters[:min(len(directory.Voters), MaxVoterCount-1)]...)
+	}
+	for _, other := range directory.Sites {
+		other.StateSinceNs = entry.TimeNanos // Grace periods begin again.
+	}
+	directory.LastSiteId = max(directory.LastSiteId, uint32(len(directory.Sites))) + maxSiteCount
+	_, err = t.changeState(site, pb.SiteState_SITE_STATE_UP)
+	return errors.Join(err,
+		tx.DeleteRange([]byte(admissionPrefix), kv.GetPrefixEnd([]byte(admissionPrefix))),
+		tx.DeleteRange([]byte(userTokenPrefix), kv.GetPrefixEnd([]byte(userTokenPrefix))),
+		tx.Set([]byte(publisherCountKey), binary.BigEndian.AppendUint64(nil, entry.Index)))
+}

@@ -1,0 +1,83 @@
+package membership
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+)
+
+// VerifyNotRevoked returns errcode.Denied if the state has revoked the credentials of subject.
+// Unlike the check of each call against the cached directory, it is as current as reader.
+func VerifyNotRevoked(reader kv.Reader, subject principal.Principal) error {
+	directory, err := GetDirectory(reader)
+	if err != nil {
+		return err
+	}
+	return principal.VerifyNotRevoked(FindSite(directory, subject.Site), subject)
+}
+
+// VerifyAccess returns errcode.Denied if the credentials of principal are revoked, or if the user
+// with address, for whom it acts, is disabled.
+func VerifyAccess(reader kv.Reader, principal principal.Principal, address string) error {
+	user, err := GetUser(reader, address)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(VerifyEnabled(user), VerifyNotRevoked(reader, principal))
+}
+
+// revokeCredentials also deletes the unused tokens, from which new credentials could be obtained.
+func (t *transaction) revokeCredentials(name string) (_ *pb.Directory, err error) {
+	if name == AdminName {
+		t.addRevocation(principal.RoleAdmin, name)
+		tokenPrefix := getMemberKey(userTokenPrefix, t.actorSite, "")
+		err = t.DeleteRange(tokenPrefix, kv.GetPrefixEnd(tokenPrefix))
+	} else {
+		err = t.revokeUser(name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return t.saveDirectory()
+}
+
+// revokeUser covers all of the user's agents, because whoever held a profile could enrol them.
+func (t *transaction) revokeUser(name string) error {
+	if err := principal.ValidateName("user", name); err != nil {
+		return err
+	}
+	user, err := GetUser(t, name+"@"+t.actorSite)
+	if err != nil {
+		return err
+	}
+	t.addRevocation(principal.RoleUser, name)
+	err = kv.ScanPrefix(t, getMemberKey(publisherPrefix, t.actorSite, ""), func(_, value []byte) error {
+		publisher := &pb.Publisher{}
+		err := proto.Unmarshal(value, publisher)
+		if err == nil && publisher.Owner == user.Address {
+			t.addRevocation(principal.RoleAgent, publisher.Name)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// The user's new version is the generation of the next credentials.
+	if _, err := t.saveUser(name, user); err != nil {
+		return err
+	}
+	return t.Delete(getMemberKey(userTokenPrefix, t.actorSite, name))
+}
+
+func (t *transaction) addRevocation(role principal.Role, name string) {
+	site := FindSite(t.directory, t.actorSite)
+	site.Revocations = slices.DeleteFunc(site.Revocations, func(previous *pb.CredentialRevocation) bool {
+		return previous.Role == string(role) && previous.Name == name
+	})
+	site.Revocations = append(site.Revocations, &pb.CredentialRevocation{Role: string(role), Name: name, MinGeneration: t.entry.Index})
+}

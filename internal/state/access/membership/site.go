@@ -1,0 +1,257 @@
+package membership
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+const (
+	// MaxVoterCount voters keep a majority with two sites lost and a third away.
+	MaxVoterCount = 7
+	// maxAbsentSiteCount is the number of site losses that a stripe tolerates.
+	maxAbsentSiteCount = 2
+	// maxAbsenceDuration bounds a window, during which the site's fragments are not repaired.
+	maxAbsenceDuration = 90 * 24 * time.Hour
+	// maxAbsenceNotice bounds how far ahead a window can be booked.
+	maxAbsenceNotice = 2 * 365 * 24 * time.Hour
+)
+
+// FormatState returns the lower-case name of state, such as "up".
+func FormatState(state pb.SiteState) string {
+	return strings.ToLower(strings.TrimPrefix(state.String(), "SITE_STATE_"))
+}
+
+// GetPresentState returns the state that site has at nowNanos if its core answers.
+func GetPresentState(site *pb.Site, nowNanos int64) pb.SiteState {
+	switch {
+	case site.AwayStartNs <= nowNanos && nowNanos < site.AwayEndNs:
+		return pb.SiteState_SITE_STATE_AWAY
+	case site.Leaving:
+		return pb.SiteState_SITE_STATE_DRAINING
+	default:
+		return pb.SiteState_SITE_STATE_UP
+	}
+}
+
+func (t *transaction) getSite(name string) (*pb.Site, error) {
+	site := FindSite(t.directory, name)
+	if site == nil {
+		return nil, errcode.New(errcode.NotFound, "site %.80q does not exist", name)
+	}
+	return site, nil
+}
+
+func (t *transaction) getOwnSite(name string) (*pb.Site, error) {
+	site, err := t.getSite(name)
+	if err == nil && name != t.actorSite {
+		return nil, errcode.New(errcode.Denied, "an administrator of %s cannot change site %s", t.actorSite, name)
+	}
+	return site, err
+}
+
+// changeState keeps a lost site out of the voter set.
+func (t *transaction) changeState(site *pb.Site, state pb.SiteState) (*pb.Directory, error) {
+	if site.State != state {
+		site.State, site.StateSinceNs = state, t.entry.TimeNanos
+	}
+	if state == pb.SiteState_SITE_STATE_LOST {
+		site.AwayStartNs, site.AwayEndNs = 0, 0
+		t.directory.Voters = slices.DeleteFunc(t.directory.Voters, func(name string) bool { return name == site.Name })
+		if len(t.directory.Voters) == 0 {
+			return nil, errcode.New(errcode.Conflict, "site %s is the only voter, so it cannot be lost", site.Name)
+		}
+	}
+	return t.saveDirectory()
+}
+
+// refreshState applies a change of site's plans. An unreachable site stays so unless it is away.
+func (t *transaction) refreshState(site *pb.Site) (*pb.Directory, error) {
+	state := GetPresentState(site, t.entry.TimeNanos)
+	if site.State == pb.SiteState_SITE_STATE_UNREACHABLE && state != pb.SiteState_SITE_STATE_AWAY {
+		state = site.State
+	}
+	return t.changeState(site, state)
+}
+
+func (t *transaction) updateSite(request *pb.UpdateSiteRequest) (*pb.Directory, error) {
+	site, err := t.getOwnSite(request.Site)
+	if err != nil {
+		return nil, err
+	}
+	if request.PledgeBytes != nil {
+		site.PledgeBytes = *request.PledgeBytes
+	}
+	if request.LinkBytesPerSecond != nil {
+		site.LinkBytesPerSecond = *request.LinkBytesPerSecond
+	}
+	if request.RepairBytesPerSecond != nil {
+		site.RepairBytesPerSecond = *request.RepairBytesPerSecond
+	}
+	if request.CoreAddress != nil {
+		site.CoreAddress = *request.CoreAddress
+	}
+	if len(request.GatewayAddresses) > 0 {
+		site.GatewayAddresses = request.GatewayAddresses
+	}
+	if err := ValidateSite(site); err != nil {
+		return nil, err
+	}
+	return t.saveDirectory()
+}
+
+// bookAbsence counts every site that is unreachable now, or whose window overlaps, as absent.
+func (t *transaction) bookAbsence(request *pb.BookAbsenceRequest) (*pb.Directory, error) {
+	site, err := t.getOwnSite(request.Site)
+	if err != nil {
+		return nil, err
+	}
+	if !isMember(site) {
+		return nil, errcode.New(errcode.Conflict, "site %s is lost; run 'fedstore site resume %[1]s' first", site.Name)
+	}
+	if duration := time.Duration(request.DurationNs); duration <= 0 || duration > maxAbsenceDuration {
+		return nil, errcode.New(errcode.Invalid, "absence of %s must be positive and at most %s", duration, maxAbsenceDuration)
+	}
+	start := request.StartNs
+	if start == 0 {
+		start = t.entry.TimeNanos
+	}
+	if start > t.entry.TimeNanos+int64(maxAbsenceNotice) || start+request.DurationNs <= t.entry.TimeNanos {
+		return nil, errcode.New(errcode.Invalid, "absence from %s must end in the future and start within %s", formatTime(start), maxAbsenceNotice)
+	}
+	end := start + request.DurationNs
+
+	var absent []string
+	for _, other := range t.directory.Sites {
+		isOverlapping := other.AwayStartNs < end && max(start, t.entry.TimeNanos) < other.AwayEndNs
+		if other != site && (other.State == pb.SiteState_SITE_STATE_UNREACHABLE || isOverlapping) {
+			absent = append(absent, other.Name)
+		}
+	}
+	if len(absent) >= maxAbsentSiteCount {
+		return nil, errcode.New(errcode.Conflict, "site %s cannot be away from %s to %s: sites %v are unreachable or away then", site.Name, formatTime(start), formatTime(end), absent)
+	}
+	presentVoters := slices.DeleteFunc(slices.Clone(t.directory.Voters), func(name string) bool { return name == site.Name || slices.Contains(absent, name) })
+	if 2*len(presentVoters) <= len(t.directory.Voters) {
+		return nil, errcode.New(errcode.Conflict, "site %s cannot be away: only %d of %d voters would remain, which is no majority", site.Name, len(presentVoters), len(t.directory.Voters))
+	}
+	site.AwayStartNs, site.AwayEndNs = start, end
+	return t.refreshState(site)
+}
+
+func (t *transaction) resumeSite(name string) (*pb.Directory, error) {
+	site, err := t.getOwnSite(name)
+	if err != nil {
+		return nil, err
+	}
+	// Ending an absence does not also cancel a request to leave.
+	if site.AwayEndNs <= t.entry.TimeNanos {
+		site.Leaving = false
+	}
+	site.AwayStartNs, site.AwayEndNs, site.Retired = 0, 0, false
+	if !isMember(site) {
+		// It counts as present only once the failure detector has heard from it.
+		return t.changeState(site, pb.SiteState_SITE_STATE_UNREACHABLE)
+	}
+	return t.refreshState(site)
+}
+
+func (t *transaction) leaveSite(name string) (*pb.Directory, error) {
+	site, err := t.getOwnSite(name)
+	if err != nil {
+		return nil, err
+	}
+	if !isMember(site) {
+		site.Retired = true
+		return t.saveDirectory()
+	}
+	remainingCount := countSites(t.directory, func(other *pb.Site) bool { return other != site && isMember(other) && !other.Leaving })
+	mayHaveCopies := len(t.directory.Sites) >= placement.MinSiteCount // Former sites stay in the directory.
+	if !site.Leaving && mayHaveCopies && remainingCount < placement.MinSiteCount {
+		return nil, errcode.New(errcode.Conflict, "site %s cannot leave: %d sites would remain, and durable copies need %d to survive two site losses; admit a replacement first",
+			name, remainingCount, placement.MinSiteCount)
+	}
+	if remainingCount == 0 {
+		return nil, errcode.New(errcode.Conflict, "site %s cannot leave: no other site would remain", name)
+	}
+	site.Leaving = true
+	return t.refreshState(site)
+}
+
+func (t *transaction) completeLeave(name string) (*pb.Directory, error) {
+	site, err := t.getSite(name)
+	if err != nil {
+		return nil, err
+	}
+	if !site.Leaving {
+		return nil, errcode.New(errcode.Conflict, "site %s is not leaving", name)
+	}
+	site.Retired = true
+	return t.changeState(site, pb.SiteState_SITE_STATE_LOST)
+}
+
+func (t *transaction) declareSiteLost(name string) (*pb.Directory, error) {
+	site, err := t.getSite(name)
+	if err == nil {
+		err = t.requireActorIsMember()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if site.State != pb.SiteState_SITE_STATE_UNREACHABLE && isMember(site) {
+		return nil, errcode.New(errcode.Conflict, "site %s is %s; only an unreachable site can be declared lost", name, FormatState(site.State))
+	}
+	site.Retired = true
+	return t.changeState(site, pb.SiteState_SITE_STATE_LOST)
+}
+
+// setSiteState records an observation of the failure detector, or a lost site's return.
+func (t *transaction) setSiteState(command *pb.SetSiteStateCommand) (*pb.Directory, error) {
+	site, err := t.getSite(command.Site)
+	if err != nil {
+		return nil, err
+	}
+	if site.Retired {
+		return nil, errcode.New(errcode.Denied, "site %s has left or was declared lost; its administrator can run 'fedstore site resume %[1]s'", site.Name)
+	}
+	if site.State != command.ExpectedState || site.StateSinceNs != command.ExpectedSinceNs {
+		return nil, errcode.New(errcode.Conflict, "site %s has been %s since %s", site.Name, FormatState(site.State), formatTime(site.StateSinceNs))
+	}
+	state := GetPresentState(site, t.entry.TimeNanos)
+	switch command.State {
+	case pb.SiteState_SITE_STATE_LOST:
+		if site.State != pb.SiteState_SITE_STATE_UNREACHABLE {
+			return nil, errcode.New(errcode.Conflict, "site %s is %s; only an unreachable site can become lost", site.Name, FormatState(site.State))
+		}
+		state = command.State
+	case pb.SiteState_SITE_STATE_UNREACHABLE:
+		if state != pb.SiteState_SITE_STATE_AWAY {
+			state = command.State
+		}
+	}
+	if state == site.State {
+		// The proposer's clock and the log's disagree about a window.
+		return nil, errcode.New(errcode.Conflict, "site %s is already %s", site.Name, FormatState(state))
+	}
+	return t.changeState(site, state)
+}
+
+func (t *transaction) setVoters(command *pb.SetVotersCommand) (*pb.Directory, error) {
+	if command.ExpectedVersion != t.directory.Version {
+		return nil, errcode.New(errcode.Conflict, "the directory has version %d, expected %d", t.directory.Version, command.ExpectedVersion)
+	}
+	if len(command.Voters) < 1 || len(command.Voters) > MaxVoterCount {
+		return nil, errcode.New(errcode.Invalid, "voter set has %d sites, expected 1 to %d", len(command.Voters), MaxVoterCount)
+	}
+	for i, name := range command.Voters {
+		if !isMember(FindSite(t.directory, name)) || slices.Contains(command.Voters[:i], name) {
+			return nil, errcode.New(errcode.Invalid, "voter %.80q is unknown, lost or listed twice", name)
+		}
+	}
+	t.directory.Voters = command.Voters
+	return t.saveDirectory()
+}

@@ -1,0 +1,219 @@
+package sharing
+
+import (
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+const (
+	// maxProjectCollectionCount bounds the collections of a project, which a lookup loads together.
+	// It is twice the number of agents in a large federation.
+	maxProjectCollectionCount = 4096
+	// maxRemovalPathCount keeps a removal's log entry small. One path covers a whole subtree.
+	maxRemovalPathCount = 1 << 16
+	// MaxHistoryPathCount bounds the paths that the history keeps of one addition or removal.
+	MaxHistoryPathCount = 256
+)
+
+func (m *mutation) createProject() (*pb.SharingResult, error) {
+	access, err := findAccess(m.tx, m.command.User, m.command.Name)
+	switch {
+	case err != nil:
+		return nil, err
+	case access != nil && access.Project != nil && access.Role == RoleOwner:
+		return &pb.SharingResult{Project: access.Project}, nil
+	case access != nil:
+		return nil, newNameInUseError(m.command.Name)
+	}
+	if err := m.claimName(); err != nil {
+		return nil, err
+	}
+	return m.saveProject(&pb.Project{Id: m.entry.Index, Name: m.command.Name, Owner: m.command.User}, &pb.AuditRecord{Action: "create"})
+}
+
+// getProject returns the command's project if the command's user has at least role on it.
+func (m *mutation) getProject(role Role) (*pb.Project, error) {
+	access, err := GetAccess(m.tx, m.command.User, m.command.Name)
+	if err != nil {
+		return nil, err
+	}
+	return access.Project, access.RequireProject(role)
+}
+
+// CheckReadVersion returns errcode.Conflict if project had a revocation after readVersion.
+func CheckReadVersion(project *pb.Project, readVersion uint64) error {
+	if project.RevocationVersion > readVersion {
+		return errcode.New(errcode.Conflict, "project %q had a revocation in version %d, after the version %d that the request read: review the project and try again",
+			project.Name, project.RevocationVersion, readVersion)
+	}
+	return nil
+}
+
+// CheckUnfrozen returns errcode.Denied if the items of project can no longer change.
+func CheckUnfrozen(project *pb.Project) error {
+	if project.Frozen {
+		return errcode.New(errcode.Denied, "project %q is frozen, so its files cannot change", project.Name)
+	}
+	return nil
+}
+
+func (m *mutation) publishStage(stage *pb.ProjectStage) (*pb.SharingResult, error) {
+	project, err := m.getProject(RoleManager)
+	if err != nil {
+		return nil, err
+	}
+	if err := CheckUnfrozen(project); err != nil {
+		return nil, err
+	}
+	if err := CheckReadVersion(project, m.command.ReadVersion); err != nil {
+		return nil, err
+	}
+	if _, isAbandoned, err := m.tx.Get(makeKey(tableAbandoned, project.Id, stage.Id)); err != nil {
+		return nil, err
+	} else if isAbandoned {
+		return nil, errcode.New(errcode.Conflict, "the addition to project %q stalled and was abandoned: run it again", project.Name)
+	}
+	for _, id := range stage.CollectionIds {
+		collection, err := GetCollection(m.tx, id)
+		if err != nil {
+			return nil, err
+		}
+		if collection.Owner != m.command.User {
+			return nil, errcode.New(errcode.Denied, "only the owner of collection %q adds its files to a project", collection.Name)
+		}
+		if !slices.Contains(project.CollectionIds, id) {
+			project.CollectionIds = append(project.CollectionIds, id)
+		}
+	}
+	if count := len(project.CollectionIds); count > maxProjectCollectionCount {
+		return nil, errcode.New(errcode.Invalid, "project %q would draw on %d collections, expected at most %d", project.Name, count, maxProjectCollectionCount)
+	}
+	for _, position := range stage.Positions {
+		project.Positions = MergePosition(project.Positions, position)
+	}
+	if err := m.appendItemChange(project, &pb.ProjectItemChange{StageId: stage.Id}); err != nil {
+		return nil, err
+	}
+	result, err := m.saveProject(project, &pb.AuditRecord{Action: "add", Paths: stage.Paths, OmittedPathCount: stage.OmittedPathCount})
+	result.FileCount = stage.FileCount
+	return result, err
+}
+
+// abandonStages prevents the publication of stages. It does not affect a published one.
+func (m *mutation) abandonStages(stages *pb.AbandonedStages) error {
+	for _, stageID := range stages.StageIds {
+		if err := m.tx.Set(makeKey(tableAbandoned, stages.ProjectId, stageID), nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// MergePosition returns positions with the index of position's group raised to at least its own.
+func MergePosition(positions []*pb.Position, position *pb.Position) []*pb.Position {
+	for i, existing := range positions {
+		if existing.Group == position.Group {
+			if position.Index > existing.Index {
+				positions[i] = position
+			}
+			return positions
+		}
+	}
+	return append(positions, position)
+}
+
+// removeItems hides every item within paths. A manager removes any item. The owner of a collection
+// withdraws its files even after losing their role on the project.
+func (m *mutation) removeItems(paths []*pb.ProjectPath) (*pb.SharingResult, error) {
+	if len(paths) == 0 || len(paths) > maxRemovalPathCount {
+		return nil, errcode.New(errcode.Invalid, "removal has %d paths, expected 1 to %d", len(paths), maxRemovalPathCount)
+	}
+	access, err := findAccess(m.tx, m.command.User, m.command.Name)
+	if err != nil {
+		return nil, err
+	}
+	hiddenErr := NewHiddenNameError(m.command.User, m.command.Name)
+	if access == nil || access.Project == nil && access.Role == RoleNone {
+		return nil, hiddenErr
+	}
+	if err := access.RequireProject(RoleNone); err != nil {
+		return nil, err
+	}
+	project := access.Project
+	collections, err := ListProjectCollections(m.tx, project)
+	if err != nil {
+		return nil, err
+	}
+	collectionsByName := make(map[string]*pb.Collection, len(collections))
+	for _, collection := range collections {
+		collectionsByName[collection.Name] = collection
+	}
+	change, record := &pb.ProjectItemChange{}, &pb.AuditRecord{Action: "remove"}
+	for _, path := range paths {
+		collection := collectionsByName[path.Collection]
+		switch isOwner := collection.GetOwner() == access.User; {
+		case !isOwner && access.Role == RoleNone:
+			return nil, hiddenErr
+		case !isOwner && access.Role < RoleManager:
+			return nil, access.RequireRole(RoleManager)
+		case collection == nil:
+			return nil, errcode.New(errcode.NotFound, "project %q has no files of collection %.80q: its paths are COLLECTION/PATH", project.Name, path.Collection)
+		}
+		if err := names.ValidatePrefix(path.Path); err != nil {
+			return nil, err
+		}
+		change.Removals = append(change.Removals, &pb.ProjectItemChange_Removal{CollectionId: collection.Id, Path: path.Path})
+		if len(record.Paths) < MaxHistoryPathCount {
+			record.Paths = append(record.Paths, names.JoinProjectPath(collection.Name, path.Path))
+		}
+	}
+	record.OmittedPathCount = uint64(len(paths) - len(record.Paths))
+	if err := CheckUnfrozen(project); err != nil {
+		return nil, err
+	}
+	if err := m.appendItemChange(project, change); err != nil {
+		return nil, err
+	}
+	return m.saveRevocation(project, record)
+}
+
+func (m *mutation) freezeProject() (*pb.SharingResult, error) {
+	project, err := m.getProject(RoleOwner)
+	if err != nil || project.Frozen {
+		return &pb.SharingResult{Project: project}, err
+	}
+	project.Frozen = true
+	for _, collectionID := range project.CollectionIds {
+		if err := m.tx.Set(makeKey(tableFrozen, collectionID, project.Id), nil); err != nil {
+			return nil, err
+		}
+	}
+	return m.saveProject(project, &pb.AuditRecord{Action: "freeze"})
+}
+
+// appendItemChange stores change under the version that saveProject creates next.
+func (m *mutation) appendItemChange(project *pb.Project, change *pb.ProjectItemChange) error {
+	project.ItemVersion = project.Version + 1
+	return kv.SetMessage(m.tx, makeKey(tableItemChange, project.Id, project.ItemVersion), change)
+}
+
+// saveRevocation is saveProject for a change that takes access away.
+func (m *mutation) saveRevocation(project *pb.Project, record *pb.AuditRecord) (*pb.SharingResult, error) {
+	project.RevocationVersion = project.Version + 1
+	return m.saveProject(project, record)
+}
+
+// saveProject stores project as its next version.
+func (m *mutation) saveProject(project *pb.Project, record *pb.AuditRecord) (*pb.SharingResult, error) {
+	project.Version++
+	record.Name, record.IsProject = project.Name, true
+	err := m.appendHistory(project.Id, record)
+	if err == nil {
+		err = kv.SetMessage(m.tx, makeKey(tableProject, project.Id), project)
+	}
+	return &pb.SharingResult{Project: project}, err
+}

@@ -1,0 +1,114 @@
+package sharing
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+)
+
+// approvalLifetime is how long a site's approval of a transfer counts.
+const approvalLifetime = 7 * 24 * time.Hour
+
+func (m *mutation) transferName(newOwner string) (*pb.SharingResult, error) {
+	access, err := GetAccess(m.tx, m.command.User, m.command.Name)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(access.RequireRole(RoleOwner), RequireEnabledUser(m.tx, newOwner)); err != nil {
+		return nil, err
+	}
+	return m.changeOwner(access, newOwner)
+}
+
+func (a *Access) getOwner() string { return cmp.Or(a.Collection.GetOwner(), a.Project.GetOwner()) }
+
+func (m *mutation) changeOwner(access *Access, newOwner string) (*pb.SharingResult, error) {
+	if project := access.Project; project != nil {
+		if err := m.deleteGrant(project, newOwner); err != nil {
+			return nil, err
+		}
+	}
+	approvals := makeKey(tableApproval, access.GetID())
+	if err := m.tx.DeleteRange(approvals, kv.GetPrefixEnd(approvals)); err != nil {
+		return nil, err
+	}
+	if err := m.tx.Delete(makeUserKey(access.getOwner(), access.Name)); err != nil {
+		return nil, err
+	}
+	if err := m.tx.Set(makeUserKey(newOwner, access.Name), nil); err != nil {
+		return nil, err
+	}
+	record := &pb.AuditRecord{Action: "transfer", TargetUser: newOwner}
+	if access.Project == nil {
+		access.Collection.Owner = newOwner
+		return m.saveCollection(access.Collection, record)
+	}
+	access.Project.Owner = newOwner
+	return m.saveRevocation(access.Project, record)
+}
+
+func isSiteLost(directory *pb.Directory, siteName string) bool {
+	return membership.FindSite(directory, siteName).GetState() == pb.SiteState_SITE_STATE_LOST
+}
+
+// findAbandonedName returns the command's name if its owner is disabled or at a lost site.
+func (m *mutation) findAbandonedName(directory *pb.Directory) (*Access, error) {
+	refusal := errcode.New(errcode.Denied, "%q does not exist, or its owner is neither disabled nor at a lost site", m.command.Name)
+	access, err := findAccess(m.tx, "", m.command.Name)
+	if access == nil {
+		return nil, cmp.Or(err, refusal)
+	}
+	owner, ownerErr := membership.GetUser(m.tx, access.getOwner())
+	if err = cmp.Or(err, ownerErr); err != nil {
+		return nil, err
+	}
+	if _, site, _ := strings.Cut(owner.Address, "@"); !owner.Disabled && !isSiteLost(directory, site) {
+		return nil, refusal
+	}
+	return access, nil
+}
+
+// approveTransfer records a site's approval, and changes the owner once enough sites agree.
+func (m *mutation) approveTransfer(approval *pb.TransferApproval) (*pb.SharingResult, error) {
+	directory, err := membership.GetDirectory(m.tx)
+	if err != nil {
+		return nil, err
+	}
+	if isSiteLost(directory, approval.Site) {
+		return nil, errcode.New(errcode.Denied, "site %s is lost and cannot approve a transfer", approval.Site)
+	}
+	access, err := m.findAbandonedName(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := RequireEnabledUser(m.tx, approval.NewOwner); err != nil {
+		return nil, err
+	}
+	prefix := makeKey(tableApproval, access.GetID())
+	stored := &pb.TransferApproval{Site: approval.Site, NewOwner: approval.NewOwner, TimeNs: m.entry.TimeNanos}
+	if err := kv.SetMessage(m.tx, append(makeKey(tableApproval, access.GetID()), approval.Site...), stored); err != nil {
+		return nil, err
+	}
+	missingCount := membership.GetRequiredApprovalCount(directory)
+	err = kv.ScanPrefix(m.tx, prefix, func(key, value []byte) error {
+		var other pb.TransferApproval
+		err := decodeValue(key, value, &other)
+		if other.NewOwner == approval.NewOwner && m.entry.TimeNanos-other.TimeNs < int64(approvalLifetime) && !isSiteLost(directory, other.Site) {
+			missingCount--
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if missingCount <= 0 {
+		return m.changeOwner(access, approval.NewOwner)
+	}
+	record := &pb.AuditRecord{Action: "approve-transfer", Name: access.Name, IsProject: access.Project != nil, TargetUser: approval.NewOwner}
+	return &pb.SharingResult{MissingApprovalCount: uint32(missingCount)}, m.appendHistory(access.GetID(), record)
+}

@@ -1,0 +1,141 @@
+package durability
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/pack"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// maxPackCapsuleSize is several times the size of a capsule.
+const maxPackCapsuleSize = 1024
+
+// commitStripe turns a reservation into a manifest and saves the files that it completes. If an
+// acknowledgement is not current, it changes nothing and lists the group in the result.
+func (t *transaction) commitStripe(caller sessionCaller, command *pb.CommitStripeCommand) error {
+	session, stripe, err := t.loadSessionStripe(caller, command.StripeId)
+	if err != nil {
+		return err
+	}
+	if err := setFragmentHashes(stripe, command.FragmentHashes); err != nil || stripe.State == pb.StripeState_STRIPE_STATE_COMMITTED {
+		return err
+	}
+	if len(command.PackCapsule) == 0 || len(command.PackCapsule) > maxPackCapsuleSize {
+		return errcode.New(errcode.Invalid, "pack_capsule of stripe %d has %d bytes; expected 1 to %d", stripe.Id, len(command.PackCapsule), maxPackCapsuleSize)
+	}
+	items, err := parseItems(stripe, command.Items)
+	if err != nil {
+		return err
+	}
+	if err := placement.Validate(stripe, t.table); err != nil {
+		return err
+	}
+	for groupIndex, group := range stripe.Groups {
+		position := slices.IndexFunc(command.Acknowledgements, func(a *pb.GroupAcknowledgement) bool { return int(a.GroupIndex) == groupIndex })
+		if position < 0 {
+			return errcode.New(errcode.Invalid, "group %d of stripe %d has no acknowledgement", groupIndex, stripe.Id)
+		}
+		if !t.isWorking(group) || !isAcknowledged(stripe.Id, group, command.Acknowledgements[position]) {
+			t.result.StaleGroupIndexes = append(t.result.StaleGroupIndexes, uint32(groupIndex))
+		}
+	}
+	if len(t.result.StaleGroupIndexes) > 0 {
+		return nil
+	}
+
+	stripe.State, stripe.PackCapsule = pb.StripeState_STRIPE_STATE_COMMITTED, command.PackCapsule
+	t.header.ReservedStripeCount--
+	t.header.CommittedStripeCount++
+	if err := t.indexStripe(stripe); err != nil {
+		return err
+	}
+	if err := t.setValue(encodeKey(prefixItems, stripe.Id), command.Items); err != nil {
+		return err
+	}
+	if err := t.setValue(encodeKey(prefixHashes, stripe.Id), bytes.Join(command.FragmentHashes, nil)); err != nil {
+		return err
+	}
+	if err := t.saveItems(session, stripe, items); err != nil {
+		return err
+	}
+	session.ReservedStripeCount--
+	return t.saveSession(caller, session)
+}
+
+// setFragmentHashes records the writer's hashes in a reserved stripe. For a committed stripe it
+// checks that they are the recorded ones, which makes a commit idempotent.
+func setFragmentHashes(stripe *pb.Stripe, hashes [][]byte) error {
+	if expectedCount := len(stripe.Groups) * len(stripe.Groups[0].Fragments); len(hashes) != expectedCount {
+		return errcode.New(errcode.Invalid, "stripe %d has %d fragments, but the commit has %d hashes", stripe.Id, expectedCount, len(hashes))
+	}
+	for _, group := range stripe.Groups {
+		for _, fragment := range group.Fragments {
+			hash := hashes[0]
+			if len(hash) != hashSize {
+				return errcode.New(errcode.Invalid, "a fragment hash of stripe %d has %d bytes; expected %d", stripe.Id, len(hash), hashSize)
+			}
+			if stripe.State == pb.StripeState_STRIPE_STATE_COMMITTED && !bytes.Equal(fragment.Hash, hash) {
+				return errcode.New(errcode.Conflict, "stripe %d is already committed with other fragment hashes", stripe.Id)
+			}
+			fragment.Hash, hashes = hash, hashes[1:]
+		}
+	}
+	return nil
+}
+
+// isWorking reports whether none of the site, store and disks of group is known to be down.
+func (t *transaction) isWorking(group *pb.Group) bool {
+	store := t.table.GetStore(group.Site, group.Store)
+	return placement.IsStoreOnline(t.table.GetSite(group.Site), store) && placement.CountFailedDisks(store, group) == 0
+}
+
+// isAcknowledged reports whether acknowledgement has the generation, disks and hashes of group.
+func isAcknowledged(stripeID uint64, group *pb.Group, acknowledgement *pb.GroupAcknowledgement) bool {
+	return acknowledgement.GetStripeId() == stripeID && acknowledgement.GetGeneration() == group.Generation &&
+		slices.EqualFunc(group.Fragments, acknowledgement.GetFragments(), func(expected, actual *pb.Fragment) bool {
+			return expected.DiskId == actual.DiskId && bytes.Equal(expected.Hash, actual.Hash)
+		})
+}
+
+// parseItems decodes the items of stripe, and checks that their records are disjoint and inside the payload.
+func parseItems(stripe *pb.Stripe, encoded []byte) ([]*pb.PackItem, error) {
+	var items []*pb.PackItem
+	var recordEnd uint64
+	err := decodeItems(encoded, stripe.Id, func(item *pb.PackItem) error {
+		file, extent := item.File, item.Extent
+		if len(items) == pack.MaxItemCount {
+			return errcode.New(errcode.Invalid, "stripe %d has more than %d items", stripe.Id, pack.MaxItemCount)
+		}
+		if err := names.ValidatePath(file.Path); err != nil {
+			return err
+		}
+		if file.CollectionId != stripe.CollectionId || file.Mode > 0o777 || uint32(file.Type) > uint32(pb.EntryType_ENTRY_TYPE_SYMLINK) {
+			return errcode.New(errcode.Invalid, "item %q has collection %d, mode %#o and type %d, which stripe %d of collection %d cannot hold",
+				file.Path, file.CollectionId, file.Mode, file.Type, stripe.Id, stripe.CollectionId)
+		}
+		blockCount := content.GetBlockCount(file.Size)
+		if extent.BlockCount == 0 || extent.FirstBlock >= blockCount || extent.BlockCount > blockCount-extent.FirstBlock ||
+			extent.BlockCount > stripe.PayloadSize/content.BlockSize+1 {
+			return errcode.New(errcode.Invalid, "item %q has %d blocks from block %d, which exceeds its %d blocks or the payload of stripe %d",
+				file.Path, extent.BlockCount, extent.FirstBlock, blockCount, stripe.Id)
+		}
+		recordSize := pack.GetRecordSize(file.Size, extent.FirstBlock, extent.BlockCount)
+		if extent.Offset < recordEnd || extent.Offset > stripe.PayloadSize || recordSize > stripe.PayloadSize-extent.Offset {
+			return errcode.New(errcode.Invalid, "item %q has %d bytes at offset %d, but stripe %d has only [%d, %d) unused",
+				file.Path, recordSize, extent.Offset, stripe.Id, recordEnd, stripe.PayloadSize)
+		}
+		recordEnd = extent.Offset + recordSize
+		items = append(items, item)
+		return nil
+	})
+	if errors.Is(err, errMalformedItems) || err == nil && len(items) == 0 {
+		return nil, errcode.New(errcode.Invalid, "the items of stripe %d are empty or malformed", stripe.Id)
+	}
+	return items, err
+}

@@ -1,0 +1,228 @@
+package durability
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
+)
+
+// referenceChanges maps stripe IDs to changes of their reference counts.
+type referenceChanges map[uint64]int64
+
+func (r referenceChanges) addExtents(extents []*pb.Extent, change int64) {
+	for _, extent := range extents {
+		r[extent.StripeId] += change
+	}
+}
+
+// applyReferenceChanges updates the stripes, and deletes those that have no reference.
+func (t *transaction) applyReferenceChanges(references referenceChanges) error {
+	for _, stripeID := range slices.Sorted(maps.Keys(references)) {
+		stripe, err := GetStripeWithoutHashes(t.tx, stripeID)
+		if err != nil {
+			return err
+		}
+		if stripe == nil {
+			return fmt.Errorf("stripe %d is referenced but absent", stripeID)
+		}
+		if stripe.ReferenceCount += uint64(references[stripeID]); stripe.ReferenceCount == 0 {
+			err = t.deleteStripe(stripe)
+		} else if references[stripeID] != 0 {
+			err = t.saveStripe(stripe)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// saveItems records the extents of a stripe that has just committed, saves the files that they
+// complete, and stores the stripe.
+func (t *transaction) saveItems(session *pb.ProtectSession, stripe *pb.Stripe, items []*pb.PackItem) error {
+	references, losses := referenceChanges{}, &LossDetector{Reader: t.tx, Table: t.table}
+	areAllNew := t.areAllCopiesNew(items)
+	for _, item := range items {
+		if item.Abandoned {
+			continue
+		}
+		extents := []*pb.Extent{item.Extent}
+		if item.Extent.BlockCount < content.GetBlockCount(item.File.Size) {
+			var err error
+			if extents, err = t.addPartialExtent(stripe.SessionId, item, references); err != nil {
+				return err
+			}
+		}
+		if extents != nil {
+			durableCopy := &pb.DurableCopy{File: item.File, Extents: extents, ProtectedNs: t.entry.TimeNanos, Region: stripe.Region, RetainUntilNs: session.RetainUntilNs}
+			var err error
+			if areAllNew {
+				references.addExtents(extents, 1)
+				err = t.saveCopy(durableCopy)
+			} else {
+				err = t.addCopy(durableCopy, references, losses)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	// A stripe with no reference stays until its session ends, so that a retried commit finds it.
+	if stripe.ReferenceCount = uint64(references[stripe.Id]); stripe.ReferenceCount > 0 {
+		if err := t.deleteKey(encodeKey(prefixSessionStripe, stripe.SessionId, stripe.Id)); err != nil {
+			return err
+		}
+	}
+	if err := t.saveStripe(stripe); err != nil {
+		return err
+	}
+	delete(references, stripe.Id)
+	maps.DeleteFunc(references, func(_ uint64, change int64) bool { return change == 0 })
+	return t.applyReferenceChanges(references)
+}
+
+// areAllCopiesNew reports whether the items are distinct versions in key order, none of which has a
+// copy. One iterator decides that much faster than a lookup for each. After an error it returns
+// false, and the lookups retry or report it.
+func (t *transaction) areAllCopiesNew(items []*pb.PackItem) (areAllNew bool) {
+	if len(items) < 2 {
+		return false
+	}
+	keys := make([][]byte, len(items))
+	for index, item := range items {
+		keys[index] = encodeCopyKey(item.File.CollectionId, item.File.Path, item.File.Hash)
+		if index > 0 && bytes.Compare(keys[index-1], keys[index]) >= 0 {
+			return false
+		}
+	}
+	iterator, err := t.tx.NewIterator(keys[0], kv.GetPrefixEnd(keys[len(keys)-1]))
+	if err != nil {
+		return false
+	}
+	defer func() { areAllNew = iterator.Close() == nil && areAllNew }()
+	isValid := iterator.First()
+	for _, key := range keys {
+		if isValid && bytes.Compare(iterator.Key(), key) < 0 {
+			isValid = iterator.SeekGE(key)
+		}
+		if isValid && bytes.Equal(iterator.Key(), key) {
+			return false
+		}
+	}
+	return true
+}
+
+// addPartialExtent records one extent of a file that spans stripes. If the session's extents now
+// cover the file, it removes them and returns them in block order.
+func (t *transaction) addPartialExtent(sessionID uint64, item *pb.PackItem, references referenceChanges) ([]*pb.Extent, error) {
+	file, extent := item.File, item.Extent
+	fileKey := appendVersion(encodeKey(prefixPartialFile, sessionID), file.CollectionId, file.Path, file.Hash)
+	extentPrefix := appendVersion(encodeKey(prefixPartialExtent, sessionID), file.CollectionId, file.Path, file.Hash)
+	if err := t.setMessage(appendNumbers(slices.Clip(extentPrefix), extent.FirstBlock, extent.StripeId, extent.Offset), extent); err != nil {
+		return nil, err
+	}
+	references[extent.StripeId]++
+	value, found, err := t.tx.Get(fileKey)
+	if err != nil {
+		return nil, err
+	}
+	committedBlockCount, blockCount := extent.BlockCount, content.GetBlockCount(file.Size)
+	if found {
+		committedBlockCount += binary.BigEndian.Uint64(value)
+	}
+	var chain []*pb.Extent
+	if committedBlockCount >= blockCount {
+		extents, err := t.listPartialExtents(extentPrefix)
+		if err != nil {
+			return nil, err
+		}
+		chain = selectCoveringExtents(extents, blockCount)
+	}
+	if chain == nil {
+		return nil, t.setValue(fileKey, appendNumbers(nil, committedBlockCount))
+	}
+	if err := t.dropPartialExtents(extentPrefix, references); err != nil {
+		return nil, err
+	}
+	return chain, t.deleteKey(fileKey)
+}
+
+func (t *transaction) listPartialExtents(prefix []byte) ([]*pb.Extent, error) {
+	var extents []*pb.Extent
+	err := kv.ScanPrefix(t.tx, prefix, func(_, value []byte) error {
+		extent := &pb.Extent{}
+		extents = append(extents, extent)
+		return proto.Unmarshal(value, extent)
+	})
+	return extents, err
+}
+
+func (t *transaction) dropPartialExtents(prefix []byte, references referenceChanges) error {
+	extents, err := t.listPartialExtents(prefix)
+	if err != nil {
+		return err
+	}
+	references.addExtents(extents, -1)
+	return t.deletePrefix(prefix)
+}
+
+// selectCoveringExtents returns consecutive extents that cover blocks [0, blockCount), or nil if
+// there are none. extents is ordered by first block, and may overlap if a writer repeated a part.
+func selectCoveringExtents(extents []*pb.Extent, blockCount uint64) []*pb.Extent {
+	reachableByEnd := map[uint64]*pb.Extent{}
+	for _, extent := range extents {
+		end := extent.FirstBlock + extent.BlockCount
+		if (extent.FirstBlock == 0 || reachableByEnd[extent.FirstBlock] != nil) && reachableByEnd[end] == nil {
+			reachableByEnd[end] = extent
+		}
+	}
+	var chain []*pb.Extent
+	for extent := reachableByEnd[blockCount]; extent != nil; extent = reachableByEnd[extent.FirstBlock] {
+		chain = append(chain, extent)
+	}
+	slices.Reverse(chain)
+	return chain
+}
+
+// addCopy saves a file version and cancels its release. An existing copy in the same region keeps its extents, so that
+// concurrent readers are not disturbed; one that is lost or in another region is replaced.
+func (t *transaction) addCopy(durableCopy *pb.DurableCopy, references referenceChanges, losses *LossDetector) error {
+	file := durableCopy.File
+	existing, err := GetCopy(t.tx, file.CollectionId, file.Path, file.Hash)
+	if err != nil {
+		return err
+	}
+	if existing != nil {
+		if err := t.cancelRelease(existing); err != nil {
+			return err
+		}
+		references.addExtents(existing.Extents, -1)
+		durableCopy.ProtectedNs, durableCopy.ReprotectedNs = existing.ProtectedNs, append(existing.ReprotectedNs, t.entry.TimeNanos)
+		durableCopy.RetainUntilNs = max(durableCopy.RetainUntilNs, existing.RetainUntilNs)
+		isLost, err := losses.IsCopyLost(existing)
+		if err != nil {
+			return err
+		}
+		if !isLost && existing.Region == durableCopy.Region && existing.File.Size == file.Size {
+			durableCopy.Extents = existing.Extents
+		}
+	}
+	references.addExtents(durableCopy.Extents, 1)
+	return t.saveCopy(durableCopy)
+}
+
+func (t *transaction) saveCopy(durableCopy *pb.DurableCopy) error {
+	file := durableCopy.File
+	durableCopy.File = &pb.FileVersion{Size: file.Size, Type: file.Type, Mode: file.Mode, MtimeNs: file.MtimeNs}
+	err := t.setMessage(encodeCopyKey(file.CollectionId, file.Path, file.Hash), durableCopy)
+	durableCopy.File = file
+	return err
+}

@@ -1,0 +1,127 @@
+package durability
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// The items of a stripe are one value: the collection ID, then for each item the integers below as
+// unsigned varints, the path suffix and the hash. Every replica receives it through the log, so
+// paths, offsets and times are stored as differences from the previous item.
+const (
+	fieldSharedPathLength = iota
+	fieldSuffixLength
+	fieldSize
+	fieldMode
+	fieldTypeAndAbandoned // 2 × type + abandoned
+	fieldMtimeDifference  // zigzag
+	fieldOffsetDifference
+	fieldFirstBlock
+	fieldBlockCount
+	itemFieldCount
+)
+
+var errMalformedItems = errors.New("pack items are malformed")
+
+// EncodeItems encodes the items of one stripe of collectionID. Every hash must be 32 bytes long.
+func EncodeItems(collectionID uint64, items []*pb.PackItem) []byte {
+	encoded := binary.AppendUvarint(make([]byte, 0, 64*len(items)), collectionID)
+	var previous *pb.PackItem
+	for _, item := range items {
+		file, extent := item.GetFile(), item.GetExtent()
+		path, previousPath := file.GetPath(), previous.GetFile().GetPath()
+		sharedLength := 0
+		for sharedLength < min(len(path), len(previousPath)) && path[sharedLength] == previousPath[sharedLength] {
+			sharedLength++
+		}
+		mtimeDifference := file.GetMtimeNs() - previous.GetFile().GetMtimeNs()
+		fields := [itemFieldCount]uint64{
+			fieldSharedPathLength: uint64(sharedLength),
+			fieldSuffixLength:     uint64(len(path) - sharedLength),
+			fieldSize:             file.GetSize(),
+			fieldMode:             uint64(file.GetMode()),
+			fieldTypeAndAbandoned: 2 * uint64(uint32(file.GetType())),
+			fieldMtimeDifference:  uint64(mtimeDifference<<1 ^ mtimeDifference>>63),
+			fieldOffsetDifference: extent.GetOffset() - previous.GetExtent().GetOffset(),
+			fieldFirstBlock:       extent.GetFirstBlock(),
+			fieldBlockCount:       extent.GetBlockCount(),
+		}
+		if item.GetAbandoned() {
+			fields[fieldTypeAndAbandoned]++
+		}
+		for _, field := range fields {
+			encoded = binary.AppendUvarint(encoded, field)
+		}
+		encoded = append(append(encoded, path[sharedLength:]...), file.GetHash()...)
+		previous = item
+	}
+	return encoded
+}
+
+// decodeItems calls visit with each item of encoded. visit may keep the item.
+func decodeItems(encoded []byte, stripeID uint64, visit func(*pb.PackItem) error) error {
+	collectionID, length := binary.Uvarint(encoded)
+	if length <= 0 {
+		return errMalformedItems
+	}
+	encoded = encoded[length:]
+	var (
+		path       []byte
+		mtimeNanos int64
+		offset     uint64
+	)
+	for len(encoded) > 0 {
+		var fields [itemFieldCount]uint64
+		for i := range fields {
+			if fields[i], length = binary.Uvarint(encoded); length <= 0 {
+				return errMalformedItems
+			}
+			encoded = encoded[length:]
+		}
+		sharedLength, suffixLength := fields[fieldSharedPathLength], fields[fieldSuffixLength]
+		if sharedLength > uint64(len(path)) || len(encoded) < hashSize || suffixLength > uint64(len(encoded)-hashSize) {
+			return errMalformedItems
+		}
+		pathLength := sharedLength + suffixLength
+		pathAndHash := append(make([]byte, 0, pathLength+hashSize), path[:sharedLength]...)
+		pathAndHash = append(pathAndHash, encoded[:suffixLength+hashSize]...)
+		encoded = encoded[suffixLength+hashSize:]
+		path = pathAndHash[:pathLength:pathLength]
+		mtimeNanos += int64(fields[fieldMtimeDifference]>>1) ^ -int64(fields[fieldMtimeDifference]&1)
+		offset += fields[fieldOffsetDifference]
+		err := visit(&pb.PackItem{
+			File: &pb.FileVersion{
+				CollectionId: collectionID, Path: path, Hash: pathAndHash[pathLength:], Size: fields[fieldSize],
+				Type: pb.EntryType(fields[fieldTypeAndAbandoned] / 2), Mode: uint32(fields[fieldMode]), MtimeNs: mtimeNanos,
+			},
+			Extent:    &pb.Extent{StripeId: stripeID, Offset: offset, FirstBlock: fields[fieldFirstBlock], BlockCount: fields[fieldBlockCount]},
+			Abandoned: fields[fieldTypeAndAbandoned]%2 == 1,
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ScanPackItems calls visit for each item of a committed stripe, in payload order; visit may keep
+// the item and may return kv.ErrStopScan. A committed stripe has at least one item, and any other
+// has none.
+func ScanPackItems(reader kv.Reader, stripeID uint64, visit func(*pb.PackItem) error) error {
+	encoded, found, err := reader.Get(encodeKey(prefixItems, stripeID))
+	if !found {
+		return err
+	}
+	switch err := decodeItems(encoded, stripeID, visit); {
+	case errors.Is(err, kv.ErrStopScan):
+		return nil
+	case errors.Is(err, errMalformedItems):
+		return fmt.Errorf("read stripe %d: %w", stripeID, err)
+	default:
+		return err
+	}
+}

@@ -1,0 +1,49 @@
+package durability
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+func TestItemsRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		collectionID := rapid.Uint64().Draw(t, "collectionID")
+		expected := rapid.SliceOf(rapid.Custom(func(t *rapid.T) *pb.PackItem {
+			drawNumber := func() uint64 { return rapid.Uint64().Draw(t, "number") }
+			return &pb.PackItem{
+				File: &pb.FileVersion{
+					CollectionId: collectionID, Path: rapid.SliceOf(rapid.SampledFrom([]byte("a/\xff"))).Draw(t, "path"),
+					Hash: rapid.SliceOfN(rapid.Byte(), hashSize, hashSize).Draw(t, "hash"), Size: drawNumber(),
+					Type: pb.EntryType(drawNumber() % 3), Mode: uint32(drawNumber()), MtimeNs: rapid.Int64().Draw(t, "mtime"),
+				},
+				Extent:    &pb.Extent{StripeId: 5, Offset: drawNumber(), FirstBlock: drawNumber(), BlockCount: drawNumber()},
+				Abandoned: rapid.Bool().Draw(t, "abandoned"),
+			}
+		})).Draw(t, "items")
+		var actual []*pb.PackItem
+		require.NoError(t, decodeItems(EncodeItems(collectionID, expected), 5, func(item *pb.PackItem) error {
+			actual = append(actual, item)
+			return nil
+		}))
+		require.True(t, proto.Equal(&pb.CommitStripeRequest{Items: expected}, &pb.CommitStripeRequest{Items: actual}))
+	})
+}
+
+func FuzzDecodeItems(f *testing.F) {
+	item := &pb.PackItem{File: &pb.FileVersion{Path: []byte("a/b"), Hash: make([]byte, hashSize)}}
+	f.Add(EncodeItems(1, []*pb.PackItem{item, item}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		err := decodeItems(encoded, 1, func(item *pb.PackItem) error {
+			require.Len(t, item.File.Hash, hashSize)
+			return nil
+		})
+		if err != nil {
+			require.ErrorIs(t, err, errMalformedItems)
+		}
+	})
+}

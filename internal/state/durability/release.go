@@ -1,0 +1,96 @@
+package durability
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// MaxCopyBatchSize bounds the files of one pb.UpdateCopiesCommand: at most 8 MiB of the longest paths.
+const MaxCopyBatchSize = 2048
+
+func encodeReleaseKey(durableCopy *pb.DurableCopy) []byte {
+	file := durableCopy.File
+	return appendVersion(encodeKey(prefixRelease, uint64(durableCopy.DeleteAfterNs)), file.CollectionId, file.Path, file.Hash)
+}
+
+// ScanExpiredCopies calls visit with the collection, path and hash of each released copy whose
+// deletion is due at nowNanos. visit may keep the file, and may return kv.ErrStopScan.
+func ScanExpiredCopies(reader kv.Reader, nowNanos int64, visit func(*pb.FileVersion) error) error {
+	return kv.ScanRange(reader, encodeKey(prefixRelease), encodeKey(prefixRelease, uint64(nowNanos)), func(key, _ []byte) error {
+		file := &pb.FileVersion{CollectionId: decodeNumber(key, 1)}
+		file.Path, file.Hash = splitCopyKey(bytes.Clone(key[8:]))
+		return visit(file)
+	})
+}
+
+// cancelRelease clears the deletion time of durableCopy, which the caller then saves or deletes.
+func (t *transaction) cancelRelease(durableCopy *pb.DurableCopy) error {
+	if durableCopy.DeleteAfterNs == 0 {
+		return nil
+	}
+	key := encodeReleaseKey(durableCopy)
+	durableCopy.DeleteAfterNs = 0
+	return t.deleteKey(key)
+}
+
+// updateCopies applies the action to each listed copy that exists and is in a state that permits it.
+func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
+	if len(command.Files) > MaxCopyBatchSize {
+		return errcode.New(errcode.Invalid, "an update names %d copies; the maximum is %d", len(command.Files), MaxCopyBatchSize)
+	}
+	if command.Action == pb.CopyAction_COPY_ACTION_RELEASE && command.RetentionPeriodNs <= 0 {
+		return errcode.New(errcode.Invalid, "retention_period_ns is %d; expected a positive value", command.RetentionPeriodNs)
+	}
+	t.result.RetainUntilNs = map[uint32]int64{}
+	references := referenceChanges{}
+	for i, file := range command.Files {
+		durableCopy, err := GetCopy(t.tx, file.CollectionId, file.Path, file.Hash)
+		if err != nil {
+			return err
+		}
+		if durableCopy == nil {
+			continue
+		}
+		isReleased := durableCopy.DeleteAfterNs != 0
+		switch action := command.Action; {
+		case action == pb.CopyAction_COPY_ACTION_RELEASE && durableCopy.RetainUntilNs > t.entry.TimeNanos:
+			t.result.RetainUntilNs[uint32(i)] = durableCopy.RetainUntilNs
+		case action == pb.CopyAction_COPY_ACTION_RELEASE:
+			err = t.releaseCopy(durableCopy, command.RetentionPeriodNs)
+		case action == pb.CopyAction_COPY_ACTION_RESTORE && isReleased, action == pb.CopyAction_COPY_ACTION_RETAIN:
+			durableCopy.RetainUntilNs = max(durableCopy.RetainUntilNs, command.RetainUntilNs)
+			if err = t.cancelRelease(durableCopy); err == nil {
+				err = t.saveCopy(durableCopy)
+			}
+		case action == pb.CopyAction_COPY_ACTION_DELETE && isReleased && durableCopy.DeleteAfterNs <= t.entry.TimeNanos:
+			references.addExtents(durableCopy.Extents, -1)
+			t.result.AcceptedCount++
+			if err = t.cancelRelease(durableCopy); err == nil {
+				err = t.deleteKey(encodeCopyKey(file.CollectionId, file.Path, file.Hash))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return t.applyReferenceChanges(references)
+}
+
+// releaseCopy keeps the deletion time of a copy that is already released.
+func (t *transaction) releaseCopy(durableCopy *pb.DurableCopy, retentionPeriodNanos int64) error {
+	if durableCopy.DeleteAfterNs == 0 {
+		durableCopy.DeleteAfterNs = t.entry.TimeNanos + min(retentionPeriodNanos, math.MaxInt64-t.entry.TimeNanos)
+		if err := t.setValue(encodeReleaseKey(durableCopy), nil); err != nil {
+			return err
+		}
+		if err := t.saveCopy(durableCopy); err != nil {
+			return err
+		}
+	}
+	t.result.DeleteAfterNs = max(t.result.DeleteAfterNs, durableCopy.DeleteAfterNs)
+	return nil
+}

@@ -1,0 +1,315 @@
+package durability
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// MaxRepairBatchSize bounds the items of one repair command, which then applies in about 100 ms.
+const MaxRepairBatchSize = 1024
+
+func checkRepairBatchSize(itemCount int) error {
+	if itemCount > MaxRepairBatchSize {
+		return errcode.New(errcode.Invalid, "a repair batch has %d items; the maximum is %d", itemCount, MaxRepairBatchSize)
+	}
+	return nil
+}
+
+// getRepairFieldNumbers is lazy, so that no process builds the descriptors at its start.
+var getRepairFieldNumbers = sync.OnceValue(func() []protowire.Number {
+	fields := (&pb.DurabilityCommand{}).ProtoReflect().Descriptor().Fields()
+	return []protowire.Number{fields.ByName("reserve_repairs").Number(), fields.ByName("finish_repairs").Number()}
+})
+
+// IsRepairCommand reports whether an encoded command reserves or finishes repairs. It reads only its tags.
+func IsRepairCommand(command []byte) bool {
+	for {
+		number, _, size := protowire.ConsumeField(command)
+		if size < 0 {
+			return false
+		}
+		if slices.Contains(getRepairFieldNumbers(), number) {
+			return true
+		}
+		command = command[size:]
+	}
+}
+
+// loadCommittedStripe returns a manifest without hashes and the size of its fragments, or nil.
+func loadCommittedStripe(reader kv.Reader, stripeID uint64) (*pb.Stripe, uint64, error) {
+	stripe, err := GetStripeWithoutHashes(reader, stripeID)
+	if stripe.GetState() != pb.StripeState_STRIPE_STATE_COMMITTED {
+		return nil, 0, err
+	}
+	fragmentBytes, err := placement.GetFragmentBytes(stripe)
+	return stripe, fragmentBytes, err
+}
+
+// editRepair marks the sites whose counters pending affects, and returns its key in the queue of its target.
+func (t *transaction) editRepair(stripe *pb.Stripe, pending *pb.GroupPlacement) []byte {
+	t.editSite(stripe.Groups[pending.GroupIndex].Site)
+	t.editSite(pending.OwnerSite)
+	return encodeKey(prefixRepair, uint64(t.editStore(pending.Group).Id), pending.LogIndex, stripe.Id)
+}
+
+func (t *transaction) queueRepair(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
+	return t.setValue(t.editRepair(stripe, pending), []byte{byte(pending.GroupIndex)})
+}
+
+func (t *transaction) reserveRepairs(command *pb.ReserveRepairsCommand) error {
+	if err := checkRepairBatchSize(len(command.Proposals)); err != nil {
+		return err
+	}
+	batchReader, isWritten := NewBatchReader(t.tx), map[uint64]bool{}
+	defer batchReader.Close()
+	for _, proposal := range command.Proposals {
+		var reader kv.Reader = batchReader
+		if isWritten[proposal.StripeId] {
+			reader = t.tx
+		}
+		stripe, fragmentBytes, err := loadCommittedStripe(reader, proposal.StripeId)
+		if err != nil {
+			return err
+		}
+		if stripe == nil {
+			continue
+		}
+		reserved := t.reserveProposal(stripe, proposal, fragmentBytes)
+		if len(reserved) == 0 {
+			continue
+		}
+		for _, pending := range reserved {
+			if err := t.queueRepair(stripe, pending); err != nil {
+				return err
+			}
+		}
+		if err := t.saveStripe(stripe); err != nil {
+			return err
+		}
+		isWritten[stripe.Id] = true
+		t.result.AcceptedCount++
+	}
+	return nil
+}
+
+// reserveProposal adds the placements of proposal to stripe and returns them, unless one is illegal
+// or was planned from another generation.
+func (t *transaction) reserveProposal(stripe *pb.Stripe, proposal *pb.RepairProposal, fragmentBytes uint64) (reserved []*pb.GroupPlacement) {
+	for _, proposed := range proposal.Placements {
+		pending := &pb.GroupPlacement{
+			GroupIndex: proposed.GroupIndex, Group: newPlacement(proposed.Group, t.entry.Index), LogIndex: t.entry.Index,
+			Method: proposed.Method, SupplierGroupIndex: proposed.SupplierGroupIndex, OwnerSite: proposed.OwnerSite,
+		}
+		if pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL {
+			pending.Group.Generation = proposed.Group.GetGeneration()
+		}
+		isCurrent := int(proposed.GroupIndex) < len(stripe.Groups) && stripe.Groups[proposed.GroupIndex].Generation == proposed.Group.GetGeneration()
+		if !isCurrent || lacksSupplier(stripe, pending) || placement.ReserveRepair(t.table, stripe, pending, fragmentBytes) != nil {
+			for _, pending := range reserved {
+				placement.EndRepair(t.table, stripe, pending, fragmentBytes)
+				t.table.AddUsage(placement.SubtractGroup(pending.Group, stripe.Groups[pending.GroupIndex]), -int64(fragmentBytes))
+			}
+			return nil
+		}
+		reserved = append(reserved, pending)
+	}
+	return reserved
+}
+
+// lacksSupplier reports whether pending waits for an upload from a repair that does not exist.
+func lacksSupplier(stripe *pb.Stripe, pending *pb.GroupPlacement) bool {
+	supplier := placement.GetPendingGroup(stripe, pending.SupplierGroupIndex)
+	return pending.Method == pb.RepairMethod_REPAIR_METHOD_SUPPLIED &&
+		(supplier.GetLogIndex() != pending.LogIndex || supplier.GetMethod() != pb.RepairMethod_REPAIR_METHOD_DECODE)
+}
+
+// finishRepairs commits each pending group that has a current acknowledgement with the manifest's
+// hashes, and aborts the others that the command names.
+func (t *transaction) finishRepairs(command *pb.FinishRepairsCommand) error {
+	if err := checkRepairBatchSize(len(command.Outcomes)); err != nil {
+		return err
+	}
+	for outcomes := command.Outcomes; len(outcomes) > 0; {
+		count := 1
+		for count < len(outcomes) && outcomes[count].StripeId == outcomes[0].StripeId {
+			count++
+		}
+		if err := t.finishStripeRepairs(outcomes[:count]); err != nil {
+			return err
+		}
+		outcomes = outcomes[count:]
+	}
+	return nil
+}
+
+func (t *transaction) finishStripeRepairs(outcomes []*pb.RepairResult) error {
+	stripe, fragmentBytes, err := loadCommittedStripe(t.tx, outcomes[0].StripeId)
+	if stripe == nil || err != nil {
+		return err
+	}
+	isChanged := false
+	for _, outcome := range outcomes {
+		pending := placement.GetPendingGroup(stripe, outcome.GroupIndex)
+		if pending == nil || pending.LogIndex != outcome.LogIndex {
+			continue
+		}
+		isRepaired, err := t.isRepaired(stripe, pending, outcome.AcknowledgementDigest)
+		switch isChanged = true; {
+		case err != nil:
+		case isRepaired:
+			err = t.commitRepair(stripe, pending, fragmentBytes)
+		case outcome.RequestsSharedDecode && pending.Method == pb.RepairMethod_REPAIR_METHOD_REGENERATE:
+			err = t.shareDecode(stripe, pending, fragmentBytes)
+		default:
+			err = t.abortRepair(stripe, pending, fragmentBytes)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !isChanged {
+		return nil
+	}
+	for _, pending := range slices.Clone(stripe.PendingGroups) {
+		if lacksSupplier(stripe, pending) {
+			if err := t.abortRepair(stripe, pending, fragmentBytes); err != nil {
+				return err
+			}
+		}
+	}
+	return t.saveStripe(stripe)
+}
+
+// shareDecode turns failed, and the stripe's other regeneration if that is still pending, into one
+// decode at the target that will be idle first. The new generation supersedes their running tasks.
+func (t *transaction) shareDecode(stripe *pb.Stripe, failed *pb.GroupPlacement, fragmentBytes uint64) error {
+	shared := []*pb.GroupPlacement{failed}
+	if other := placement.GetOtherRegeneration(stripe, failed); other != nil {
+		shared = append(shared, other)
+	}
+	slices.SortStableFunc(shared, func(a, b *pb.GroupPlacement) int {
+		return cmp.Compare(placement.GetReceiveSeconds(t.table.GetSite(a.Group.Site)), placement.GetReceiveSeconds(t.table.GetSite(b.Group.Site)))
+	})
+	for i, pending := range shared {
+		if err := t.deleteKey(t.editRepair(stripe, pending)); err != nil {
+			return err
+		}
+		placement.AddRepairLoad(t.table, stripe, pending, fragmentBytes, -1)
+		pending.Method, pending.OwnerSite, pending.LogIndex, pending.Group.Generation = pb.RepairMethod_REPAIR_METHOD_DECODE, "", t.entry.Index, t.entry.Index
+		if i > 0 {
+			pending.Method, pending.SupplierGroupIndex = pb.RepairMethod_REPAIR_METHOD_SUPPLIED, shared[0].GroupIndex
+		}
+		placement.AddRepairLoad(t.table, stripe, pending, fragmentBytes, 1)
+		if err := t.queueRepair(stripe, pending); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DigestAcknowledgement returns the hash of what a store signed. The log carries it to every site in
+// place of the acknowledgement, at a twelfth of the size.
+func DigestAcknowledgement(acknowledgement *pb.GroupAcknowledgement) []byte {
+	digest := content.Sum(erasure.EncodeAcknowledgement(acknowledgement))
+	return digest[:]
+}
+
+func (t *transaction) isRepaired(stripe *pb.Stripe, pending *pb.GroupPlacement, digest []byte) (bool, error) {
+	if len(digest) == 0 {
+		return false, nil
+	}
+	current := stripe.Groups[pending.GroupIndex]
+	if _, err := LoadHashes(t.tx, stripe, current); err != nil {
+		return false, err
+	}
+	expected := &pb.GroupAcknowledgement{StripeId: stripe.Id, GroupIndex: pending.GroupIndex, Generation: pending.Group.Generation}
+	for i, fragment := range pending.Group.Fragments {
+		expected.Fragments = append(expected.Fragments, &pb.Fragment{DiskId: fragment.DiskId, Hash: current.Fragments[i].Hash})
+	}
+	return bytes.Equal(digest, DigestAcknowledgement(expected)) && t.isWorking(pending.Group) && placement.Validate(stripe, t.table) == nil, nil
+}
+
+// commitRepair replaces a group with pending, and retires the fragments that it supersedes.
+func (t *transaction) commitRepair(stripe *pb.Stripe, pending *pb.GroupPlacement, fragmentBytes uint64) error {
+	groupIndex, current := int(pending.GroupIndex), stripe.Groups[pending.GroupIndex]
+	if err := t.endRepair(stripe, pending, placement.SubtractGroup(current, pending.Group), fragmentBytes); err != nil {
+		return err
+	}
+	if err := t.unindexGroup(stripe, groupIndex); err != nil {
+		return err
+	}
+	t.addSharedStripeCounts(stripe, -1)
+	stripe.Groups[groupIndex] = pending.Group
+	written := pending.Group
+	if pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL {
+		// It writes only some fragments, so it does not undo a report of damage.
+		written, pending.Group.Damaged = placement.SubtractGroup(pending.Group, current), current.Damaged
+	}
+	t.addSharedStripeCounts(stripe, 1)
+	t.header.RepairedGroupCount++
+	t.header.RepairedBytes += placement.GetGroupBytes(written, fragmentBytes)
+	t.result.AcceptedCount++
+	return t.indexGroup(stripe, groupIndex)
+}
+
+// abortRepair retires the fragments that pending may have written.
+func (t *transaction) abortRepair(stripe *pb.Stripe, pending *pb.GroupPlacement, fragmentBytes uint64) error {
+	return t.endRepair(stripe, pending, placement.SubtractGroup(pending.Group, stripe.Groups[pending.GroupIndex]), fragmentBytes)
+}
+
+func (t *transaction) abortRepairs(stripe *pb.Stripe, fragmentBytes uint64) error {
+	for len(stripe.PendingGroups) > 0 {
+		if err := t.abortRepair(stripe, stripe.PendingGroups[0], fragmentBytes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *transaction) endRepair(stripe *pb.Stripe, pending *pb.GroupPlacement, superseded *pb.Group, fragmentBytes uint64) error {
+	if err := t.deleteKey(t.editRepair(stripe, pending)); err != nil {
+		return err
+	}
+	placement.EndRepair(t.table, stripe, pending, fragmentBytes)
+	firstRetired := len(stripe.RetiredGroups)
+	t.retireGroup(stripe, pending.GroupIndex, superseded, fragmentBytes)
+	return t.queueDeletions(stripe.Id, stripe.RetiredGroups[firstRetired:])
+}
+
+func (t *transaction) reportDamage(command *pb.ReportDamageCommand) error {
+	if err := checkRepairBatchSize(len(command.Groups)); err != nil {
+		return err
+	}
+	for _, report := range command.Groups {
+		stripe, _, err := loadCommittedStripe(t.tx, report.StripeId)
+		if err != nil {
+			return err
+		}
+		if int(report.GroupIndex) >= len(stripe.GetGroups()) {
+			continue
+		}
+		group := stripe.Groups[report.GroupIndex]
+		if group.Damaged || group.Site != command.Site || group.Store != command.Store || group.Generation != report.Generation {
+			continue
+		}
+		group.Damaged, t.editStore(group).DamageLogIndex = true, t.entry.Index
+		if err := t.indexGroup(stripe, int(report.GroupIndex)); err != nil {
+			return err
+		}
+		if err := t.saveStripe(stripe); err != nil {
+			return err
+		}
+	}
+	return nil
+}

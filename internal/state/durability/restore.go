@@ -1,0 +1,71 @@
+package durability
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// IsPreserved reports whether a store must keep an unreferenced fragment of generation, because a
+// log entry that a restore lost may have referenced it. isQueued tells whether its disk and stripe
+// are in the deletion queue, which speaks only for the generations that the backup knew.
+func IsPreserved(restores []*pb.MetadataRestore, generation uint64, isQueued bool) bool {
+	return slices.ContainsFunc(restores, func(restore *pb.MetadataRestore) bool {
+		return generation < restore.LogIndex && (!isQueued || generation > restore.BackupLogIndex)
+	})
+}
+
+// PrepareRestore adapts the state of a backup taken at backupIndex to a new history that starts at
+// entry, whose index must exceed every log index and stripe ID of the lost one. It ends all sessions
+// and repairs without deleting their fragments, and postpones each release by retentionPeriodNanos.
+func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64, retentionPeriodNanos int64) error {
+	t, err := beginTransaction(tx, entry)
+	if err != nil {
+		return err
+	}
+	if entry.Index <= max(backupIndex, t.header.LastStripeId) {
+		return fmt.Errorf("the first log index after a restore is %d; it must exceed the backup's index %d and stripe ID %d", entry.Index, backupIndex, t.header.LastStripeId)
+	}
+	t.keepsFragments = true
+	t.header.Restores = append(t.header.Restores, &pb.MetadataRestore{BackupLogIndex: backupIndex, LogIndex: entry.Index, BackupLastStripeId: t.header.LastStripeId})
+	t.header.LastStripeId, t.header.FormatVersion = entry.Index, FormatVersion
+	err = ScanSessions(tx, func(sessionID uint64, session *pb.ProtectSession) error {
+		return t.endSession(sessionCaller{sessionID, session.PublisherId}, &pb.EndSessionCommand{})
+	})
+	if err != nil {
+		return err
+	}
+	err = kv.ScanPrefix(tx, encodeKey(prefixRepair), func(key, _ []byte) error {
+		stripe, fragmentBytes, err := loadCommittedStripe(t.tx, decodeNumber(key, 2))
+		if err != nil {
+			return err
+		}
+		if err := t.abortRepairs(stripe, fragmentBytes); err != nil {
+			return err
+		}
+		return t.saveStripe(stripe)
+	})
+	if err != nil {
+		return err
+	}
+	err = ScanExpiredCopies(tx, math.MaxInt64, func(file *pb.FileVersion) error {
+		durableCopy, err := GetCopy(tx, file.CollectionId, file.Path, file.Hash)
+		if err != nil {
+			return err
+		}
+		if err := t.cancelRelease(durableCopy); err != nil {
+			return err
+		}
+		return t.releaseCopy(durableCopy, retentionPeriodNanos)
+	})
+	if err != nil {
+		return err
+	}
+	if err := t.flushTable(); err != nil {
+		return err
+	}
+	return t.setMessage(encodeKey(prefixHeader), t.header)
+}

@@ -1,0 +1,162 @@
+package durability
+
+import (
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+const (
+	// maxStoresPerSite and MaxDisksPerStore bound a site's record, which every command decodes.
+	maxStoresPerSite = 64
+	// MaxDisksPerStore counts failed disks too, until an operator removes them.
+	MaxDisksPerStore = 1024
+)
+
+// NewSyncSitesCommand returns the command that copies the sites of directory.
+func NewSyncSitesCommand(directory *pb.Directory) *pb.DurabilityCommand {
+	command := &pb.SyncSitesCommand{DirectoryVersion: directory.Version, RepairGracePeriodNs: directory.RepairGracePeriodNs}
+	for _, site := range directory.Sites {
+		command.Sites = append(command.Sites, &pb.StorageSite{
+			Id: site.Id, Name: site.Name, Regions: site.Regions, PledgeBytes: site.PledgeBytes, State: site.State,
+			StateSinceNs: site.StateSinceNs, RepairBytesPerSecond: site.RepairBytesPerSecond, LinkBytesPerSecond: site.LinkBytesPerSecond,
+		})
+	}
+	return &pb.DurabilityCommand{Command: &pb.DurabilityCommand_SyncSites{SyncSites: command}}
+}
+
+func (t *transaction) syncSites(command *pb.SyncSitesCommand) error {
+	if command.DirectoryVersion <= t.header.DirectoryVersion {
+		return nil
+	}
+	t.header.DirectoryVersion, t.header.RepairGracePeriodNs = command.DirectoryVersion, command.RepairGracePeriodNs
+	// A site that left the directory stays in the table, because manifests may name it.
+	for _, site := range t.table.Sites {
+		site.State = pb.SiteState_SITE_STATE_LOST
+		t.changedSites[site.Name] = true
+	}
+	for _, update := range command.Sites {
+		site := t.table.GetSite(update.Name)
+		if site == nil {
+			if slices.Contains(t.header.SiteIds, update.Id) {
+				return errcode.New(errcode.Invalid, "site %q has ID %d, which is in use", update.Name, update.Id)
+			}
+			site = &pb.StorageSite{Id: update.Id, Name: update.Name}
+			t.table = placement.NewTable(append(t.table.Sites, site))
+			t.header.SiteIds = append(t.header.SiteIds, site.Id)
+		}
+		site.Regions, site.PledgeBytes, site.State = update.Regions, update.PledgeBytes, update.State
+		site.StateSinceNs, site.RepairBytesPerSecond, site.LinkBytesPerSecond = update.StateSinceNs, update.RepairBytesPerSecond, update.LinkBytesPerSecond
+		t.changedSites[site.Name] = true
+	}
+	return nil
+}
+
+// updateStore marks a store down, or records its address, key and disks. A known disk that the
+// command omits has failed.
+func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
+	site, update := t.table.GetSite(command.Site), command.Store
+	if site == nil {
+		return errcode.New(errcode.Unavailable, "site %q is not in the durability group yet", command.Site)
+	}
+	if update.GetName() == "" {
+		return errcode.New(errcode.Invalid, "a store of site %q has no name", command.Site)
+	}
+	store := t.table.GetStore(site.Name, update.Name)
+	if store == nil {
+		if update.Down {
+			return nil
+		}
+		if len(site.Stores) >= maxStoresPerSite {
+			return errcode.New(errcode.Invalid, "site %q already has the maximum of %d stores", site.Name, maxStoresPerSite)
+		}
+		t.header.LastStoreId++
+		store = &pb.StorageStore{Id: t.header.LastStoreId, Name: update.Name}
+		site.Stores = append(site.Stores, store)
+	}
+	t.changedSites[site.Name] = true
+	if update.Down && !store.Down {
+		store.DownSinceNs = t.entry.TimeNanos
+	}
+	if store.Down = update.Down; store.Down {
+		return nil
+	}
+	store.Address, store.PublicKey = update.Address, update.PublicKey
+	for _, disk := range store.Disks {
+		if !disk.Failed {
+			disk.Failed, disk.FailedSinceNs = true, t.entry.TimeNanos
+		}
+	}
+	for _, diskUpdate := range update.Disks {
+		if diskUpdate.Id == 0 {
+			return errcode.New(errcode.Invalid, "disk %q of site %q has ID 0", diskUpdate.Path, site.Name)
+		}
+		if placement.IsDiskRemoved(store, diskUpdate.Id) {
+			continue
+		}
+		disk := placement.GetDisk(store, diskUpdate.Id)
+		if disk == nil {
+			if len(store.Disks) >= MaxDisksPerStore {
+				return errcode.New(errcode.Invalid, "store %q of site %q already has the maximum of %d disks", store.Name, site.Name, MaxDisksPerStore)
+			}
+			disk = &pb.StorageDisk{Id: diskUpdate.Id}
+			store.Disks = append(store.Disks, disk)
+		}
+		disk.Path, disk.CapacityBytes, disk.Failed, disk.Full = diskUpdate.Path, diskUpdate.CapacityBytes, diskUpdate.Failed, diskUpdate.Full
+		if !disk.Failed {
+			disk.FailedSinceNs = 0
+		}
+	}
+	return nil
+}
+
+// IsDiskEmpty reports whether disk holds no fragment that is referenced, reserved or, unless it has
+// failed, awaiting deletion.
+func IsDiskEmpty(reader kv.Reader, store *pb.StorageStore, disk *pb.StorageDisk) (bool, error) {
+	if disk.UsedBytes > 0 || disk.Failed {
+		return disk.UsedBytes == 0, nil
+	}
+	isEmpty := true
+	err := kv.ScanPrefix(reader, encodeKey(prefixDeletion, uint64(store.Id), disk.Id), func(_, _ []byte) error {
+		isEmpty = false
+		return kv.ErrStopScan
+	})
+	return isEmpty, err
+}
+
+// changeDisk starts, cancels or completes the removal of a disk. A disk that moved between stores
+// of the site has a record in each, and all are changed.
+func (t *transaction) changeDisk(command *pb.ChangeDiskCommand) error {
+	isKnown := false
+	for _, store := range t.editSite(command.Site).GetStores() {
+		disk := placement.GetDisk(store, command.DiskId)
+		isKnown = isKnown || disk != nil || command.Action != pb.DiskAction_DISK_ACTION_CANCEL_EVACUATION && placement.IsDiskRemoved(store, command.DiskId)
+		if disk == nil {
+			continue
+		}
+		if command.Action != pb.DiskAction_DISK_ACTION_REMOVE {
+			disk.Evacuating = command.Action == pb.DiskAction_DISK_ACTION_EVACUATE
+			continue
+		}
+		isEmpty, err := IsDiskEmpty(t.tx, store, disk)
+		if err != nil {
+			return err
+		}
+		if !isEmpty || !disk.Evacuating {
+			continue
+		}
+		store.Disks = slices.DeleteFunc(store.Disks, func(other *pb.StorageDisk) bool { return other == disk })
+		store.RemovedDisks = append(store.RemovedDisks, &pb.StorageDisk{Id: disk.Id, Path: disk.Path})
+		prefix := encodeKey(prefixDeletion, uint64(store.Id), disk.Id)
+		if err := t.tx.DeleteRange(prefix, kv.GetPrefixEnd(prefix)); err != nil {
+			return err
+		}
+	}
+	if !isKnown {
+		return errcode.New(errcode.NotFound, "site %q has no disk %d; 'fedstore disk list' shows the IDs", command.Site, command.DiskId)
+	}
+	return nil
+}

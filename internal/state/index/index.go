@@ -1,0 +1,69 @@
+// Package index is the state machine of one index shard. It holds the current file entries of the
+// shard's collections, and the project items that pin versions of them.
+//
+// A publisher's batches apply only in sequence and only in its latest epoch. An item is a copy of
+// an entry, made inside the state machine, so it names a version that the index really held. The
+// shard does not know which items are visible: the access group decides that.
+package index
+
+import (
+	"encoding/binary"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// Key prefixes. Integers are 8 bytes, big-endian.
+const (
+	prefixEntry     = 'e' // collection ID, path -> packed version
+	prefixItem      = 'i' // project ID, collection ID, path, 0x00, stage ID -> packed version
+	prefixPublisher = 'p' // publisher ID -> IndexPublisherState
+	prefixPruneMark = 'q' // project ID, collection ID -> IndexPruneMark
+)
+
+// keyCapacity fits most keys without reallocation.
+const keyCapacity = 160
+
+func makeKey(prefix byte, ids ...uint64) []byte {
+	key := append(make([]byte, 0, keyCapacity), prefix)
+	for _, id := range ids {
+		key = binary.BigEndian.AppendUint64(key, id)
+	}
+	return key
+}
+
+// Apply is the kv.ApplyFunc of an index shard. entry.Command is a pb.IndexCommand.
+func Apply(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
+	var command pb.IndexCommand
+	if err := proto.Unmarshal(entry.Command, &command); err != nil {
+		return nil, errcode.New(errcode.Invalid, "decode index command %d: %w", entry.Index, err)
+	}
+	switch variant := command.Command.(type) {
+	case *pb.IndexCommand_BeginEpoch:
+		return beginEpoch(tx, variant.BeginEpoch)
+	case *pb.IndexCommand_ApplyChanges:
+		return nil, applyChanges(tx, variant.ApplyChanges)
+	case *pb.IndexCommand_ClearCollection:
+		return nil, clearCollection(tx, variant.ClearCollection)
+	case *pb.IndexCommand_StageItems:
+		return stageItems(tx, entry, variant.StageItems)
+	case *pb.IndexCommand_PruneItems:
+		return nil, pruneItems(tx, variant.PruneItems)
+	default:
+		return nil, errcode.New(errcode.Invalid, "index command %d has an unknown type", entry.Index)
+	}
+}
+
+// GetEntry returns the current version of a file, or nil if the index has none. The result
+// aliases path.
+func GetEntry(reader kv.Reader, collectionID uint64, path []byte) (*pb.FileVersion, error) {
+	value, found, err := reader.Get(append(makeKey(prefixEntry, collectionID), path...))
+	if err != nil || !found {
+		return nil, err
+	}
+	file := &pb.FileVersion{CollectionId: collectionID, Path: path}
+	return file, decodeVersion(value, file)
+}

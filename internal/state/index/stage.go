@@ -1,0 +1,98 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// MaxStageBytes bounds the items that one command copies from entries, as measured by GetItemSize.
+// It is about 16,000 items, which apply in a few tens of milliseconds.
+const MaxStageBytes = 2 << 20
+
+// itemSuffixSize is the size of the separator and stage ID that end an item's key.
+const itemSuffixSize = 1 + 8
+
+func appendItemKey(keyPrefix, path []byte, stageID uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(append(keyPrefix, path...), 0), stageID)
+}
+
+// splitItemKey is the inverse of appendItemKey, for a key without its prefix.
+func splitItemKey(key []byte) (path []byte, stageID uint64) {
+	return key[:len(key)-itemSuffixSize], binary.BigEndian.Uint64(key[len(key)-8:])
+}
+
+// GetItemSize returns an upper bound on the bytes that an item with path occupies.
+func GetItemSize(path []byte) int {
+	return 1 + 8 + 8 + len(path) + itemSuffixSize + maxPackedSize
+}
+
+func stageItems(tx kv.Writer, entry kv.LogEntry, stage *pb.IndexStage) ([]byte, error) {
+	for _, file := range stage.Files {
+		if err := validateFile(file); err != nil {
+			return nil, err
+		}
+	}
+	mark := &pb.IndexPruneMark{ProjectId: stage.ProjectId, CollectionId: stage.CollectionId, LogIndex: entry.Index, TimeNs: entry.TimeNanos}
+	if err := kv.SetMessage(tx, makeKey(prefixPruneMark, stage.ProjectId, stage.CollectionId), mark); err != nil {
+		return nil, err
+	}
+	key := makeKey(prefixItem, stage.ProjectId, stage.CollectionId)
+	prefixSize := len(key)
+	setItem := func(path, value []byte) error {
+		key = appendItemKey(key[:prefixSize], path, stage.StageId)
+		return tx.Set(key, value)
+	}
+	var value []byte
+	for _, file := range stage.Files {
+		value = appendVersion(value[:0], file)
+		if err := setItem(file.Path, value); err != nil {
+			return nil, err
+		}
+	}
+	entries, err := NewEntryCursor(tx, stage.CollectionId)
+	if err != nil {
+		return nil, err
+	}
+	result, err := copyRuns(entries, stage.Runs, setItem)
+	if err = errors.Join(err, entries.Close()); err != nil {
+		return nil, err
+	}
+	return proto.Marshal(result)
+}
+
+func copyRuns(entries *EntryCursor, runs []*pb.IndexRun, setItem func(path, value []byte) error) (*pb.IndexStageResult, error) {
+	result := &pb.IndexStageResult{}
+	remainingBytes := MaxStageBytes
+	for _, run := range runs {
+		progress := &pb.IndexStageResult_Run{}
+		result.Runs = append(result.Runs, progress)
+		for path := range names.WalkSubtree(entries, run.Prefix, run.Start) {
+			if len(run.End) > 0 && bytes.Compare(path, run.End) >= 0 {
+				break
+			}
+			if remainingBytes -= GetItemSize(path); remainingBytes < 0 {
+				progress.Truncated, progress.ResumeStart = true, bytes.Clone(path)
+				break
+			}
+			value := entries.iterator.Value()
+			if err := checkVersion(value); err != nil {
+				return nil, err
+			}
+			if err := setItem(path, value); err != nil {
+				return nil, err
+			}
+			progress.ItemCount++
+			if getType(value) != pb.EntryType_ENTRY_TYPE_DIRECTORY {
+				progress.FileCount++
+			}
+		}
+	}
+	return result, nil
+}

@@ -1,0 +1,291 @@
+package placement
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+const (
+	// spareSiteCount is the number of eligible sites that a stripe leaves unused where it can, so
+	// that it can be repaired after a double loss.
+	spareSiteCount = 2
+	// minFastGroupCount bounds what speed may cost in storage: 6+2 takes 7% more than 8+2.
+	minFastGroupCount = 8
+	// negligibleDelaySeconds lets small stripes use slow links.
+	negligibleDelaySeconds = 0.02
+	// maxUseDeficit is how far below the mean the used fraction of a slow site's pledge may fall.
+	maxUseDeficit = 0.2
+)
+
+// Planner proposes placements. Its choices depend only on its fields.
+type Planner struct {
+	Table  *Table
+	Random *rand.Rand
+	// OwnerSite gets a group only when no partner can take it.
+	OwnerSite string
+	// AvoidSites, worst first, get a group only when the layout needs them.
+	AvoidSites []string
+}
+
+// candidate is a store that can take one group.
+type candidate struct {
+	site  *pb.StorageSite
+	store *pb.StorageStore
+	// penalty is 0 for a partner, and higher for the sites of last resort.
+	penalty int
+	// delaySeconds is how much longer than the rest of the stripe its group would take to arrive.
+	delaySeconds float64
+	// score orders candidates of equal penalty, lowest first.
+	score float64
+}
+
+func compareCandidates(a, b candidate) int {
+	return cmp.Or(cmp.Compare(a.penalty, b.penalty), cmp.Compare(a.delaySeconds, b.delaySeconds), cmp.Compare(a.score, b.score))
+}
+
+// PlanStripe sets the layout and the groups of stripe, whose regions and payload size are given,
+// and charges them to the table. It chooses the layout with the least overhead that the partners
+// can hold. After an error the table must be discarded.
+func (p *Planner) PlanStripe(stripe *pb.Stripe) error {
+	_, err := p.planStripe(stripe)
+	return err
+}
+
+func (p *Planner) planStripe(stripe *pb.Stripe) (layoutChoice, error) {
+	if err := checkRegion(p.Table, stripe); err != nil {
+		return layoutChoice{}, err
+	}
+	var best layoutChoice
+	for dataFragmentCount := maxDataFragmentCount; dataFragmentCount >= 1; dataFragmentCount-- {
+		choice, err := p.selectWidestLayout(stripe, dataFragmentCount)
+		if err != nil {
+			return layoutChoice{}, err
+		}
+		if choice.layout != nil && (best.layout == nil || compareLayouts(choice, best) < 0) {
+			best = choice
+		}
+		if len(best.candidates) == maxGroupCount {
+			break // fewer fragments per group can only cost more
+		}
+	}
+	if best.layout == nil {
+		return best, p.explainRefusal(stripe)
+	}
+	// Data groups serve the reads, so every site gets its share of each position.
+	p.Random.Shuffle(len(best.candidates), func(i, j int) { best.candidates[i], best.candidates[j] = best.candidates[j], best.candidates[i] })
+	stripe.Layout, stripe.Groups = best.layout, nil
+	for _, candidate := range best.candidates {
+		stripe.Groups = append(stripe.Groups, p.planGroup(candidate, best))
+	}
+	return best, ReserveStripe(p.Table, stripe)
+}
+
+func (p *Planner) planGroup(target candidate, choice layoutChoice) *pb.Group {
+	diskIDs := make([]uint64, choice.layout.DataFragmentCount+1)
+	p.assignDisks(target.store, diskIDs, nil, choice.fragmentBytes)
+	return newGroup(target, diskIDs)
+}
+
+// layoutChoice is a layout with one candidate per group.
+type layoutChoice struct {
+	layout        *pb.Layout
+	fragmentBytes uint64
+	candidates    []candidate
+	// unselected are the other candidates, best first.
+	unselected []candidate
+}
+
+func compareLayouts(a, b layoutChoice) int {
+	getPenalty := func(choice layoutChoice) (penalty int) {
+		for _, candidate := range choice.candidates {
+			penalty += candidate.penalty
+		}
+		return penalty
+	}
+	getOverhead := func(choice layoutChoice) float64 {
+		groups, fragments := float64(choice.layout.DataGroupCount), float64(choice.layout.DataFragmentCount)
+		return (groups + ParityGroupCount) / groups * (fragments + 1) / fragments
+	}
+	return cmp.Or(cmp.Compare(getPenalty(a), getPenalty(b)), cmp.Compare(getOverhead(a), getOverhead(b)))
+}
+
+// selectWidestLayout returns the widest layout with dataFragmentCount that leaves spare sites,
+// else the narrowest one if that fits, else a choice with no layout. It gives up groups, down to
+// minFastGroupCount, if that keeps the stripe off links that are declared slow. AvoidSites costs no
+// group: it is one writer's estimate, and a layout is permanent.
+func (p *Planner) selectWidestLayout(stripe *pb.Stripe, dataFragmentCount int) (layoutChoice, error) {
+	// A group leaves a spare disk for local repair, unless the store has only two.
+	requiredDiskCount := dataFragmentCount + 2
+	if dataFragmentCount == 1 {
+		requiredDiskCount = 2
+	}
+	var widest layoutChoice
+	for groupCount := maxGroupCount; groupCount >= minGroupCount; groupCount-- {
+		if widest.layout != nil && groupCount < minFastGroupCount {
+			break
+		}
+		layout := &pb.Layout{DataGroupCount: uint32(groupCount - ParityGroupCount), DataFragmentCount: uint32(dataFragmentCount)}
+		fragmentBytes, err := GetFragmentBytes(&pb.Stripe{Layout: layout, PayloadSize: stripe.PayloadSize})
+		if err != nil {
+			return layoutChoice{}, err
+		}
+		var candidates []candidate
+		for _, site := range p.Table.Sites {
+			if store := selectStore(site, requiredDiskCount, fragmentBytes); store != nil {
+				if candidate, ok := p.newCandidate(stripe, site, store, fragmentBytes*uint64(dataFragmentCount+1)); ok {
+					candidates = append(candidates, candidate)
+				}
+			}
+		}
+		p.estimateDelays(candidates, fragmentBytes*uint64(dataFragmentCount), groupCount)
+		slices.SortFunc(candidates, compareCandidates)
+		hasSpares := len(candidates) >= groupCount+spareSiteCount
+		if hasSpares || groupCount == minGroupCount && len(candidates) >= groupCount {
+			choice := layoutChoice{layout: layout, fragmentBytes: fragmentBytes, candidates: candidates[:groupCount], unselected: candidates[groupCount:]}
+			if candidates[groupCount-1].delaySeconds == 0 {
+				return choice, nil
+			}
+			if widest.layout == nil {
+				widest = choice
+			}
+		}
+	}
+	return widest, nil
+}
+
+// estimateDelays sets delaySeconds of the candidates whose declared link would still be receiving
+// sentBytes when the owner has sent all groupCount groups. A site that is far emptier than the rest
+// is exempt, so that its pledge is not left unused.
+func (p *Planner) estimateDelays(candidates []candidate, sentBytes uint64, groupCount int) {
+	ownerRate, meanUse := p.Table.GetSite(p.OwnerSite).GetLinkBytesPerSecond(), 0.0
+	isOwnerRateKnown := ownerRate > 0
+	for _, candidate := range candidates {
+		if meanUse += candidate.score / float64(len(candidates)); !isOwnerRateKnown {
+			ownerRate = max(ownerRate, candidate.site.LinkBytesPerSecond)
+		}
+	}
+	for i, candidate := range candidates {
+		if rate := candidate.site.LinkBytesPerSecond; rate > 0 && candidate.score > meanUse-maxUseDeficit {
+			delay := float64(sentBytes)/float64(rate) - float64(sentBytes)*float64(groupCount)/float64(ownerRate)
+			if delay > negligibleDelaySeconds {
+				candidates[i].delaySeconds = delay
+			}
+		}
+	}
+}
+
+// newCandidate reports false if site cannot take groupBytes of stripe.
+func (p *Planner) newCandidate(stripe *pb.Stripe, site *pb.StorageSite, store *pb.StorageStore, groupBytes uint64) (candidate, bool) {
+	if site.State != pb.SiteState_SITE_STATE_UP || !isInRegion(site, stripe) || getFreeBytes(site) < groupBytes {
+		return candidate{}, false
+	}
+	result := candidate{site: site, store: store, score: p.getScore(site.UsedBytes, groupBytes, site.PledgeBytes)}
+	if site.Name == p.OwnerSite {
+		result.penalty++
+	}
+	if position := slices.Index(p.AvoidSites, site.Name); position >= 0 {
+		result.penalty += 2 * (len(p.AvoidSites) - position)
+	}
+	return result, true
+}
+
+// getScore returns the used fraction of capacityBytes after adding between one and three times
+// addedBytes. The noise keeps planners that share a view from all making the same choice.
+func (p *Planner) getScore(usedBytes, addedBytes, capacityBytes uint64) float64 {
+	return (float64(usedBytes) + float64(addedBytes)*(1+2*p.Random.Float64())) / float64(capacityBytes)
+}
+
+// selectStore returns the least full running store of site that has diskCount usable disks, or nil.
+func selectStore(site *pb.StorageSite, diskCount int, fragmentBytes uint64) *pb.StorageStore {
+	var best *pb.StorageStore
+	var bestFraction float64
+	for _, store := range site.Stores {
+		usableCount, usedBytes, capacityBytes := 0, 0.0, 0.0
+		for _, disk := range store.Disks {
+			if canStore(disk, fragmentBytes) {
+				usableCount++
+				usedBytes += float64(disk.UsedBytes)
+				capacityBytes += float64(disk.CapacityBytes)
+			}
+		}
+		if !store.Down && usableCount >= diskCount && (best == nil || usedBytes/capacityBytes < bestFraction) {
+			best, bestFraction = store, usedBytes/capacityBytes
+		}
+	}
+	return best
+}
+
+// assignDisks replaces the zeros in diskIDs with the least full usable disks of store that are in
+// neither diskIDs nor excludedIDs. It reports whether there were enough.
+func (p *Planner) assignDisks(store *pb.StorageStore, diskIDs, excludedIDs []uint64, fragmentBytes uint64) bool {
+	type scoredDisk struct {
+		id    uint64
+		score float64
+	}
+	disks := make([]scoredDisk, 0, len(store.Disks))
+	for _, disk := range store.Disks {
+		if canStore(disk, fragmentBytes) && !slices.Contains(diskIDs, disk.Id) && !slices.Contains(excludedIDs, disk.Id) {
+			disks = append(disks, scoredDisk{disk.Id, p.getScore(disk.UsedBytes, fragmentBytes, disk.CapacityBytes)})
+		}
+	}
+	slices.SortFunc(disks, func(a, b scoredDisk) int { return cmp.Compare(a.score, b.score) })
+	for i := range diskIDs {
+		if diskIDs[i] == 0 {
+			if len(disks) == 0 {
+				return false
+			}
+			diskIDs[i], disks = disks[0].id, disks[1:]
+		}
+	}
+	return true
+}
+
+func newGroup(target candidate, diskIDs []uint64) *pb.Group {
+	group := &pb.Group{Site: target.site.Name, Store: target.store.Name, Fragments: make([]*pb.Fragment, len(diskIDs))}
+	for i, diskID := range diskIDs {
+		group.Fragments[i] = &pb.Fragment{DiskId: diskID}
+	}
+	return group
+}
+
+// explainRefusal names the first requirement of the narrowest layout that too few sites meet.
+func (p *Planner) explainRefusal(stripe *pb.Stripe) error {
+	layout := &pb.Layout{DataGroupCount: minGroupCount - ParityGroupCount, DataFragmentCount: 1}
+	fragmentBytes, err := GetFragmentBytes(&pb.Stripe{Layout: layout, PayloadSize: stripe.PayloadSize})
+	if err != nil {
+		return err
+	}
+	var legalSites, upSites, sitesWithDisks, sitesWithPledge []string
+	for _, site := range p.Table.Sites {
+		if !isInRegion(site, stripe) || site.State == pb.SiteState_SITE_STATE_LOST {
+			continue
+		}
+		if legalSites = append(legalSites, site.Name); site.State != pb.SiteState_SITE_STATE_UP {
+			continue
+		}
+		if upSites = append(upSites, site.Name); selectStore(site, 2, fragmentBytes) == nil {
+			continue
+		}
+		if sitesWithDisks = append(sitesWithDisks, site.Name); getFreeBytes(site) >= 2*fragmentBytes {
+			sitesWithPledge = append(sitesWithPledge, site.Name)
+		}
+	}
+	switch {
+	case len(legalSites) < minGroupCount:
+		return newRefusal("too few legal sites in region %q: a stripe needs %d, and it has %d: %q", stripe.Region, minGroupCount, len(legalSites), legalSites)
+	case len(upSites) < minGroupCount:
+		return newRefusal("too few legal sites are up in region %q: a stripe needs %d, and only %d of %d are: %q",
+			stripe.Region, minGroupCount, len(upSites), len(legalSites), upSites)
+	case len(sitesWithDisks) < minGroupCount:
+		return newRefusal("too few disks in region %q: a stripe needs %d sites with a running store that has 2 working disks with %s free, and found %d: %q",
+			stripe.Region, minGroupCount, humanize.IBytes(fragmentBytes), len(sitesWithDisks), sitesWithDisks)
+	default:
+		return newRefusal("too few pledged bytes in region %q: a stripe of %s needs %d sites with %s of their pledge free, and found %d: %q",
+			stripe.Region, humanize.IBytes(stripe.PayloadSize), minGroupCount, humanize.IBytes(2*fragmentBytes), len(sitesWithPledge), sitesWithPledge)
+	}
+}

@@ -1,0 +1,132 @@
+// Package placement decides where the fragments of a stripe go. Its functions are pure: the
+// planners propose from any view of the sites, however stale, and the durability state machine
+// accepts a proposal only if Validate does against the committed view.
+package placement
+
+import (
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// Table is a view of the sites with their stores, disks and usage. It is not safe for concurrent
+// modification.
+type Table struct {
+	// Sites is ordered by ID.
+	Sites       []*pb.StorageSite
+	sitesByName map[string]*pb.StorageSite
+}
+
+// NewTable returns a table that refers to sites without copying them.
+func NewTable(sites []*pb.StorageSite) *Table {
+	table := &Table{Sites: sites, sitesByName: make(map[string]*pb.StorageSite, len(sites))}
+	for _, site := range sites {
+		table.sitesByName[site.Name] = site
+	}
+	return table
+}
+
+// GetSite returns the named site, or nil.
+func (t *Table) GetSite(name string) *pb.StorageSite { return t.sitesByName[name] }
+
+// GetStore returns the named store of the named site, or nil.
+func (t *Table) GetStore(siteName, storeName string) *pb.StorageStore {
+	return getStore(t.GetSite(siteName), storeName)
+}
+
+func getStore(site *pb.StorageSite, storeName string) *pb.StorageStore {
+	for _, store := range site.GetStores() {
+		if store.Name == storeName {
+			return store
+		}
+	}
+	return nil
+}
+
+// GetDisk returns the disk of store with diskID, or nil.
+func GetDisk(store *pb.StorageStore, diskID uint64) *pb.StorageDisk {
+	for _, disk := range store.GetDisks() {
+		if disk.Id == diskID {
+			return disk
+		}
+	}
+	return nil
+}
+
+// IsDiskRemoved reports whether an administrator has removed the disk with diskID from store.
+func IsDiskRemoved(store *pb.StorageStore, diskID uint64) bool {
+	return slices.ContainsFunc(store.GetRemovedDisks(), func(disk *pb.StorageDisk) bool { return disk.Id == diskID })
+}
+
+// IsOnline reports whether a site in state is expected to answer requests.
+func IsOnline(state pb.SiteState) bool {
+	return state == pb.SiteState_SITE_STATE_UP || state == pb.SiteState_SITE_STATE_DRAINING
+}
+
+// IsStoreOnline reports whether store, which belongs to site, is expected to answer requests.
+func IsStoreOnline(site *pb.StorageSite, store *pb.StorageStore) bool {
+	return store != nil && !store.Down && IsOnline(site.State)
+}
+
+// CountFailedDisks returns the number of fragments of group on disks of store that do not work.
+func CountFailedDisks(store *pb.StorageStore, group *pb.Group) int {
+	failedCount := 0
+	for _, fragment := range group.Fragments {
+		if disk := GetDisk(store, fragment.DiskId); disk == nil || disk.Failed {
+			failedCount++
+		}
+	}
+	return failedCount
+}
+
+// IsReadable reports whether the store of group is expected to serve it, with or without local parity.
+func (t *Table) IsReadable(group *pb.Group) bool {
+	return IsStoreOnline(t.GetSite(group.Site), t.GetStore(group.Site, group.Store)) && !t.IsDamaged(group)
+}
+
+// IsDamaged reports whether group has lost more than its local parity can rebuild.
+func (t *Table) IsDamaged(group *pb.Group) bool {
+	return group.Damaged || CountFailedDisks(t.GetStore(group.Site, group.Store), group) > 1
+}
+
+// Annotate sets store_address and unavailable in the current and pending groups of stripe.
+func (t *Table) Annotate(stripe *pb.Stripe) {
+	annotateGroup := func(group *pb.Group) {
+		group.StoreAddress = t.GetStore(group.Site, group.Store).GetAddress()
+		group.Unavailable = !t.IsReadable(group)
+	}
+	for _, group := range stripe.Groups {
+		annotateGroup(group)
+	}
+	for _, pending := range stripe.PendingGroups {
+		annotateGroup(pending.Group)
+	}
+}
+
+// AddUsage charges fragmentBytes, which may be negative, to the site and disk of each fragment of
+// group. It skips fragments whose disk is not in the table.
+func (t *Table) AddUsage(group *pb.Group, fragmentBytes int64) {
+	site, store := t.GetSite(group.Site), t.GetStore(group.Site, group.Store)
+	for _, fragment := range group.Fragments {
+		if disk := GetDisk(store, fragment.DiskId); disk != nil {
+			disk.UsedBytes += uint64(fragmentBytes)
+			site.UsedBytes += uint64(fragmentBytes)
+		}
+	}
+}
+
+// isInRegion reports whether site may hold fragments of stripe.
+func isInRegion(site *pb.StorageSite, stripe *pb.Stripe) bool {
+	return slices.Contains(site.Regions, stripe.Region) &&
+		(stripe.CollectionRegion == "" || slices.Contains(site.Regions, stripe.CollectionRegion))
+}
+
+// getFreeBytes returns the unused part of the pledge of site.
+func getFreeBytes(site *pb.StorageSite) uint64 {
+	return site.PledgeBytes - min(site.UsedBytes, site.PledgeBytes)
+}
+
+// canStore reports whether disk can take a new fragment of fragmentBytes.
+func canStore(disk *pb.StorageDisk, fragmentBytes uint64) bool {
+	return !disk.Failed && !disk.Full && !disk.Evacuating && disk.UsedBytes+fragmentBytes <= disk.CapacityBytes
+}

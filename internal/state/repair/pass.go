@@ -1,0 +1,290 @@
+package repair
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+const (
+	// A site is given targetWindow of its budget to receive at a time, and sourceWindow to send.
+	// That hides the round trips of scheduling, and lets fast sites take more of the work.
+	targetWindow = 5 * time.Second
+	sourceWindow = 10 * time.Second
+	// A store's window holds between these numbers of groups, whatever their size.
+	minWindowGroupCount = 2
+	maxWindowGroupCount = 1024
+	// localWindowBytes is a few seconds of a disk.
+	localWindowBytes = 1 << 30
+	// maxRegenerationTime is the longest repair that waits for the owners' uplinks. A longer one
+	// also decodes, on links that would otherwise be idle.
+	maxRegenerationTime = time.Hour
+)
+
+// pass plans one batch. It charges each proposal to its private table.
+type pass struct {
+	policy
+	input   Input
+	header  *pb.DurabilityHeader
+	table   *durability.SiteTable
+	planner placement.Planner
+	// mayDecodeInstead lets a stripe be decoded although its owner could regenerate it later.
+	mayDecodeInstead bool
+	proposals        []*pb.RepairProposal
+	cost             int64
+	// changedStripes have pending groups that input.Reader does not show yet.
+	changedStripes map[uint64]*pb.Stripe
+	// candidateCounts has, by store ID, the number of groups for which a store was a legal target.
+	candidateCounts map[uint32]uint64
+}
+
+func newPass(input Input, random *rand.Rand) (*pass, error) {
+	header, err := durability.GetHeader(input.Reader)
+	if err != nil {
+		return nil, err
+	}
+	table, err := durability.LoadSiteTable(input.Reader)
+	if err != nil {
+		return nil, err
+	}
+	return &pass{
+		policy: policy{nowNanos: input.NowNanos, gracePeriod: time.Duration(header.RepairGracePeriodNs)},
+		input:  input, header: header, table: table, planner: placement.Planner{Table: table, Random: random},
+		changedStripes: map[uint64]*pb.Stripe{},
+	}, nil
+}
+
+func (p *pass) isExhausted() bool {
+	return len(p.proposals) >= durability.MaxRepairBatchSize || p.cost >= maxCostPerPass
+}
+
+// getDecodingRounds returns the values of mayDecodeInstead with which a scan of level advances.
+func (p *pass) getDecodingRounds(level priority) []bool {
+	isLong := float64(CountRemainingBytes(p.table, p.header, p.nowNanos)) > placement.DefaultRepairBytesPerSecond*maxRegenerationTime.Seconds()
+	if level == priorityNoMargin || level == priorityOneMargin && isLong {
+		return []bool{false, true}
+	}
+	return []bool{false}
+}
+
+// scheduleStripe proposes the work of level for one stripe, given its groups in the swept stores.
+// It reports whether some of that must wait for a window.
+func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []durability.IndexedGroup) (isBlocked bool, err error) {
+	margin := placement.ParityGroupCount
+	for _, group := range groups {
+		if !group.IsReadable() {
+			margin--
+		}
+	}
+	var groupIndexes []int
+	for _, group := range groups {
+		if p.isServedBy(level, group, margin) {
+			groupIndexes = append(groupIndexes, group.GetGroupIndex())
+		}
+	}
+	if len(groupIndexes) == 0 {
+		return false, nil
+	}
+	p.cost += manifestCost
+	job, err := p.loadJob(stripeID)
+	if err != nil {
+		return false, err
+	}
+	groupIndexes = slices.DeleteFunc(groupIndexes, func(groupIndex int) bool { return placement.GetPendingGroup(job.stripe, uint32(groupIndex)) != nil })
+	switch level {
+	case priorityNoMargin, priorityOneMargin:
+		isBlocked = p.scheduleRebuilds(job, groupIndexes, margin)
+	case priorityMove:
+		isBlocked = p.scheduleMoves(job, groupIndexes)
+	default:
+		isBlocked = p.scheduleLocalMoves(job, groupIndexes)
+	}
+	if len(job.placements) > 0 {
+		p.proposals = append(p.proposals, &pb.RepairProposal{StripeId: stripeID, Placements: job.placements})
+	}
+	return isBlocked, nil
+}
+
+// isServedBy reports whether the scan of level serves group. A drain can take days or have no target,
+// so the fragments of a failed disk do not wait for it.
+func (p *pass) isServedBy(level priority, group durability.IndexedGroup, margin int) bool {
+	switch p.getNeed(group, margin) {
+	case needRebuild:
+		return level == priority(max(margin, 0))
+	case needMove:
+		return level == priorityMove || level == priorityLocal && group.CountDisks(isUnusable) > 0
+	case needLocalMove:
+		return level == priorityLocal || level == priorityMove && group.CountDisks(p.mustVacate) > 0
+	default:
+		return false
+	}
+}
+
+// job is one stripe with the placements that the pass has proposed for it.
+type job struct {
+	stripe        *pb.Stripe
+	fragmentBytes uint64
+	// ownerSite is nil if the owner cannot regenerate.
+	ownerSite  *pb.StorageSite
+	placements []*pb.GroupPlacement
+}
+
+func (p *pass) loadJob(stripeID uint64) (*job, error) {
+	stripe := p.changedStripes[stripeID]
+	if stripe == nil {
+		var err error
+		if stripe, err = durability.GetStripeWithoutHashes(p.input.Reader, stripeID); err != nil {
+			return nil, err
+		}
+	}
+	fragmentBytes, err := placement.GetFragmentBytes(stripe)
+	if err != nil {
+		return nil, err
+	}
+	result := &job{stripe: stripe, fragmentBytes: fragmentBytes}
+	ownerSite, isPublished := p.input.GetOwnerSite(stripe.CollectionId)
+	p.planner.OwnerSite = ownerSite
+	if site := p.table.GetSite(ownerSite); isPublished && site != nil && placement.IsOnline(site.State) {
+		result.ownerSite = site
+	}
+	return result, nil
+}
+
+// reservePlacement charges pending to the table and adds it to the job's proposal, unless it is illegal.
+func (p *pass) reservePlacement(job *job, pending *pb.GroupPlacement) bool {
+	generation := job.stripe.Groups[pending.GroupIndex].Generation
+	if pending.Group.Generation = math.MaxUint64; pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL {
+		pending.Group.Generation = generation
+	}
+	if placement.ReserveRepair(p.table, job.stripe, pending, job.fragmentBytes) != nil {
+		return false
+	}
+	proposed := proto.CloneOf(pending)
+	proposed.Group.Generation = generation
+	job.placements = append(job.placements, proposed)
+	p.changedStripes[job.stripe.Id] = job.stripe
+	return true
+}
+
+// scheduleRebuilds prefers regeneration by the owner. Otherwise the first target decodes, and
+// supplies the second group of a double loss from the same read.
+func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlocked bool) {
+	method, maxLoad := pb.RepairMethod_REPAIR_METHOD_DECODE, 1.0
+	switch {
+	case len(groupIndexes) == 0 || job.ownerSite == nil && margin < 0:
+		return false
+	case job.ownerSite == nil:
+	case canSend(job.ownerSite):
+		method = pb.RepairMethod_REPAIR_METHOD_REGENERATE
+	case !p.mayDecodeInstead || margin < 0:
+		return true
+	case margin > 0:
+		maxLoad = 0.25
+	}
+	var supplierGroupIndex uint32
+	for _, groupIndex := range groupIndexes {
+		target, load := p.selectTarget(job, groupIndex)
+		if target == nil {
+			isBlocked = p.scheduleExchange(job, groupIndex) || isBlocked
+			continue
+		}
+		// The groups of a stripe are scheduled together, so only the first waits for a window.
+		if load >= maxLoad && len(job.placements) == 0 {
+			return true
+		}
+		pending := &pb.GroupPlacement{GroupIndex: uint32(groupIndex), Group: target, Method: method, SupplierGroupIndex: supplierGroupIndex}
+		if method == pb.RepairMethod_REPAIR_METHOD_REGENERATE {
+			pending.OwnerSite = job.ownerSite.Name
+		}
+		if p.reservePlacement(job, pending) && method == pb.RepairMethod_REPAIR_METHOD_DECODE {
+			method, supplierGroupIndex = pb.RepairMethod_REPAIR_METHOD_SUPPLIED, pending.GroupIndex
+		}
+	}
+	return isBlocked
+}
+
+func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool) {
+	for _, groupIndex := range groupIndexes {
+		source := p.table.GetSite(job.stripe.Groups[groupIndex].Site)
+		if source.State != pb.SiteState_SITE_STATE_DRAINING && !isOverPledge(source) && p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes) != nil {
+			continue // a spare disk takes the fragment, at no cost to the links
+		}
+		if target, _ := p.selectTarget(job, groupIndex); target != nil {
+			isBlocked = p.scheduleCopy(job, groupIndex, target) || isBlocked
+		} else {
+			isBlocked = p.scheduleExchange(job, groupIndex) || isBlocked
+		}
+	}
+	return isBlocked
+}
+
+// scheduleExchange frees a site for a group with no legal target. A later scan uses that site.
+func (p *pass) scheduleExchange(job *job, blockedIndex int) (isBlocked bool) {
+	if len(job.stripe.PendingGroups) > 0 {
+		return false
+	}
+	groupIndex, target := p.planner.PlanExchange(job.stripe, blockedIndex, job.fragmentBytes)
+	return target != nil && p.scheduleCopy(job, groupIndex, target)
+}
+
+func (p *pass) scheduleCopy(job *job, groupIndex int, target *pb.Group) (isBlocked bool) {
+	load := getReceiveLoad(p.table.GetSite(target.Site), p.table.GetStore(target.Site, target.Store))
+	if load >= 1 || !canSend(p.table.GetSite(job.stripe.Groups[groupIndex].Site)) {
+		return true
+	}
+	p.reservePlacement(job, &pb.GroupPlacement{GroupIndex: uint32(groupIndex), Group: target, Method: pb.RepairMethod_REPAIR_METHOD_COPY})
+	return false
+}
+
+func (p *pass) scheduleLocalMoves(job *job, groupIndexes []int) (isBlocked bool) {
+	for _, groupIndex := range groupIndexes {
+		target := p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes)
+		if target == nil {
+			continue
+		}
+		if load := p.table.GetStore(target.Site, target.Store).LocalRepairs; load.GetGroupCount() >= maxWindowGroupCount || load.GetBytes() >= localWindowBytes {
+			isBlocked = true
+		} else {
+			p.reservePlacement(job, &pb.GroupPlacement{GroupIndex: uint32(groupIndex), Group: target, Method: pb.RepairMethod_REPAIR_METHOD_LOCAL})
+		}
+	}
+	return isBlocked
+}
+
+// selectTarget returns the legal target whose window is least full, and that fraction, or nil. Among
+// equally busy ones it prefers the one that is legal for the fewest of the remaining stripes.
+func (p *pass) selectTarget(job *job, groupIndex int) (best *pb.Group, bestLoad float64) {
+	current, bestCount := job.stripe.Groups[groupIndex], uint64(0)
+	source := p.table.GetStore(current.Site, current.Store)
+	for _, store := range p.table.GetSite(p.planner.OwnerSite).GetStores() {
+		p.candidateCounts[store.Id]++ // legal, but listed only if no partner is
+	}
+	for _, target := range p.planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes) {
+		store := p.table.GetStore(target.Site, target.Store)
+		p.candidateCounts[store.Id]++
+		// The stripes of source that store cannot take later: it has a group of them, or they were visited.
+		excludedCount := durability.GetSharedStripeCount(source, store) + p.candidateCounts[store.Id]
+		if load := getReceiveLoad(p.table.GetSite(target.Site), store); best == nil || load < bestLoad || load == bestLoad && load > 0 && excludedCount > bestCount {
+			best, bestLoad, bestCount = target, load, excludedCount
+		}
+	}
+	return best, bestLoad
+}
+
+// getReceiveLoad returns the used fraction of the window of store, whose site's link it shares.
+func getReceiveLoad(site *pb.StorageSite, store *pb.StorageStore) float64 {
+	groupCount := float64(store.RemoteRepairs.GetGroupCount())
+	byteLoad := placement.GetReceiveSeconds(site) / targetWindow.Seconds()
+	return max(min(byteLoad, groupCount/minWindowGroupCount), groupCount/maxWindowGroupCount)
+}
+
+func canSend(site *pb.StorageSite) bool {
+	return float64(site.RepairSendBytes) < float64(placement.GetRepairBudget(site))*sourceWindow.Seconds()
+}

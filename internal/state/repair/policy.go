@@ -1,0 +1,145 @@
+// Package repair decides which groups to rebuild or move, in which order, where and how. It is
+// pure: it reads the durability key space and a time, and returns commands, which the state machine
+// validates again. The pending groups in the log are its only state that must survive a restart.
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// maxUrgentDelay is the longest that a stripe with no margin waits for an unreachable site.
+const maxUrgentDelay = 15 * time.Minute
+
+// need is what a group requires.
+type need int
+
+const (
+	needNothing need = iota
+	// needRebuild: the group is unreadable, and waiting for it has ended.
+	needRebuild
+	// needMove: the group is readable but must leave its site.
+	needMove
+	// needLocalMove: a fragment is on a disk that has failed or is being removed.
+	needLocalMove
+)
+
+// policy classifies groups at one time.
+type policy struct {
+	nowNanos    int64
+	gracePeriod time.Duration
+}
+
+func (p policy) hasElapsed(sinceNanos int64, duration time.Duration) bool {
+	return time.Duration(p.nowNanos-sinceNanos) >= duration
+}
+
+// isOverdue reports whether the groups of an offline store are to be rebuilt for a stripe with margin.
+func (p policy) isOverdue(site *pb.StorageSite, store *pb.StorageStore, margin int) bool {
+	delay := p.gracePeriod
+	if margin <= 0 {
+		delay = min(delay, maxUrgentDelay)
+	}
+	switch site.State {
+	case pb.SiteState_SITE_STATE_LOST:
+		return true
+	case pb.SiteState_SITE_STATE_AWAY:
+		return false
+	case pb.SiteState_SITE_STATE_UNREACHABLE:
+		// The end of the grace period shows as the state LOST.
+		return margin <= 0 && p.hasElapsed(site.StateSinceNs, delay)
+	default:
+		return store.Down && p.hasElapsed(max(store.DownSinceNs, site.StateSinceNs), delay)
+	}
+}
+
+func isOverPledge(site *pb.StorageSite) bool {
+	return site.UsedBytes-site.ReleasingBytes > site.PledgeBytes
+}
+
+func isUnusable(disk *pb.StorageDisk) bool { return disk.GetFailed() || disk.GetEvacuating() }
+
+// mustVacate reports whether a group on disk leaves the site when its store has no spare disk. A
+// failed disk first has the grace period to be replaced.
+func (p policy) mustVacate(disk *pb.StorageDisk) bool {
+	return disk.GetEvacuating() || disk.GetFailed() && p.hasElapsed(disk.FailedSinceNs, p.gracePeriod)
+}
+
+func (p policy) getNeed(group durability.IndexedGroup, margin int) need {
+	switch {
+	case !placement.IsStoreOnline(group.Site, group.Store):
+		if p.isOverdue(group.Site, group.Store, margin) {
+			return needRebuild
+		}
+		return needNothing
+	case !group.IsReadable():
+		return needRebuild
+	case group.Site.State == pb.SiteState_SITE_STATE_DRAINING:
+		return needMove
+	case group.CountDisks(isUnusable) > 0:
+		return needLocalMove
+	case isOverPledge(group.Site):
+		return needMove
+	default:
+		return needNothing
+	}
+}
+
+// countUsedDisks returns the number of disks of store that hold fragments and satisfy match.
+func countUsedDisks(store *pb.StorageStore, match func(*pb.StorageDisk) bool) int {
+	count := 0
+	for _, disk := range store.Disks {
+		if disk.UsedBytes > 0 && match(disk) {
+			count++
+		}
+	}
+	return count
+}
+
+// mayHaveUnreadableGroups selects the stores that determine the margins.
+func mayHaveUnreadableGroups(site *pb.StorageSite, store *pb.StorageStore) bool {
+	return !placement.IsStoreOnline(site, store) || store.DamagedGroupCount > 0 || countUsedDisks(store, (*pb.StorageDisk).GetFailed) > 1
+}
+
+// mayNeedRebuild reports whether getNeed can return needRebuild for a group of store at margin.
+func (p policy) mayNeedRebuild(site *pb.StorageSite, store *pb.StorageStore, margin int) bool {
+	return mayHaveUnreadableGroups(site, store) && (placement.IsStoreOnline(site, store) || p.isOverdue(site, store, margin))
+}
+
+// mayNeedMove reports whether a readable group of store may have to leave its site.
+func (p policy) mayNeedMove(site *pb.StorageSite, store *pb.StorageStore) bool {
+	return placement.IsStoreOnline(site, store) &&
+		(site.State == pb.SiteState_SITE_STATE_DRAINING || isOverPledge(site) || countUsedDisks(store, p.mustVacate) > 0)
+}
+
+func mayNeedLocalMove(site *pb.StorageSite, store *pb.StorageStore) bool {
+	return placement.IsStoreOnline(site, store) && countUsedDisks(store, isUnusable) > 0
+}
+
+// CountRemainingBytes estimates from counters the fragment bytes that repair has yet to write. It
+// omits damaged groups, and those of sites that it is still waiting for.
+func CountRemainingBytes(table *durability.SiteTable, header *pb.DurabilityHeader, nowNanos int64) uint64 {
+	p := policy{nowNanos: nowNanos, gracePeriod: time.Duration(header.RepairGracePeriodNs)}
+	var remainingBytes uint64
+	for _, site := range table.Sites {
+		var siteBytes uint64
+		for _, store := range site.Stores {
+			isOnline := placement.IsStoreOnline(site, store)
+			isVacated := !isOnline && p.isOverdue(site, store, 1) || site.State == pb.SiteState_SITE_STATE_DRAINING
+			for _, disk := range store.Disks {
+				if isVacated || isOnline && isUnusable(disk) {
+					siteBytes += disk.UsedBytes
+				}
+			}
+		}
+		if isOverPledge(site) && slices.ContainsFunc(site.Stores, func(store *pb.StorageStore) bool { return placement.IsStoreOnline(site, store) }) {
+			siteBytes = max(siteBytes, site.UsedBytes-site.PledgeBytes)
+		}
+		remainingBytes += siteBytes
+	}
+	return remainingBytes
+}

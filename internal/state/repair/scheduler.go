@@ -1,0 +1,347 @@
+package repair
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// priority is a class of work. Each has its own scan over the group index, and a lower value gets
+// the links first.
+type priority int
+
+const (
+	priorityNoMargin priority = iota
+	priorityOneMargin
+	priorityMove
+	// priorityLocal uses no link, so it competes with nothing.
+	priorityLocal
+	priorityCount
+)
+
+const (
+	// segmentCount is the number of ranges of stripe IDs that a scan advances in turn. Neighbouring
+	// stripes share an owner, so this keeps many owners busy, and one full link blocks only its segment.
+	segmentCount = 32
+	// maxProposalsPerTurn is the number of stripes that a segment schedules before the next one does.
+	maxProposalsPerTurn = 64
+	// maxCostPerPass bounds the work of a priority in one pass to about 100 ms. An index entry costs
+	// 1 and a manifest manifestCost.
+	maxCostPerPass = 400_000
+	manifestCost   = 100
+	// A finished scan repeats, for the repairs that failed or had no target, after a delay that
+	// doubles from minScanDelay to maxScanDelay, plus twenty times its own duration.
+	minScanDelay   = 500 * time.Millisecond
+	maxScanDelay   = time.Minute
+	delayPerCostNs = 5000
+	// outcomeBytes approximates the size of a pb.RepairResult with its digest.
+	outcomeBytes = 48
+	// activePassInterval batches the reservations, and is a small part of a window.
+	activePassInterval = 100 * time.Millisecond
+	// IdlePassInterval separates the passes while there is no work. Such a pass reads only the site
+	// table, and its interval delays the start of every repair.
+	IdlePassInterval = 100 * time.Millisecond
+)
+
+// Scheduler plans repairs. Its memory does not depend on the number of stripes.
+type Scheduler struct {
+	random *rand.Rand
+	// conditions describes the failures for which the scans were started.
+	conditions string
+	// candidateCounts is that of the passes, since conditions changed.
+	candidateCounts map[uint32]uint64
+	scans           [priorityCount]scan
+	// No repair inside a site is reserved between these times. The first covers a clock that is set back.
+	lastLocalBatchNanos, nextLocalBatchNanos int64
+}
+
+type scan struct {
+	// segments is empty between scans.
+	segments       []segment
+	cost           int64
+	delay          time.Duration
+	nextStartNanos int64
+}
+
+// segment is the range (startAfter, lastID] of stripe IDs that remains to be visited.
+type segment struct{ startAfter, lastID uint64 }
+
+// NewScheduler returns a scheduler whose choices depend only on random and its inputs.
+func NewScheduler(random *rand.Rand) *Scheduler { return &Scheduler{random: random} }
+
+// RestartScans makes the next pass start over, as it must if a plan was not applied.
+func (s *Scheduler) RestartScans() { s.scans = [priorityCount]scan{} }
+
+// Input is the view from which one pass is planned.
+type Input struct {
+	// Reader is a point-in-time view of the durability group. It should include the commands of the
+	// previous pass; if not, the links get more work than their windows, but no limit is broken.
+	Reader     kv.Reader
+	NowNanos   int64
+	LeaderSite string
+	// GetOwnerSite returns the site of a collection's agent, and whether the agent still publishes it.
+	GetOwnerSite func(collectionID uint64) (site string, isPublished bool)
+}
+
+// Plan is the output of one pass.
+type Plan struct {
+	// Commands abort the repairs that cannot finish, and reserve new ones.
+	Commands []*pb.DurabilityCommand
+	// HasMore means that another pass can make progress at once.
+	HasMore bool
+	// IsActive means that a scan is waiting for repairs to finish.
+	IsActive bool
+	// IsFull means that the size of a batch ended the pass, rather than the windows.
+	IsFull bool
+}
+
+// GetDelay returns how long to wait, once the commands are applied, before the next pass.
+func (p Plan) GetDelay() time.Duration {
+	switch {
+	case p.HasMore:
+		return 0
+	case p.IsActive || len(p.Commands) > 0:
+		return activePassInterval
+	default:
+		return IdlePassInterval
+	}
+}
+
+// PlanPass advances the scans until the links' windows or one batch are full.
+func (s *Scheduler) PlanPass(input Input) (Plan, error) {
+	reader := durability.NewBatchReader(input.Reader)
+	defer reader.Close()
+	input.Reader = reader
+	p, err := newPass(input, s.random)
+	if err != nil {
+		return Plan{}, err
+	}
+	var plan Plan
+	aborts, err := p.listAborts()
+	if err != nil {
+		return Plan{}, err
+	}
+	if len(aborts) > 0 {
+		plan.Commands = append(plan.Commands, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_FinishRepairs{FinishRepairs: &pb.FinishRepairsCommand{Outcomes: aborts}}})
+		plan.HasMore = true
+	}
+	if conditions := p.describeConditions(); conditions != s.conditions || len(aborts) > 0 {
+		s.conditions, s.candidateCounts = conditions, map[uint32]uint64{}
+		s.RestartScans()
+	}
+	p.candidateCounts = s.candidateCounts
+	for level := range priorityCount {
+		// A scan that is still searching may find stripes that should go before those of the next.
+		if plan.HasMore && level != priorityLocal {
+			continue
+		}
+		if level == priorityLocal && p.nowNanos >= s.lastLocalBatchNanos && p.nowNanos < s.nextLocalBatchNanos {
+			continue
+		}
+		hasMore, err := s.scans[level].advanceScan(p, level)
+		if err != nil {
+			return Plan{}, err
+		}
+		if len(p.proposals) > 0 {
+			plan.Commands = append(plan.Commands, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReserveRepairs{ReserveRepairs: &pb.ReserveRepairsCommand{Proposals: p.proposals}}})
+			if level == priorityLocal {
+				s.lastLocalBatchNanos, s.nextLocalBatchNanos = p.nowNanos, p.nowNanos+int64(p.getReplicationTime())
+			} else {
+				plan.IsFull = plan.IsFull || len(aborts) == 0 && len(p.proposals) >= durability.MaxRepairBatchSize
+			}
+			p.proposals = nil
+		}
+		plan.HasMore = plan.HasMore || hasMore
+		plan.IsActive = plan.IsActive || len(s.scans[level].segments) > 0
+	}
+	return plan, nil
+}
+
+// getReplicationTime returns the time for which sending the proposals and their outcomes to every site takes
+// the leader's budget. Other repairs are paced by their fragments, but a local one sends only its log entries.
+func (p *pass) getReplicationTime() time.Duration {
+	sizeBytes := 0
+	for _, proposal := range p.proposals {
+		sizeBytes += proto.Size(proposal) + outcomeBytes*len(proposal.Placements)
+	}
+	budget := placement.GetRepairBudget(p.table.GetSite(p.input.LeaderSite))
+	return time.Duration(float64(sizeBytes*(len(p.table.Sites)-1)) / float64(budget) * float64(time.Second))
+}
+
+// describeConditions returns a text that changes when the scans may find new work or new targets.
+func (p *pass) describeConditions() string {
+	var text strings.Builder
+	for _, site := range p.table.Sites {
+		fmt.Fprint(&text, site.State, site.PledgeBytes)
+		for _, store := range site.Stores {
+			fmt.Fprint(&text, store.Down, store.DamageLogIndex, p.isOverdue(site, store, 0), p.isOverdue(site, store, 1), len(store.Disks))
+			for _, disk := range store.Disks {
+				if isUnusable(disk) || disk.Full {
+					fmt.Fprint(&text, disk.Id, disk.Failed, disk.Full, p.mustVacate(disk))
+				}
+			}
+		}
+	}
+	return text.String()
+}
+
+// listAborts returns failures for the pending groups whose target store is offline. A store that
+// is online reports its own failures.
+func (p *pass) listAborts() (aborts []*pb.RepairResult, err error) {
+	for _, site := range p.table.Sites {
+		for _, store := range site.Stores {
+			if placement.IsStoreOnline(site, store) {
+				continue
+			}
+			_, err := durability.ScanRepairs(p.input.Reader, store, nil, func(stripe *pb.Stripe, pending *pb.GroupPlacement) error {
+				if len(aborts) == durability.MaxRepairBatchSize {
+					return kv.ErrStopScan
+				}
+				aborts = append(aborts, &pb.RepairResult{StripeId: stripe.Id, GroupIndex: pending.GroupIndex, LogIndex: pending.LogIndex})
+				return nil
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return aborts, nil
+}
+
+// advanceScan visits the segments in turn until each has ended or is blocked. It reports whether it
+// stopped before that, at a limit of the pass.
+func (s *scan) advanceScan(p *pass, level priority) (hasMore bool, err error) {
+	stores := p.selectStores(level)
+	if len(stores) == 0 {
+		s.segments = nil
+		return false, nil
+	}
+	if len(s.segments) == 0 {
+		if p.nowNanos < s.nextStartNanos {
+			return false, nil
+		}
+		s.segments, s.cost = splitStripeIDs(p.header), 0
+	}
+	p.cost = 0
+	defer func() { s.cost += p.cost }()
+	// Decoding costs k times the traffic of regeneration, so it gets only what regeneration leaves.
+	for _, p.mayDecodeInstead = range p.getDecodingRounds(level) {
+		var blocked []segment
+		for len(s.segments) > 0 && !p.isExhausted() {
+			current := s.segments[0]
+			isBlocked, err := p.scanSegment(&current, level, stores)
+			if err != nil {
+				return false, err
+			}
+			if s.segments = s.segments[1:]; isBlocked {
+				blocked = append(blocked, current)
+			} else if current.startAfter < current.lastID {
+				s.segments = append(s.segments, current)
+			}
+		}
+		hasMore = len(s.segments) > 0
+		if s.segments = slices.Concat(s.segments, blocked); hasMore {
+			return true, nil
+		}
+	}
+	if len(s.segments) == 0 {
+		s.delay = min(max(2*s.delay, minScanDelay), maxScanDelay)
+		s.nextStartNanos = p.nowNanos + int64(s.delay) + (s.cost+p.cost)*delayPerCostNs
+	}
+	return false, nil
+}
+
+// splitStripeIDs divides each range of assigned IDs. A restore of the metadata starts a new range.
+func splitStripeIDs(header *pb.DurabilityHeader) (segments []segment) {
+	var start uint64
+	addRange := func(lastID uint64) {
+		for size := (lastID-start)/segmentCount + 1; start < lastID; start += size {
+			segments = append(segments, segment{startAfter: start, lastID: min(start+size, lastID)})
+		}
+	}
+	for _, restore := range header.Restores {
+		addRange(restore.BackupLastStripeId)
+		start = restore.LogIndex
+	}
+	addRange(header.LastStripeId)
+	return segments
+}
+
+// selectStores returns the stores whose indexes the scan of level merges, or nil if the counters
+// show that it has no work.
+func (p *pass) selectStores(level priority) map[*pb.StorageStore]bool {
+	stores, hasWork := map[*pb.StorageStore]bool{}, false
+	for _, site := range p.table.Sites {
+		for _, store := range site.Stores {
+			if durability.GetSharedStripeCount(store, store) == 0 {
+				continue
+			}
+			var isSource bool
+			switch level {
+			case priorityNoMargin, priorityOneMargin:
+				isSource = p.mayNeedRebuild(site, store, int(level))
+			case priorityMove:
+				isSource = p.mayNeedMove(site, store)
+			default:
+				isSource = mayNeedLocalMove(site, store)
+			}
+			if isSource || level <= priorityOneMargin && mayHaveUnreadableGroups(site, store) {
+				stores[store] = true
+			}
+			hasWork = hasWork || isSource
+		}
+	}
+	if !hasWork || level == priorityNoMargin && !haveSharedStripe(stores) {
+		return nil
+	}
+	return stores
+}
+
+func haveSharedStripe(stores map[*pb.StorageStore]bool) bool {
+	for store := range stores {
+		for other := range stores {
+			if other != store && durability.GetSharedStripeCount(store, other) > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// scanSegment schedules the next stripes of current for one turn, and reports whether it stopped at
+// one that must wait for a window.
+func (p *pass) scanSegment(current *segment, level priority, stores map[*pb.StorageStore]bool) (isBlocked bool, err error) {
+	turnEnd, hasEnded := len(p.proposals)+maxProposalsPerTurn, true
+	include := func(_ *pb.StorageSite, store *pb.StorageStore) bool { return stores[store] }
+	err = durability.ScanGroups(p.input.Reader, p.table, include, current.startAfter, func(stripeID uint64, groups []durability.IndexedGroup) error {
+		if stripeID > current.lastID {
+			return kv.ErrStopScan
+		}
+		if len(p.proposals) < turnEnd && !p.isExhausted() {
+			p.cost += int64(len(groups))
+			var err error
+			if isBlocked, err = p.scheduleStripe(level, stripeID, groups); err != nil {
+				return err
+			}
+			if !isBlocked {
+				current.startAfter = stripeID
+				return nil
+			}
+		}
+		hasEnded = false
+		return kv.ErrStopScan
+	})
+	if hasEnded {
+		current.startAfter = current.lastID
+	}
+	return isBlocked, err
+}
