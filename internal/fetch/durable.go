@@ -158,7 +158,7 @@ func (t *stripeTask) newRequest(ranges []stripereader.Range, visit func(*striper
 	// A store authorizes the read through one file, which should be one that is still listed.
 	entitled := t.records[max(0, slices.IndexFunc(t.records, func(r *record) bool { return !r.file.isUnlisted }))].file.entry.GetFile()
 	return stripereader.Request{
-		Stripe: stripe, Ranges: ranges, Visit: visit, ReportProgress: t.progress.ReportProgress, SilenceTimeout: t.getSilenceTimeout(),
+		Stripe: stripe, Ranges: ranges, Visit: visit, ReportProgress: t.progress.ReportProgress, IdleTimeout: t.getIdleTimeout(),
 		BypassesWindow: t.bypassesWindows,
 		Open: func(ctx context.Context, groupIndex int, ranges []*pb.ByteRange) (io.ReadCloser, error) {
 			return t.federation.OpenGroup(ctx, stripe.GetGroups()[groupIndex], &pb.ReadGroupRequest{

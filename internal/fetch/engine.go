@@ -84,7 +84,7 @@ func NewEngine(federation Federation, timeout time.Duration) *Engine {
 	}
 }
 
-func (e *Engine) getSilenceTimeout() time.Duration { return min(maxSilence, e.timeout) }
+func (e *Engine) getIdleTimeout() time.Duration { return min(maxSilence, e.timeout) }
 
 // Counters are the running totals of a transfer. Directories are counted only when they fail.
 type Counters struct {

@@ -129,7 +129,7 @@ var errEndOfRange = errors.New("end of the requested part of the listing")
 // versions that the job transfers never change.
 func (j *job) refreshListing() {
 	listed, manifests, remaining := map[*file]bool{}, maps.Clone(j.manifests), j.files
-	err := j.listPages(j.ctx, j.getSilenceTimeout(), j.startAfter, func(page *pb.FetchPage) error {
+	err := j.listPages(j.ctx, j.getIdleTimeout(), j.startAfter, func(page *pb.FetchPage) error {
 		for _, stripe := range page.GetStripes() {
 			manifests[stripe.GetId()] = stripe
 		}

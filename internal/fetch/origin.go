@@ -181,9 +181,9 @@ func (j *job) splitBatches(files []*file) iter.Seq[*originBatch] {
 func (j *job) readAgent(agent *agentState, files []*file) {
 	ctx, cancel := context.WithCancelCause(j.ctx)
 	defer cancel(nil)
-	silenceTimeout := j.getSilenceTimeout()
+	idleTimeout := j.getIdleTimeout()
 	if slices.ContainsFunc(files, (*file).hasFallback) {
-		silenceTimeout = min(fallbackSilence, silenceTimeout/2)
+		idleTimeout = min(fallbackSilence, idleTimeout/2)
 	}
 	earlierFailure, failureCount := agent.failure.Load(), agent.failureCount.Load()
 	var running sync.WaitGroup
@@ -201,7 +201,7 @@ func (j *job) readAgent(agent *agentState, files []*file) {
 		running.Go(func() {
 			// The share is released last, so that the window's waiters see the failure.
 			defer share.Release()
-			if err := j.readBatch(ctx, agent, batch, share, silenceTimeout); err != nil && ctx.Err() == nil {
+			if err := j.readBatch(ctx, agent, batch, share, idleTimeout); err != nil && ctx.Err() == nil {
 				collection := batch.files[0].collection
 				err = fmt.Errorf("origin %s@%s: %w", collection.GetAgentName(), collection.GetAgentSite(), err)
 				if errcode.Get(err) == errcode.Unavailable {
@@ -239,10 +239,10 @@ func recordOriginError(files []*file, err error) {
 }
 
 // readBatch makes one request.
-func (j *job) readBatch(ctx context.Context, agent *agentState, batch *originBatch, share *flowwindow.Share, silenceTimeout time.Duration) error {
+func (j *job) readBatch(ctx context.Context, agent *agentState, batch *originBatch, share *flowwindow.Share, idleTimeout time.Duration) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	reader := &timedReader{agent: agent, transfer: j.transfer, timeout: silenceTimeout, cancel: cancel}
+	reader := &timedReader{agent: agent, transfer: j.transfer, timeout: idleTimeout, cancel: cancel}
 	reader.startTimer()
 	defer reader.stopTimer()
 

@@ -50,7 +50,7 @@ func (r *timedReader) checkSilence() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	silence, receivedSize := time.Since(r.waitStart), r.agent.receivedSize.Load()
-	switch remaining := r.transfer.getSilenceTimeout() - silence; {
+	switch remaining := r.transfer.getIdleTimeout() - silence; {
 	case r.waitStart.IsZero() || silence < r.timeout: // The timer fired for an earlier wait.
 	case receivedSize != r.agentReceivedSize && remaining > 0:
 		r.agentReceivedSize = receivedSize

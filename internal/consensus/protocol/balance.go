@@ -14,8 +14,8 @@ const (
 	minStableHeartbeats = 4
 	// roundTripMargin keeps scheduling noise on short links from moving leaders.
 	roundTripMargin = 15 * time.Millisecond
-	// thinLinkPenalty makes a voter with a thin link count as poorly connected.
-	thinLinkPenalty = time.Second
+	// lowBandwidthPenalty makes a voter with a low-bandwidth link count as poorly connected.
+	lowBandwidthPenalty = time.Second
 )
 
 // measureQuorumRoundTrip returns the round trip within which this replica reaches a majority of
@@ -37,8 +37,8 @@ func (r *Replica) measureQuorumRoundTrip() time.Duration {
 		return 0
 	}
 	slices.Sort(roundTrips)
-	if r.hasThinLink || r.isCongested() {
-		return thinLinkPenalty + roundTrips[getMajority(len(voters))-1]
+	if r.isLowBandwidth || r.isCongested() {
+		return lowBandwidthPenalty + roundTrips[getMajority(len(voters))-1]
 	}
 	return roundTrips[getMajority(len(voters))-1]
 }

@@ -59,7 +59,7 @@ func (r *Replica) learnBoot(boot *pb.CoreBoot) {
 		return
 	}
 	previous := *p
-	*p = peer{siteID: siteID, boot: boot, heardAt: p.heardAt, roundTrip: p.roundTrip, silentTicks: p.silentTicks, hasThinLink: p.hasThinLink, isControlDue: true}
+	*p = peer{siteID: siteID, boot: boot, heardAt: p.heardAt, roundTrip: p.roundTrip, silentTicks: p.silentTicks, isLowBandwidth: p.isLowBandwidth, isControlDue: true}
 	for _, g := range r.groups {
 		g.discardPromises(&previous)
 	}

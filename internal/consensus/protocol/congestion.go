@@ -2,13 +2,13 @@ package protocol
 
 import "go.etcd.io/raft/v3"
 
-// A site need not declare its link. A leader on a thin one commits a rescan slowly, and every other
+// A site need not declare its link. A leader on a low-bandwidth one commits a rescan slowly, and every other
 // command of the shard waits behind it. A follower on one falls behind, and so do the groups that it
-// leads and the learners that pull from it. Both then act as if they had declared a thin link.
+// leads and the learners that pull from it. Both then act as if they had declared a low-bandwidth link.
 const (
 	// congestedHeartbeats is how long commits must lag appends by more than caughtUpHeartbeats.
 	congestedHeartbeats = 2
-	// A replica counts as thin for these times after the last sign. A follower may only be catching up.
+	// A replica counts as low-bandwidth for these times after the last sign. A follower may only be catching up.
 	leaderCongestionTicks   = 600 * pingTicks
 	followerCongestionTicks = 60 * pingTicks
 	// maxBacklogHeartbeats bounds the time in which a successor receives the backlog.

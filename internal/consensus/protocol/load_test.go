@@ -57,7 +57,7 @@ func TestOnlySmallIndexCommandsOfSeveralSitesWaitForAnAppend(t *testing.T) {
 	require.Less(t, measureCommits(0, 3, 100), undelayed)
 }
 
-func TestLeaderOnAnUndeclaredThinLinkHandsOverARescan(t *testing.T) {
+func TestLeaderOnAnUndeclaredLowBandwidthLinkHandsOverARescan(t *testing.T) {
 	t.Parallel()
 	options := makeOptions(7, 3, 40*time.Millisecond)
 	options.RetainedLogBytes = 32 << 20
@@ -76,7 +76,7 @@ func TestLeaderOnAnUndeclaredThinLinkHandsOverARescan(t *testing.T) {
 	for range 16 {
 		proposeBatch(nil, nil)
 	}
-	// The thin link would need 63 s.
+	// The low-bandwidth link would need 63 s.
 	t.Log("the rescan took", w.RunUntil("the rescan", 15*time.Second, func() bool { return remainingCount < 0 }))
 	w.RunFor(20 * time.Second)
 	require.Zero(t, getLeaderCounts(w, options)[leader-1])

@@ -75,7 +75,7 @@ func (g *group) findDistantVoters() []uint64 {
 	}
 	followers := slices.DeleteFunc(slices.Clone(set.GetVoters()), func(id uint64) bool {
 		p := r.getMember(id)
-		return p == nil || p.hasThinLink || p.silentTicks > heartbeatTicks+deferralTicks || !g.isCaughtUp(id)
+		return p == nil || p.isLowBandwidth || p.silentTicks > heartbeatTicks+deferralTicks || !g.isCaughtUp(id)
 	})
 	slices.SortStableFunc(followers, func(a, b uint64) int { return cmp.Compare(r.getMember(a).roundTrip, r.getMember(b).roundTrip) })
 	return followers[min(len(followers), getMajority(len(set.GetVoters()))-1):]

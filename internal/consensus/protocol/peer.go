@@ -37,8 +37,8 @@ type peer struct {
 	// unsentTicks is the time since the last control envelope to the peer.
 	unsentTicks int
 	mirrorCount uint32
-	// hasThinLink states that the directory declares its link far slower than most.
-	hasThinLink     bool
+	// isLowBandwidth states that the directory declares its link far slower than most.
+	isLowBandwidth  bool
 	hasOtherLineage bool
 	// deferredQueries are recovery queries that wait for the boot table to become durable.
 	deferredQueries []*pb.RaftQuery
@@ -70,21 +70,21 @@ func (r *Replica) tickPeer(p *peer) {
 func (r *Replica) SetDirectory(directory *pb.Directory) {
 	var peers []*peer
 	r.targetVoters, r.directoryVersion = nil, directory.GetVersion()
-	thinRate := getThinLinkRate(directory)
+	lowBandwidthRate := getLowBandwidthRate(directory)
 	for _, site := range directory.GetSites() {
-		hasThinLink := site.GetLinkBytesPerSecond() != 0 && site.GetLinkBytesPerSecond() < thinRate
+		isLowBandwidth := site.GetLinkBytesPerSecond() != 0 && site.GetLinkBytesPerSecond() < lowBandwidthRate
 		isLost := site.GetState() == pb.SiteState_SITE_STATE_LOST
 		if !isLost && slices.Contains(directory.GetVoters(), site.GetName()) {
 			r.targetVoters = append(r.targetVoters, site.GetId())
 		}
 		if site.GetId() == r.siteID {
-			r.isLost, r.hasThinLink = isLost, hasThinLink
+			r.isLost, r.isLowBandwidth = isLost, isLowBandwidth
 		} else if !isLost {
 			p := r.getPeer(site.GetId())
 			if p == nil {
 				p = &peer{siteID: site.GetId(), boot: findBoot(r.bootTable, site.GetId()), isControlDue: true}
 			}
-			p.hasThinLink = hasThinLink
+			p.isLowBandwidth = isLowBandwidth
 			peers = append(peers, p)
 		}
 	}
@@ -95,8 +95,8 @@ func (r *Replica) SetDirectory(directory *pb.Directory) {
 	}
 }
 
-// getThinLinkRate returns a quarter of the median of the declared link rates.
-func getThinLinkRate(directory *pb.Directory) uint64 {
+// getLowBandwidthRate returns a quarter of the median of the declared link rates.
+func getLowBandwidthRate(directory *pb.Directory) uint64 {
 	var rates []uint64
 	for _, site := range directory.GetSites() {
 		if rate := site.GetLinkBytesPerSecond(); rate != 0 && site.GetState() != pb.SiteState_SITE_STATE_LOST {

@@ -83,7 +83,7 @@ func (g *group) maintainPulls() {
 	if state.laggingPings++; !isLagging {
 		state.laggingPings = 0
 	} else if state.laggingPings%maxLaggingPings == 0 {
-		state.rotation++ // the source's link may be the thin one
+		state.rotation++ // the source's link may be the bottleneck
 	}
 	sourceID := uint32(0)
 	// A replica that has to catch up starts with the leader, which can send a snapshot.
@@ -106,7 +106,7 @@ func (g *group) chooseSource() uint32 {
 	r, state := g.replica, &g.pulling
 	var sources []*peer
 	for _, id := range g.getVoterSet().GetVoters() {
-		if p := r.getMember(id); p.isActive() && p.silentTicks <= pingTicks+heartbeatTicks && id != g.leaderID && !p.hasThinLink && p.quorumRoundTrip < thinLinkPenalty && state.sourceCommits[p.siteID] >= state.dueIndex {
+		if p := r.getMember(id); p.isActive() && p.silentTicks <= pingTicks+heartbeatTicks && id != g.leaderID && !p.isLowBandwidth && p.quorumRoundTrip < lowBandwidthPenalty && state.sourceCommits[p.siteID] >= state.dueIndex {
 			sources = append(sources, p)
 		}
 	}

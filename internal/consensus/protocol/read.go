@@ -42,7 +42,7 @@ type readRound struct {
 	number    uint64
 	startedAt time.Duration
 	ageTicks  int
-	answers   survey
+	answers   quorumResponses
 }
 
 type confirmation struct {
@@ -67,7 +67,7 @@ func (r *reads) isAwaited() bool {
 func (g *group) startReadRound(set *pb.RaftVoterSet) {
 	r := g.replica
 	g.reads.lastRound++
-	round := &readRound{number: g.reads.lastRound, startedAt: r.now, answers: survey{}}
+	round := &readRound{number: g.reads.lastRound, startedAt: r.now, answers: quorumResponses{}}
 	g.reads.rounds, g.isDirty = append(g.reads.rounds, round), true
 	query := g.makeQuery(round.number)
 	query.IsBackground = !g.reads.isAwaited() && g.reads.confirmedAt != 0
@@ -109,7 +109,7 @@ func (g *group) evaluateReads() {
 	}
 }
 
-func (g *group) findReadIndex(answers survey) (uint64, bool) {
+func (g *group) findReadIndex(answers quorumResponses) (uint64, bool) {
 	getCount := func(voters []uint64) int { return getMajority(len(voters)) }
 	base, electorates := answers.getElectorates(g.getVoterSet(), nil, acceptAnswer)
 	indexBound, isSufficient := answers.findBound(electorates, getCount, getIndexKey)

@@ -21,7 +21,7 @@ import (
 // votes and acknowledgements, and discardPromises then drops them.
 type recovery struct {
 	isActive bool
-	answers  survey
+	answers  quorumResponses
 	// hasFloors states that the answers have sufficed. The floors then only fall.
 	hasFloors bool
 	termFloor uint64
@@ -35,7 +35,7 @@ func (r *recovery) canVote(term uint64, candidate position) bool {
 }
 
 func (g *group) startRecovery() {
-	g.recovery = recovery{isActive: true, answers: survey{}, termFloor: math.MaxUint64, logFloor: maxPosition}
+	g.recovery = recovery{isActive: true, answers: quorumResponses{}, termFloor: math.MaxUint64, logFloor: maxPosition}
 	g.updateRecoveryFloors()
 }
 

@@ -68,7 +68,7 @@ type Replica struct {
 	targetVoters                []uint32
 	hasDirectory                bool // SetDirectory has been called
 	isLost                      bool // the directory lists this site as lost
-	hasThinLink                 bool
+	isLowBandwidth              bool
 	congestedUntilTick          uint64
 	quorumRoundTrip             time.Duration
 

@@ -278,8 +278,8 @@ func (g *gather) checkPendingReads() bool {
 		if progressTime > 0 {
 			silence = elapsed - progressTime
 		}
-		if silence > g.SilenceTimeout {
-			read.abort(errcode.New(errcode.Unavailable, "store at %s sent nothing for %s", g.Stripe.GetGroups()[read.groupIndex].GetSite(), g.SilenceTimeout))
+		if silence > g.IdleTimeout {
+			read.abort(errcode.New(errcode.Unavailable, "store at %s sent nothing for %s", g.Stripe.GetGroups()[read.groupIndex].GetSite(), g.IdleTimeout))
 		}
 		if !read.isHedged && (read.isLate.Load() || silence > hedgeDelay || g.isSlow(read, elapsed)) {
 			g.demoteGroup(read.groupIndex)

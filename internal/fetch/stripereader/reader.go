@@ -57,8 +57,8 @@ type Request struct {
 	// ReportAdmission, if set, is called once, when no chunk waits for the window any more. Its caller
 	// makes no progress meanwhile, so the read uses short runs instead of waiting for those of others.
 	ReportAdmission func()
-	// SilenceTimeout is the time without a byte after which a group counts as failed.
-	SilenceTimeout time.Duration
+	// IdleTimeout is the time without a byte after which a group counts as failed.
+	IdleTimeout time.Duration
 	// BypassesWindow exempts a small read from the Reader's bounds. It is set if the caller has its own
 	// bound, or reads from within Visit and so may have exhausted them.
 	BypassesWindow bool

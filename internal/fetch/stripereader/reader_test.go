@@ -45,7 +45,7 @@ func coverPayload(size int) []Range {
 func readRanges(reader *Reader, stripe *stripetest.Stripe, payload []byte, ranges []Range) ([]int32, error) {
 	counts := make([]int32, len(ranges))
 	err := reader.Read(context.Background(), Request{
-		Stripe: stripe.Manifest, Ranges: ranges, Open: stripe.Open, SilenceTimeout: 10 * time.Second,
+		Stripe: stripe.Manifest, Ranges: ranges, Open: stripe.Open, IdleTimeout: 10 * time.Second,
 		Visit: func(batch *Batch) error {
 			for _, rangeIndex := range batch.Indexes {
 				if bytes.Equal(batch.GetData(rangeIndex), payload[ranges[rangeIndex].Offset:ranges[rangeIndex].getEnd()]) {
@@ -207,7 +207,7 @@ func TestStreamThatFallsBehindIsReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
 		require.NoError(t, New().Read(t.Context(), Request{
-			Stripe: stripe.Manifest, Ranges: ranges, SilenceTimeout: time.Minute, Visit: func(*Batch) error { return nil },
+			Stripe: stripe.Manifest, Ranges: ranges, IdleTimeout: time.Minute, Visit: func(*Batch) error { return nil },
 			Open: func(ctx context.Context, groupIndex int, ranges []*pb.ByteRange) (io.ReadCloser, error) {
 				body, err := stripe.Open(ctx, groupIndex, ranges)
 				if groupIndex == 2 {
@@ -273,7 +273,7 @@ func TestVisitErrorEndsTheReadAndFreesTheBounds(t *testing.T) {
 	payload, reader, expected := newPayload(5<<20), New(), errors.New("disk full")
 	stripe := stripetest.Encode(1, defaultLayout, payload)
 	err := reader.Read(t.Context(), Request{
-		Stripe: stripe.Manifest, Ranges: coverPayload(len(payload)), Open: stripe.Open, SilenceTimeout: time.Minute,
+		Stripe: stripe.Manifest, Ranges: coverPayload(len(payload)), Open: stripe.Open, IdleTimeout: time.Minute,
 		Visit: func(*Batch) error { return expected },
 	})
 	require.ErrorIs(t, err, expected)
@@ -302,7 +302,7 @@ func TestOrderedReadDoesNotWaitForTheLongRunsOfOthers(t *testing.T) {
 		require.True(t, reader.longRuns.TryAcquire(maxLongRunCount))
 		var admissionCount, correctCount atomic.Int32
 		require.NoError(t, reader.Read(t.Context(), Request{
-			Stripe: stripe.Manifest, Ranges: ranges, Open: stripe.Open, SilenceTimeout: 10 * time.Second,
+			Stripe: stripe.Manifest, Ranges: ranges, Open: stripe.Open, IdleTimeout: 10 * time.Second,
 			ReportAdmission: func() { admissionCount.Add(1) },
 			Visit: func(batch *Batch) error {
 				for _, rangeIndex := range batch.Indexes {

@@ -115,12 +115,12 @@ func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []durabili
 // isServedBy reports whether the scan of level serves group. A drain can take days or have no target,
 // so the fragments of a failed disk do not wait for it.
 func (p *pass) isServedBy(level priority, group durability.IndexedGroup, margin int) bool {
-	switch p.getNeed(group, margin) {
-	case needRebuild:
+	switch p.getRepairAction(group, margin) {
+	case actionRebuild:
 		return level == priority(max(margin, 0))
-	case needMove:
+	case actionMove:
 		return level == priorityMove || level == priorityLocal && group.CountDisks(isUnusable) > 0
-	case needLocalMove:
+	case actionLocalMove:
 		return level == priorityLocal || level == priorityMove && group.CountDisks(p.mustVacate) > 0
 	default:
 		return false

@@ -15,17 +15,17 @@ import (
 // maxUrgentDelay is the longest that a stripe with no margin waits for an unreachable site.
 const maxUrgentDelay = 15 * time.Minute
 
-// need is what a group requires.
-type need int
+// repairAction is what a group requires.
+type repairAction int
 
 const (
-	needNothing need = iota
-	// needRebuild: the group is unreadable, and waiting for it has ended.
-	needRebuild
-	// needMove: the group is readable but must leave its site.
-	needMove
-	// needLocalMove: a fragment is on a disk that has failed or is being removed.
-	needLocalMove
+	actionNone repairAction = iota
+	// actionRebuild: the group is unreadable, and waiting for it has ended.
+	actionRebuild
+	// actionMove: the group is readable but must leave its site.
+	actionMove
+	// actionLocalMove: a fragment is on a disk that has failed or is being removed.
+	actionLocalMove
 )
 
 // policy classifies groups at one time.
@@ -69,23 +69,23 @@ func (p policy) mustVacate(disk *pb.StorageDisk) bool {
 	return disk.GetEvacuating() || disk.GetFailed() && p.hasElapsed(disk.FailedSinceNs, p.gracePeriod)
 }
 
-func (p policy) getNeed(group durability.IndexedGroup, margin int) need {
+func (p policy) getRepairAction(group durability.IndexedGroup, margin int) repairAction {
 	switch {
 	case !placement.IsStoreOnline(group.Site, group.Store):
 		if p.isOverdue(group.Site, group.Store, margin) {
-			return needRebuild
+			return actionRebuild
 		}
-		return needNothing
+		return actionNone
 	case !group.IsReadable():
-		return needRebuild
+		return actionRebuild
 	case group.Site.State == pb.SiteState_SITE_STATE_DRAINING:
-		return needMove
+		return actionMove
 	case group.CountDisks(isUnusable) > 0:
-		return needLocalMove
+		return actionLocalMove
 	case isOverPledge(group.Site):
-		return needMove
+		return actionMove
 	default:
-		return needNothing
+		return actionNone
 	}
 }
 
@@ -105,7 +105,7 @@ func mayHaveUnreadableGroups(site *pb.StorageSite, store *pb.StorageStore) bool 
 	return !placement.IsStoreOnline(site, store) || store.DamagedGroupCount > 0 || countUsedDisks(store, (*pb.StorageDisk).GetFailed) > 1
 }
 
-// mayNeedRebuild reports whether getNeed can return needRebuild for a group of store at margin.
+// mayNeedRebuild reports whether getRepairAction can return actionRebuild for a group of store at margin.
 func (p policy) mayNeedRebuild(site *pb.StorageSite, store *pb.StorageStore, margin int) bool {
 	return mayHaveUnreadableGroups(site, store) && (placement.IsStoreOnline(site, store) || p.isOverdue(site, store, margin))
 }

@@ -19,11 +19,11 @@ const (
 	minDetachDelay     = 150 * time.Millisecond
 	detachDelayDivisor = 10
 
-	// A store is probed after probeDelay without contact. It has failed after silenceTimeout, if most
+	// A store is probed after probeDelay without contact. It has failed after idleTimeout, if most
 	// other stores are in contact, and in any case after stallTimeout without progress.
-	probeDelay     = time.Second
-	silenceTimeout = 3 * time.Second
-	stallTimeout   = 40 * time.Second
+	probeDelay   = time.Second
+	idleTimeout  = 3 * time.Second
+	stallTimeout = 40 * time.Second
 
 	// Later stripes avoid a site that takes minSlowdown times as long as the median, plus
 	// slowdownAllowance for its round trips.
@@ -62,7 +62,7 @@ func (u *stripeUpload) getSummary() (summary uploadSummary) {
 		if current.acknowledgement != nil {
 			durations = append(durations, current.duration)
 		}
-		if current.acknowledgement != nil || time.Since(current.lastContact) < silenceTimeout-probeDelay {
+		if current.acknowledgement != nil || time.Since(current.lastContact) < idleTimeout-probeDelay {
 			summary.contactCount++
 		}
 	}
@@ -179,7 +179,7 @@ func (m *attemptMonitor) compareWithMedian(summary uploadSummary, interval time.
 
 // probeStore asks the store how much it has written, which socket buffers hide from the sender.
 func (m *attemptMonitor) probeStore(ctx context.Context) (isAnswered bool) {
-	ctx, cancel := context.WithTimeout(ctx, silenceTimeout-probeDelay)
+	ctx, cancel := context.WithTimeout(ctx, idleTimeout-probeDelay)
 	defer cancel()
 	status, err := storeclient.GetUploadStatus(ctx, m.upload.pipeline.dialer, m.attempt.getGroup(), m.upload.stripeID)
 	m.lastProbe = time.Now()
@@ -202,7 +202,7 @@ func (m *attemptMonitor) checkLiveness(ctx context.Context) error {
 		return nil //nolint:nilerr // the upload has ended and has its own result
 	}
 	site := m.attempt.getGroup().GetSite()
-	if silence := time.Since(m.lastContact); silence >= silenceTimeout && m.upload.getSummary().contactCount >= len(m.upload.attempts)/2 {
+	if silence := time.Since(m.lastContact); silence >= idleTimeout && m.upload.getSummary().contactCount >= len(m.upload.attempts)/2 {
 		return errcode.New(errcode.Unavailable, "the store of site %q has not responded for %v", site, silence.Round(time.Millisecond))
 	}
 	if time.Since(m.lastProgress) > stallTimeout {
@@ -229,7 +229,7 @@ func (m *attemptMonitor) isWorthMoving(ctx context.Context, summary uploadSummar
 	increase, remainingBytes := m.writtenBytes-m.idleWrittenBytes, m.upload.encoder.geometry.GetGroupSize()-m.writtenBytes
 	if increase == 0 || remainingBytes == 0 {
 		// There is no rate to extrapolate: the store is syncing, or waiting for a disk or its core.
-		return time.Since(m.lastProgress) > resendTime+silenceTimeout
+		return time.Since(m.lastProgress) > resendTime+idleTimeout
 	}
 	return interval.Seconds()*float64(remainingBytes)/float64(increase) > resendTime.Seconds()
 }

@@ -20,9 +20,9 @@ const (
 	// until its own timeout, which outlasts the replacement of a voter.
 	readinessTimeout      = 10 * time.Second
 	readinessPollInterval = 50 * time.Millisecond
-	// peerSilenceTimeout makes a silent site count as lost before the directory says so.
-	peerSilenceTimeout = 5 * time.Second
-	minMirrorCount     = 2
+	// peerIdleTimeout makes a silent site count as lost before the directory says so.
+	peerIdleTimeout = 5 * time.Second
+	minMirrorCount  = 2
 )
 
 // waitUntilReady polls check until it succeeds, and returns its last error after readinessTimeout.
@@ -67,7 +67,7 @@ func (s *service) checkLossTolerance() error {
 	var onlineSites, mirroredSites []string
 	peers := s.replica.GetPeers()
 	for _, site := range directory.Sites {
-		if placement.IsOnline(site.State) && (site.Name == s.site || time.Since(peers[site.Name].LastHeard) < peerSilenceTimeout) {
+		if placement.IsOnline(site.State) && (site.Name == s.site || time.Since(peers[site.Name].LastHeard) < peerIdleTimeout) {
 			onlineSites = append(onlineSites, site.Name)
 			if site.Name == s.site && s.replica.GetMirrorCount() >= minMirrorCount || peers[site.Name].MirrorCount >= minMirrorCount {
 				mirroredSites = append(mirroredSites, site.Name)

@@ -15,9 +15,9 @@ const recoveryRound = 0
 // maxPosition follows every log position.
 var maxPosition = position{term: math.MaxUint64}
 
-// survey holds the answers to one query, by Raft ID. Reads and the restart rule both draw
+// quorumResponses holds the answers to one query, by Raft ID. Reads and the restart rule both draw
 // conclusions from enough answers to intersect every majority.
-type survey map[uint64]*pb.RaftAnswer
+type quorumResponses map[uint64]*pb.RaftAnswer
 
 func (g *group) getVoterSet() *pb.RaftVoterSet { return g.applied.GetMembership().GetVoterSet() }
 
@@ -99,9 +99,9 @@ func (g *group) makeAnswer(round, knownVoterSetIndex uint64) *pb.RaftAnswer {
 // voters whose majority can have decided something since. A later voter set takes a majority of
 // its predecessor to commit, so enough answers from each list reveal the next one. It takes
 // pending sets from ownPending, and from the answers that isSource accepts.
-func (s survey) getElectorates(own *pb.RaftVoterSet, ownPending []*pb.RaftVoterSet, isSource func(*pb.RaftAnswer) bool) (base *pb.RaftVoterSet, electorates [][]uint64) {
+func (q quorumResponses) getElectorates(own *pb.RaftVoterSet, ownPending []*pb.RaftVoterSet, isSource func(*pb.RaftAnswer) bool) (base *pb.RaftVoterSet, electorates [][]uint64) {
 	base = own
-	for _, answer := range s {
+	for _, answer := range q {
 		if answer.GetAppliedVoterSet().GetIndex() > base.GetIndex() {
 			base = answer.GetAppliedVoterSet()
 		}
@@ -124,7 +124,7 @@ func (s survey) getElectorates(own *pb.RaftVoterSet, ownPending []*pb.RaftVoterS
 	}
 	addSet(base)
 	addPending(ownPending)
-	for _, answer := range s {
+	for _, answer := range q {
 		if isSource(answer) {
 			addPending(answer.GetPendingVoterSets())
 		}
@@ -134,12 +134,12 @@ func (s survey) getElectorates(own *pb.RaftVoterSet, ownPending []*pb.RaftVoterS
 
 // findBound returns the least position that is at least getKey of getCount(voters) answers in each
 // electorate, and false if there are too few answers.
-func (s survey) findBound(electorates [][]uint64, getCount func(voters []uint64) int, getKey func(*pb.RaftAnswer) position) (position, bool) {
+func (q quorumResponses) findBound(electorates [][]uint64, getCount func(voters []uint64) int, getKey func(*pb.RaftAnswer) position) (position, bool) {
 	var bound position
 	for _, voters := range electorates {
 		keys := make([]position, 0, 8)
 		for _, id := range voters {
-			if answer := s[id]; answer != nil {
+			if answer := q[id]; answer != nil {
 				keys = append(keys, getKey(answer))
 			}
 		}
