@@ -10,6 +10,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
@@ -32,7 +33,7 @@ func (a agentCall[Progress]) runCall(ctx context.Context, c *Client) error {
 	defer stop()
 	var lastErr error
 	var durableWork uint64
-	for failureCount := 0; ; failureCount++ {
+	for failureCount := range retry.Default.IterateAttempts(ctx) {
 		err := a.attemptCall(ctx, c, failureCount, &clock)
 		if err == nil || ctx.Err() == nil && errcode.Get(err) != errcode.Unavailable {
 			return err
@@ -46,10 +47,8 @@ func (a agentCall[Progress]) runCall(ctx context.Context, c *Client) error {
 		} else if lastErr != nil && retryClock.GetIdleTime() > c.options.Timeout {
 			return lastErr
 		}
-		if cause := watchdog.WaitBeforeRetry(ctx, failureCount); cause != nil {
-			return fmt.Errorf("agent %s@%s: %w", a.name, a.site, watchdog.AddDetail(cause, lastErr))
-		}
 	}
+	return fmt.Errorf("agent %s@%s: %w", a.name, a.site, watchdog.AddDetail(context.Cause(ctx), lastErr))
 }
 
 func (a agentCall[Progress]) attemptCall(ctx context.Context, c *Client, failureCount int, clock *watchdog.Clock) error {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/fetch"
 )
 
@@ -95,7 +95,7 @@ func (c *Client) Fetch(ctx context.Context, target Target, outputDirectory strin
 	}
 	counters, failures := &fetch.Counters{}, &failureSummary{report: options.ReportFailure}
 	if options.ReportProgress != nil {
-		defer watchdog.RepeatUntilStopped(progressInterval, func() { options.ReportProgress(toFetchResult(counters)) })()
+		defer timing.RepeatInBackground(progressInterval, func() { options.ReportProgress(toFetchResult(counters)) })()
 	}
 	err = c.engine.FetchDirectory(ctx, fetch.DirectoryRequest{
 		Query:  &pb.ResolveFetchRequest{Name: target.Name, Path: []byte(target.Path), AtNs: toNanos(options.At)},

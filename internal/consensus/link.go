@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
@@ -21,10 +22,9 @@ const (
 	// when its peer has stopped reading. Each envelope counts at least minEnvelopeBytes.
 	maxLaneQueueBytes = 64 << 20
 	minEnvelopeBytes  = 4 << 10
-
-	minStreamRetryDelay = 25 * time.Millisecond
-	maxStreamRetryDelay = time.Second
 )
+
+var streamBackoff = retry.Backoff{MinDelay: 25 * time.Millisecond, MaxDelay: time.Second}
 
 // connectionNames gives the TCP connection of each lane. Access and durability share one, on which
 // HTTP/2 interleaves their streams.
@@ -106,18 +106,15 @@ func (l *lane) dropEnvelopes() {
 }
 
 func (l *lane) runStreams(ctx context.Context) {
-	for delay := minStreamRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxStreamRetryDelay) {
+	for retryIndex := 0; ctx.Err() == nil; retryIndex++ {
 		startedAt := time.Now()
 		err := l.runStream(ctx)
 		l.node.config.Logger.Debug("a Raft stream ended", "site_id", l.siteID, "lane", l.number, "error", err)
 		l.hasLost.Store(true)
-		if time.Since(startedAt) > maxStreamRetryDelay {
-			delay = minStreamRetryDelay
+		if time.Since(startedAt) > streamBackoff.MaxDelay {
+			retryIndex = 0
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
+		_ = streamBackoff.WaitBeforeRetry(ctx, retryIndex)
 	}
 }
 

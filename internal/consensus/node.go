@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 	"github.com/fedstore/fedstore/internal/consensus/raftstore"
 	"github.com/fedstore/fedstore/internal/network/transport"
@@ -151,9 +152,21 @@ func (n *Node) Run(ctx context.Context) error {
 	workers.Go(func() error { return n.runLoop(ctx) })
 	workers.Go(func() error { return n.writes.consumeItems(ctx, n.writeLog) })
 	workers.Go(func() error { return n.flushes.consumeItems(ctx, n.flushStates) })
-	workers.Go(func() error { return repeatUntilDone(ctx, mirrorCheckInterval, n.store.Mirror.Check) })
 	workers.Go(func() error {
-		return repeatUntilDone(ctx, scrubInterval, func() error { return n.store.Mirror.Scrub(ctx) })
+		for range timing.Repeat(ctx, mirrorCheckInterval, timing.Immediately) {
+			if err := n.store.Mirror.Check(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	workers.Go(func() error {
+		for range timing.Repeat(ctx, scrubInterval, timing.Immediately) {
+			if err := n.store.Mirror.Scrub(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	for _, g := range n.groups {
 		workers.Go(func() error { return g.applies.consumeItems(ctx, g.runApplyTasks) })
@@ -294,20 +307,4 @@ func (n *Node) flushStates(groups []raftgroup.ID) error {
 		n.reportEvent(func() { n.replica.ReportFlushed(group, indexes[i]) })
 	}
 	return nil
-}
-
-// repeatUntilDone calls run now and then every interval, until it fails or ctx ends.
-func repeatUntilDone(ctx context.Context, interval time.Duration, run func() error) error {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		if err := run(); err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
-	}
 }

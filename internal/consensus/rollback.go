@@ -11,7 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 )
 
 // A founder whose disks go back to a time before other sites joined takes itself for the only
@@ -48,7 +48,7 @@ func (n *Node) loadAccessState() (*pb.RaftAppliedState, error) {
 // reportVoterSetIfSilent calls ReportVoterSet at the lane's site if that sends nothing, although it
 // accepted a connection at connectedAt.
 func (l *lane) reportVoterSetIfSilent(ctx context.Context, connectedAt time.Time) {
-	if watchdog.Sleep(ctx, silenceReportDelay) != nil {
+	if timing.Sleep(ctx, silenceReportDelay) != nil {
 		return
 	}
 	n := l.node

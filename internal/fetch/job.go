@@ -11,6 +11,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 )
 
@@ -59,7 +60,7 @@ func (j *job) fetchFiles(ctx context.Context) {
 		if len(j.files) == 0 {
 			return
 		}
-		cause := watchdog.WaitBeforeRetry(j.ctx, passIndex)
+		cause := retry.Default.WaitBeforeRetry(j.ctx, passIndex)
 		if cause == nil && (time.Since(advanceTime) > j.timeout || !slices.ContainsFunc(j.files, j.isWorthRetrying)) {
 			cause = errcode.New(errcode.Unavailable, "no progress for %s", j.timeout)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/retry"
 )
 
 // ReadStream passes each message of a server stream to visit, until the stream ends. open is
@@ -40,7 +41,7 @@ func ReadStream[Message any, Stream interface{ Recv() (Message, error) }](
 		if ctx.Err() == nil && errcode.Get(err) != errcode.Unavailable {
 			return err
 		}
-		if cause := WaitBeforeRetry(ctx, failureCount); cause != nil {
+		if cause := retry.Default.WaitBeforeRetry(ctx, failureCount); cause != nil {
 			return AddDetail(cause, err)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/profile"
 )
@@ -125,7 +126,7 @@ func newFragmentBlocker(holder string, usedBytes uint64, site string, state pb.S
 func (s session) waitUntilDone(ctx context.Context, getBlocker func() (blocker, error)) error {
 	var previous blocker
 	lastProgress, messages := time.Now(), rate.Sometimes{Interval: messageInterval}
-	for {
+	for range timing.Repeat(ctx, pollInterval, timing.Immediately, timing.FixedDelay) {
 		current, err := getBlocker()
 		if err != nil || current == (blocker{}) {
 			return err
@@ -136,10 +137,6 @@ func (s session) waitUntilDone(ctx context.Context, getBlocker func() (blocker, 
 		} else if time.Since(lastProgress) > s.Timeout {
 			return errcode.New(errcode.Unavailable, "no progress within --timeout %s: %s; the work continues, see 'fedstore status' and run this command again", s.Timeout, current.description)
 		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(pollInterval):
-		}
 	}
+	return context.Cause(ctx)
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/dev/chaos/history"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 )
@@ -209,12 +210,7 @@ func startTasks(ctx context.Context, tasks ...func(context.Context)) (stop func(
 
 // sleepFor reports whether duration passed before ctx ended.
 func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
+	return timing.Sleep(ctx, duration) == nil
 }
 
 func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Duration {

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/dev/chaos/history"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 )
@@ -56,7 +57,7 @@ func (c *campaign) findStoppedProcesses() map[string][]string {
 // observeProcesses records and restarts every process that has ended while no fault held its site.
 func (c *campaign) observeProcesses(ctx context.Context) {
 	crashedProcesses := map[string]bool{}
-	for sleepFor(ctx, sampleInterval) {
+	for range timing.Repeat(ctx, sampleInterval, timing.FixedDelay) {
 		for site := range c.findStoppedProcesses() {
 			if lockedSites, unlock := c.lockSites([]string{site}, 1); len(lockedSites) > 0 {
 				for _, process := range c.findStoppedProcesses()[site] {
@@ -127,7 +128,7 @@ func (c *campaign) recordDigests(ctx context.Context) error {
 }
 
 func (c *campaign) observeReplicas(ctx context.Context) {
-	for sleepFor(ctx, digestInterval) {
+	for range timing.Repeat(ctx, digestInterval, timing.FixedDelay) {
 		_ = c.recordDigests(ctx) // Replicas lag during faults.
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/dev/chaos/history"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 )
@@ -50,7 +51,8 @@ func (c *campaign) listStripes(ctx context.Context, site string) ([]history.Stri
 // The scans also continue while no listing is possible.
 func (c *campaign) observeStorage(ctx context.Context) {
 	observer := &storageObserver{campaign: c, recordedForms: map[string]bool{}, hashedFiles: map[string]bool{}}
-	for random := c.newRandom("storage observer"); sleepFor(ctx, sampleInterval); {
+	random := c.newRandom("storage observer")
+	for range timing.Repeat(ctx, sampleInterval, timing.FixedDelay) {
 		stripes := observer.listManifests(ctx, drawItem(random, c.damage.selectRunningSites(c.sites)))
 		observer.findMissingFragments(stripes, observer.scanDisks())
 	}

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/fedstore/fedstore/internal/base/retry"
 )
 
 const (
@@ -136,15 +138,12 @@ func (f *Federation) Stop(ctx context.Context) error {
 
 // RetryUntilSuccess returns nil once attempt does, or its last error when ctx ends.
 func RetryUntilSuccess(ctx context.Context, attempt func() error) error {
-	for interval := pollInterval; ; interval = min(2*interval, 10*pollInterval) {
-		err := attempt()
-		if err == nil {
+	backoff := retry.Backoff{MinDelay: pollInterval, MaxDelay: 10 * pollInterval}
+	var err error
+	for range backoff.IterateAttempts(ctx) {
+		if err = attempt(); err == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", context.Cause(ctx), err)
-		case <-time.After(interval):
-		}
 	}
+	return fmt.Errorf("%w: %w", context.Cause(ctx), err)
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/timing"
 )
 
 // requestTimeout bounds a request with its retries. It covers the failover to another core.
@@ -42,10 +43,5 @@ func (l *Limiter) waitForGrant(ctx context.Context, request *pb.AcquireBandwidth
 	if err != nil || response.DelayNs <= 0 {
 		return err
 	}
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(time.Duration(response.DelayNs)):
-		return nil
-	}
+	return timing.Sleep(ctx, time.Duration(response.DelayNs))
 }

@@ -19,16 +19,13 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
-const (
-	// The delay after every core has failed doubles between these bounds.
-	minRetryDelay = 20 * time.Millisecond
-	maxRetryDelay = time.Second
-)
+// roundBackoff is the delay after every core has failed.
+var roundBackoff = retry.Backoff{MinDelay: 20 * time.Millisecond, MaxDelay: time.Second}
 
 // Connection implements grpc.ClientConnInterface. It is safe for concurrent use.
 type Connection struct {
@@ -96,7 +93,7 @@ func (c *Connection) getEndpoints() []*endpoint {
 type failover struct {
 	connection *Connection
 	tried      []*endpoint // in this round
-	delay      time.Duration
+	roundIndex int
 	// cause is the first error of a core that answered, or else the first error.
 	cause           error
 	isCauseAnswered bool
@@ -123,8 +120,8 @@ func (f *failover) selectEndpoint(ctx context.Context) (*endpoint, error) {
 			return best, nil
 		}
 		f.tried = f.tried[:0]
-		f.delay = min(max(2*f.delay, minRetryDelay), maxRetryDelay)
-		_ = watchdog.Sleep(ctx, f.delay)
+		_ = roundBackoff.WaitBeforeRetry(ctx, f.roundIndex)
+		f.roundIndex++
 	}
 	return nil, f.getFinalError(ctx)
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 )
 
 // RefreshDirectory updates the connection's Trust from a core.
@@ -26,7 +26,7 @@ func (c *Connection) WatchDirectory(ctx context.Context) {
 			c.trust.Update(directory)
 		}
 		if c.trust.GetDirectory().GetVersion() == version {
-			_ = watchdog.Sleep(ctx, maxRetryDelay)
+			_ = timing.Sleep(ctx, roundBackoff.MaxDelay)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
@@ -133,11 +133,10 @@ func (f *failover) beginAttempt(ctx context.Context, options []grpc.CallOption) 
 }
 
 func (a *attempt) watchSilence() {
-	for a.ctx.Err() == nil {
+	for range timing.Repeat(a.ctx, probeInterval, timing.Immediately, timing.FixedDelay) {
 		if !a.endpoint.checkAlive() {
 			a.cancel(errSilent)
 		}
-		_ = watchdog.Sleep(a.ctx, probeInterval)
 	}
 }
 

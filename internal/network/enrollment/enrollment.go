@@ -11,8 +11,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/base/statedir"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/network/coreclient"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/transport"
@@ -131,7 +131,7 @@ func CallGateway[Client, Response any](
 	ctx context.Context, dialer *transport.Dialer, site *pb.Site, newClient func(grpc.ClientConnInterface) Client, call func(Client) (*Response, error),
 ) (*Response, error) {
 	cause := errors.New("no answer")
-	for failureCount := 0; ; failureCount++ {
+	for range retry.Default.IterateAttempts(ctx) {
 		for _, gateway := range transport.GetGatewayTargets(site) {
 			connection, err := dialer.GetConnection(gateway, "")
 			if err != nil {
@@ -145,8 +145,6 @@ func CallGateway[Client, Response any](
 				cause = errors.New(transport.GetRPCMessage(err))
 			}
 		}
-		if watchdog.WaitBeforeRetry(ctx, failureCount) != nil {
-			return nil, errcode.New(errcode.Unavailable, "no gateway of site %s could serve the request: %w", site.GetName(), cause)
-		}
 	}
+	return nil, errcode.New(errcode.Unavailable, "no gateway of site %s could serve the request: %w", site.GetName(), cause)
 }

@@ -9,13 +9,12 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
@@ -30,10 +29,11 @@ const (
 	heartbeatInterval = 20 * time.Second
 	// heartbeatTimeout is the silence after which the agent replaces an idle connection.
 	heartbeatTimeout = 2*heartbeatInterval + 5*time.Second
-
-	minRedialDelay = 50 * time.Millisecond
-	maxRedialDelay = 2 * time.Second
+	// warningRetryIndex is the retry at which a failure is logged: the last with a delay below the maximum.
+	warningRetryIndex = 5
 )
+
+var redialBackoff = retry.Backoff{MinDelay: 50 * time.Millisecond, MaxDelay: 2 * time.Second, HasJitter: true}
 
 // listener yields the connections of clients that the gateways forward.
 type listener struct {
@@ -103,22 +103,22 @@ func (l *listener) connectGateway(ctx context.Context, gateway transport.Target)
 
 // keepIdleConnection replaces one idle connection whenever it is used or lost.
 func (l *listener) keepIdleConnection(ctx context.Context, gateway transport.Target, logger *slog.Logger) {
-	delay := minRedialDelay
+	retryIndex := 0
 	for ctx.Err() == nil {
 		start := time.Now()
 		connection, err := l.waitForClient(ctx, gateway)
 		if err == nil || time.Since(start) > heartbeatInterval {
-			delay = minRedialDelay
+			retryIndex = 0
 		}
 		if err == nil {
 			l.Add(connection)
 			continue
 		}
-		if delay < maxRedialDelay && 2*delay >= maxRedialDelay {
+		if retryIndex == warningRetryIndex {
 			logger.Warn("cannot connect to the gateway, so no client can reach this agent through it", "error", err)
 		}
-		_ = watchdog.Sleep(ctx, delay/2+rand.N(delay/2))
-		delay = min(2*delay, maxRedialDelay)
+		_ = redialBackoff.WaitBeforeRetry(ctx, retryIndex)
+		retryIndex++
 	}
 }
 

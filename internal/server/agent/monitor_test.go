@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 )
 
@@ -85,7 +85,7 @@ func TestGrowingFileIsSkippedAndRetried(t *testing.T) {
 	growing, err := os.Create(filepath.Join(f.root, "growing"))
 	require.NoError(t, err)
 	defer growing.Close()
-	stopWriting := watchdog.RepeatUntilStopped(time.Millisecond, func() { _, _ = growing.WriteString("line\n") })
+	stopWriting := timing.RepeatInBackground(time.Millisecond, func() { _, _ = growing.WriteString("line\n") })
 	// On a loaded machine the writer may pause for long enough to be indexed.
 	var result *pb.PublishProgress
 	require.Eventually(t, func() bool { result = f.requirePublish(); return len(result.Warnings) > 0 }, time.Minute, time.Millisecond)

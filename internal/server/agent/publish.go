@@ -11,7 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
@@ -46,7 +46,7 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	}
 	updater := a.getUpdater(request.Name)
 	reporter := &publishReporter{stream: stream, updater: updater}
-	stopReports := watchdog.RepeatUntilStopped(progressInterval, reporter.sendProgress)
+	stopReports := timing.RepeatInBackground(progressInterval, reporter.sendProgress)
 	if monitor := a.getMonitor(request.Name); monitor != nil {
 		monitor.interruptRound()
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
@@ -104,7 +104,7 @@ func (a *agent) listEntries(ctx context.Context, query *pb.ListRequest) iter.Seq
 			if errors.Is(err, io.EOF) {
 				return
 			}
-			if errcode.Get(err) != errcode.Unavailable || watchdog.WaitBeforeRetry(ctx, failureCount) != nil {
+			if errcode.Get(err) != errcode.Unavailable || retry.Default.WaitBeforeRetry(ctx, failureCount) != nil {
 				yield(nil, errcode.FromRPC(err))
 				return
 			}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/publisher"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
@@ -140,7 +140,7 @@ func (u *updater) updateIndex(ctx context.Context, update indexUpdate) (*pb.Posi
 			return nil, err
 		}
 	}
-	stopTimer := watchdog.RepeatUntilStopped(batchDelay, func() { _ = batches.sendPending(ctx) })
+	stopTimer := timing.RepeatInBackground(batchDelay, func() { _ = batches.sendPending(ctx) })
 	scanErr := scan.ScanPaths(ctx, job, update.targets)
 	stopTimer()
 	if err := batches.sendPending(ctx); err != nil {

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/network/enrollment"
 	"github.com/fedstore/fedstore/internal/network/relay"
 )
@@ -58,7 +58,7 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
 	// Peers refuse an expired certificate for good, so the role must not start with one.
 	for r.Credentials.GetCertificate().NotAfter.Before(time.Now()) && ctx.Err() == nil {
 		if !r.renewCertificate(ctx) {
-			_ = watchdog.Sleep(ctx, time.Second)
+			_ = timing.Sleep(ctx, time.Second)
 		}
 	}
 	background.Go(func() { r.keepCertificateCurrent(ctx) })
@@ -116,7 +116,8 @@ func (r *Runtime) repairMirrors(ctx context.Context) {
 	metrics := promauto.With(r.Metrics)
 	copies := metrics.NewGauge(prometheus.GaugeOpts{Name: "fedstore_key_copies", Help: "Number of disks that hold the node's keys."})
 	failing := metrics.NewGauge(prometheus.GaugeOpts{Name: "fedstore_state_directory_failing", Help: "1 if a state directory cannot be written."})
-	for wasFailing := false; ctx.Err() == nil; _ = watchdog.Sleep(ctx, mirrorRepairInterval) {
+	wasFailing := false
+	for range timing.Repeat(ctx, mirrorRepairInterval, timing.Immediately, timing.FixedDelay) {
 		copyCount, err := r.State.Repair()
 		copies.Set(float64(copyCount))
 		if err != nil && !wasFailing {
@@ -131,7 +132,7 @@ func (r *Runtime) repairMirrors(ctx context.Context) {
 }
 
 func (r *Runtime) keepCertificateCurrent(ctx context.Context) {
-	for ; ctx.Err() == nil; _ = watchdog.Sleep(ctx, renewalCheckInterval) {
+	for range timing.Repeat(ctx, renewalCheckInterval, timing.Immediately, timing.FixedDelay) {
 		if r.Credentials.GetCertificate().IsRenewalDue(time.Now()) {
 			r.renewCertificate(ctx)
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
@@ -65,21 +66,16 @@ func (s *server) CheckStore(_ *pb.CheckStoreRequest, stream grpc.ServerStreaming
 	if _, err := transport.RequirePeer(stream.Context(), principal.RoleAdmin); err != nil {
 		return err
 	}
-	result, done := &checkResult{}, make(chan error, 1)
-	go func() { done <- s.checkDisks(stream.Context(), result) }()
-	ticker := time.NewTicker(checkReportInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case err := <-done:
-			if err != nil {
-				return err
-			}
-			return stream.Send(result.takeReport())
-		case <-ticker.C:
-			_ = stream.Send(result.takeReport()) // a broken stream ends the check
-		}
+	result := &checkResult{}
+	stopReports := timing.RepeatInBackground(checkReportInterval, func() {
+		_ = stream.Send(result.takeReport()) // a broken stream ends the check
+	})
+	err := s.checkDisks(stream.Context(), result)
+	stopReports()
+	if err != nil {
+		return err
 	}
+	return stream.Send(result.takeReport())
 }
 
 func (s *server) checkDisks(ctx context.Context, result *checkResult) (err error) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/timing"
 )
 
 const (
@@ -181,18 +182,14 @@ func notifyChannel(channel chan<- struct{}) {
 // monitorDisk checks target until ctx ends or the disk leaves the set. Each disk has its own goroutine,
 // since a check can block.
 func (s *diskSet) monitorDisk(ctx context.Context, target *disk) {
-	ticker := time.NewTicker(diskCheckInterval)
-	defer ticker.Stop()
-	for slices.Contains(s.listAll(), target) {
+	for range timing.Repeat(ctx, diskCheckInterval, timing.Immediately) {
+		if !slices.Contains(s.listAll(), target) {
+			return
+		}
 		s.mutex.Lock()
 		target.checkStart = time.Now()
 		s.mutex.Unlock()
 		_ = s.checkDisk(target) // recorded in target
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
 	}
 }
 

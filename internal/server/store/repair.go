@@ -10,7 +10,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/retry"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/coreclient"
 	"github.com/fedstore/fedstore/internal/server/store/rebuild"
 )
@@ -30,6 +31,9 @@ const (
 	failureReportDelay = 2 * time.Second
 )
 
+// coreBackoff spaces the calls that list and finish repairs while the core fails them.
+var coreBackoff = retry.Backoff{MinDelay: 200 * time.Millisecond, MaxDelay: time.Second, HasJitter: true}
+
 // runRepairs executes the repairs that the scheduler assigns to the store, which are at most a few
 // seconds of work at a time.
 func (s *server) runRepairs(ctx context.Context) {
@@ -45,8 +49,8 @@ func (s *server) runRepairs(ctx context.Context) {
 		response, err := s.repair.ListRepairs(pollContext, &pb.ListRepairsRequest{Cursor: cursor}, coreclient.LongPoll)
 		cancel()
 		if err != nil {
+			_ = coreBackoff.WaitBeforeRetry(ctx, failureCount)
 			failureCount++
-			_ = watchdog.WaitBeforeRetry(ctx, failureCount)
 			continue
 		}
 		cursor, failureCount = response.GetCursor(), 0
@@ -108,7 +112,7 @@ func (s *server) runRepair(ctx context.Context, task *pb.RepairTask, slots *sema
 	s.metrics.repairs.WithLabelValues(strings.ToLower(method), result).Inc()
 	if err != nil {
 		s.logger.Warn("repair failed", "stripe_id", task.GetStripe().GetId(), "group_index", results[0].GroupIndex, "error", err)
-		_ = watchdog.Sleep(ctx, failureReportDelay)
+		_ = timing.Sleep(ctx, failureReportDelay)
 	}
 	return results
 }

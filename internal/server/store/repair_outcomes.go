@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
 )
 
 const (
@@ -50,17 +49,16 @@ func (s *server) sendOutcomes(ctx context.Context, outcomes <-chan []*pb.RepairO
 		if request.Outcomes == nil {
 			return
 		}
-		for failureCount := 1; ; failureCount++ {
+		for attemptIndex := range coreBackoff.IterateAttempts(ctx) {
 			callContext, cancel := context.WithTimeout(ctx, coreTimeout)
 			_, err := s.repair.FinishRepairs(callContext, request)
 			cancel()
 			if err == nil || ctx.Err() != nil {
 				break
 			}
-			if failureCount == 1 {
+			if attemptIndex == 0 {
 				s.logger.Warn("committing repairs failed; retrying", "outcome_count", len(request.Outcomes), "error", err)
 			}
-			_ = watchdog.WaitBeforeRetry(ctx, failureCount)
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 )
 
 // supersededPollInterval bounds the budget that a superseded decode wastes.
@@ -16,7 +16,7 @@ var errRepairSuperseded = errors.New("the repair was superseded")
 // cancelIfSuperseded calls cancel once the repair reserved at logIndex is no longer pending. That happens
 // when a second site is declared lost, and one shared decode replaces the repairs of both groups.
 func (s *server) cancelIfSuperseded(ctx context.Context, cancel context.CancelCauseFunc, stripeID, logIndex uint64) {
-	for watchdog.Sleep(ctx, supersededPollInterval) == nil {
+	for range timing.Repeat(ctx, supersededPollInterval, timing.FixedDelay) {
 		if view, err := s.getView(ctx, stripeID, logIndex); err == nil && view.pending.GetLogIndex() != logIndex {
 			cancel(errRepairSuperseded)
 		}

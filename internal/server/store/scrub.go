@@ -12,7 +12,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 )
 
 const (
@@ -175,7 +175,7 @@ func (s *server) runScrubs(ctx context.Context) {
 	}
 	for s.waitUntilReady(ctx) == nil && ctx.Err() == nil {
 		if !state.IsRunning {
-			if watchdog.Sleep(ctx, time.Until(state.PassStart.Add(s.scrubInterval))) != nil {
+			if timing.Sleep(ctx, time.Until(state.PassStart.Add(s.scrubInterval))) != nil {
 				return
 			}
 			state = scrubState{PassStart: time.Now(), IsRunning: true}
@@ -183,7 +183,7 @@ func (s *server) runScrubs(ctx context.Context) {
 		err := s.scrubDisks(ctx, &state)
 		state.IsRunning = err != nil
 		if s.saveScrubState(state); err != nil {
-			_ = watchdog.Sleep(ctx, maintenanceRetryDelay)
+			_ = timing.Sleep(ctx, maintenanceRetryDelay)
 		}
 	}
 }
@@ -201,7 +201,7 @@ func (s *server) scrubDisks(ctx context.Context, state *scrubState) error {
 		if slices.ContainsFunc(s.verifyGroup(ctx, *entry.location), isDamage) {
 			_ = s.correctStripe(ctx, entry.stripeID, correctAll) // one bad stripe must not stop the pass
 		}
-		if err := watchdog.Sleep(ctx, time.Until(end)); err != nil {
+		if err := timing.Sleep(ctx, time.Until(end)); err != nil {
 			return err
 		}
 		s.metrics.scrubbedBytes.Add(float64(entry.location.geometry.GetFragmentFileSize()) * float64(entry.location.geometry.GetFragmentCount()))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/dev/bench/traffic"
 )
 
@@ -77,14 +78,14 @@ func (l *Load) RunCase(ctx context.Context, c Case) (result Result, err error) {
 }
 
 func (l *Load) waitForDuration(ctx context.Context, c Case, _ *Result) error {
-	sleepUntilDone(ctx, c.Duration)
+	_ = timing.Sleep(ctx, c.Duration)
 	return nil
 }
 
 // destroyBusiestSite destroys the site with the most leaders after a third of the duration. Its
 // users and agents keep sending, through other sites.
 func (l *Load) destroyBusiestSite(ctx context.Context, c Case, result *Result) error {
-	sleepUntilDone(ctx, c.Duration/3)
+	_ = timing.Sleep(ctx, c.Duration/3)
 	health, err := l.federation.GetHealth(ctx, l.allSites[0].name)
 	if err != nil {
 		return err
@@ -94,7 +95,7 @@ func (l *Load) destroyBusiestSite(ctx context.Context, c Case, result *Result) e
 	if err := l.federation.DestroyTarget(ctx, busiest.name); err != nil {
 		return err
 	}
-	sleepUntilDone(ctx, c.Duration*2/3)
+	_ = timing.Sleep(ctx, c.Duration*2/3)
 	return nil
 }
 
@@ -134,7 +135,7 @@ func (l *Load) rescanFiles(ctx context.Context, c Case, result *Result) error {
 	err = large.publishAllFiles(ctx)
 	elapsed := time.Since(start).Seconds()
 	// A replica behind a thin link is still catching up.
-	sleepUntilDone(ctx, c.Duration)
+	_ = timing.Sleep(ctx, c.Duration)
 	result.AddResult(stopProbes())
 	if err != nil {
 		return err

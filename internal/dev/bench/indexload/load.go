@@ -17,6 +17,7 @@ import (
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/dev/bench/traffic"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/network/coreclient"
@@ -180,7 +181,7 @@ func (l *Load) Run(ctx context.Context, stop <-chan struct{}) Result {
 	})
 	generators.Go(func() {
 		drawFile, batchSize := l.newFileSource(), min(traffic.BatchSize, len(l.allSites[0].publishers[0].versions))
-		for burst := l.options.BurstDuration; arrivalCtx.Err() == nil && l.options.ChangeRate > 0; sleepUntilDone(arrivalCtx, burst) {
+		for burst := l.options.BurstDuration; arrivalCtx.Err() == nil && l.options.ChangeRate > 0; _ = timing.Sleep(arrivalCtx, burst) {
 			burstCtx, cancel := context.WithCancel(arrivalCtx)
 			if burst > 0 {
 				time.AfterFunc(burst, cancel)
@@ -203,13 +204,6 @@ func (l *Load) Run(ctx context.Context, stop <-chan struct{}) Result {
 	elapsed := time.Since(start)
 	generators.Wait()
 	return traffic.NewResult(lookups.Summarize(elapsed), changes.Summarize(elapsed))
-}
-
-func sleepUntilDone(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }
 
 // Close disconnects the publishers and clients. Their collections stay in the index.

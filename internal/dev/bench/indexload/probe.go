@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/dev/bench/traffic"
 )
 
@@ -22,7 +23,7 @@ const (
 
 // pollUntil repeats isVisible until it returns true or an error.
 func pollUntil(ctx context.Context, description string, isVisible func() (bool, error)) error {
-	for start := time.Now(); ; sleepUntilDone(ctx, pollInterval) {
+	for start := time.Now(); ; _ = timing.Sleep(ctx, pollInterval) {
 		if visible, err := isVisible(); visible || err != nil {
 			return err
 		}
@@ -107,7 +108,7 @@ func (p *probeSet) repeatSteps(steps ...probeStep) {
 		for i := 0; p.stopCtx.Err() == nil; i = (i + 1) % len(steps) {
 			start := time.Now()
 			recorders[i].Record(start, 1, steps[i].run())
-			sleepUntilDone(p.stopCtx, probeInterval)
+			_ = timing.Sleep(p.stopCtx, probeInterval)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 )
 
@@ -55,10 +56,8 @@ func (j *Job) getLeadingVoter(ctx context.Context) (string, error) {
 // returns an error if ctx ends first.
 func (j *Job) injectFailure(ctx context.Context, before sim.Status) error {
 	for {
-		select {
-		case <-ctx.Done():
+		if timing.Sleep(ctx, trafficInterval) != nil {
 			return fmt.Errorf("phase %s ended before the failure was injected; use a larger or incompressible dataset", j.Failure.Phase)
-		case <-time.After(trafficInterval):
 		}
 		status, err := j.Federation.GetStatus()
 		if err != nil {

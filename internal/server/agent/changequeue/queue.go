@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
@@ -50,7 +50,7 @@ func (q *Queue) AddChange(path string, scope scan.Scope) bool {
 // that capacity remains for AddChange.
 func (q *Queue) AddSuspect(ctx context.Context, path string) error {
 	for !q.addPath(path, queuedPath{}, MaxPathCount/2) {
-		if err := watchdog.Sleep(ctx, pollInterval); err != nil {
+		if err := timing.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
 	}
@@ -101,7 +101,7 @@ func (q *Queue) TakeQuietPaths(ctx context.Context) (map[string]scan.Scope, erro
 			case <-ctx.Done():
 			}
 		}
-		if err := watchdog.Sleep(ctx, pollInterval); err != nil {
+		if err := timing.Sleep(ctx, pollInterval); err != nil {
 			return nil, err
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
@@ -16,7 +16,7 @@ import (
 func repeatFor(t *testing.T, duration time.Duration, work func()) {
 	end := time.Now().Add(duration)
 	go func() {
-		for time.Now().Before(end) && watchdog.Sleep(t.Context(), 100*time.Millisecond) == nil {
+		for time.Now().Before(end) && timing.Sleep(t.Context(), 100*time.Millisecond) == nil {
 			work()
 		}
 	}()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
 )
 
@@ -106,14 +107,8 @@ func newAttemptMonitor(upload *stripeUpload, current *attempt) *attemptMonitor {
 // watchAttempt returns when uploadContext ends, with an error if the store has failed, or with the group's new
 // placement if it was too slow. A reassignment runs under ctx, because its outcome must be known.
 func (m *attemptMonitor) watchAttempt(ctx, uploadContext context.Context) (*pb.GetStripeResponse, error) {
-	ticker := time.NewTicker(monitorInterval)
-	defer ticker.Stop()
-	for lastCheck := time.Now(); ; lastCheck = time.Now() {
-		select {
-		case <-uploadContext.Done():
-			return nil, nil
-		case <-ticker.C:
-		}
+	lastCheck := time.Now()
+	for range timing.Repeat(uploadContext, monitorInterval) {
 		m.observeStream()
 		summary := m.upload.getSummary()
 		m.compareWithMedian(summary, time.Since(lastCheck))
@@ -121,6 +116,7 @@ func (m *attemptMonitor) watchAttempt(ctx, uploadContext context.Context) (*pb.G
 			return nil, err
 		}
 		if !m.isWorthMoving(uploadContext, summary) || uploadContext.Err() != nil {
+			lastCheck = time.Now()
 			continue
 		}
 		site := m.attempt.getGroup().GetSite()
@@ -132,8 +128,9 @@ func (m *attemptMonitor) watchAttempt(ctx, uploadContext context.Context) (*pb.G
 			m.upload.pipeline.logger.Info("moving a slow group", "stripe_id", m.upload.stripeID, "site", site)
 			return reassignment, err
 		}
-		m.hasNoSubstitute = true
+		m.hasNoSubstitute, lastCheck = true, time.Now()
 	}
+	return nil, nil
 }
 
 func (m *attemptMonitor) observeStream() {

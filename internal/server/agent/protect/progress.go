@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
@@ -78,18 +79,15 @@ func (p *progressTracker) takeReport() *pb.ProtectProgress {
 
 // sendReports passes changes to report until ctx ends, and then the final counts.
 func (p *progressTracker) sendReports(ctx context.Context, report func(*pb.ProtectProgress)) {
-	ticker := time.NewTicker(reportInterval)
-	defer ticker.Stop()
-	for isFinal := false; !isFinal; {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			isFinal = true
-		}
+	for range timing.Repeat(ctx, reportInterval) {
 		for next := p.takeReport(); next != nil; next = p.takeReport() {
-			if report(next); !isFinal && len(next.GetFailures()) < maxFailuresPerReport {
+			report(next)
+			if len(next.GetFailures()) < maxFailuresPerReport {
 				break
 			}
 		}
+	}
+	for next := p.takeReport(); next != nil; next = p.takeReport() {
+		report(next)
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 )
 
 const (
@@ -98,7 +98,7 @@ func (s *session) abortStripe(ctx context.Context, stripeID uint64) error {
 
 // renewUntilDone keeps the session open until ctx ends. If it expires anyway, the next commit fails.
 func (s *session) renewUntilDone(ctx context.Context) {
-	for watchdog.Sleep(ctx, renewalInterval) == nil {
+	for range timing.Repeat(ctx, renewalInterval, timing.FixedDelay) {
 		callContext, cancel := context.WithTimeout(ctx, renewalInterval)
 		_, _ = callCore(callContext, s.durability.RenewSession, &pb.SessionRequest{SessionId: s.template.SessionId})
 		cancel()

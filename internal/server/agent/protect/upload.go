@@ -12,7 +12,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/format/pack"
@@ -22,9 +22,11 @@ import (
 const (
 	// maxAttemptCount bounds the uploads of one group. With the delays below, a store that has no
 	// substitute gets about 30 s to restart.
-	maxAttemptCount = 12
-	retryDelayStep  = 500 * time.Millisecond
+	maxAttemptCount = 10
 )
+
+// attemptBackoff delays the third and later uploads of one group.
+var attemptBackoff = retry.Backoff{MinDelay: 500 * time.Millisecond, MaxDelay: 5 * time.Second}
 
 // stripeUpload sends the groups of one reserved stripe, each from its own goroutine.
 type stripeUpload struct {
@@ -227,8 +229,10 @@ func (u *stripeUpload) replaceFailedAttempt(ctx context.Context, failed *attempt
 		return nil, fmt.Errorf("reassign group %d of stripe %d: %w (its upload failed: %s)", failed.groupIndex, u.stripeID, err, cause.Error())
 	}
 	// A site that is tried again, for lack of another, needs time to recover.
-	if groups := reassignment.GetStripe().GetGroups(); failed.number >= 2 || failed.groupIndex < len(groups) && groups[failed.groupIndex].GetSite() == failed.getGroup().GetSite() {
-		if err := watchdog.Sleep(ctx, time.Duration(failed.number)*retryDelayStep); err != nil {
+	groups := reassignment.GetStripe().GetGroups()
+	isSameSite := failed.groupIndex < len(groups) && groups[failed.groupIndex].GetSite() == failed.getGroup().GetSite()
+	if failed.number >= 2 || failed.number == 1 && isSameSite {
+		if err := attemptBackoff.WaitBeforeRetry(ctx, failed.number-1); err != nil {
 			return nil, err
 		}
 	}

@@ -20,7 +20,8 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/retry"
+	"github.com/fedstore/fedstore/internal/base/timing"
 )
 
 const (
@@ -61,15 +62,17 @@ type pendingBatch struct {
 // the core is unavailable. The caller must then call Run.
 func Begin(ctx context.Context, client pb.PublishingClient) (*Session, *pb.BeginEpochResponse, error) {
 	request := &pb.BeginEpochRequest{RequestId: []byte(rand.Text())}
-	for failureCount := 0; ; failureCount++ {
-		response, err := client.BeginEpoch(ctx, request)
-		if err == nil {
+	var err error
+	for range retry.Default.IterateAttempts(ctx) {
+		var response *pb.BeginEpochResponse
+		if response, err = client.BeginEpoch(ctx, request); err == nil {
 			return &Session{client: client, epoch: response.Epoch, changed: make(chan struct{})}, response, nil
 		}
-		if errcode.Get(err) != errcode.Unavailable || watchdog.WaitBeforeRetry(ctx, failureCount) != nil {
-			return nil, nil, fmt.Errorf("begin a publishing epoch: %w", errcode.FromRPC(err))
+		if errcode.Get(err) != errcode.Unavailable {
+			break
 		}
 	}
+	return nil, nil, fmt.Errorf("begin a publishing epoch: %w", errcode.FromRPC(err))
 }
 
 // Send numbers batch and queues it, waiting while the window is full. The session owns batch from
@@ -128,7 +131,7 @@ func (s *Session) Run(ctx context.Context) error {
 			if s.acknowledgedSequence >= firstSequence { // Only this goroutine writes the field.
 				failureCount = 0
 			}
-			err = watchdog.WaitBeforeRetry(ctx, failureCount)
+			err = retry.Default.WaitBeforeRetry(ctx, failureCount)
 		}
 	}
 	s.mutex.Lock()
@@ -180,12 +183,7 @@ func (s *Session) sendBatches(ctx context.Context, stream pb.Publishing_PublishC
 // waitForTimeout returns errcode.Unavailable when batches have been pending without progress for
 // acknowledgementTimeout. It returns io.EOF when none has been pending for idleTimeout.
 func (s *Session) waitForTimeout(ctx context.Context) error {
-	for {
-		select {
-		case <-time.After(idleTimeout / 2):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	for range timing.Repeat(ctx, idleTimeout/2, timing.FixedDelay) {
 		s.mutex.Lock()
 		isIdle, elapsed := len(s.pending) == 0, time.Since(s.lastProgress)
 		s.mutex.Unlock()
@@ -196,6 +194,7 @@ func (s *Session) waitForTimeout(ctx context.Context) error {
 			return errcode.New(errcode.Unavailable, "no batch was acknowledged for %s", acknowledgementTimeout)
 		}
 	}
+	return ctx.Err()
 }
 
 func (s *Session) acknowledgeBatches(acknowledgement *pb.ChangeAcknowledgement) {

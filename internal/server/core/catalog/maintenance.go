@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
@@ -35,14 +36,7 @@ func (s *server) runMaintenance(ctx context.Context) error {
 }
 
 func (s *server) repeatPass(ctx context.Context, interval time.Duration, task string, runPass func(context.Context) error) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range timing.Repeat(ctx, interval) {
 		if err := runPass(ctx); err != nil && ctx.Err() == nil {
 			s.runtime.Logger.Warn("catalog maintenance failed and will be retried", "task", task, "error", err)
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
@@ -21,7 +21,7 @@ const (
 
 // runRetention deletes released copies while this core leads the durability group.
 func (s *service) runRetention(ctx context.Context) {
-	for watchdog.Sleep(ctx, retentionInterval) == nil {
+	for range timing.Repeat(ctx, retentionInterval, timing.FixedDelay) {
 		for hasMore := true; hasMore && s.replica.IsLeader(raftgroup.Durability); {
 			var err error
 			if hasMore, err = s.deleteExpiredCopies(ctx); err != nil && ctx.Err() == nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
@@ -30,7 +30,7 @@ func (s *service) waitUntilReady(ctx context.Context, check func() error) error 
 	deadline := time.Now().Add(readinessTimeout)
 	for {
 		err := check()
-		if errcode.Get(err) != errcode.Unavailable || time.Now().After(deadline) || watchdog.Sleep(ctx, readinessPollInterval) != nil {
+		if errcode.Get(err) != errcode.Unavailable || time.Now().After(deadline) || timing.Sleep(ctx, readinessPollInterval) != nil {
 			return err
 		}
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/repair"
 )
@@ -20,7 +20,7 @@ func (s *service) runScheduler(ctx context.Context) {
 		defer cancel()
 		return s.proposeAndApply(ctx, command)
 	}
-	for delay := time.Duration(0); watchdog.Sleep(ctx, delay) == nil; {
+	for delay := time.Duration(0); timing.Sleep(ctx, delay) == nil; {
 		if s.replica.IsLeader(raftgroup.Durability) {
 			var err error
 			if delay, err = repair.RunPasses(planPass, applyCommand); err == nil {

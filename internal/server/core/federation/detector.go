@@ -8,7 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
@@ -116,7 +116,7 @@ func (o observation) planVoters(directory *pb.Directory) []string {
 
 func (s *service) runDetector(ctx context.Context) {
 	current := observation{ownSite: s.runtime.Principal.Site, stateStarts: make(map[string]stateStart)}
-	for ; ctx.Err() == nil; _ = watchdog.Sleep(ctx, detectorInterval) {
+	for range timing.Repeat(ctx, detectorInterval, timing.Immediately, timing.FixedDelay) {
 		isLeading := s.replica.IsLeader(raftgroup.Access) && s.replica.GetStaleness(raftgroup.Access) < maxObservationGap
 		if !isLeading {
 			current.now = time.Time{}

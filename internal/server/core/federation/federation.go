@@ -11,7 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/node"
@@ -66,7 +66,7 @@ func (s *service) followAccessState(ctx context.Context) error {
 			return err
 		}
 		if s.replica.WaitApplied(ctx, raftgroup.Access, appliedIndex+1) != nil {
-			_ = watchdog.Sleep(ctx, detectorInterval)
+			_ = timing.Sleep(ctx, detectorInterval)
 		}
 	}
 	return nil
@@ -91,11 +91,11 @@ func (s *service) followPeers(ctx context.Context) {
 		directory := s.runtime.Trust.GetDirectory()
 		peer := directory.Sites[turn%len(directory.Sites)]
 		if s.replica.GetStaleness(raftgroup.Access) < maxDirectoryStaleness {
-			_ = watchdog.Sleep(ctx, detectorInterval)
+			_ = timing.Sleep(ctx, detectorInterval)
 			continue
 		}
 		if peer.Name == s.runtime.Principal.Site || peer.State == pb.SiteState_SITE_STATE_LOST || s.pollPeer(ctx, peer) != nil {
-			_ = watchdog.Sleep(ctx, detectorInterval/10)
+			_ = timing.Sleep(ctx, detectorInterval/10)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/network/identity"
@@ -198,7 +198,11 @@ func (s *service) DeclareSiteLost(ctx context.Context, request *pb.SiteRequest) 
 	if _, err := transport.RequirePeer(ctx, principal.RoleAdmin); err != nil {
 		return nil, err
 	}
-	for start := time.Now(); ctx.Err() == nil && time.Since(start) < 3*unreachableTimeout; _ = watchdog.Sleep(ctx, detectorInterval/4) {
+	start := time.Now()
+	for range timing.Repeat(ctx, detectorInterval/4, timing.Immediately, timing.FixedDelay) {
+		if time.Since(start) >= 3*unreachableTimeout {
+			break
+		}
 		site := s.runtime.Trust.GetSite(request.Site)
 		isPresent := site.GetState() == pb.SiteState_SITE_STATE_UP || site.GetState() == pb.SiteState_SITE_STATE_DRAINING
 		if site == nil || !isPresent || site.Name == s.runtime.Principal.Site || s.replica.GetPeers()[site.Name].LastHeard.After(start) {

@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/retry"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
@@ -23,13 +25,13 @@ const (
 	joinGracePeriod = 3 * time.Second
 	// phaseTimeout is the time without progress after which a deal or confirm phase is abandoned.
 	phaseTimeout = 20 * time.Second
-	// The delay before another attempt doubles with each consecutive failure, between these bounds.
-	minRetryDelay = 250 * time.Millisecond
-	maxRetryDelay = time.Minute
 	// passInterval is the longest time between two passes, when no entry is applied.
 	passInterval    = 500 * time.Millisecond
 	proposalTimeout = 10 * time.Second
 )
+
+// attemptBackoff delays another attempt after consecutive failed ones.
+var attemptBackoff = retry.Backoff{MinDelay: 250 * time.Millisecond, MaxDelay: time.Minute}
 
 // coordinator acts while its replica leads the access group. Its own state is only timing, so any
 // new leader continues the open attempt.
@@ -52,7 +54,7 @@ func (c *coordinator) runLoop(ctx context.Context) error {
 				c.logger.Warn("key coordination failed", "error", err)
 			}
 			// A rejected proposal is an entry too, and must not start the next pass.
-			_ = watchdog.Sleep(ctx, passInterval)
+			_ = timing.Sleep(ctx, passInterval)
 		}
 		waitForEntry(ctx, c.replica, appliedIndex, passInterval)
 	}
@@ -117,5 +119,5 @@ func getRetryDelay(failureCount uint64) time.Duration {
 	if failureCount == 0 {
 		return 0
 	}
-	return min(minRetryDelay<<min(failureCount-1, 16), maxRetryDelay)
+	return attemptBackoff.GetDelay(int(min(failureCount-1, math.MaxInt)))
 }

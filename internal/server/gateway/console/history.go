@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
 )
@@ -78,17 +79,14 @@ func (h *history) getSamples(ctx context.Context, administrator principal.Princi
 
 func (h *history) runSampler(administrator principal.Principal, started chan struct{}) {
 	markStarted := sync.OnceFunc(func() { close(started) })
-	ticker := time.NewTicker(sampleInterval)
-	defer ticker.Stop()
+	defer markStarted()
 	current := sampler{clients: h.clients, administrator: administrator}
-	for h.addSample(current.takeSample(h.lifetime)) {
-		markStarted()
-		select {
-		case <-ticker.C:
-		case <-h.lifetime.Done():
+	for range timing.Repeat(h.lifetime, sampleInterval, timing.Immediately) {
+		if !h.addSample(current.takeSample(h.lifetime)) {
+			return
 		}
+		markStarted()
 	}
-	markStarted()
 }
 
 // addSample reports whether sampling continues.

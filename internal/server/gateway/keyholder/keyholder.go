@@ -12,7 +12,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/coreclient"
 	"github.com/fedstore/fedstore/internal/server/node"
 )
@@ -76,7 +76,7 @@ func isFirstGateway(runtime *node.Runtime) bool {
 // watchKeyState keeps the newest state in states, which has capacity 1, until ctx ends.
 func watchKeyState(ctx context.Context, runtime *node.Runtime, states chan *pb.KeyState) {
 	var version uint64
-	for ctx.Err() == nil {
+	for range timing.Repeat(ctx, retryDelay, timing.Immediately, timing.FixedDelay) {
 		stream, err := pb.NewKeysClient(runtime.Core).WatchKeyState(ctx, new(pb.Empty), coreclient.LongPoll)
 		for err == nil {
 			var state *pb.KeyState
@@ -91,6 +91,5 @@ func watchKeyState(ctx context.Context, runtime *node.Runtime, states chan *pb.K
 			}
 		}
 		runtime.Logger.Debug("key state watch ended", "error", err)
-		_ = watchdog.Sleep(ctx, retryDelay)
 	}
 }
