@@ -8,13 +8,13 @@
 package audit
 
 import (
+	"errors"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/mirrorlog"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
@@ -38,8 +38,8 @@ type batch struct {
 
 // Log is safe for concurrent use.
 type Log struct {
-	directories []string
-	logger      *slog.Logger
+	mirror *mirrorlog.Log
+	logger *slog.Logger
 
 	// mutex guards pending and lastNanos. It is never held during I/O.
 	mutex     sync.Mutex
@@ -48,22 +48,24 @@ type Log struct {
 
 	// writeMutex guards the rest.
 	writeMutex sync.Mutex
-	segment    segmentWriter
-	closed     bool
+	segment    *mirrorlog.Writer
+	// segmentSize is the size of the records in segment, and segmentNanos the time of the first one.
+	segmentSize  int
+	segmentNanos int64
+	closed       bool
 }
 
 // Open returns the log kept under stateDirectories, one for each metadata disk. It restores the
 // segments that a replaced disk lacks.
 func Open(stateDirectories []string, logger *slog.Logger) *Log {
-	log := &Log{logger: logger}
-	for _, directory := range stateDirectories {
-		log.directories = append(log.directories, filepath.Join(directory, directoryName))
-	}
-	segments := listSegments(log.directories)
+	log := &Log{mirror: mirrorlog.New(stateDirectories, directoryName), logger: logger, segment: &mirrorlog.Writer{}}
+	segments, firstNanos := log.listSegments()
 	if len(segments) > 0 {
-		log.lastNanos = segments[len(segments)-1].firstNanos
+		log.lastNanos = firstNanos[len(segments)-1]
 	}
-	log.restoreMirrors(segments)
+	if err := log.mirror.ExtendCopies(segments); err != nil {
+		logger.Warn("cannot restore the mirror of the audit log", "error", err)
+	}
 	return log
 }
 
@@ -97,17 +99,14 @@ func (l *Log) writeBatch(records *batch) error {
 	if l.closed {
 		return errcode.New(errcode.Unavailable, "the audit log is closed")
 	}
-	age := time.Duration(records.firstNanos - l.segment.firstNanos)
-	isDegraded := len(l.segment.files) < len(l.directories)
-	if len(l.segment.files) == 0 || l.segment.size >= maxSegmentSize || age > maxSegmentAge || isDegraded && age > mirrorRetryInterval {
-		l.segment.closeFiles()
-		if err := l.segment.createFiles(l.directories, records.firstNanos); err != nil {
-			l.logger.Warn("a metadata disk does not accept audit segments", "error", err)
-		}
+	createErr := l.rotateSegment(records.firstNanos)
+	if createErr != nil {
+		l.logger.Warn("a metadata disk does not accept audit segments", "error", createErr)
 	}
-	err := l.segment.writeData(records.data)
-	if len(l.segment.files) == 0 {
-		return errcode.New(errcode.Unavailable, "write the audit log in %q: no disk works: %v", l.directories, err)
+	l.segmentSize += len(records.data)
+	err := l.segment.Append(records.data)
+	if l.segment.GetCopyCount() == 0 {
+		return errcode.New(errcode.Unavailable, "write the audit log: no disk works: %v", errors.Join(createErr, err))
 	}
 	if err != nil {
 		l.logger.Warn("the audit log continues without one metadata disk", "error", err)
@@ -115,27 +114,26 @@ func (l *Log) writeBatch(records *batch) error {
 	return nil
 }
 
+// rotateSegment starts a segment at nowNanos if the current one is full, old or short of disks. It returns the
+// errors of the disks that do not take part. It requires l.writeMutex.
+func (l *Log) rotateSegment(nowNanos int64) (err error) {
+	maxAge := maxSegmentAge
+	if l.segment.IsDegraded() {
+		maxAge = mirrorRetryInterval
+	}
+	if l.segment.GetCopyCount() > 0 && l.segmentSize < maxSegmentSize && time.Duration(nowNanos-l.segmentNanos) <= maxAge {
+		return nil
+	}
+	l.segment.Close()
+	l.segmentSize, l.segmentNanos = 0, nowNanos
+	l.segment, err = l.mirror.CreateFile(getSegmentName(nowNanos), segmentFormat.GetHeader())
+	return err
+}
+
 // Close makes later appends fail.
 func (l *Log) Close() {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	l.closed = true
-	l.segment.closeFiles()
-}
-
-// restoreMirrors copies each segment to the disks that lack it or have a shorter copy.
-func (l *Log) restoreMirrors(segments []segmentCopies) {
-	for _, directory := range l.directories {
-		for _, segment := range segments {
-			source := segment.copies[0]
-			target := filepath.Join(directory, filepath.Base(source.path))
-			if info, err := os.Stat(target); err == nil && info.Size() >= source.size {
-				continue
-			}
-			if err := extendSegment(source.path, target); err != nil {
-				l.logger.Warn("cannot restore the mirror of the audit log", "error", err)
-				break
-			}
-		}
-	}
+	l.segment.Close()
 }

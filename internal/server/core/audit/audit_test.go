@@ -5,14 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/mirrorlog"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
@@ -43,7 +42,7 @@ func requireUsers(t *testing.T, log *Log, expected ...string) {
 }
 
 func changeSegment(t *testing.T, directory string, change func([]byte) []byte) {
-	path := listSegments([]string{filepath.Join(directory, directoryName)})[0].copies[0].path
+	path := mirrorlog.New([]string{directory}, directoryName).ListFiles()[0].Copies[0].Path
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, change(data), 0o600))
@@ -115,7 +114,7 @@ func TestShorterCopyNeitherHidesDamageNorIsOverwritten(t *testing.T) {
 	directories := []string{t.TempDir(), t.TempDir()}
 	log := openLog(t, directories)
 	appendUsers(t, log, "first", "second")
-	size := log.segment.size + len(segmentMagic) + 1
+	size := log.segmentSize + len(segmentFormat.GetHeader())
 	appendUsers(t, log, "third")
 	changeSegment(t, directories[0], func(data []byte) []byte { return bytes.Replace(data, []byte("second"), []byte("secund"), 1) })
 	changeSegment(t, directories[1], func(data []byte) []byte { return data[:size] })
@@ -130,24 +129,23 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	log := openLog(t, directories)
 	appendUsers(t, log, "a")
 	changeSegment(t, directories[0], func(data []byte) []byte {
-		data[len(segmentMagic)]++
+		data[len(segmentFormat.Magic)]++
 		return data
 	})
 	_, err := scanUsers(log, 0)
 	require.ErrorContains(t, err, "format version 2")
 }
 
-func FuzzReadSegment(f *testing.F) {
-	prefix, err := appendRecord(append([]byte(segmentMagic), formatVersion), &pb.AuditRecord{User: "a"})
-	require.NoError(f, err)
-	f.Add(prefix[len(segmentMagic)+1:])
-	f.Add(make([]byte, recordHeaderSize))
-	f.Fuzz(func(t *testing.T, tail []byte) {
-		var users []string
-		_ = readSegment(bytes.NewReader(slices.Concat(prefix, tail)), func(record *pb.AuditRecord) bool {
-			users = append(users, record.User)
-			return true
-		})
-		require.Equal(t, "a", users[0])
+func TestUndecodableRecordIsReported(t *testing.T) {
+	directories := []string{t.TempDir()}
+	log := openLog(t, directories)
+	appendUsers(t, log, "a")
+	changeSegment(t, directories[0], func(data []byte) []byte {
+		data, err := segmentFormat.AppendRecord(data, []byte{0xff})
+		require.NoError(t, err)
+		return data
 	})
+	users, err := scanUsers(log, 0)
+	require.Equal(t, errcode.Corrupt, errcode.Get(err))
+	require.Equal(t, []string{"a"}, users)
 }

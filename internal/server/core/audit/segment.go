@@ -1,136 +1,76 @@
 package audit
 
 import (
-	"encoding/binary"
-	"errors"
+	"cmp"
 	"fmt"
-	"hash/crc32"
-	"io"
-	"math"
-	"os"
-	"path/filepath"
-	"slices"
-	"sync"
+	"strconv"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/mirrorlog"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/statedir"
 )
 
-// A segment is segmentMagic, one byte of format version, and records. A record is its size and its
-// CRC32C (4 bytes each, big-endian), then a pb.AuditRecord. The file name is the time of the first
-// record in nanoseconds.
-const (
-	segmentMagic     = "fedstore audit\n"
-	formatVersion    = 1
-	segmentSuffix    = ".audit"
-	recordHeaderSize = 8
-	// maxRecordSize is above the largest request, whose paths a record repeats.
-	maxRecordSize = 128 << 20
-)
+const segmentSuffix = ".audit"
 
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+// segmentFormat has a pb.AuditRecord in each payload. MaxPayloadSize is above the largest request, whose
+// paths a record repeats.
+var segmentFormat = mirrorlog.Format{Magic: "fedstore audit\n", Version: 1, MaxPayloadSize: 128 << 20}
+
+// getSegmentName returns the name of the segment whose first record has the time firstNanos. Names sort by time.
+func getSegmentName(firstNanos int64) string {
+	return fmt.Sprintf("%020d%s", firstNanos, segmentSuffix)
+}
+
+// listSegments returns the segments on the readable disks, oldest first, and the time of each one's first record.
+func (l *Log) listSegments() (segments []mirrorlog.File, firstNanos []int64) {
+	for _, file := range l.mirror.ListFiles() {
+		digits, isSegment := strings.CutSuffix(file.Name, segmentSuffix)
+		if nanos, err := strconv.ParseInt(digits, 10, 64); isSegment && err == nil {
+			segments, firstNanos = append(segments, file), append(firstNanos, nanos)
+		}
+	}
+	return segments, firstNanos
+}
 
 // appendRecord returns destination unchanged on failure.
 func appendRecord(destination []byte, record *pb.AuditRecord) ([]byte, error) {
-	data, err := proto.MarshalOptions{}.MarshalAppend(append(destination, make([]byte, recordHeaderSize)...), record)
+	payload, err := proto.Marshal(record)
+	if err == nil {
+		destination, err = segmentFormat.AppendRecord(destination, payload)
+	}
 	if err != nil {
 		return destination, fmt.Errorf("encode audit record: %w", err)
 	}
-	header, payload := data[len(destination):], data[len(destination)+recordHeaderSize:]
-	if len(payload) > maxRecordSize {
-		return destination, errcode.New(errcode.Invalid, "audit record has %d bytes, expected at most %d", len(payload), maxRecordSize)
-	}
-	binary.BigEndian.PutUint32(header, uint32(len(payload)))
-	binary.BigEndian.PutUint32(header[4:], crc32.Checksum(payload, checksumTable))
-	return data, nil
+	return destination, nil
 }
 
-// segmentWriter is the current segment. Each of files holds everything written to it.
-type segmentWriter struct {
-	files      []*os.File
-	firstNanos int64
-	size       int
-}
-
-// createFiles starts a segment in every directory that works, and returns the errors of the others.
-func (s *segmentWriter) createFiles(directories []string, firstNanos int64) error {
-	*s = segmentWriter{files: make([]*os.File, len(directories)), firstNanos: firstNanos}
-	return s.applyToFiles(func(i int) (err error) {
-		if err := statedir.CreateDirectory(directories[i]); err != nil {
-			return err
+// Scan calls visit for each record from sinceNanos on, oldest first. If a segment is damaged on
+// every disk, Scan visits the other segments and then returns errcode.Corrupt.
+func (l *Log) Scan(sinceNanos int64, visit func(*pb.AuditRecord) error) error {
+	segments, firstNanos := l.listSegments()
+	var damageErr error
+	for i, segment := range segments {
+		if i+1 < len(segments) && firstNanos[i+1] <= sinceNanos {
+			continue
 		}
-		path := filepath.Join(directories[i], fmt.Sprintf("%020d%s", firstNanos, segmentSuffix))
-		if s.files[i], err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
-			return err
-		}
-		if _, err := s.files[i].Write(append([]byte(segmentMagic), formatVersion)); err != nil {
-			return err
-		}
-		return statedir.SyncDirectory(directories[i])
-	})
-}
-
-func (s *segmentWriter) writeData(data []byte) error {
-	s.size += len(data)
-	return s.applyToFiles(func(i int) error {
-		if _, err := s.files[i].Write(data); err != nil {
-			return err
-		}
-		if err := s.files[i].Sync(); err != nil {
-			return err
-		}
-		// Writes to a deleted file succeed, but are not durable.
-		_, err := os.Stat(s.files[i].Name())
-		return err
-	})
-}
-
-// applyToFiles runs operation on all disks at once, and drops the files on which it fails.
-func (s *segmentWriter) applyToFiles(operation func(fileIndex int) error) error {
-	failures := make([]error, len(s.files))
-	var group sync.WaitGroup
-	for i := range s.files {
-		group.Go(func() {
-			if failures[i] = operation(i); failures[i] != nil {
-				_ = s.files[i].Close()
-				s.files[i] = nil
+		var decodeErr, visitErr error
+		readErr := segmentFormat.ReadFile(segment, func(payload []byte) bool {
+			record := &pb.AuditRecord{}
+			decodeErr = proto.Unmarshal(payload, record)
+			if decodeErr == nil && record.TimeNs >= sinceNanos {
+				visitErr = visit(record)
 			}
+			return decodeErr == nil && visitErr == nil
 		})
+		if visitErr != nil {
+			return visitErr
+		}
+		if err := cmp.Or(readErr, decodeErr); err != nil {
+			damageErr = errcode.New(errcode.Corrupt, "read audit segment %q: %w", segment.Copies[0].Path, err)
+		}
 	}
-	group.Wait()
-	s.files = slices.DeleteFunc(s.files, func(file *os.File) bool { return file == nil })
-	return errors.Join(failures...)
-}
-
-// closeFiles ignores errors, because every acknowledged record has been synced.
-func (s *segmentWriter) closeFiles() {
-	for _, file := range s.files {
-		_ = file.Close()
-	}
-	s.files = nil
-}
-
-// extendSegment appends to targetPath what it lacks of sourcePath. It keeps the existing bytes, which
-// may be the only intact ones.
-func extendSegment(sourcePath, targetPath string) error {
-	if err := statedir.CreateDirectory(filepath.Dir(targetPath)); err != nil {
-		return err
-	}
-	source, err := os.Open(sourcePath)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	target, err := os.OpenFile(targetPath, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	size, err := target.Seek(0, io.SeekEnd)
-	if err == nil {
-		_, err = io.Copy(target, io.NewSectionReader(source, size, math.MaxInt64))
-	}
-	return errors.Join(err, target.Sync(), target.Close(), statedir.SyncDirectory(filepath.Dir(targetPath)))
+	return damageErr
 }

@@ -2,12 +2,9 @@ package s3
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +12,7 @@ import (
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/mirrorlog"
 )
 
 const (
@@ -34,24 +32,22 @@ const (
 // Each metadata disk has a copy, and a version counts if any copy has it. Records are searched for
 // rather than parsed, so a torn one hides no other. It is safe for concurrent use.
 type VersionLog struct {
-	disks []*versionDisk
+	mirror *mirrorlog.Log
+	// shards is indexed by disk.
+	shards []diskShards
 	// prunedDay is the day, since the Unix epoch, on which expired files were last removed.
 	prunedDay atomic.Int64
 }
 
-// versionDisk is the copy of the log on one metadata disk.
-type versionDisk struct {
-	directory string
-	shards    [shardCount]versionShard
-}
+// diskShards is the state of the log on one metadata disk.
+type diskShards [shardCount]versionShard
 
 // NewVersionLog returns the log kept under stateDirectories, without touching them.
 func NewVersionLog(stateDirectories []string) *VersionLog {
-	log := &VersionLog{}
-	for _, directory := range stateDirectories {
-		log.disks = append(log.disks, &versionDisk{directory: filepath.Join(directory, versionLogDirectory)})
+	return &VersionLog{
+		mirror: mirrorlog.New(stateDirectories, versionLogDirectory),
+		shards: make([]diskShards, len(stateDirectories)),
 	}
-	return log
 }
 
 // recordVersions records files of bucket for key, and reports whether any of them also has another
@@ -68,24 +64,21 @@ func (l *VersionLog) recordVersions(key accessKey, bucket string, files ...clien
 		recordsByShard[shardIndex] = append(recordsByShard[shardIndex], versionRecord(slices.Concat(object[:digestSize], version[:digestSize])))
 	}
 	var isOtherFound atomic.Bool
-	failures := make([]error, len(l.disks))
-	var disks sync.WaitGroup
-	for i, disk := range l.disks {
-		disks.Go(func() { failures[i] = disk.addRecords(day, recordsByShard, &isOtherFound) })
-	}
-	disks.Wait()
-	if !slices.Contains(failures, nil) {
-		return false, errcode.New(errcode.Unavailable, "no metadata disk of the gateway accepts the version log: %v", errors.Join(failures...))
+	copyCount, err := l.mirror.ApplyToDisks(func(diskIndex int, directory string) error {
+		return l.shards[diskIndex].addRecords(filepath.Join(directory, day), recordsByShard, &isOtherFound)
+	})
+	if copyCount == 0 {
+		return false, errcode.New(errcode.Unavailable, "no metadata disk of the gateway accepts the version log: %v", err)
 	}
 	return isOtherFound.Load(), nil
 }
 
-// addRecords makes the records of each shard durable in that shard's file of day.
-func (d *versionDisk) addRecords(day string, recordsByShard map[byte][]versionRecord, isOtherFound *atomic.Bool) error {
+// addRecords makes the records of each shard durable in the file pathPrefix.SHARD.
+func (d *diskShards) addRecords(pathPrefix string, recordsByShard map[byte][]versionRecord, isOtherFound *atomic.Bool) error {
 	var group errgroup.Group
 	for shardIndex, records := range recordsByShard {
 		group.Go(func() error {
-			hasOtherVersion, err := d.shards[shardIndex].addRecords(filepath.Join(d.directory, fmt.Sprintf("%s.%02d", day, shardIndex)), records)
+			hasOtherVersion, err := d[shardIndex].addRecords(fmt.Sprintf("%s.%02d", pathPrefix, shardIndex), records)
 			if hasOtherVersion {
 				isOtherFound.Store(true)
 			}
@@ -100,13 +93,5 @@ func (l *VersionLog) removeExpiredFiles(now time.Time) {
 	if day := now.Unix() / (24 * 60 * 60); l.prunedDay.Swap(day) == day {
 		return
 	}
-	firstRetainedName := now.Add(-expiredRetention).UTC().Format(dayLayout)
-	for _, disk := range l.disks {
-		entries, _ := os.ReadDir(disk.directory)
-		for _, entry := range entries {
-			if entry.Name() < firstRetainedName {
-				_ = os.Remove(filepath.Join(disk.directory, entry.Name()))
-			}
-		}
-	}
+	_ = l.mirror.RemoveFilesBefore(now.Add(-expiredRetention).UTC().Format(dayLayout))
 }

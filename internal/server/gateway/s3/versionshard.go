@@ -6,12 +6,11 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
-	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/base/mirrorlog"
 )
 
 const (
@@ -83,12 +82,13 @@ func (s *versionShard) tryAddRecords(path string, records []versionRecord) (hasO
 		s.objects[objectDigest(record[:])] = cachedObject{record, isOtherFound}
 		hasOtherVersion = hasOtherVersion || isOtherFound
 	}
-	if err == nil && !isSynced {
-		err = createDurableFile(path)
+	mode := mirrorlog.OpenOrCreate
+	if isSynced {
+		mode = mirrorlog.OpenExisting
 	}
 	// A process that crashed may have appended the same records without syncing them.
 	if err == nil && (!isSynced || len(missing) > 0) {
-		s.syncedFiles[path], err = appendAndSync(path, missing)
+		s.syncedFiles[path], err = mirrorlog.AppendToCopy(path, mode, missing)
 		if err == nil && s.syncedFiles[path].Size() != int64(len(content)+len(missing)) {
 			err = errConcurrentAppend
 		}
@@ -133,31 +133,6 @@ func readPooledFile(path string) ([]byte, error) {
 	content := bufferpool.Get(int(info.Size()))
 	size, err := io.ReadFull(file, content)
 	return content[:size], err
-}
-
-// createDurableFile creates path and its directory if necessary, and syncs the entries of both. Another
-// shard may have created the directory without having synced its entry yet.
-func createDurableFile(path string) error {
-	directory := filepath.Dir(path)
-	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Close(), statedir.SyncDirectory(directory), statedir.SyncDirectory(filepath.Dir(directory)))
-}
-
-// appendAndSync returns the state in which the file was synced. It fails if path has been removed.
-func appendAndSync(path string, data []byte) (fs.FileInfo, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return nil, err
-	}
-	_, writeErr := file.Write(data)
-	info, statErr := file.Stat()
-	return info, errors.Join(writeErr, statErr, file.Sync(), file.Close())
 }
 
 // searchRecord reports whether content holds record, and whether it holds its object with anything

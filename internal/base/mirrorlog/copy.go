@@ -1,0 +1,85 @@
+package mirrorlog
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/fedstore/fedstore/internal/base/statedir"
+)
+
+// OpenMode states whether a copy may exist already.
+type OpenMode int
+
+// All modes but OpenExisting sync the directory entries of the copy and of its directory.
+const (
+	OpenExisting OpenMode = 0
+	OpenOrCreate          = OpenMode(os.O_CREATE)
+	createNew             = OpenMode(os.O_CREATE | os.O_EXCL)
+)
+
+// AppendToCopy appends data, which may be empty, to the copy at path and syncs it. It returns the state
+// of the copy before the sync, all of which is durable.
+func AppendToCopy(path string, mode OpenMode, data []byte) (fs.FileInfo, error) {
+	file, err := openCopy(path, mode)
+	if err != nil {
+		return nil, err
+	}
+	info, err := appendAndSync(file, bytes.NewReader(data))
+	return info, errors.Join(err, file.Close())
+}
+
+func openCopy(path string, mode OpenMode) (*os.File, error) {
+	flags, directory := os.O_WRONLY|os.O_APPEND|int(mode), filepath.Dir(path)
+	if mode == OpenExisting {
+		return os.OpenFile(path, flags, 0)
+	}
+	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	// A concurrent call may have created directory, and not yet synced its entry.
+	err = errors.Join(statedir.SyncDirectory(directory), statedir.SyncDirectory(filepath.Dir(directory)))
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func appendAndSync(file *os.File, data io.Reader) (fs.FileInfo, error) {
+	_, writeErr := io.Copy(file, data)
+	info, statErr := file.Stat()
+	if err := errors.Join(writeErr, statErr, file.Sync()); err != nil {
+		return nil, err
+	}
+	// Writes to a deleted file succeed, but are not durable.
+	_, err := os.Stat(file.Name())
+	return info, err
+}
+
+// extendCopy appends to the copy at path the bytes of source that follow its end.
+func extendCopy(path string, source Copy) error {
+	if info, err := os.Stat(path); err == nil && info.Size() >= source.Size {
+		return nil
+	}
+	sourceFile, err := os.Open(source.Path)
+	if err != nil {
+		return err
+	}
+	defer sourceFile.Close()
+	file, err := openCopy(path, OpenOrCreate)
+	if err != nil {
+		return err
+	}
+	size, err := file.Seek(0, io.SeekEnd)
+	if err == nil {
+		_, err = appendAndSync(file, io.NewSectionReader(sourceFile, size, max(0, source.Size-size)))
+	}
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,110 @@
+// Package mirrorlog stores append-only files with one copy on each of a node's metadata disks. An
+// append is durable once one disk has synced it, and a failed disk costs only its own copy. Nothing is
+// truncated or overwritten, so a crash can tear only the end of a copy.
+//
+// A log appends in one of two ways:
+//   - With a Writer. Each copy of a file is a prefix of the longest one, so Format.ReadFile can
+//     continue in another copy after damage, and ExtendCopies can fill a replaced disk.
+//   - With ApplyToDisks and AppendToCopy. The copies are independent, and the reader takes their union.
+package mirrorlog
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+)
+
+// Log is a directory of the same name on each disk. It is safe for concurrent use.
+type Log struct {
+	directories []string
+}
+
+// File is one file of a Log.
+type File struct {
+	Name string
+	// Copies is not empty, and begins with the longest copy.
+	Copies []Copy
+}
+
+// Copy is a File on one disk.
+type Copy struct {
+	Path string
+	Size int64
+}
+
+// New returns the log in the subdirectory name of each of stateDirectories, without touching them. An
+// append creates the subdirectory only if its parent exists, which is not so on an absent mount.
+func New(stateDirectories []string, name string) *Log {
+	log := &Log{}
+	for _, directory := range stateDirectories {
+		log.directories = append(log.directories, filepath.Join(directory, name))
+	}
+	return log
+}
+
+// ApplyToDisks calls operation for all disks concurrently. It returns the number of calls that
+// succeeded, and the errors of the others.
+func (l *Log) ApplyToDisks(operation func(diskIndex int, directory string) error) (successCount int, _ error) {
+	failures := make([]error, len(l.directories))
+	var group sync.WaitGroup
+	for diskIndex, directory := range l.directories {
+		group.Go(func() { failures[diskIndex] = operation(diskIndex, directory) })
+	}
+	group.Wait()
+	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	return len(l.directories) - len(failures), errors.Join(failures...)
+}
+
+// ListFiles returns the files of the readable disks, in order of name.
+func (l *Log) ListFiles() []File {
+	copiesByName := map[string][]Copy{}
+	for _, directory := range l.directories {
+		entries, _ := os.ReadDir(directory) // A failed disk contributes nothing.
+		for _, entry := range entries {
+			if info, err := entry.Info(); err == nil {
+				name := entry.Name()
+				copiesByName[name] = append(copiesByName[name], Copy{filepath.Join(directory, name), info.Size()})
+			}
+		}
+	}
+	var files []File
+	for _, name := range slices.Sorted(maps.Keys(copiesByName)) {
+		copies := copiesByName[name]
+		slices.SortStableFunc(copies, func(a, b Copy) int { return cmp.Compare(b.Size, a.Size) })
+		files = append(files, File{name, copies})
+	}
+	return files
+}
+
+// RemoveFilesBefore removes every copy of the files whose names sort before firstRetainedName.
+func (l *Log) RemoveFilesBefore(firstRetainedName string) error {
+	var failures []error
+	for _, file := range l.ListFiles() {
+		if file.Name >= firstRetainedName {
+			break
+		}
+		for _, fileCopy := range file.Copies {
+			failures = append(failures, os.Remove(fileCopy.Path))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// ExtendCopies appends to each disk's copy of files what it lacks of the longest copy. It keeps the
+// existing bytes, which may be the only intact ones, and skips the rest of a disk after its first error.
+// It may run beside a Writer, provided that files omits the Writer's file.
+func (l *Log) ExtendCopies(files []File) error {
+	_, err := l.ApplyToDisks(func(_ int, directory string) error {
+		for _, file := range files {
+			if err := extendCopy(filepath.Join(directory, file.Name), file.Copies[0]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return err
+}
