@@ -8,7 +8,7 @@ SCRIPTS = .ci/run $(wildcard bench/*.sh bench/*/*.sh test/*/*.sh) test/planted/r
 SEEDS = 1-4
 PARALLEL = 1
 
-.PHONY: build chaos dist generate help planted race skew test verify
+.PHONY: build chaos dist generate help planted race skew test test-short verify
 
 build: ## Build bin/fedstore
 	CGO_ENABLED=0 go build -o bin/fedstore ./cmd/fedstore
@@ -26,6 +26,9 @@ dist: ## Build static release archives, with checksums, in dist/
 
 test: ## Run all tests, including those on federations of real processes
 	go test -count=1 -timeout 120m ./...
+
+test-short: ## Run the package tests with fewer seeds, and one main job on real processes
+	go test -short ./...
 
 skew: ## Run the tests on real processes with ten minutes of clock skew between sites
 	test/skew/build.sh bin/fedstore-skew
@@ -58,4 +61,4 @@ planted: ## Show that the checkers catch each bug in test/planted, or those name
 	test/planted/run $(BUGS)
 
 help: ## List the targets
-	@sed -n 's/^\([a-z]*\):.*## /\1\t/p' Makefile | expand -t 10
+	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 12

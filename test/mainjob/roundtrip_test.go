@@ -28,6 +28,25 @@ func TestDemo(t *testing.T) {
 	require.Empty(t, readTree(t, temporaryDirectory))
 }
 
+func TestSmallMainJob(t *testing.T) {
+	t.Parallel()
+	simtest.IncludeInShortRun(t)
+	const reader = "site07"
+	federation := simtest.Start(t, sim.NewTopology(7))
+	files := map[string][]byte{"large": simtest.GenerateBytes(1, 5<<20), "directory/small": simtest.GenerateBytes(2, 100)}
+	source := federation.WriteFiles(t, "data", files)
+	shareCollection(t, federation, source, []string{"data:"}, reader)
+	requireRoundTrip := func(fetchSource string) {
+		output := t.TempDir()
+		federation.RunAsUser(t, reader, "fetch", "study:", output, "--source", fetchSource)
+		require.NoError(t, dataset.CompareTrees(source, filepath.Join(output, "data")))
+	}
+	requireRoundTrip("origin")
+	federation.RunAsAdmin(t, reader, "fsck")
+	destroyOriginAndVoter(t, federation, reader)
+	requireRoundTrip("auto")
+}
+
 func TestBoundarySizesAndUnusualNamesSurvivePromisedFailure(t *testing.T) {
 	t.Parallel()
 	const reader = "site14"

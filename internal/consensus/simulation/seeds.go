@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -20,10 +21,7 @@ var (
 // -first-seed and -seed-count select. It logs and returns the sums of the worlds' Counts.
 func RunSeeds(t *testing.T, defaultCount uint64, run func(t *testing.T, seed uint64) *World) map[string]int {
 	t.Helper()
-	count, totals := *seedCount, map[string]int{}
-	if count == 0 {
-		count = defaultCount
-	}
+	count, totals := ChooseSeedCount(*seedCount, defaultCount), map[string]int{}
 	var mutex sync.Mutex
 	var startedCount atomic.Uint64
 	var workers sync.WaitGroup
@@ -53,4 +51,12 @@ func RunSeeds(t *testing.T, defaultCount uint64, run func(t *testing.T, seed uin
 		t.Logf("%12d %s", totals[kind], kind)
 	}
 	return totals
+}
+
+// ChooseSeedCount returns flagCount unless it is 0, and otherwise defaultCount, or a fifth of it under -short.
+func ChooseSeedCount(flagCount, defaultCount uint64) uint64 {
+	if testing.Short() {
+		defaultCount = max(1, defaultCount/5)
+	}
+	return cmp.Or(flagCount, defaultCount)
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,28 +21,34 @@ import (
 // Timeout bounds every wait. It suits a loaded machine with 2 cores.
 const Timeout = 5 * time.Minute
 
-// executable is set by RunTests.
-var executable string
+// buildDirectory is set by RunTests.
+var buildDirectory string
 
-// RunTests builds the binary, or takes it from FEDSTORE_TEST_BINARY, and runs the package's tests.
-// Call it from TestMain.
+// RunTests runs the package's tests, and then removes the binary. Call it from TestMain.
 func RunTests(m *testing.M) {
-	if executable = os.Getenv("FEDSTORE_TEST_BINARY"); executable == "" {
-		directory, err := os.MkdirTemp("", "fedstore-binary-")
-		if err != nil {
-			panic(err)
-		}
-		defer os.RemoveAll(directory)
-		executable = filepath.Join(directory, "fedstore")
-		if output, err := exec.Command("go", "build", "-o", executable, "github.com/fedstore/fedstore/cmd/fedstore").CombinedOutput(); err != nil {
-			panic(fmt.Sprintf("build fedstore: %v\n%s", err, output))
-		}
+	var err error
+	if buildDirectory, err = os.MkdirTemp("", "fedstore-binary-"); err != nil {
+		panic(err)
 	}
+	defer os.RemoveAll(buildDirectory)
 	m.Run()
 }
 
-// GetExecutable returns the path of the binary under test.
-func GetExecutable() string { return executable }
+// buildExecutable is lazy, so that a package whose tests are all skipped links no binary.
+var buildExecutable = sync.OnceValue(func() string {
+	if executable := os.Getenv("FEDSTORE_TEST_BINARY"); executable != "" {
+		return executable
+	}
+	executable := filepath.Join(buildDirectory, "fedstore")
+	build := exec.Command("go", "build", "-o", executable, "github.com/fedstore/fedstore/cmd/fedstore")
+	if output, err := build.CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("build fedstore: %v\n%s", err, output))
+	}
+	return executable
+})
+
+// GetExecutable returns the path of the binary under test: FEDSTORE_TEST_BINARY, or a new build.
+func GetExecutable() string { return buildExecutable() }
 
 // Federation is a running federation that ends with its test.
 type Federation struct {
@@ -59,7 +66,7 @@ func Start(t testing.TB, topology sim.Topology) *Federation {
 	directory, err := os.MkdirTemp("", "fedstore-test-")
 	require.NoError(t, err)
 	federation := &Federation{
-		Federation:  &sim.Federation{Directory: filepath.Join(directory, "sim"), Executable: executable, Attached: true},
+		Federation:  &sim.Federation{Directory: filepath.Join(directory, "sim"), Executable: GetExecutable(), Attached: true},
 		PublishRoot: filepath.Join(directory, "data"),
 	}
 	t.Cleanup(func() {

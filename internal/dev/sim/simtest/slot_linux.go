@@ -15,8 +15,10 @@ const coresPerFederation = 4
 
 // AcquireSlot blocks until the test may run a federation, and holds the slot until the test ends.
 // A slot is an abstract Unix socket named after a CPU, so the limit covers all test processes with
-// the same CPU affinity, and a killed one leaves nothing behind.
+// the same CPU affinity, and a killed one leaves nothing behind. Under -short it skips the test,
+// unless that has called IncludeInShortRun.
 func AcquireSlot(t testing.TB) {
+	skipInShortRun(t)
 	var affinity unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(0, &affinity))
 	var cpuIDs []int

@@ -21,6 +21,7 @@ const (
 // RunInMountNamespace runs the calling test in a child process with its own user and mount
 // namespaces, where it may mount without root. It reports whether the caller is that child.
 func RunInMountNamespace(t *testing.T) (isChild bool) {
+	skipInShortRun(t)
 	if os.Getenv(namespaceVariable) != "" {
 		directory := t.TempDir()
 		if err := unix.Mount("tmpfs", directory, "tmpfs", 0, ""); err != nil {

@@ -15,13 +15,14 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	raftsimulation "github.com/fedstore/fedstore/internal/consensus/simulation"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
 // The flags -first-seed and -seed-count select the schedules on Raft.
 var (
 	firstSeed = flag.Uint64("lossy-first-seed", 1, "first seed of the schedules on the lossy log")
-	seedCount = flag.Uint64("lossy-seed-count", 60, "number of schedules on the lossy log")
+	seedCount = flag.Uint64("lossy-seed-count", 0, "number of schedules on the lossy log; 0 is the default")
 )
 
 const (
@@ -122,9 +123,10 @@ func TestSchedulesOnLossyLog(t *testing.T) {
 		started atomic.Uint64
 		totals  = map[string]int{}
 	)
+	scheduleCount := raftsimulation.ChooseSeedCount(*seedCount, 60)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for number := started.Add(1); number <= *seedCount && !t.Failed(); number = started.Add(1) {
+			for number := started.Add(1); number <= scheduleCount && !t.Failed(); number = started.Add(1) {
 				seed := *firstSeed + number - 1
 				counts, err := runSchedule(seed)
 				if err != nil {
@@ -142,7 +144,7 @@ func TestSchedulesOnLossyLog(t *testing.T) {
 	for _, kind := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%10d %s", totals[kind], kind)
 	}
-	if *seedCount < 50 || t.Failed() {
+	if scheduleCount < 50 || t.Failed() {
 		return
 	}
 	for _, kind := range []string{
