@@ -29,6 +29,7 @@ type AccessCommand struct {
 	//	*AccessCommand_Membership
 	//	*AccessCommand_Sharing
 	//	*AccessCommand_Key
+	//	*AccessCommand_ActivateVersion
 	Command       isAccessCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -98,6 +99,15 @@ func (x *AccessCommand) GetKey() *KeyCommand {
 	return nil
 }
 
+func (x *AccessCommand) GetActivateVersion() *ActivateVersionCommand {
+	if x != nil {
+		if x, ok := x.Command.(*AccessCommand_ActivateVersion); ok {
+			return x.ActivateVersion
+		}
+	}
+	return nil
+}
+
 type isAccessCommand_Command interface {
 	isAccessCommand_Command()
 }
@@ -114,23 +124,31 @@ type AccessCommand_Key struct {
 	Key *KeyCommand `protobuf:"bytes,3,opt,name=key,proto3,oneof"`
 }
 
+type AccessCommand_ActivateVersion struct {
+	// Valid only in an activation entry.
+	ActivateVersion *ActivateVersionCommand `protobuf:"bytes,4,opt,name=activate_version,json=activateVersion,proto3,oneof"`
+}
+
 func (*AccessCommand_Membership) isAccessCommand_Command() {}
 
 func (*AccessCommand_Sharing) isAccessCommand_Command() {}
 
 func (*AccessCommand_Key) isAccessCommand_Command() {}
 
+func (*AccessCommand_ActivateVersion) isAccessCommand_Command() {}
+
 var File_fedstore_v1_access_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_access_proto_rawDesc = "" +
 	"\n" +
-	"\x18fedstore/v1/access.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/keys.proto\x1a\x1cfedstore/v1/membership.proto\x1a\x19fedstore/v1/sharing.proto\"\xc2\x01\n" +
+	"\x18fedstore/v1/access.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/keys.proto\x1a\x1cfedstore/v1/membership.proto\x1a\x19fedstore/v1/options.proto\x1a\x19fedstore/v1/sharing.proto\"\x9a\x02\n" +
 	"\rAccessCommand\x12@\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x1e.fedstore.v1.MembershipCommandH\x00R\n" +
 	"membership\x127\n" +
 	"\asharing\x18\x02 \x01(\v2\x1b.fedstore.v1.SharingCommandH\x00R\asharing\x12+\n" +
-	"\x03key\x18\x03 \x01(\v2\x17.fedstore.v1.KeyCommandH\x00R\x03keyB\t\n" +
+	"\x03key\x18\x03 \x01(\v2\x17.fedstore.v1.KeyCommandH\x00R\x03key\x12V\n" +
+	"\x10activate_version\x18\x04 \x01(\v2#.fedstore.v1.ActivateVersionCommandB\x04\x88\xb5\x18\x02H\x00R\x0factivateVersionB\t\n" +
 	"\acommandB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
@@ -147,20 +165,22 @@ func file_fedstore_v1_access_proto_rawDescGZIP() []byte {
 
 var file_fedstore_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_fedstore_v1_access_proto_goTypes = []any{
-	(*AccessCommand)(nil),     // 0: fedstore.v1.AccessCommand
-	(*MembershipCommand)(nil), // 1: fedstore.v1.MembershipCommand
-	(*SharingCommand)(nil),    // 2: fedstore.v1.SharingCommand
-	(*KeyCommand)(nil),        // 3: fedstore.v1.KeyCommand
+	(*AccessCommand)(nil),          // 0: fedstore.v1.AccessCommand
+	(*MembershipCommand)(nil),      // 1: fedstore.v1.MembershipCommand
+	(*SharingCommand)(nil),         // 2: fedstore.v1.SharingCommand
+	(*KeyCommand)(nil),             // 3: fedstore.v1.KeyCommand
+	(*ActivateVersionCommand)(nil), // 4: fedstore.v1.ActivateVersionCommand
 }
 var file_fedstore_v1_access_proto_depIdxs = []int32{
 	1, // 0: fedstore.v1.AccessCommand.membership:type_name -> fedstore.v1.MembershipCommand
 	2, // 1: fedstore.v1.AccessCommand.sharing:type_name -> fedstore.v1.SharingCommand
 	3, // 2: fedstore.v1.AccessCommand.key:type_name -> fedstore.v1.KeyCommand
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: fedstore.v1.AccessCommand.activate_version:type_name -> fedstore.v1.ActivateVersionCommand
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_access_proto_init() }
@@ -170,11 +190,13 @@ func file_fedstore_v1_access_proto_init() {
 	}
 	file_fedstore_v1_keys_proto_init()
 	file_fedstore_v1_membership_proto_init()
+	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_sharing_proto_init()
 	file_fedstore_v1_access_proto_msgTypes[0].OneofWrappers = []any{
 		(*AccessCommand_Membership)(nil),
 		(*AccessCommand_Sharing)(nil),
 		(*AccessCommand_Key)(nil),
+		(*AccessCommand_ActivateVersion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

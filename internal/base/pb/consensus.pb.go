@@ -125,7 +125,7 @@ type RaftEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// When set, data is a raftpb.ConfChangeV2 whose context is the resulting RaftMembership.
-	// Otherwise data is a RaftCommand, or empty.
+	// Otherwise data is empty, or a RaftCommand, which follows a zero byte if it activates a version.
 	ChangesMembership bool   `protobuf:"varint,2,opt,name=changes_membership,json=changesMembership,proto3" json:"changes_membership,omitempty"`
 	Data              []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -319,10 +319,14 @@ type RaftCommand struct {
 	TimeNs    int64  `protobuf:"varint,8,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	RequestId []byte `protobuf:"bytes,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// When set, body is one zstd frame.
-	Compressed    bool   `protobuf:"varint,10,opt,name=compressed,proto3" json:"compressed,omitempty"`
-	Body          []byte `protobuf:"bytes,11,opt,name=body,proto3" json:"body,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Compressed bool   `protobuf:"varint,10,opt,name=compressed,proto3" json:"compressed,omitempty"`
+	Body       []byte `protobuf:"bytes,11,opt,name=body,proto3" json:"body,omitempty"`
+	// The federation version that the group has from this entry on, unless its machine rejects body.
+	ActivatedVersion uint32 `protobuf:"varint,12,opt,name=activated_version,json=activatedVersion,proto3" json:"activated_version,omitempty"`
+	// The command has no body, and adds the next keys to the running hash.
+	ContinuesDigest bool `protobuf:"varint,13,opt,name=continues_digest,json=continuesDigest,proto3" json:"continues_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RaftCommand) Reset() {
@@ -430,6 +434,20 @@ func (x *RaftCommand) GetBody() []byte {
 		return x.Body
 	}
 	return nil
+}
+
+func (x *RaftCommand) GetActivatedVersion() uint32 {
+	if x != nil {
+		return x.ActivatedVersion
+	}
+	return 0
+}
+
+func (x *RaftCommand) GetContinuesDigest() bool {
+	if x != nil {
+		return x.ContinuesDigest
+	}
+	return false
 }
 
 type RaftResult struct {
@@ -1385,8 +1403,16 @@ type RaftAppliedState struct {
 	RequestExpiryNs int64 `protobuf:"varint,7,opt,name=request_expiry_ns,json=requestExpiryNs,proto3" json:"request_expiry_ns,omitempty"`
 	// Random, and constant within a history. Only the access group has it.
 	HistorySecret []byte `protobuf:"bytes,8,opt,name=history_secret,json=historySecret,proto3" json:"history_secret,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The group's active federation version; 0 stands for 1, which has none of the fields below.
+	FederationVersion uint32 `protobuf:"varint,9,opt,name=federation_version,json=federationVersion,proto3" json:"federation_version,omitempty"`
+	// Covers the digested keys, and every write of the state machine since the activation.
+	RunningHash uint64 `protobuf:"fixed64,10,opt,name=running_hash,json=runningHash,proto3" json:"running_hash,omitempty"`
+	// The first key that the running hash has yet to digest.
+	DigestCursor []byte `protobuf:"bytes,11,opt,name=digest_cursor,json=digestCursor,proto3" json:"digest_cursor,omitempty"`
+	// Index of the entry that digested the last key; 0 until then.
+	DigestEndIndex uint64 `protobuf:"varint,12,opt,name=digest_end_index,json=digestEndIndex,proto3" json:"digest_end_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftAppliedState) Reset() {
@@ -1473,6 +1499,34 @@ func (x *RaftAppliedState) GetHistorySecret() []byte {
 		return x.HistorySecret
 	}
 	return nil
+}
+
+func (x *RaftAppliedState) GetFederationVersion() uint32 {
+	if x != nil {
+		return x.FederationVersion
+	}
+	return 0
+}
+
+func (x *RaftAppliedState) GetRunningHash() uint64 {
+	if x != nil {
+		return x.RunningHash
+	}
+	return 0
+}
+
+func (x *RaftAppliedState) GetDigestCursor() []byte {
+	if x != nil {
+		return x.DigestCursor
+	}
+	return nil
+}
+
+func (x *RaftAppliedState) GetDigestEndIndex() uint64 {
+	if x != nil {
+		return x.DigestEndIndex
+	}
+	return 0
 }
 
 type RaftSnapshotHeader struct {
@@ -1693,6 +1747,283 @@ func (x *RaftVoterSetReport) GetDirectory() *Directory {
 	return nil
 }
 
+// ReplicaMismatch states that a site's replica of a group has a different running hash.
+type ReplicaMismatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Group uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// The replicas diverged at or before this index.
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaMismatch) Reset() {
+	*x = ReplicaMismatch{}
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaMismatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaMismatch) ProtoMessage() {}
+
+func (x *ReplicaMismatch) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaMismatch.ProtoReflect.Descriptor instead.
+func (*ReplicaMismatch) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ReplicaMismatch) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ReplicaMismatch) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReplicaMismatch) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type ReplicaMismatches struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mismatches    []*ReplicaMismatch     `protobuf:"bytes,1,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaMismatches) Reset() {
+	*x = ReplicaMismatches{}
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaMismatches) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaMismatches) ProtoMessage() {}
+
+func (x *ReplicaMismatches) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaMismatches.ProtoReflect.Descriptor instead.
+func (*ReplicaMismatches) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ReplicaMismatches) GetMismatches() []*ReplicaMismatch {
+	if x != nil {
+		return x.Mismatches
+	}
+	return nil
+}
+
+type RaftHashRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The asker's applied index of each group.
+	Indexes []uint64 `protobuf:"varint,1,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// The answer waits briefly for the indexes of these groups.
+	AwaitedGroups []uint32 `protobuf:"varint,2,rep,packed,name=awaited_groups,json=awaitedGroups,proto3" json:"awaited_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftHashRequest) Reset() {
+	*x = RaftHashRequest{}
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftHashRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftHashRequest) ProtoMessage() {}
+
+func (x *RaftHashRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftHashRequest.ProtoReflect.Descriptor instead.
+func (*RaftHashRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RaftHashRequest) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *RaftHashRequest) GetAwaitedGroups() []uint32 {
+	if x != nil {
+		return x.AwaitedGroups
+	}
+	return nil
+}
+
+// RaftHash is the running hash of a group at index.
+type RaftHash struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lower of the requested and the applied index; 0 if the hash there is not known.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Hash  uint64 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The answerer has not received the group.
+	IsEmpty       bool `protobuf:"varint,3,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftHash) Reset() {
+	*x = RaftHash{}
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftHash) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftHash) ProtoMessage() {}
+
+func (x *RaftHash) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftHash.ProtoReflect.Descriptor instead.
+func (*RaftHash) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RaftHash) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RaftHash) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *RaftHash) GetIsEmpty() bool {
+	if x != nil {
+		return x.IsEmpty
+	}
+	return false
+}
+
+type RaftHashResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By group.
+	Hashes []*RaftHash `protobuf:"bytes,1,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	// What the answerer has found itself.
+	Mismatches    []*ReplicaMismatch `protobuf:"bytes,2,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftHashResponse) Reset() {
+	*x = RaftHashResponse{}
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftHashResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftHashResponse) ProtoMessage() {}
+
+func (x *RaftHashResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_consensus_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftHashResponse.ProtoReflect.Descriptor instead.
+func (*RaftHashResponse) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_consensus_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RaftHashResponse) GetHashes() []*RaftHash {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *RaftHashResponse) GetMismatches() []*ReplicaMismatch {
+	if x != nil {
+		return x.Mismatches
+	}
+	return nil
+}
+
 var File_fedstore_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_consensus_proto_rawDesc = "" +
@@ -1719,7 +2050,7 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\t \x01(\fR\acontext\x120\n" +
 	"\aentries\x18\n" +
-	" \x03(\v2\x16.fedstore.v1.RaftEntryR\aentries\"\xc8\x02\n" +
+	" \x03(\v2\x16.fedstore.v1.RaftEntryR\aentries\"\xa0\x03\n" +
 	"\vRaftCommand\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\rR\x06siteId\x12\x12\n" +
@@ -1735,7 +2066,9 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"compressed\x18\n" +
 	" \x01(\bR\n" +
 	"compressed\x12\x12\n" +
-	"\x04body\x18\v \x01(\fR\x04body\"h\n" +
+	"\x04body\x18\v \x01(\fR\x04body\x12+\n" +
+	"\x11activated_version\x18\f \x01(\rR\x10activatedVersion\x12)\n" +
+	"\x10continues_digest\x18\r \x01(\bR\x0fcontinuesDigest\"h\n" +
 	"\n" +
 	"RaftResult\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
@@ -1819,7 +2152,7 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\vRaftSession\x12\x17\n" +
 	"\asite_id\x18\x01 \x01(\rR\x06siteId\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x04R\x04boot\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xcd\x02\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xee\x03\n" +
 	"\x10RaftAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
@@ -1830,7 +2163,12 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\bsessions\x18\x05 \x03(\v2\x18.fedstore.v1.RaftSessionR\bsessions\x120\n" +
 	"\x14request_expiry_index\x18\x06 \x01(\x04R\x12requestExpiryIndex\x12*\n" +
 	"\x11request_expiry_ns\x18\a \x01(\x03R\x0frequestExpiryNs\x12%\n" +
-	"\x0ehistory_secret\x18\b \x01(\fR\rhistorySecret\"\xea\x01\n" +
+	"\x0ehistory_secret\x18\b \x01(\fR\rhistorySecret\x12-\n" +
+	"\x12federation_version\x18\t \x01(\rR\x11federationVersion\x12!\n" +
+	"\frunning_hash\x18\n" +
+	" \x01(\x06R\vrunningHash\x12#\n" +
+	"\rdigest_cursor\x18\v \x01(\fR\fdigestCursor\x12(\n" +
+	"\x10digest_end_index\x18\f \x01(\x04R\x0edigestEndIndex\"\xea\x01\n" +
 	"\x12RaftSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
@@ -1847,10 +2185,31 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\x0ehistory_secret\x18\x01 \x01(\fR\rhistorySecret\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\rR\x06siteId\x126\n" +
 	"\tvoter_set\x18\x03 \x01(\v2\x19.fedstore.v1.RaftVoterSetR\bvoterSet\x124\n" +
-	"\tdirectory\x18\x04 \x01(\v2\x16.fedstore.v1.DirectoryR\tdirectory2\xd5\x01\n" +
+	"\tdirectory\x18\x04 \x01(\v2\x16.fedstore.v1.DirectoryR\tdirectory\"Q\n" +
+	"\x0fReplicaMismatch\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"Q\n" +
+	"\x11ReplicaMismatches\x12<\n" +
+	"\n" +
+	"mismatches\x18\x01 \x03(\v2\x1c.fedstore.v1.ReplicaMismatchR\n" +
+	"mismatches\"R\n" +
+	"\x0fRaftHashRequest\x12\x18\n" +
+	"\aindexes\x18\x01 \x03(\x04R\aindexes\x12%\n" +
+	"\x0eawaited_groups\x18\x02 \x03(\rR\rawaitedGroups\"O\n" +
+	"\bRaftHash\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x19\n" +
+	"\bis_empty\x18\x03 \x01(\bR\aisEmpty\"\x7f\n" +
+	"\x10RaftHashResponse\x12-\n" +
+	"\x06hashes\x18\x01 \x03(\v2\x15.fedstore.v1.RaftHashR\x06hashes\x12<\n" +
+	"\n" +
+	"mismatches\x18\x02 \x03(\v2\x1c.fedstore.v1.ReplicaMismatchR\n" +
+	"mismatches2\x9f\x02\n" +
 	"\x04Raft\x12@\n" +
 	"\rSendEnvelopes\x12\x19.fedstore.v1.RaftEnvelope\x1a\x12.fedstore.v1.Empty(\x01\x12D\n" +
-	"\fSendSnapshot\x12\x1e.fedstore.v1.RaftSnapshotChunk\x1a\x12.fedstore.v1.Empty(\x01\x12E\n" +
+	"\fSendSnapshot\x12\x1e.fedstore.v1.RaftSnapshotChunk\x1a\x12.fedstore.v1.Empty(\x01\x12H\n" +
+	"\tGetHashes\x12\x1c.fedstore.v1.RaftHashRequest\x1a\x1d.fedstore.v1.RaftHashResponse\x12E\n" +
 	"\x0eReportVoterSet\x12\x1f.fedstore.v1.RaftVoterSetReport\x1a\x12.fedstore.v1.EmptyB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
@@ -1865,7 +2224,7 @@ func file_fedstore_v1_consensus_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_consensus_proto_rawDescData
 }
 
-var file_fedstore_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fedstore_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_fedstore_v1_consensus_proto_goTypes = []any{
 	(*CoreBoot)(nil),           // 0: fedstore.v1.CoreBoot
 	(*CoreBootTable)(nil),      // 1: fedstore.v1.CoreBootTable
@@ -1887,14 +2246,19 @@ var file_fedstore_v1_consensus_proto_goTypes = []any{
 	(*RaftSnapshotHeader)(nil), // 17: fedstore.v1.RaftSnapshotHeader
 	(*RaftSnapshotChunk)(nil),  // 18: fedstore.v1.RaftSnapshotChunk
 	(*RaftVoterSetReport)(nil), // 19: fedstore.v1.RaftVoterSetReport
-	(*Failure)(nil),            // 20: fedstore.v1.Failure
-	(*Directory)(nil),          // 21: fedstore.v1.Directory
-	(*Empty)(nil),              // 22: fedstore.v1.Empty
+	(*ReplicaMismatch)(nil),    // 20: fedstore.v1.ReplicaMismatch
+	(*ReplicaMismatches)(nil),  // 21: fedstore.v1.ReplicaMismatches
+	(*RaftHashRequest)(nil),    // 22: fedstore.v1.RaftHashRequest
+	(*RaftHash)(nil),           // 23: fedstore.v1.RaftHash
+	(*RaftHashResponse)(nil),   // 24: fedstore.v1.RaftHashResponse
+	(*Failure)(nil),            // 25: fedstore.v1.Failure
+	(*Directory)(nil),          // 26: fedstore.v1.Directory
+	(*Empty)(nil),              // 27: fedstore.v1.Empty
 }
 var file_fedstore_v1_consensus_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.CoreBootTable.boots:type_name -> fedstore.v1.CoreBoot
 	2,  // 1: fedstore.v1.RaftMessage.entries:type_name -> fedstore.v1.RaftEntry
-	20, // 2: fedstore.v1.RaftResult.failure:type_name -> fedstore.v1.Failure
+	25, // 2: fedstore.v1.RaftResult.failure:type_name -> fedstore.v1.Failure
 	5,  // 3: fedstore.v1.RaftOutcome.result:type_name -> fedstore.v1.RaftResult
 	7,  // 4: fedstore.v1.RaftMembership.voter_set:type_name -> fedstore.v1.RaftVoterSet
 	7,  // 5: fedstore.v1.RaftAnswer.applied_voter_set:type_name -> fedstore.v1.RaftVoterSet
@@ -1916,18 +2280,23 @@ var file_fedstore_v1_consensus_proto_depIdxs = []int32{
 	16, // 21: fedstore.v1.RaftSnapshotHeader.state:type_name -> fedstore.v1.RaftAppliedState
 	17, // 22: fedstore.v1.RaftSnapshotChunk.header:type_name -> fedstore.v1.RaftSnapshotHeader
 	7,  // 23: fedstore.v1.RaftVoterSetReport.voter_set:type_name -> fedstore.v1.RaftVoterSet
-	21, // 24: fedstore.v1.RaftVoterSetReport.directory:type_name -> fedstore.v1.Directory
-	12, // 25: fedstore.v1.Raft.SendEnvelopes:input_type -> fedstore.v1.RaftEnvelope
-	18, // 26: fedstore.v1.Raft.SendSnapshot:input_type -> fedstore.v1.RaftSnapshotChunk
-	19, // 27: fedstore.v1.Raft.ReportVoterSet:input_type -> fedstore.v1.RaftVoterSetReport
-	22, // 28: fedstore.v1.Raft.SendEnvelopes:output_type -> fedstore.v1.Empty
-	22, // 29: fedstore.v1.Raft.SendSnapshot:output_type -> fedstore.v1.Empty
-	22, // 30: fedstore.v1.Raft.ReportVoterSet:output_type -> fedstore.v1.Empty
-	28, // [28:31] is the sub-list for method output_type
-	25, // [25:28] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	26, // 24: fedstore.v1.RaftVoterSetReport.directory:type_name -> fedstore.v1.Directory
+	20, // 25: fedstore.v1.ReplicaMismatches.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	23, // 26: fedstore.v1.RaftHashResponse.hashes:type_name -> fedstore.v1.RaftHash
+	20, // 27: fedstore.v1.RaftHashResponse.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	12, // 28: fedstore.v1.Raft.SendEnvelopes:input_type -> fedstore.v1.RaftEnvelope
+	18, // 29: fedstore.v1.Raft.SendSnapshot:input_type -> fedstore.v1.RaftSnapshotChunk
+	22, // 30: fedstore.v1.Raft.GetHashes:input_type -> fedstore.v1.RaftHashRequest
+	19, // 31: fedstore.v1.Raft.ReportVoterSet:input_type -> fedstore.v1.RaftVoterSetReport
+	27, // 32: fedstore.v1.Raft.SendEnvelopes:output_type -> fedstore.v1.Empty
+	27, // 33: fedstore.v1.Raft.SendSnapshot:output_type -> fedstore.v1.Empty
+	24, // 34: fedstore.v1.Raft.GetHashes:output_type -> fedstore.v1.RaftHashResponse
+	27, // 35: fedstore.v1.Raft.ReportVoterSet:output_type -> fedstore.v1.Empty
+	32, // [32:36] is the sub-list for method output_type
+	28, // [28:32] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_consensus_proto_init() }
@@ -1943,7 +2312,7 @@ func file_fedstore_v1_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_consensus_proto_rawDesc), len(file_fedstore_v1_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Raft_SendEnvelopes_FullMethodName  = "/fedstore.v1.Raft/SendEnvelopes"
 	Raft_SendSnapshot_FullMethodName   = "/fedstore.v1.Raft/SendSnapshot"
+	Raft_GetHashes_FullMethodName      = "/fedstore.v1.Raft/GetHashes"
 	Raft_ReportVoterSet_FullMethodName = "/fedstore.v1.Raft/ReportVoterSet"
 )
 
@@ -32,6 +33,7 @@ const (
 type RaftClient interface {
 	SendEnvelopes(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftEnvelope, Empty], error)
 	SendSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftSnapshotChunk, Empty], error)
+	GetHashes(ctx context.Context, in *RaftHashRequest, opts ...grpc.CallOption) (*RaftHashResponse, error)
 	// Takes no certificate.
 	ReportVoterSet(ctx context.Context, in *RaftVoterSetReport, opts ...grpc.CallOption) (*Empty, error)
 }
@@ -70,6 +72,16 @@ func (c *raftClient) SendSnapshot(ctx context.Context, opts ...grpc.CallOption) 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Raft_SendSnapshotClient = grpc.ClientStreamingClient[RaftSnapshotChunk, Empty]
 
+func (c *raftClient) GetHashes(ctx context.Context, in *RaftHashRequest, opts ...grpc.CallOption) (*RaftHashResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RaftHashResponse)
+	err := c.cc.Invoke(ctx, Raft_GetHashes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *raftClient) ReportVoterSet(ctx context.Context, in *RaftVoterSetReport, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -88,6 +100,7 @@ func (c *raftClient) ReportVoterSet(ctx context.Context, in *RaftVoterSetReport,
 type RaftServer interface {
 	SendEnvelopes(grpc.ClientStreamingServer[RaftEnvelope, Empty]) error
 	SendSnapshot(grpc.ClientStreamingServer[RaftSnapshotChunk, Empty]) error
+	GetHashes(context.Context, *RaftHashRequest) (*RaftHashResponse, error)
 	// Takes no certificate.
 	ReportVoterSet(context.Context, *RaftVoterSetReport) (*Empty, error)
 	mustEmbedUnimplementedRaftServer()
@@ -105,6 +118,9 @@ func (UnimplementedRaftServer) SendEnvelopes(grpc.ClientStreamingServer[RaftEnve
 }
 func (UnimplementedRaftServer) SendSnapshot(grpc.ClientStreamingServer[RaftSnapshotChunk, Empty]) error {
 	return status.Error(codes.Unimplemented, "method SendSnapshot not implemented")
+}
+func (UnimplementedRaftServer) GetHashes(context.Context, *RaftHashRequest) (*RaftHashResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetHashes not implemented")
 }
 func (UnimplementedRaftServer) ReportVoterSet(context.Context, *RaftVoterSetReport) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportVoterSet not implemented")
@@ -144,6 +160,24 @@ func _Raft_SendSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Raft_SendSnapshotServer = grpc.ClientStreamingServer[RaftSnapshotChunk, Empty]
 
+func _Raft_GetHashes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RaftHashRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RaftServer).GetHashes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Raft_GetHashes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RaftServer).GetHashes(ctx, req.(*RaftHashRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Raft_ReportVoterSet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RaftVoterSetReport)
 	if err := dec(in); err != nil {
@@ -169,6 +203,10 @@ var Raft_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "fedstore.v1.Raft",
 	HandlerType: (*RaftServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetHashes",
+			Handler:    _Raft_GetHashes_Handler,
+		},
 		{
 			MethodName: "ReportVoterSet",
 			Handler:    _Raft_ReportVoterSet_Handler,

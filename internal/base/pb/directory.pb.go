@@ -329,9 +329,11 @@ type Directory struct {
 	// How long a released durable copy stays recoverable. Always positive.
 	RetentionPeriodNs int64 `protobuf:"varint,8,opt,name=retention_period_ns,json=retentionPeriodNs,proto3" json:"retention_period_ns,omitempty"`
 	// The highest site ID that may have been given out.
-	LastSiteId    uint32 `protobuf:"varint,9,opt,name=last_site_id,json=lastSiteId,proto3" json:"last_site_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastSiteId uint32 `protobuf:"varint,9,opt,name=last_site_id,json=lastSiteId,proto3" json:"last_site_id,omitempty"`
+	// The active federation version; 0 stands for 1.
+	FederationVersion uint32 `protobuf:"varint,10,opt,name=federation_version,json=federationVersion,proto3" json:"federation_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -423,6 +425,13 @@ func (x *Directory) GetRetentionPeriodNs() int64 {
 func (x *Directory) GetLastSiteId() uint32 {
 	if x != nil {
 		return x.LastSiteId
+	}
+	return 0
+}
+
+func (x *Directory) GetFederationVersion() uint32 {
+	if x != nil {
+		return x.FederationVersion
 	}
 	return 0
 }
@@ -581,7 +590,7 @@ var File_fedstore_v1_directory_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\"\xd9\x04\n" +
+	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\xd9\x04\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12%\n" +
@@ -603,7 +612,7 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x14CredentialRevocation\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
-	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\xe6\x02\n" +
+	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\"\x9b\x03\n" +
 	"\tDirectory\x12#\n" +
 	"\rfederation_id\x18\x01 \x01(\tR\ffederationId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -614,7 +623,9 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x0fpeak_site_count\x18\a \x01(\rR\rpeakSiteCount\x12.\n" +
 	"\x13retention_period_ns\x18\b \x01(\x03R\x11retentionPeriodNs\x12 \n" +
 	"\flast_site_id\x18\t \x01(\rR\n" +
-	"lastSiteId\"}\n" +
+	"lastSiteId\x123\n" +
+	"\x12federation_version\x18\n" +
+	" \x01(\rB\x04\x88\xb5\x18\x02R\x11federationVersion\"}\n" +
 	"\x04User\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bdisabled\x18\x02 \x01(\bR\bdisabled\x12\x18\n" +
@@ -671,6 +682,7 @@ func file_fedstore_v1_directory_proto_init() {
 	if File_fedstore_v1_directory_proto != nil {
 		return
 	}
+	file_fedstore_v1_options_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -881,10 +881,13 @@ type GetStripeRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StripeId uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
 	// The replica answers only after applying this durability log index.
-	MinLogIndex   uint64 `protobuf:"varint,2,opt,name=min_log_index,json=minLogIndex,proto3" json:"min_log_index,omitempty"`
-	IncludeItems  bool   `protobuf:"varint,3,opt,name=include_items,json=includeItems,proto3" json:"include_items,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinLogIndex  uint64 `protobuf:"varint,2,opt,name=min_log_index,json=minLogIndex,proto3" json:"min_log_index,omitempty"`
+	IncludeItems bool   `protobuf:"varint,3,opt,name=include_items,json=includeItems,proto3" json:"include_items,omitempty"`
+	// The replica answers only once the other cores are known to have the same state. A store needs
+	// such an answer to delete a fragment.
+	RequireAgreement bool `protobuf:"varint,4,opt,name=require_agreement,json=requireAgreement,proto3" json:"require_agreement,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStripeRequest) Reset() {
@@ -934,6 +937,13 @@ func (x *GetStripeRequest) GetMinLogIndex() uint64 {
 func (x *GetStripeRequest) GetIncludeItems() bool {
 	if x != nil {
 		return x.IncludeItems
+	}
+	return false
+}
+
+func (x *GetStripeRequest) GetRequireAgreement() bool {
+	if x != nil {
+		return x.RequireAgreement
 	}
 	return false
 }
@@ -1259,8 +1269,11 @@ type SiteStatus struct {
 	FailedDiskCount      uint32 `protobuf:"varint,7,opt,name=failed_disk_count,json=failedDiskCount,proto3" json:"failed_disk_count,omitempty"`
 	RepairBytesPerSecond uint64 `protobuf:"varint,8,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3" json:"repair_bytes_per_second,omitempty"`
 	LinkBytesPerSecond   uint64 `protobuf:"varint,9,opt,name=link_bytes_per_second,json=linkBytesPerSecond,proto3" json:"link_bytes_per_second,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Of its core; empty and 0 if unknown.
+	Release          string `protobuf:"bytes,10,opt,name=release,proto3" json:"release,omitempty"`
+	SupportedVersion uint32 `protobuf:"varint,11,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -1356,6 +1369,20 @@ func (x *SiteStatus) GetLinkBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *SiteStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *SiteStatus) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
 type FederationStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Site of the core that answered.
@@ -1374,8 +1401,13 @@ type FederationStatus struct {
 	// Why a durable write in the default region of the caller's site would be refused; empty if it would not.
 	DurableWriteRefusal string        `protobuf:"bytes,10,opt,name=durable_write_refusal,json=durableWriteRefusal,proto3" json:"durable_write_refusal,omitempty"`
 	Repair              *RepairStatus `protobuf:"bytes,11,opt,name=repair,proto3" json:"repair,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The lowest active version among the groups; 0 stands for 1.
+	FederationVersion uint32 `protobuf:"varint,12,opt,name=federation_version,json=federationVersion,proto3" json:"federation_version,omitempty"`
+	// One sentence for each node that delays the activation of the answering core's version.
+	UpgradeBlockers []string           `protobuf:"bytes,13,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty"`
+	Mismatches      []*ReplicaMismatch `protobuf:"bytes,14,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FederationStatus) Reset() {
@@ -1485,6 +1517,27 @@ func (x *FederationStatus) GetRepair() *RepairStatus {
 	return nil
 }
 
+func (x *FederationStatus) GetFederationVersion() uint32 {
+	if x != nil {
+		return x.FederationVersion
+	}
+	return 0
+}
+
+func (x *FederationStatus) GetUpgradeBlockers() []string {
+	if x != nil {
+		return x.UpgradeBlockers
+	}
+	return nil
+}
+
+func (x *FederationStatus) GetMismatches() []*ReplicaMismatch {
+	if x != nil {
+		return x.Mismatches
+	}
+	return nil
+}
+
 type RepairStatus struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	PendingGroupCount uint64                 `protobuf:"varint,1,opt,name=pending_group_count,json=pendingGroupCount,proto3" json:"pending_group_count,omitempty"`
@@ -1568,7 +1621,7 @@ var File_fedstore_v1_durability_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/manifest.proto\"\x8e\x01\n" +
+	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/manifest.proto\"\x8e\x01\n" +
 	"\n" +
 	"DiskReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1642,11 +1695,12 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\tstripe_id\x18\x02 \x01(\x04R\bstripeId\"p\n" +
 	"\x16ExtendRetentionRequest\x12.\n" +
 	"\x05files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12&\n" +
-	"\x0fretain_until_ns\x18\x02 \x01(\x03R\rretainUntilNs\"x\n" +
+	"\x0fretain_until_ns\x18\x02 \x01(\x03R\rretainUntilNs\"\xa5\x01\n" +
 	"\x10GetStripeRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\"\n" +
 	"\rmin_log_index\x18\x02 \x01(\x04R\vminLogIndex\x12#\n" +
-	"\rinclude_items\x18\x03 \x01(\bR\fincludeItems\"\xf2\x01\n" +
+	"\rinclude_items\x18\x03 \x01(\bR\fincludeItems\x12+\n" +
+	"\x11require_agreement\x18\x04 \x01(\bR\x10requireAgreement\"\xf2\x01\n" +
 	"\x11GetStripeResponse\x12+\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x13.fedstore.v1.StripeR\x06stripe\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12+\n" +
@@ -1670,7 +1724,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x04 \x01(\x04R\n" +
 	"unreadable\x12\x1b\n" +
-	"\tby_margin\x18\x05 \x03(\x04R\bbyMargin\"\xe1\x02\n" +
+	"\tby_margin\x18\x05 \x03(\x04R\bbyMargin\"\xa8\x03\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
@@ -1683,7 +1737,10 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"disk_count\x18\x06 \x01(\rR\tdiskCount\x12*\n" +
 	"\x11failed_disk_count\x18\a \x01(\rR\x0ffailedDiskCount\x125\n" +
 	"\x17repair_bytes_per_second\x18\b \x01(\x04R\x14repairBytesPerSecond\x121\n" +
-	"\x15link_bytes_per_second\x18\t \x01(\x04R\x12linkBytesPerSecond\"\x88\x04\n" +
+	"\x15link_bytes_per_second\x18\t \x01(\x04R\x12linkBytesPerSecond\x12\x18\n" +
+	"\arelease\x18\n" +
+	" \x01(\tR\arelease\x12+\n" +
+	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\"\xa0\x05\n" +
 	"\x10FederationStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x123\n" +
@@ -1697,7 +1754,12 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"keyHolders\x122\n" +
 	"\x15durable_write_refusal\x18\n" +
 	" \x01(\tR\x13durableWriteRefusal\x121\n" +
-	"\x06repair\x18\v \x01(\v2\x19.fedstore.v1.RepairStatusR\x06repair\x1a:\n" +
+	"\x06repair\x18\v \x01(\v2\x19.fedstore.v1.RepairStatusR\x06repair\x12-\n" +
+	"\x12federation_version\x18\f \x01(\rR\x11federationVersion\x12)\n" +
+	"\x10upgrade_blockers\x18\r \x03(\tR\x0fupgradeBlockers\x12<\n" +
+	"\n" +
+	"mismatches\x18\x0e \x03(\v2\x1c.fedstore.v1.ReplicaMismatchR\n" +
+	"mismatches\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xea\x01\n" +
@@ -1767,8 +1829,9 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*FileVersion)(nil),            // 26: fedstore.v1.FileVersion
 	(*Subject)(nil),                // 27: fedstore.v1.Subject
 	(SiteState)(0),                 // 28: fedstore.v1.SiteState
-	(*Empty)(nil),                  // 29: fedstore.v1.Empty
-	(*Position)(nil),               // 30: fedstore.v1.Position
+	(*ReplicaMismatch)(nil),        // 29: fedstore.v1.ReplicaMismatch
+	(*Empty)(nil),                  // 30: fedstore.v1.Empty
+	(*Position)(nil),               // 31: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
@@ -1787,37 +1850,38 @@ var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	19, // 13: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
 	22, // 14: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
 	21, // 15: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	1,  // 16: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	29, // 17: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 18: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 19: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 20: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 21: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 22: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 23: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 24: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 25: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	13, // 26: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	16, // 27: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	29, // 28: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 29: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 30: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	29, // 31: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 32: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	14, // 33: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 34: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	29, // 35: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	29, // 36: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	30, // 37: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	29, // 38: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
-	14, // 39: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	17, // 40: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	20, // 41: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	29, // [29:42] is the sub-list for method output_type
-	16, // [16:29] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	29, // 16: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	1,  // 17: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	30, // 18: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 19: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 20: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 21: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 22: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 23: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 24: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 25: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 26: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	13, // 27: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	16, // 28: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	30, // 29: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 30: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 31: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	30, // 32: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 33: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	14, // 34: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 35: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	30, // 36: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	30, // 37: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	31, // 38: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	30, // 39: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
+	14, // 40: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	17, // 41: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	20, // 42: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	30, // [30:43] is the sub-list for method output_type
+	17, // [17:30] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }
@@ -1827,6 +1891,7 @@ func file_fedstore_v1_durability_proto_init() {
 	}
 	file_fedstore_v1_catalog_proto_init()
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_consensus_proto_init()
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	type x struct{}

@@ -48,9 +48,12 @@ type MembershipCommand struct {
 	//	*MembershipCommand_RevokeCredentials
 	Command isMembershipCommand_Command `protobuf_oneof:"command"`
 	// The caller, if any. The command fails if its credentials are revoked.
-	Actor         *Subject `protobuf:"bytes,19,opt,name=actor,proto3" json:"actor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Actor *Subject `protobuf:"bytes,19,opt,name=actor,proto3" json:"actor,omitempty"`
+	// The federation version that the caller's connection declared. A return or a request to join
+	// fails if it is below the active one.
+	DeclaredVersion uint32 `protobuf:"varint,21,opt,name=declared_version,json=declaredVersion,proto3" json:"declared_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MembershipCommand) Reset() {
@@ -266,6 +269,13 @@ func (x *MembershipCommand) GetActor() *Subject {
 	return nil
 }
 
+func (x *MembershipCommand) GetDeclaredVersion() uint32 {
+	if x != nil {
+		return x.DeclaredVersion
+	}
+	return 0
+}
+
 type isMembershipCommand_Command interface {
 	isMembershipCommand_Command()
 }
@@ -380,6 +390,51 @@ func (*MembershipCommand_SignInUser) isMembershipCommand_Command() {}
 
 func (*MembershipCommand_RevokeCredentials) isMembershipCommand_Command() {}
 
+// ActivateVersionCommand fails unless the directory still has expected_directory_version.
+type ActivateVersionCommand struct {
+	state                    protoimpl.MessageState `protogen:"open.v1"`
+	ExpectedDirectoryVersion uint64                 `protobuf:"varint,1,opt,name=expected_directory_version,json=expectedDirectoryVersion,proto3" json:"expected_directory_version,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
+}
+
+func (x *ActivateVersionCommand) Reset() {
+	*x = ActivateVersionCommand{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivateVersionCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivateVersionCommand) ProtoMessage() {}
+
+func (x *ActivateVersionCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivateVersionCommand.ProtoReflect.Descriptor instead.
+func (*ActivateVersionCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ActivateVersionCommand) GetExpectedDirectoryVersion() uint64 {
+	if x != nil {
+		return x.ExpectedDirectoryVersion
+	}
+	return 0
+}
+
 // SetSiteStateCommand fails unless the site is still in the state that began at expected_since_ns.
 type SetSiteStateCommand struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -393,7 +448,7 @@ type SetSiteStateCommand struct {
 
 func (x *SetSiteStateCommand) Reset() {
 	*x = SetSiteStateCommand{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[1]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +460,7 @@ func (x *SetSiteStateCommand) String() string {
 func (*SetSiteStateCommand) ProtoMessage() {}
 
 func (x *SetSiteStateCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[1]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +473,7 @@ func (x *SetSiteStateCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSiteStateCommand.ProtoReflect.Descriptor instead.
 func (*SetSiteStateCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SetSiteStateCommand) GetSite() string {
@@ -460,7 +515,7 @@ type SetVotersCommand struct {
 
 func (x *SetVotersCommand) Reset() {
 	*x = SetVotersCommand{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[2]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +527,7 @@ func (x *SetVotersCommand) String() string {
 func (*SetVotersCommand) ProtoMessage() {}
 
 func (x *SetVotersCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[2]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +540,7 @@ func (x *SetVotersCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVotersCommand.ProtoReflect.Descriptor instead.
 func (*SetVotersCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SetVotersCommand) GetExpectedVersion() uint64 {
@@ -516,7 +571,7 @@ type TokenRecord struct {
 
 func (x *TokenRecord) Reset() {
 	*x = TokenRecord{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[3]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +583,7 @@ func (x *TokenRecord) String() string {
 func (*TokenRecord) ProtoMessage() {}
 
 func (x *TokenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[3]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +596,7 @@ func (x *TokenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
 func (*TokenRecord) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TokenRecord) GetPublicKey() []byte {
@@ -578,13 +633,15 @@ type SiteAdmission struct {
 	Admitted  bool     `protobuf:"varint,6,opt,name=admitted,proto3" json:"admitted,omitempty"`
 	// Set in replies and not stored.
 	RequiredApprovalCount uint32 `protobuf:"varint,7,opt,name=required_approval_count,json=requiredApprovalCount,proto3" json:"required_approval_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The declared_version of the request to join.
+	DeclaredVersion uint32 `protobuf:"varint,8,opt,name=declared_version,json=declaredVersion,proto3" json:"declared_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SiteAdmission) Reset() {
 	*x = SiteAdmission{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[4]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +653,7 @@ func (x *SiteAdmission) String() string {
 func (*SiteAdmission) ProtoMessage() {}
 
 func (x *SiteAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[4]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +666,7 @@ func (x *SiteAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteAdmission.ProtoReflect.Descriptor instead.
 func (*SiteAdmission) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SiteAdmission) GetSite() string {
@@ -661,6 +718,13 @@ func (x *SiteAdmission) GetRequiredApprovalCount() uint32 {
 	return 0
 }
 
+func (x *SiteAdmission) GetDeclaredVersion() uint32 {
+	if x != nil {
+		return x.DeclaredVersion
+	}
+	return 0
+}
+
 type GetDirectoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When set, the call blocks until the version is greater or the server's poll timeout passes.
@@ -671,7 +735,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[5]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +747,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[5]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +760,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetDirectoryRequest) GetAfterVersion() uint64 {
@@ -717,7 +781,7 @@ type InviteSiteRequest struct {
 
 func (x *InviteSiteRequest) Reset() {
 	*x = InviteSiteRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[6]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +793,7 @@ func (x *InviteSiteRequest) String() string {
 func (*InviteSiteRequest) ProtoMessage() {}
 
 func (x *InviteSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[6]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +806,7 @@ func (x *InviteSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteSiteRequest.ProtoReflect.Descriptor instead.
 func (*InviteSiteRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InviteSiteRequest) GetSite() string {
@@ -778,7 +842,7 @@ type JoinSiteRequest struct {
 
 func (x *JoinSiteRequest) Reset() {
 	*x = JoinSiteRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[7]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +854,7 @@ func (x *JoinSiteRequest) String() string {
 func (*JoinSiteRequest) ProtoMessage() {}
 
 func (x *JoinSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[7]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +867,7 @@ func (x *JoinSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinSiteRequest.ProtoReflect.Descriptor instead.
 func (*JoinSiteRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JoinSiteRequest) GetCandidate() *Site {
@@ -830,7 +894,7 @@ type JoinSiteResponse struct {
 
 func (x *JoinSiteResponse) Reset() {
 	*x = JoinSiteResponse{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[8]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +906,7 @@ func (x *JoinSiteResponse) String() string {
 func (*JoinSiteResponse) ProtoMessage() {}
 
 func (x *JoinSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[8]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +919,7 @@ func (x *JoinSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinSiteResponse.ProtoReflect.Descriptor instead.
 func (*JoinSiteResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JoinSiteResponse) GetAdmission() *SiteAdmission {
@@ -881,7 +945,7 @@ type ApproveSiteRequest struct {
 
 func (x *ApproveSiteRequest) Reset() {
 	*x = ApproveSiteRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[9]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +957,7 @@ func (x *ApproveSiteRequest) String() string {
 func (*ApproveSiteRequest) ProtoMessage() {}
 
 func (x *ApproveSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[9]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +970,7 @@ func (x *ApproveSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveSiteRequest.ProtoReflect.Descriptor instead.
 func (*ApproveSiteRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ApproveSiteRequest) GetRequestId() string {
@@ -925,7 +989,7 @@ type ListAdmissionsResponse struct {
 
 func (x *ListAdmissionsResponse) Reset() {
 	*x = ListAdmissionsResponse{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[10]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1001,7 @@ func (x *ListAdmissionsResponse) String() string {
 func (*ListAdmissionsResponse) ProtoMessage() {}
 
 func (x *ListAdmissionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[10]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1014,7 @@ func (x *ListAdmissionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAdmissionsResponse.ProtoReflect.Descriptor instead.
 func (*ListAdmissionsResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListAdmissionsResponse) GetAdmissions() []*SiteAdmission {
@@ -969,7 +1033,7 @@ type SiteRequest struct {
 
 func (x *SiteRequest) Reset() {
 	*x = SiteRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[11]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1045,7 @@ func (x *SiteRequest) String() string {
 func (*SiteRequest) ProtoMessage() {}
 
 func (x *SiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[11]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1058,7 @@ func (x *SiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRequest.ProtoReflect.Descriptor instead.
 func (*SiteRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SiteRequest) GetSite() string {
@@ -1019,7 +1083,7 @@ type UpdateSiteRequest struct {
 
 func (x *UpdateSiteRequest) Reset() {
 	*x = UpdateSiteRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[12]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1095,7 @@ func (x *UpdateSiteRequest) String() string {
 func (*UpdateSiteRequest) ProtoMessage() {}
 
 func (x *UpdateSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[12]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1108,7 @@ func (x *UpdateSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSiteRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSiteRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpdateSiteRequest) GetSite() string {
@@ -1102,7 +1166,7 @@ type BookAbsenceRequest struct {
 
 func (x *BookAbsenceRequest) Reset() {
 	*x = BookAbsenceRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[13]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1178,7 @@ func (x *BookAbsenceRequest) String() string {
 func (*BookAbsenceRequest) ProtoMessage() {}
 
 func (x *BookAbsenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[13]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1191,7 @@ func (x *BookAbsenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookAbsenceRequest.ProtoReflect.Descriptor instead.
 func (*BookAbsenceRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BookAbsenceRequest) GetSite() string {
@@ -1163,7 +1227,7 @@ type AddUserRequest struct {
 
 func (x *AddUserRequest) Reset() {
 	*x = AddUserRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[14]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1239,7 @@ func (x *AddUserRequest) String() string {
 func (*AddUserRequest) ProtoMessage() {}
 
 func (x *AddUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[14]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1252,7 @@ func (x *AddUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddUserRequest.ProtoReflect.Descriptor instead.
 func (*AddUserRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddUserRequest) GetName() string {
@@ -1224,7 +1288,7 @@ type SetUserDisabledRequest struct {
 
 func (x *SetUserDisabledRequest) Reset() {
 	*x = SetUserDisabledRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[15]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1300,7 @@ func (x *SetUserDisabledRequest) String() string {
 func (*SetUserDisabledRequest) ProtoMessage() {}
 
 func (x *SetUserDisabledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[15]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1313,7 @@ func (x *SetUserDisabledRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserDisabledRequest.ProtoReflect.Descriptor instead.
 func (*SetUserDisabledRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetUserDisabledRequest) GetName() string {
@@ -1284,7 +1348,7 @@ type RevokeCredentialsRequest struct {
 
 func (x *RevokeCredentialsRequest) Reset() {
 	*x = RevokeCredentialsRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1360,7 @@ func (x *RevokeCredentialsRequest) String() string {
 func (*RevokeCredentialsRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1373,7 @@ func (x *RevokeCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevokeCredentialsRequest) GetName() string {
@@ -1329,7 +1393,7 @@ type GetUserRequest struct {
 
 func (x *GetUserRequest) Reset() {
 	*x = GetUserRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1405,7 @@ func (x *GetUserRequest) String() string {
 func (*GetUserRequest) ProtoMessage() {}
 
 func (x *GetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1418,7 @@ func (x *GetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUserRequest.ProtoReflect.Descriptor instead.
 func (*GetUserRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetUserRequest) GetName() string {
@@ -1377,7 +1441,7 @@ type RedeemTokenRequest struct {
 
 func (x *RedeemTokenRequest) Reset() {
 	*x = RedeemTokenRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1453,7 @@ func (x *RedeemTokenRequest) String() string {
 func (*RedeemTokenRequest) ProtoMessage() {}
 
 func (x *RedeemTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1466,7 @@ func (x *RedeemTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedeemTokenRequest.ProtoReflect.Descriptor instead.
 func (*RedeemTokenRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RedeemTokenRequest) GetName() string {
@@ -1439,7 +1503,7 @@ type SignInUserRequest struct {
 
 func (x *SignInUserRequest) Reset() {
 	*x = SignInUserRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1515,7 @@ func (x *SignInUserRequest) String() string {
 func (*SignInUserRequest) ProtoMessage() {}
 
 func (x *SignInUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1528,7 @@ func (x *SignInUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignInUserRequest.ProtoReflect.Descriptor instead.
 func (*SignInUserRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SignInUserRequest) GetName() string {
@@ -1501,7 +1565,7 @@ type RegisterPublisherRequest struct {
 
 func (x *RegisterPublisherRequest) Reset() {
 	*x = RegisterPublisherRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[20]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1577,7 @@ func (x *RegisterPublisherRequest) String() string {
 func (*RegisterPublisherRequest) ProtoMessage() {}
 
 func (x *RegisterPublisherRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[20]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1590,7 @@ func (x *RegisterPublisherRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterPublisherRequest.ProtoReflect.Descriptor instead.
 func (*RegisterPublisherRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RegisterPublisherRequest) GetName() string {
@@ -1550,12 +1614,84 @@ func (x *RegisterPublisherRequest) GetOwnerGeneration() uint64 {
 	return 0
 }
 
+// SiteRelease describes the binaries of a site's nodes. It never enters the log.
+type SiteRelease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the core.
+	Release string `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	// The highest federation version that the core supports.
+	SupportedVersion uint32 `protobuf:"varint,2,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	// The lowest version whose binary still starts on the core's disks.
+	RollbackVersion uint32 `protobuf:"varint,3,opt,name=rollback_version,json=rollbackVersion,proto3" json:"rollback_version,omitempty"`
+	// One sentence for each gateway or store that is not known to support supported_version.
+	UpgradeBlockers []string `protobuf:"bytes,4,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SiteRelease) Reset() {
+	*x = SiteRelease{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteRelease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteRelease) ProtoMessage() {}
+
+func (x *SiteRelease) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteRelease.ProtoReflect.Descriptor instead.
+func (*SiteRelease) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SiteRelease) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *SiteRelease) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
+func (x *SiteRelease) GetRollbackVersion() uint32 {
+	if x != nil {
+		return x.RollbackVersion
+	}
+	return 0
+}
+
+func (x *SiteRelease) GetUpgradeBlockers() []string {
+	if x != nil {
+		return x.UpgradeBlockers
+	}
+	return nil
+}
+
 var File_fedstore_v1_membership_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/membership.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\"\xd3\n" +
-	"\n" +
+	"\x1cfedstore/v1/membership.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x19fedstore/v1/options.proto\"\x84\v\n" +
 	"\x11MembershipCommand\x12\x1d\n" +
 	"\n" +
 	"actor_site\x18\x01 \x01(\tR\tactorSite\x12E\n" +
@@ -1584,8 +1720,11 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\fsign_in_user\x18\x12 \x01(\v2\x1e.fedstore.v1.SignInUserRequestH\x00R\n" +
 	"signInUser\x12V\n" +
 	"\x12revoke_credentials\x18\x14 \x01(\v2%.fedstore.v1.RevokeCredentialsRequestH\x00R\x11revokeCredentials\x12*\n" +
-	"\x05actor\x18\x13 \x01(\v2\x14.fedstore.v1.SubjectR\x05actorB\t\n" +
-	"\acommand\"\xc2\x01\n" +
+	"\x05actor\x18\x13 \x01(\v2\x14.fedstore.v1.SubjectR\x05actor\x12/\n" +
+	"\x10declared_version\x18\x15 \x01(\rB\x04\x88\xb5\x18\x02R\x0fdeclaredVersionB\t\n" +
+	"\acommand\"V\n" +
+	"\x16ActivateVersionCommand\x12<\n" +
+	"\x1aexpected_directory_version\x18\x01 \x01(\x04R\x18expectedDirectoryVersion\"\xc2\x01\n" +
 	"\x13SetSiteStateCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12=\n" +
 	"\x0eexpected_state\x18\x02 \x01(\x0e2\x16.fedstore.v1.SiteStateR\rexpectedState\x12*\n" +
@@ -1599,7 +1738,7 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1d\n" +
 	"\n" +
 	"expires_ns\x18\x02 \x01(\x03R\texpiresNs\x12'\n" +
-	"\x0fredeemed_digest\x18\x03 \x01(\fR\x0eredeemedDigest\"\x95\x02\n" +
+	"\x0fredeemed_digest\x18\x03 \x01(\fR\x0eredeemedDigest\"\xc0\x02\n" +
 	"\rSiteAdmission\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.fedstore.v1.TokenRecordR\x05token\x12\x1d\n" +
@@ -1608,7 +1747,8 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\tcandidate\x18\x04 \x01(\v2\x11.fedstore.v1.SiteR\tcandidate\x12\x1c\n" +
 	"\tapprovals\x18\x05 \x03(\tR\tapprovals\x12\x1a\n" +
 	"\badmitted\x18\x06 \x01(\bR\badmitted\x126\n" +
-	"\x17required_approval_count\x18\a \x01(\rR\x15requiredApprovalCount\":\n" +
+	"\x17required_approval_count\x18\a \x01(\rR\x15requiredApprovalCount\x12)\n" +
+	"\x10declared_version\x18\b \x01(\rR\x0fdeclaredVersion\":\n" +
 	"\x13GetDirectoryRequest\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"r\n" +
 	"\x11InviteSiteRequest\x12\x12\n" +
@@ -1673,15 +1813,20 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"owner_name\x18\x02 \x01(\tR\townerName\x12)\n" +
-	"\x10owner_generation\x18\x03 \x01(\x04R\x0fownerGeneration2\xeb\n" +
-	"\n" +
+	"\x10owner_generation\x18\x03 \x01(\x04R\x0fownerGeneration\"\xaa\x01\n" +
+	"\vSiteRelease\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12+\n" +
+	"\x11supported_version\x18\x02 \x01(\rR\x10supportedVersion\x12)\n" +
+	"\x10rollback_version\x18\x03 \x01(\rR\x0frollbackVersion\x12)\n" +
+	"\x10upgrade_blockers\x18\x04 \x03(\tR\x0fupgradeBlockers2\xab\v\n" +
 	"\n" +
 	"Membership\x12H\n" +
 	"\fGetDirectory\x12 .fedstore.v1.GetDirectoryRequest\x1a\x16.fedstore.v1.Directory\x12:\n" +
 	"\fGetPublisher\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.Publisher\x12G\n" +
 	"\bJoinSite\x12\x1c.fedstore.v1.JoinSiteRequest\x1a\x1d.fedstore.v1.JoinSiteResponse\x128\n" +
 	"\n" +
-	"ReturnSite\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.Directory\x12H\n" +
+	"ReturnSite\x12\x12.fedstore.v1.Empty\x1a\x16.fedstore.v1.Directory\x12>\n" +
+	"\x0eGetSiteRelease\x12\x12.fedstore.v1.Empty\x1a\x18.fedstore.v1.SiteRelease\x12H\n" +
 	"\n" +
 	"InviteSite\x12\x1e.fedstore.v1.InviteSiteRequest\x1a\x1a.fedstore.v1.SiteAdmission\x12J\n" +
 	"\vApproveSite\x12\x1f.fedstore.v1.ApproveSiteRequest\x1a\x1a.fedstore.v1.SiteAdmission\x12I\n" +
@@ -1715,107 +1860,111 @@ func file_fedstore_v1_membership_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_membership_proto_rawDescData
 }
 
-var file_fedstore_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_fedstore_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_fedstore_v1_membership_proto_goTypes = []any{
 	(*MembershipCommand)(nil),        // 0: fedstore.v1.MembershipCommand
-	(*SetSiteStateCommand)(nil),      // 1: fedstore.v1.SetSiteStateCommand
-	(*SetVotersCommand)(nil),         // 2: fedstore.v1.SetVotersCommand
-	(*TokenRecord)(nil),              // 3: fedstore.v1.TokenRecord
-	(*SiteAdmission)(nil),            // 4: fedstore.v1.SiteAdmission
-	(*GetDirectoryRequest)(nil),      // 5: fedstore.v1.GetDirectoryRequest
-	(*InviteSiteRequest)(nil),        // 6: fedstore.v1.InviteSiteRequest
-	(*JoinSiteRequest)(nil),          // 7: fedstore.v1.JoinSiteRequest
-	(*JoinSiteResponse)(nil),         // 8: fedstore.v1.JoinSiteResponse
-	(*ApproveSiteRequest)(nil),       // 9: fedstore.v1.ApproveSiteRequest
-	(*ListAdmissionsResponse)(nil),   // 10: fedstore.v1.ListAdmissionsResponse
-	(*SiteRequest)(nil),              // 11: fedstore.v1.SiteRequest
-	(*UpdateSiteRequest)(nil),        // 12: fedstore.v1.UpdateSiteRequest
-	(*BookAbsenceRequest)(nil),       // 13: fedstore.v1.BookAbsenceRequest
-	(*AddUserRequest)(nil),           // 14: fedstore.v1.AddUserRequest
-	(*SetUserDisabledRequest)(nil),   // 15: fedstore.v1.SetUserDisabledRequest
-	(*RevokeCredentialsRequest)(nil), // 16: fedstore.v1.RevokeCredentialsRequest
-	(*GetUserRequest)(nil),           // 17: fedstore.v1.GetUserRequest
-	(*RedeemTokenRequest)(nil),       // 18: fedstore.v1.RedeemTokenRequest
-	(*SignInUserRequest)(nil),        // 19: fedstore.v1.SignInUserRequest
-	(*RegisterPublisherRequest)(nil), // 20: fedstore.v1.RegisterPublisherRequest
-	(*Directory)(nil),                // 21: fedstore.v1.Directory
-	(*Subject)(nil),                  // 22: fedstore.v1.Subject
-	(SiteState)(0),                   // 23: fedstore.v1.SiteState
-	(*Site)(nil),                     // 24: fedstore.v1.Site
-	(*Empty)(nil),                    // 25: fedstore.v1.Empty
-	(*Publisher)(nil),                // 26: fedstore.v1.Publisher
-	(*User)(nil),                     // 27: fedstore.v1.User
+	(*ActivateVersionCommand)(nil),   // 1: fedstore.v1.ActivateVersionCommand
+	(*SetSiteStateCommand)(nil),      // 2: fedstore.v1.SetSiteStateCommand
+	(*SetVotersCommand)(nil),         // 3: fedstore.v1.SetVotersCommand
+	(*TokenRecord)(nil),              // 4: fedstore.v1.TokenRecord
+	(*SiteAdmission)(nil),            // 5: fedstore.v1.SiteAdmission
+	(*GetDirectoryRequest)(nil),      // 6: fedstore.v1.GetDirectoryRequest
+	(*InviteSiteRequest)(nil),        // 7: fedstore.v1.InviteSiteRequest
+	(*JoinSiteRequest)(nil),          // 8: fedstore.v1.JoinSiteRequest
+	(*JoinSiteResponse)(nil),         // 9: fedstore.v1.JoinSiteResponse
+	(*ApproveSiteRequest)(nil),       // 10: fedstore.v1.ApproveSiteRequest
+	(*ListAdmissionsResponse)(nil),   // 11: fedstore.v1.ListAdmissionsResponse
+	(*SiteRequest)(nil),              // 12: fedstore.v1.SiteRequest
+	(*UpdateSiteRequest)(nil),        // 13: fedstore.v1.UpdateSiteRequest
+	(*BookAbsenceRequest)(nil),       // 14: fedstore.v1.BookAbsenceRequest
+	(*AddUserRequest)(nil),           // 15: fedstore.v1.AddUserRequest
+	(*SetUserDisabledRequest)(nil),   // 16: fedstore.v1.SetUserDisabledRequest
+	(*RevokeCredentialsRequest)(nil), // 17: fedstore.v1.RevokeCredentialsRequest
+	(*GetUserRequest)(nil),           // 18: fedstore.v1.GetUserRequest
+	(*RedeemTokenRequest)(nil),       // 19: fedstore.v1.RedeemTokenRequest
+	(*SignInUserRequest)(nil),        // 20: fedstore.v1.SignInUserRequest
+	(*RegisterPublisherRequest)(nil), // 21: fedstore.v1.RegisterPublisherRequest
+	(*SiteRelease)(nil),              // 22: fedstore.v1.SiteRelease
+	(*Directory)(nil),                // 23: fedstore.v1.Directory
+	(*Subject)(nil),                  // 24: fedstore.v1.Subject
+	(SiteState)(0),                   // 25: fedstore.v1.SiteState
+	(*Site)(nil),                     // 26: fedstore.v1.Site
+	(*Empty)(nil),                    // 27: fedstore.v1.Empty
+	(*Publisher)(nil),                // 28: fedstore.v1.Publisher
+	(*User)(nil),                     // 29: fedstore.v1.User
 }
 var file_fedstore_v1_membership_proto_depIdxs = []int32{
-	21, // 0: fedstore.v1.MembershipCommand.create_federation:type_name -> fedstore.v1.Directory
-	6,  // 1: fedstore.v1.MembershipCommand.invite_site:type_name -> fedstore.v1.InviteSiteRequest
-	7,  // 2: fedstore.v1.MembershipCommand.join_site:type_name -> fedstore.v1.JoinSiteRequest
-	9,  // 3: fedstore.v1.MembershipCommand.approve_site:type_name -> fedstore.v1.ApproveSiteRequest
-	12, // 4: fedstore.v1.MembershipCommand.update_site:type_name -> fedstore.v1.UpdateSiteRequest
-	13, // 5: fedstore.v1.MembershipCommand.book_absence:type_name -> fedstore.v1.BookAbsenceRequest
-	11, // 6: fedstore.v1.MembershipCommand.resume_site:type_name -> fedstore.v1.SiteRequest
-	11, // 7: fedstore.v1.MembershipCommand.leave_site:type_name -> fedstore.v1.SiteRequest
-	11, // 8: fedstore.v1.MembershipCommand.declare_site_lost:type_name -> fedstore.v1.SiteRequest
-	11, // 9: fedstore.v1.MembershipCommand.complete_leave:type_name -> fedstore.v1.SiteRequest
-	1,  // 10: fedstore.v1.MembershipCommand.set_site_state:type_name -> fedstore.v1.SetSiteStateCommand
-	2,  // 11: fedstore.v1.MembershipCommand.set_voters:type_name -> fedstore.v1.SetVotersCommand
-	14, // 12: fedstore.v1.MembershipCommand.add_user:type_name -> fedstore.v1.AddUserRequest
-	15, // 13: fedstore.v1.MembershipCommand.set_user_disabled:type_name -> fedstore.v1.SetUserDisabledRequest
-	18, // 14: fedstore.v1.MembershipCommand.redeem_token:type_name -> fedstore.v1.RedeemTokenRequest
-	20, // 15: fedstore.v1.MembershipCommand.register_publisher:type_name -> fedstore.v1.RegisterPublisherRequest
-	19, // 16: fedstore.v1.MembershipCommand.sign_in_user:type_name -> fedstore.v1.SignInUserRequest
-	16, // 17: fedstore.v1.MembershipCommand.revoke_credentials:type_name -> fedstore.v1.RevokeCredentialsRequest
-	22, // 18: fedstore.v1.MembershipCommand.actor:type_name -> fedstore.v1.Subject
-	23, // 19: fedstore.v1.SetSiteStateCommand.expected_state:type_name -> fedstore.v1.SiteState
-	23, // 20: fedstore.v1.SetSiteStateCommand.state:type_name -> fedstore.v1.SiteState
-	3,  // 21: fedstore.v1.SiteAdmission.token:type_name -> fedstore.v1.TokenRecord
-	24, // 22: fedstore.v1.SiteAdmission.candidate:type_name -> fedstore.v1.Site
-	24, // 23: fedstore.v1.JoinSiteRequest.candidate:type_name -> fedstore.v1.Site
-	4,  // 24: fedstore.v1.JoinSiteResponse.admission:type_name -> fedstore.v1.SiteAdmission
-	21, // 25: fedstore.v1.JoinSiteResponse.directory:type_name -> fedstore.v1.Directory
-	4,  // 26: fedstore.v1.ListAdmissionsResponse.admissions:type_name -> fedstore.v1.SiteAdmission
-	5,  // 27: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
-	25, // 28: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
-	7,  // 29: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
-	25, // 30: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
-	6,  // 31: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
-	9,  // 32: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
-	25, // 33: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
-	11, // 34: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
-	12, // 35: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
-	13, // 36: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
-	11, // 37: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
-	11, // 38: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
-	14, // 39: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
-	15, // 40: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
-	16, // 41: fedstore.v1.Membership.RevokeCredentials:input_type -> fedstore.v1.RevokeCredentialsRequest
-	25, // 42: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
-	17, // 43: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
-	18, // 44: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
-	19, // 45: fedstore.v1.Membership.SignInUser:input_type -> fedstore.v1.SignInUserRequest
-	20, // 46: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
-	21, // 47: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
-	26, // 48: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
-	8,  // 49: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
-	21, // 50: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
-	4,  // 51: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
-	4,  // 52: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
-	10, // 53: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
-	21, // 54: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
-	21, // 55: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
-	21, // 56: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
-	21, // 57: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
-	21, // 58: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
-	27, // 59: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
-	27, // 60: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
-	21, // 61: fedstore.v1.Membership.RevokeCredentials:output_type -> fedstore.v1.Directory
-	27, // 62: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
-	27, // 63: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
-	27, // 64: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
-	27, // 65: fedstore.v1.Membership.SignInUser:output_type -> fedstore.v1.User
-	26, // 66: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
-	47, // [47:67] is the sub-list for method output_type
-	27, // [27:47] is the sub-list for method input_type
+	23, // 0: fedstore.v1.MembershipCommand.create_federation:type_name -> fedstore.v1.Directory
+	7,  // 1: fedstore.v1.MembershipCommand.invite_site:type_name -> fedstore.v1.InviteSiteRequest
+	8,  // 2: fedstore.v1.MembershipCommand.join_site:type_name -> fedstore.v1.JoinSiteRequest
+	10, // 3: fedstore.v1.MembershipCommand.approve_site:type_name -> fedstore.v1.ApproveSiteRequest
+	13, // 4: fedstore.v1.MembershipCommand.update_site:type_name -> fedstore.v1.UpdateSiteRequest
+	14, // 5: fedstore.v1.MembershipCommand.book_absence:type_name -> fedstore.v1.BookAbsenceRequest
+	12, // 6: fedstore.v1.MembershipCommand.resume_site:type_name -> fedstore.v1.SiteRequest
+	12, // 7: fedstore.v1.MembershipCommand.leave_site:type_name -> fedstore.v1.SiteRequest
+	12, // 8: fedstore.v1.MembershipCommand.declare_site_lost:type_name -> fedstore.v1.SiteRequest
+	12, // 9: fedstore.v1.MembershipCommand.complete_leave:type_name -> fedstore.v1.SiteRequest
+	2,  // 10: fedstore.v1.MembershipCommand.set_site_state:type_name -> fedstore.v1.SetSiteStateCommand
+	3,  // 11: fedstore.v1.MembershipCommand.set_voters:type_name -> fedstore.v1.SetVotersCommand
+	15, // 12: fedstore.v1.MembershipCommand.add_user:type_name -> fedstore.v1.AddUserRequest
+	16, // 13: fedstore.v1.MembershipCommand.set_user_disabled:type_name -> fedstore.v1.SetUserDisabledRequest
+	19, // 14: fedstore.v1.MembershipCommand.redeem_token:type_name -> fedstore.v1.RedeemTokenRequest
+	21, // 15: fedstore.v1.MembershipCommand.register_publisher:type_name -> fedstore.v1.RegisterPublisherRequest
+	20, // 16: fedstore.v1.MembershipCommand.sign_in_user:type_name -> fedstore.v1.SignInUserRequest
+	17, // 17: fedstore.v1.MembershipCommand.revoke_credentials:type_name -> fedstore.v1.RevokeCredentialsRequest
+	24, // 18: fedstore.v1.MembershipCommand.actor:type_name -> fedstore.v1.Subject
+	25, // 19: fedstore.v1.SetSiteStateCommand.expected_state:type_name -> fedstore.v1.SiteState
+	25, // 20: fedstore.v1.SetSiteStateCommand.state:type_name -> fedstore.v1.SiteState
+	4,  // 21: fedstore.v1.SiteAdmission.token:type_name -> fedstore.v1.TokenRecord
+	26, // 22: fedstore.v1.SiteAdmission.candidate:type_name -> fedstore.v1.Site
+	26, // 23: fedstore.v1.JoinSiteRequest.candidate:type_name -> fedstore.v1.Site
+	5,  // 24: fedstore.v1.JoinSiteResponse.admission:type_name -> fedstore.v1.SiteAdmission
+	23, // 25: fedstore.v1.JoinSiteResponse.directory:type_name -> fedstore.v1.Directory
+	5,  // 26: fedstore.v1.ListAdmissionsResponse.admissions:type_name -> fedstore.v1.SiteAdmission
+	6,  // 27: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
+	27, // 28: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
+	8,  // 29: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
+	27, // 30: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
+	27, // 31: fedstore.v1.Membership.GetSiteRelease:input_type -> fedstore.v1.Empty
+	7,  // 32: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
+	10, // 33: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
+	27, // 34: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
+	12, // 35: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
+	13, // 36: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
+	14, // 37: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
+	12, // 38: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
+	12, // 39: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
+	15, // 40: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
+	16, // 41: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
+	17, // 42: fedstore.v1.Membership.RevokeCredentials:input_type -> fedstore.v1.RevokeCredentialsRequest
+	27, // 43: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
+	18, // 44: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
+	19, // 45: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
+	20, // 46: fedstore.v1.Membership.SignInUser:input_type -> fedstore.v1.SignInUserRequest
+	21, // 47: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
+	23, // 48: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
+	28, // 49: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
+	9,  // 50: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
+	23, // 51: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
+	22, // 52: fedstore.v1.Membership.GetSiteRelease:output_type -> fedstore.v1.SiteRelease
+	5,  // 53: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
+	5,  // 54: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
+	11, // 55: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
+	23, // 56: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
+	23, // 57: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
+	23, // 58: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
+	23, // 59: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
+	23, // 60: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
+	29, // 61: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
+	29, // 62: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
+	23, // 63: fedstore.v1.Membership.RevokeCredentials:output_type -> fedstore.v1.Directory
+	29, // 64: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
+	29, // 65: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
+	29, // 66: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
+	29, // 67: fedstore.v1.Membership.SignInUser:output_type -> fedstore.v1.User
+	28, // 68: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
+	48, // [48:69] is the sub-list for method output_type
+	27, // [27:48] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
@@ -1828,6 +1977,7 @@ func file_fedstore_v1_membership_proto_init() {
 	}
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_directory_proto_init()
+	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_membership_proto_msgTypes[0].OneofWrappers = []any{
 		(*MembershipCommand_CreateFederation)(nil),
 		(*MembershipCommand_InviteSite)(nil),
@@ -1848,14 +1998,14 @@ func file_fedstore_v1_membership_proto_init() {
 		(*MembershipCommand_SignInUser)(nil),
 		(*MembershipCommand_RevokeCredentials)(nil),
 	}
-	file_fedstore_v1_membership_proto_msgTypes[12].OneofWrappers = []any{}
+	file_fedstore_v1_membership_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_membership_proto_rawDesc), len(file_fedstore_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Membership_GetPublisher_FullMethodName      = "/fedstore.v1.Membership/GetPublisher"
 	Membership_JoinSite_FullMethodName          = "/fedstore.v1.Membership/JoinSite"
 	Membership_ReturnSite_FullMethodName        = "/fedstore.v1.Membership/ReturnSite"
+	Membership_GetSiteRelease_FullMethodName    = "/fedstore.v1.Membership/GetSiteRelease"
 	Membership_InviteSite_FullMethodName        = "/fedstore.v1.Membership/InviteSite"
 	Membership_ApproveSite_FullMethodName       = "/fedstore.v1.Membership/ApproveSite"
 	Membership_ListAdmissions_FullMethodName    = "/fedstore.v1.Membership/ListAdmissions"
@@ -55,6 +56,8 @@ type MembershipClient interface {
 	JoinSite(ctx context.Context, in *JoinSiteRequest, opts ...grpc.CallOption) (*JoinSiteResponse, error)
 	// For the core of a site whose grace period has passed.
 	ReturnSite(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Directory, error)
+	// For cores.
+	GetSiteRelease(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*SiteRelease, error)
 	// For administrators of any site.
 	InviteSite(ctx context.Context, in *InviteSiteRequest, opts ...grpc.CallOption) (*SiteAdmission, error)
 	ApproveSite(ctx context.Context, in *ApproveSiteRequest, opts ...grpc.CallOption) (*SiteAdmission, error)
@@ -121,6 +124,16 @@ func (c *membershipClient) ReturnSite(ctx context.Context, in *Empty, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Directory)
 	err := c.cc.Invoke(ctx, Membership_ReturnSite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) GetSiteRelease(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*SiteRelease, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SiteRelease)
+	err := c.cc.Invoke(ctx, Membership_GetSiteRelease_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -310,6 +323,8 @@ type MembershipServer interface {
 	JoinSite(context.Context, *JoinSiteRequest) (*JoinSiteResponse, error)
 	// For the core of a site whose grace period has passed.
 	ReturnSite(context.Context, *Empty) (*Directory, error)
+	// For cores.
+	GetSiteRelease(context.Context, *Empty) (*SiteRelease, error)
 	// For administrators of any site.
 	InviteSite(context.Context, *InviteSiteRequest) (*SiteAdmission, error)
 	ApproveSite(context.Context, *ApproveSiteRequest) (*SiteAdmission, error)
@@ -353,6 +368,9 @@ func (UnimplementedMembershipServer) JoinSite(context.Context, *JoinSiteRequest)
 }
 func (UnimplementedMembershipServer) ReturnSite(context.Context, *Empty) (*Directory, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReturnSite not implemented")
+}
+func (UnimplementedMembershipServer) GetSiteRelease(context.Context, *Empty) (*SiteRelease, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSiteRelease not implemented")
 }
 func (UnimplementedMembershipServer) InviteSite(context.Context, *InviteSiteRequest) (*SiteAdmission, error) {
 	return nil, status.Error(codes.Unimplemented, "method InviteSite not implemented")
@@ -491,6 +509,24 @@ func _Membership_ReturnSite_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(MembershipServer).ReturnSite(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_GetSiteRelease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).GetSiteRelease(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_GetSiteRelease_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).GetSiteRelease(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -798,6 +834,10 @@ var Membership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReturnSite",
 			Handler:    _Membership_ReturnSite_Handler,
+		},
+		{
+			MethodName: "GetSiteRelease",
+			Handler:    _Membership_GetSiteRelease_Handler,
 		},
 		{
 			MethodName: "InviteSite",

@@ -1,4 +1,4 @@
-// Package version identifies the running build.
+// Package version identifies the running build and the federation versions that it supports.
 package version
 
 import (
@@ -18,11 +18,16 @@ type Build struct {
 	Commit    string `json:"commit"`
 	GoVersion string `json:"go_version"`
 	Platform  string `json:"platform"`
+	// FederationVersion is Supported.
+	FederationVersion uint32 `json:"federation_version"`
 }
 
 // GetBuild returns the running build.
 func GetBuild() Build {
-	build := Build{Version: "(devel)", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+	build := Build{
+		Version: "(devel)", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
+		FederationVersion: Supported,
+	}
 	if info, found := debug.ReadBuildInfo(); found {
 		build.Version = cmp.Or(release, info.Main.Version, build.Version)
 		for _, setting := range info.Settings {

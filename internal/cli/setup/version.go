@@ -16,7 +16,8 @@ func newVersionCommand(environment *command.Environment) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			build := version.GetBuild()
-			return environment.PrintResult(build, fmt.Sprintf("fedstore %s, built with %s for %s", build.Version, build.GoVersion, build.Platform))
+			return environment.PrintResult(build, fmt.Sprintf("fedstore %s, built with %s for %s; federation version %d",
+				build.Version, build.GoVersion, build.Platform, build.FederationVersion))
 		},
 	}
 }

@@ -1,9 +1,9 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -16,7 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/identity"
 )
 
-// caller is the client of one connection. The handshake proves only that it holds the key of its
+// caller is the other end of one connection, usually its client. The handshake proves only that it holds the key of its
 // certificate. The issuer is verified at the first call, so a refusal reaches the client as an
 // error with a cause, and a connection from a site that is not yet admitted starts to work later.
 type caller struct {
@@ -24,10 +24,13 @@ type caller struct {
 	certificate      *identity.Certificate
 	certificateError error // set if certificate is nil
 	isVerified       atomic.Bool
+	// sharedVersion is the highest federation version that both ends declared.
+	sharedVersion uint32
 }
 
 func newCaller(trust *identity.Trust, state tls.ConnectionState) *caller {
 	result := &caller{trust: trust}
+	_, result.sharedVersion = splitVersion(state.NegotiatedProtocol)
 	if len(state.PeerCertificates) == 0 {
 		result.certificateError = errcode.New(errcode.Denied, "the caller presented no certificate")
 	} else {
@@ -64,7 +67,7 @@ func (c *caller) authenticateCaller(ctx context.Context) (principal.Principal, e
 func (c *caller) requireRole(ctx context.Context, roles []principal.Role) (principal.Principal, error) {
 	subject, err := c.authenticateCaller(ctx)
 	if err == nil {
-		err = c.trust.VerifyNotLost(subject)
+		err = cmp.Or(c.verifyVersion(subject), c.trust.VerifyNotLost(subject))
 	}
 	if err == nil && !slices.Contains(roles, subject.Role) {
 		err = errcode.New(errcode.Denied, "%s is refused: this operation needs a profile or node with one of the roles %q", subject, roles)
@@ -106,15 +109,18 @@ func GetUnverifiedCertificate(ctx context.Context) (*identity.Certificate, error
 	return result.certificate, result.certificateError
 }
 
-// establishedCredentials passes the caller of an established connection to the gRPC server.
+// establishedCredentials passes the other end of an established connection to gRPC.
 type establishedCredentials struct{}
 
 func (establishedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	return connection, connection.(*secureConnection).caller, nil
 }
 
-func (establishedCredentials) ClientHandshake(context.Context, string, net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return nil, nil, errors.ErrUnsupported
+func (c establishedCredentials) ClientHandshake(_ context.Context, _ string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	_, server, err := c.ServerHandshake(connection)
+	// gRPC would wait a round trip for the server's SETTINGS before its first call. HTTP/2
+	// does not require that, and the real frame then applies as an update.
+	return NewPrefixedConnection(connection, emptySettingsFrame), server, err
 }
 
 func (establishedCredentials) Info() credentials.ProtocolInfo {

@@ -13,7 +13,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
@@ -111,15 +110,9 @@ func (d *Dialer) GetConnection(target Target, lane string) (*grpc.ClientConn, er
 	}
 	connection, err := grpc.NewClient("passthrough:///fedstore",
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-			secure, err := d.dialTLS(ctx, target, protocolRPC)
-			if err != nil {
-				return nil, err
-			}
-			// gRPC would wait a round trip for the server's SETTINGS before its first call. HTTP/2
-			// does not require that, and the real frame then applies as an update.
-			return NewPrefixedConnection(secure, emptySettingsFrame), nil
+			return d.dialTLS(ctx, target, protocolRPC)
 		}),
-		grpc.WithTransportCredentials(insecure.NewCredentials()), // dialTLS has already set up TLS.
+		grpc.WithTransportCredentials(establishedCredentials{}), // dialTLS has already set up TLS.
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),
 		grpc.WithDisableRetry(),
@@ -189,7 +182,7 @@ func (d *Dialer) dialTLS(ctx context.Context, target Target, protocol string) (*
 	}
 	config := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{protocol},
+		NextProtos:                  declareVersions(protocol),
 		DynamicRecordSizingDisabled: true,
 		InsecureSkipVerify:          true, // VerifyConnection checks the principal in place of a host name.
 		VerifyConnection:            func(state tls.ConnectionState) error { return d.verifyServer(ctx, target, state) },
@@ -213,7 +206,7 @@ func (d *Dialer) dialTLS(ctx context.Context, target Target, protocol string) (*
 	if protocol != protocolRelay {
 		socket.Conn = newRawConnection(raw)
 	}
-	return &secureConnection{Conn: secure, socket: socket}, nil
+	return &secureConnection{Conn: secure, socket: socket, caller: newCaller(d.trust, secure.ConnectionState())}, nil
 }
 
 func (d *Dialer) verifyServer(ctx context.Context, target Target, state tls.ConnectionState) error {

@@ -35,6 +35,7 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueue,
 	if s.lookupHandler != nil {
 		config.NextProtos = append(config.NextProtos, protocolLookup)
 	}
+	config.NextProtos = declareVersions(config.NextProtos...)
 	secure := tls.Server(socket, config)
 	handshakeContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	err := secure.HandshakeContext(handshakeContext)
@@ -53,7 +54,8 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueue,
 			time.AfterFunc(expiredConnectionLifetime, func() { _ = raw.Close() })
 		}
 		socket.Conn = newRawConnection(raw)
-		switch secure.ConnectionState().NegotiatedProtocol {
+		protocol, _ := splitVersion(secure.ConnectionState().NegotiatedProtocol)
+		switch protocol {
 		case protocolRPC:
 			rpcQueue.Add(connection)
 			return

@@ -54,6 +54,7 @@ type Server struct {
 	rpcServer     *grpc.Server
 	bulkRoutes    *http.ServeMux
 	publicMethods map[string]bool
+	checkServing  func(fullMethodName string) error
 	relay         Relay
 	observer      Observer
 	web           *Web
@@ -65,6 +66,7 @@ type Server struct {
 func NewServer(credentials *identity.Credentials, trust *identity.Trust, logger *slog.Logger) *Server {
 	s := &Server{credentials: credentials, trust: trust, logger: logger, bulkRoutes: http.NewServeMux(), publicMethods: make(map[string]bool)}
 	s.observer = func(string, errcode.Code, time.Duration) {}
+	s.checkServing = func(string) error { return nil }
 	s.rpcServer = grpc.NewServer(
 		grpc.Creds(establishedCredentials{}),
 		grpc.StaticStreamWindowSize(streamWindowSize),
@@ -109,6 +111,9 @@ func (s *Server) SetPublic(fullMethodNames ...string) {
 	}
 }
 
+// SetServingCheck makes every gRPC call fail for which check returns an error.
+func (s *Server) SetServingCheck(check func(fullMethodName string) error) { s.checkServing = check }
+
 // SetRelay makes the server a gateway to the agents of its site.
 func (s *Server) SetRelay(relay Relay) { s.relay = relay }
 
@@ -137,8 +142,8 @@ func (s *Server) observeCall(method string, start time.Time, err *error) {
 }
 
 func (s *Server) admitCall(ctx context.Context, fullMethodName string) error {
-	if s.publicMethods[fullMethodName] {
-		return nil
+	if err := s.checkServing(fullMethodName); err != nil || s.publicMethods[fullMethodName] {
+		return err
 	}
 	_, err := RequirePeer(ctx)
 	return err

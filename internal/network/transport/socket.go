@@ -143,7 +143,7 @@ type secureConnection struct {
 	// negotiate the protocol again.
 	net.Conn
 	socket *socket
-	caller *caller // set on the server side
+	caller *caller // the other end
 }
 
 func (c *secureConnection) Write(p []byte) (int, error) {

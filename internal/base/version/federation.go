@@ -1,0 +1,22 @@
+package version
+
+import "github.com/fedstore/fedstore/internal/base/errcode"
+
+// A federation version fixes the log commands, the behaviour of every Apply, and the stored formats.
+const (
+	// Initial is the version of a peer or a record that declares none.
+	Initial uint32 = 1
+	// Hashed adds activation entries, the running hash and declared versions.
+	Hashed uint32 = 2
+	// Supported is the highest version that this build supports. It runs beside Supported-1.
+	Supported = Hashed
+)
+
+// Decode returns the version that a field stands for, which is Initial if it is absent.
+func Decode(field uint32) uint32 { return max(field, Initial) }
+
+// NewUpgradeError refuses a site that has declared a version below the active one.
+func NewUpgradeError(code errcode.Code, site string, declaredVersion, activeVersion uint32) error {
+	return errcode.New(code, "site %s runs a release for federation version %d, but version %d is active; "+
+		"upgrade its fedstore binary and restart its nodes", site, declaredVersion, activeVersion)
+}
