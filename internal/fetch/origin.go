@@ -16,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/fetch/flowwindow"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/network/origin"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 )
 
 const (
@@ -51,27 +52,13 @@ func (f *file) getAgentID() agentID {
 // agentState is what an Engine knows of one agent.
 type agentState struct {
 	window *flowwindow.Window
-	// failure is the latest one, and nil after a success.
-	failure      atomic.Pointer[agentFailure]
+	// health has a penalty from a request that found the agent unavailable, until one succeeds.
+	health       peerhealth.Peer
 	failureCount atomic.Int64
 	// receivedSize counts the bytes of all responses.
 	receivedSize atomic.Int64
 	// rangeReadCount is the number of running calls of ReadRange that could use several streams.
 	rangeReadCount atomic.Int64
-}
-
-// agentFailure records that an agent was unavailable.
-type agentFailure struct {
-	err  error
-	time time.Time
-}
-
-// getRecentError returns nil unless the agent is to be avoided.
-func (a *agentState) getRecentError() error {
-	if failure := a.failure.Load(); failure != nil && time.Since(failure.time) < agentAvoidance {
-		return failure.err
-	}
-	return nil
 }
 
 func (e *Engine) getAgent(id agentID) *agentState {
@@ -86,7 +73,7 @@ func (e *Engine) getAgent(id agentID) *agentState {
 
 // isAvoided reports whether files that have a durable copy are read from it first.
 func (e *Engine) isAvoided(id agentID) bool {
-	return e.getAgent(id).getRecentError() != nil || e.federation.IsSiteDown(id.site)
+	return e.getAgent(id).health.GetPenalty() != nil || e.federation.IsSiteDown(id.site)
 }
 
 // readOrigins is the origin phase of a pass.
@@ -101,9 +88,9 @@ func (j *job) readOrigins(passIndex int) {
 	running.SetLimit(maxConcurrentAgentCount)
 	for id, files := range filesByAgent {
 		agent := j.getAgent(id)
-		recentErr := agent.getRecentError()
-		if _, isAbandoned := j.abandonedAgents.Load(id); isAbandoned && recentErr != nil {
-			recordOriginError(files, recentErr)
+		penalty := agent.health.GetPenalty()
+		if _, isAbandoned := j.abandonedAgents.Load(id); isAbandoned && penalty != nil {
+			recordOriginError(files, penalty.Cause)
 			continue
 		}
 		if passIndex == 0 && j.isAvoided(id) {
@@ -185,7 +172,7 @@ func (j *job) readAgent(agent *agentState, files []*file) {
 	if slices.ContainsFunc(files, (*file).hasFallback) {
 		idleTimeout = min(fallbackSilence, idleTimeout/2)
 	}
-	earlierFailure, failureCount := agent.failure.Load(), agent.failureCount.Load()
+	earlierPenalty, failureCount := agent.health.GetPenalty(), agent.failureCount.Load()
 	var running sync.WaitGroup
 	for batch := range j.splitBatches(files) {
 		share, err := j.acquireShare(ctx, agent, batch.weight)
@@ -193,9 +180,9 @@ func (j *job) readAgent(agent *agentState, files []*file) {
 			break
 		}
 		// Another job may have found the agent dead while this one waited for the window.
-		if failure := agent.failure.Load(); failure != nil && failure != earlierFailure {
+		if penalty := agent.health.GetPenalty(); penalty != nil && penalty != earlierPenalty {
 			share.Release()
-			cancel(failure.err)
+			cancel(penalty.Cause)
 			break
 		}
 		running.Go(func() {
@@ -205,7 +192,7 @@ func (j *job) readAgent(agent *agentState, files []*file) {
 				collection := batch.files[0].collection
 				err = fmt.Errorf("origin %s@%s: %w", collection.GetAgentName(), collection.GetAgentSite(), err)
 				if errcode.Get(err) == errcode.Unavailable {
-					agent.failure.Store(&agentFailure{err: err, time: time.Now()})
+					agent.health.SetPenalty(peerhealth.Failed, agentAvoidance, err)
 					agent.failureCount.CompareAndSwap(failureCount, failureCount+1)
 				}
 				cancel(err)
@@ -263,7 +250,7 @@ func (j *job) readBatch(ctx context.Context, agent *agentState, batch *originBat
 			})
 	}
 	if err == nil {
-		agent.failure.Store(nil)
+		agent.health.ClearPenalty()
 		j.abandonedAgents.Delete(batch.files[0].getAgentID())
 	} else if ctx.Err() != nil {
 		return context.Cause(ctx)

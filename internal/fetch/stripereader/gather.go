@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/fetch/flowwindow"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 )
 
 const (
@@ -58,7 +59,7 @@ type gather struct {
 func (s *stripeRead) newGather(ctx context.Context, share *flowwindow.Share) *gather {
 	groups := s.Stripe.GetGroups()
 	g := &gather{
-		stripeRead: s, share: share, ticker: time.NewTicker(checkInterval), order: s.reader.health.rankGroups(groups),
+		stripeRead: s, share: share, ticker: time.NewTicker(checkInterval), order: s.reader.sortGroups(groups),
 		held: &stripeData{groups: make([]groupData, len(groups))}, finished: make(chan *groupRead),
 	}
 	g.ctx, g.cancel = context.WithCancel(ctx)
@@ -158,8 +159,8 @@ func (g *gather) startRead(groupIndex int, source *section) {
 	ctx, cancel := context.WithCancelCause(g.ctx)
 	read := &groupRead{section: source, groupIndex: groupIndex, data: bufferpool.Get(source.spans.getSize()), abort: cancel}
 	g.pending = append(g.pending, read)
-	group := g.Stripe.GetGroups()[groupIndex]
-	g.reader.health.addPendingSize(group, len(read.data))
+	store := g.reader.getStore(g.Stripe.GetGroups()[groupIndex])
+	store.AddLoad(len(read.data))
 	go func() {
 		<-read.previousEnded
 		stop := context.AfterFunc(ctx, read.cancel)
@@ -168,7 +169,7 @@ func (g *gather) startRead(groupIndex int, source *section) {
 		}
 		read.endSection(stop() && read.err == nil)
 		cancel(nil)
-		g.reader.health.addPendingSize(group, -len(read.data))
+		store.AddLoad(-len(read.data))
 		select {
 		case g.finished <- read:
 		case <-g.ctx.Done():
@@ -200,7 +201,7 @@ func (g *gather) receiveData(read *groupRead) error {
 			delay := max(time.Since(start), 1)
 			if offset == 0 && read.isFirst {
 				read.firstByteDelay.Store(int64(delay))
-				g.reader.health.recordLatency(delay)
+				g.reader.latency.RecordSample(delay)
 			}
 			offset += size
 			read.progressTime.Store(int64(delay))
@@ -248,13 +249,13 @@ func (g *gather) recordFinishedRead(read *groupRead) {
 			g.latency = max(g.latency, time.Duration(read.firstByteDelay.Load()))
 		}
 	case errors.Is(read.err, errStreamClosed):
-		if read.isLate.Load() || g.reader.health.hasPenalty(group) {
+		if read.isLate.Load() || g.reader.hasPenalty(group) {
 			g.demoteGroup(read.groupIndex)
 		}
 	case g.ctx.Err() == nil:
 		g.recordGroupError(read.groupIndex, read.err)
 		if errcode.Get(read.err) == errcode.Unavailable {
-			g.reader.health.setPenalty(group, penaltyDown)
+			g.reader.getStore(group).SetPenalty(peerhealth.Failed, penaltyDuration, read.err)
 		}
 	}
 }
@@ -267,7 +268,7 @@ func (g *gather) demoteGroup(groupIndex int) {
 // checkPendingReads fails reads that have timed out. It makes the groups of silent and slow reads
 // the least preferred, and reports whether there were any.
 func (g *gather) checkPendingReads() bool {
-	hedgeDelay, changed := g.reader.health.getHedgeDelay(), false
+	hedgeDelay, changed := g.reader.latency.GetHedgeDelay(), false
 	for _, read := range g.pending {
 		start := read.start.Load()
 		if start == nil {
@@ -300,7 +301,8 @@ func (g *gather) isSlow(read *groupRead, elapsed time.Duration) bool {
 	slices.Sort(g.durations)
 	typical := g.durations[len(g.durations)/2]
 	transferTime := elapsed - time.Duration(read.firstByteDelay.Load())
-	remaining := time.Duration(float64(transferTime) * float64(read.endOffset-receivedSize) / float64(receivedSize))
+	remainingSize := read.endOffset - receivedSize
+	remaining := peerhealth.EstimateRemainingTime(transferTime, float64(receivedSize), float64(remainingSize))
 	return elapsed > typical+slowMargin && remaining > typical+slowMargin
 }
 
@@ -308,11 +310,12 @@ func (g *gather) isSlow(read *groupRead, elapsed time.Duration) bool {
 func (g *gather) recordLateReads() {
 	for _, read := range g.pending {
 		if read.isHedged {
-			level := penaltySlow
+			severity := peerhealth.Slow
 			if read.receivedSize.Load() == 0 {
-				level = penaltyDown
+				severity = peerhealth.Failed
 			}
-			g.reader.health.setPenalty(g.Stripe.GetGroups()[read.groupIndex], level)
+			group := g.Stripe.GetGroups()[read.groupIndex]
+			g.reader.getStore(group).SetPenalty(severity, penaltyDuration, nil)
 		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/fetch/flowwindow"
 	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 )
 
 // Stores send a run's bytes before the window has admitted them, until the sockets' buffers are
@@ -70,7 +71,9 @@ type Reader struct {
 	window *flowwindow.Window
 	// longRuns has one unit for each long run with chunks that the window has not admitted.
 	longRuns *semaphore.Weighted
-	health   healthTable
+	// stores is keyed by address, and latency covers all of them.
+	stores  peerhealth.Table
+	latency peerhealth.Latency
 }
 
 // New returns a Reader.

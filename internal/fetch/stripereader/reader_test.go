@@ -19,6 +19,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/fetch/stripereader/stripetest"
 	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 )
 
 // The tests run in synctest bubbles, so that hedging does not depend on the machine's load.
@@ -177,7 +178,7 @@ func TestRunSurvivesAnyTwoFaults(t *testing.T) {
 				start := time.Now()
 				requireAllRead(t, New(), stripe, payload, ranges)
 				if first != stripetest.Corrupt {
-					require.Less(t, time.Since(start), 2*initialHedgeDelay, "faults %d and %d", first, second)
+					require.Less(t, time.Since(start), 2*peerhealth.InitialHedgeDelay, "faults %d and %d", first, second)
 				}
 			})
 		}

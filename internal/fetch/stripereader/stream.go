@@ -99,13 +99,13 @@ func skipSections(sections []*section) {
 // Other stores get a request for each chunk, so that each chunk can choose among them.
 func (s *stripeRead) planStreams(ctx context.Context, chunks []*chunk) {
 	groups := s.Stripe.GetGroups()
-	sources := s.selectSources(s.reader.health.rankGroups(groups))
+	sources := s.selectSources(s.reader.sortGroups(groups))
 	decoded := make([]spanSet, len(chunks))
 	for i, next := range chunks {
 		next.sections, decoded[i] = make([]*section, len(groups)), s.getDecodedSpans(next.needed, sources)
 	}
 	for _, groupIndex := range sources {
-		if s.reader.health.hasPenalty(groups[groupIndex]) {
+		if s.reader.hasPenalty(groups[groupIndex]) {
 			continue
 		}
 		spanSets := make([]spanSet, len(chunks))

@@ -21,6 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
@@ -104,19 +105,21 @@ type failover struct {
 func (f *failover) selectEndpoint(ctx context.Context) (*endpoint, error) {
 	for ctx.Err() == nil {
 		var best *endpoint
-		bestHealth := healthUnreachable + 1
+		var bestSeverity peerhealth.Severity
 		for _, candidate := range f.connection.getEndpoints() {
 			if slices.Contains(f.tried, candidate) {
 				continue
 			}
-			if health := candidate.getHealth(); health < bestHealth {
-				if best, bestHealth = candidate, health; health == healthGood {
-					break
-				}
+			if severity := candidate.getSeverity(); best == nil || severity < bestSeverity {
+				best, bestSeverity = candidate, severity
+			}
+			if bestSeverity == peerhealth.Healthy {
+				return best, nil
 			}
 		}
 		// A core that is known to be unreachable is worth its timeout only if no other answers.
-		if best != nil && (bestHealth != healthUnreachable || !slices.ContainsFunc(f.tried, (*endpoint).isReachable)) {
+		isReachable := bestSeverity != peerhealth.Unreachable
+		if best != nil && (isReachable || !slices.ContainsFunc(f.tried, (*endpoint).isReachable)) {
 			return best, nil
 		}
 		f.tried = f.tried[:0]

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
@@ -31,32 +32,23 @@ var (
 	processStart = time.Now()
 )
 
-// health orders endpoints; lower is better.
-type health int
-
-const (
-	healthGood health = iota
-	healthAvoided
-	healthUnreachable
-)
-
 // endpoint is one core, and what recent calls have learned about it.
 type endpoint struct {
 	dialer *transport.Dialer
 	target transport.Target
 	lane   string
 
+	health        peerhealth.Peer
 	isUnreachable atomic.Bool  // cleared by a successful probe
-	avoidUntil    atomic.Int64 // a time.Duration since processStart, as is probeTime
-	probeTime     atomic.Int64 // when the last probe ended
+	probeTime     atomic.Int64 // when the last probe ended, as a time.Duration since processStart
 	isRecovering  atomic.Bool  // a background probe is running
 	probes        singleflight.Group
 }
 
 func (e *endpoint) isReachable() bool { return !e.isUnreachable.Load() }
 
-// getHealth also probes an unreachable core in the background, so that calls return to it.
-func (e *endpoint) getHealth() health {
+// getSeverity also probes an unreachable core in the background, so that calls return to it.
+func (e *endpoint) getSeverity() peerhealth.Severity {
 	if e.isUnreachable.Load() {
 		if !e.isProbeRecent() && e.isRecovering.CompareAndSwap(false, true) {
 			go func() {
@@ -64,18 +56,15 @@ func (e *endpoint) getHealth() health {
 				e.checkAlive()
 			}()
 		}
-		return healthUnreachable
+		return peerhealth.Unreachable
 	}
-	if until := e.avoidUntil.Load(); until != 0 && time.Since(processStart) < time.Duration(until) {
-		return healthAvoided
-	}
-	return healthGood
+	return e.health.GetSeverity()
 }
 
 func (e *endpoint) recordFailure() {
 	connection, err := e.dialer.GetConnection(e.target, e.lane)
 	e.isUnreachable.Store(err != nil || connection.GetState() != connectivity.Ready)
-	e.avoidUntil.Store(int64(time.Since(processStart) + avoidanceDuration))
+	e.health.SetPenalty(peerhealth.Failed, avoidanceDuration, nil)
 }
 
 func (e *endpoint) isProbeRecent() bool {

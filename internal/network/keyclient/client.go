@@ -18,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/format/threshold"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
@@ -35,7 +36,7 @@ const (
 type Client struct {
 	dialer  *transport.Dialer
 	trust   *identity.Trust
-	holders holderTable
+	holders peerhealth.Table
 	// newerEpoch is set once holders have named an epoch that replaced the caller's.
 	newerEpoch atomic.Pointer[pb.KeyEpoch]
 }

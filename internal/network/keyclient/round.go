@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/threshold"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 )
 
 const (
@@ -19,9 +20,8 @@ const (
 	// A batch of at most smallBatchSize capsules always asks the spare holders. A larger one saves
 	// their CPU time when its other holders have answered recently.
 	smallBatchSize = 32
-	// stallTimeout is the silence after which another holder is asked too. It covers a TLS
-	// handshake, the call and the authorization at a round trip of 150 ms.
-	stallTimeout = time.Second
+	// stallTimeout is the silence after which another holder is asked too. It may be a first request.
+	stallTimeout = peerhealth.InitialHedgeDelay
 	callTimeout  = 20 * time.Second
 )
 
@@ -73,7 +73,7 @@ func newRound(client *Client, epoch *pb.KeyEpoch, name string, items []*item, pr
 	return &round{
 		client: client, epoch: epoch, sharing: sharing, threshold: int(epoch.GetThreshold()), request: request,
 		items: items, tallies: make([]tally, len(items)), announcement: announced,
-		unasked:     client.holders.getCandidates(epoch, client.trust.GetDirectory()),
+		unasked:     client.listCandidates(epoch),
 		pending:     map[*candidate]bool{},
 		replies:     make(chan reply, len(epoch.GetHolders())),
 		lastFailure: fmt.Errorf("the answers of the holders differ"),
@@ -129,14 +129,20 @@ func (r *round) collectAnswers(ctx context.Context) (*pb.KeyEpoch, error) {
 
 // askHolder calls the best unasked holder and reports whether it has answered recently.
 func (r *round) askHolder(ctx context.Context) bool {
-	holder, answeredRecently := r.client.holders.takeBest(&r.unasked)
+	holder, release := peerhealth.ClaimBest(&r.client.holders, r.unasked, 1, (*candidate).rankHolder)
+	r.unasked = slices.DeleteFunc(r.unasked, func(other *candidate) bool { return other == holder })
+	holder.askedAt = time.Now()
+	answeredRecently := holder.health.HasAnsweredWithin(answerValidity)
 	r.pending[holder] = false
 	announced := r.announcement
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		response, err := r.client.callHolder(ctx, holder.site, announced, r.request)
-		r.client.holders.finishCall(holder, err == nil)
+		if err == nil {
+			holder.health.RecordAnswer()
+		}
+		release()
 		r.replies <- reply{holder, response, err}
 	}()
 	return answeredRecently
@@ -146,9 +152,10 @@ func (r *round) askHolder(ctx context.Context) bool {
 // stallTimeout. A holder that is only busy keeps answering, so load causes no extra calls.
 func (r *round) markStalledCalls() {
 	for holder, stalled := range r.pending {
-		if !stalled && time.Since(holder.askedAt) >= stallTimeout && time.Since(r.client.holders.getLastAnswer(holder)) >= stallTimeout {
+		isOverdue := time.Since(holder.askedAt) >= stallTimeout
+		if !stalled && isOverdue && !holder.health.HasAnsweredWithin(stallTimeout) {
 			r.pending[holder] = true
-			r.client.holders.addPenalty(holder, failurePenalty)
+			holder.health.ExtendPenalty(peerhealth.Failed, failurePenalty, nil)
 		}
 	}
 }
@@ -224,7 +231,7 @@ func (r *round) verifyResult(holder *candidate, capsule threshold.LabelledCapsul
 }
 
 func (r *round) recordFailure(holder *candidate, penalty time.Duration, err error) {
-	r.client.holders.addPenalty(holder, penalty)
+	holder.health.ExtendPenalty(peerhealth.Failed, penalty, err)
 	r.lastFailure = fmt.Errorf("site %q: %w", holder.site.GetName(), err)
 }
 

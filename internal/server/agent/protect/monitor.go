@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
 )
 
@@ -120,7 +121,8 @@ func (m *attemptMonitor) watchAttempt(ctx, uploadContext context.Context) (*pb.G
 			continue
 		}
 		site := m.attempt.getGroup().GetSite()
-		m.upload.pipeline.session.avoidSite(site, max(minSlowdown, float64(time.Since(m.attempt.start))/float64(summary.medianDuration)))
+		slowdown := max(minSlowdown, float64(time.Since(m.attempt.start))/float64(summary.medianDuration))
+		m.upload.pipeline.session.avoidSite(site, peerhealth.Severity(slowdown))
 		reassignment, err := m.upload.pipeline.session.reassignGroup(ctx, &pb.ReassignGroupsRequest{
 			StripeId: m.upload.stripeID, GroupIndexes: []uint32{uint32(m.attempt.groupIndex)}, Optional: true,
 		})
@@ -170,7 +172,7 @@ func (m *attemptMonitor) compareWithMedian(summary uploadSummary, interval time.
 		slowdown = max(slowdown, float64(summary.medianPosition)/float64(position+1))
 	}
 	if slowdown >= minSlowdown {
-		m.upload.pipeline.session.avoidSite(m.attempt.getGroup().GetSite(), slowdown)
+		m.upload.pipeline.session.avoidSite(m.attempt.getGroup().GetSite(), peerhealth.Severity(slowdown))
 	}
 }
 
@@ -228,5 +230,5 @@ func (m *attemptMonitor) isWorthMoving(ctx context.Context, summary uploadSummar
 		// There is no rate to extrapolate: the store is syncing, or waiting for a disk or its core.
 		return time.Since(m.lastProgress) > resendTime+idleTimeout
 	}
-	return interval.Seconds()*float64(remainingBytes)/float64(increase) > resendTime.Seconds()
+	return peerhealth.EstimateRemainingTime(interval, float64(increase), float64(remainingBytes)) > resendTime
 }

@@ -1,13 +1,9 @@
 package protect
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
-	"maps"
-	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 )
 
 const (
@@ -27,8 +24,6 @@ const (
 	endTimeout = 10 * time.Second
 	// avoidanceDuration is how long a slow or failing site is avoided before it is tried again.
 	avoidanceDuration = 5 * time.Minute
-	// failureSlowdown ranks a failing site as worse than any slow one.
-	failureSlowdown = 1e9
 )
 
 // session is a job's protect session at the core. It is safe for concurrent use.
@@ -36,15 +31,9 @@ type session struct {
 	durability pb.DurabilityClient
 	// template has the fields that all reservations share.
 	template *pb.ReserveStripesRequest
-
-	mutex        sync.Mutex
-	avoidedSites map[string]siteAvoidance
-}
-
-type siteAvoidance struct {
-	// slowdown is the site's time for a group divided by that of the stripe's median site.
-	slowdown float64
-	expiry   time.Time
+	// sites has the sites to avoid. A slow one's severity is its time for a group divided by that of the
+	// stripe's median site.
+	sites peerhealth.Table
 }
 
 func newSession(durability pb.DurabilityClient, job Job) *session {
@@ -56,7 +45,6 @@ func newSession(durability pb.DurabilityClient, job Job) *session {
 			SessionId:    binary.BigEndian.Uint64(random[:]) | 1,
 			CollectionId: job.Collection.GetId(), Region: job.Region, RetainUntilNs: job.RetainUntilNanos,
 		},
-		avoidedSites: map[string]siteAvoidance{},
 	}
 }
 
@@ -71,7 +59,7 @@ func (s *session) reserveStripe(ctx context.Context, payloadSize uint64) (*pb.Re
 	response, err := callCore(ctx, s.durability.ReserveStripes, &pb.ReserveStripesRequest{
 		SessionId: s.template.SessionId, RequestId: []byte(rand.Text()), CollectionId: s.template.CollectionId,
 		Region: s.template.Region, RetainUntilNs: s.template.RetainUntilNs,
-		PayloadSizes: []uint64{payloadSize}, AvoidSites: s.listAvoidedSites(),
+		PayloadSizes: []uint64{payloadSize}, AvoidSites: s.sites.ListPenalized(),
 	})
 	if err == nil && (len(response.GetStripes()) != 1 || response.GetStripes()[0].GetPayloadSize() != payloadSize) {
 		return nil, errcode.New(errcode.Other, "the core reserved %d stripes, expected one of %d bytes", len(response.GetStripes()), payloadSize)
@@ -82,7 +70,8 @@ func (s *session) reserveStripe(ctx context.Context, payloadSize uint64) (*pb.Re
 // reassignGroup returns the stripe with a new placement of one group. If the request is optional, it
 // fails with Placement unless a site that is not avoided can take the group.
 func (s *session) reassignGroup(ctx context.Context, request *pb.ReassignGroupsRequest) (*pb.GetStripeResponse, error) {
-	request.SessionId, request.RequestId, request.AvoidSites = s.template.SessionId, []byte(rand.Text()), s.listAvoidedSites()
+	request.SessionId, request.RequestId = s.template.SessionId, []byte(rand.Text())
+	request.AvoidSites = s.sites.ListPenalized()
 	return callCore(ctx, s.durability.ReassignGroups, request)
 }
 
@@ -115,24 +104,8 @@ func (s *session) endSession(ctx context.Context) error {
 }
 
 // avoidSite makes later placements prefer other sites.
-func (s *session) avoidSite(site string, slowdown float64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.avoidedSites[site] = siteAvoidance{slowdown, time.Now().Add(avoidanceDuration)}
+func (s *session) avoidSite(site string, severity peerhealth.Severity) {
+	s.sites.GetPeer(site).SetPenalty(severity, avoidanceDuration, nil)
 }
 
-func (s *session) stopAvoidingSite(site string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.avoidedSites, site)
-}
-
-// listAvoidedSites returns the avoided sites, worst first.
-func (s *session) listAvoidedSites() []string {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.avoidedSites, func(_ string, avoidance siteAvoidance) bool { return time.Now().After(avoidance.expiry) })
-	return slices.SortedFunc(maps.Keys(s.avoidedSites), func(left, right string) int {
-		return cmp.Or(cmp.Compare(s.avoidedSites[right].slowdown, s.avoidedSites[left].slowdown), cmp.Compare(left, right))
-	})
-}
+func (s *session) stopAvoidingSite(site string) { s.sites.GetPeer(site).ClearPenalty() }

@@ -16,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/format/pack"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
 )
 
@@ -178,7 +179,7 @@ func (u *stripeUpload) sendGroup(ctx context.Context, current *attempt) error {
 		case reassignment != nil:
 			current, err = u.startAttempt(ctx, current, reassignment)
 		case uploadError != nil:
-			u.pipeline.session.avoidSite(current.getGroup().GetSite(), failureSlowdown)
+			u.pipeline.session.avoidSite(current.getGroup().GetSite(), peerhealth.Failed)
 			current, err = u.replaceFailedAttempt(ctx, current, uploadError)
 		default:
 			u.recordAcknowledgement(current, acknowledgement)

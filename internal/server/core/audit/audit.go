@@ -121,7 +121,8 @@ func (l *Log) rotateSegment(nowNanos int64) (err error) {
 	if l.segment.IsDegraded() {
 		maxAge = mirrorRetryInterval
 	}
-	if l.segment.GetCopyCount() > 0 && l.segmentSize < maxSegmentSize && time.Duration(nowNanos-l.segmentNanos) <= maxAge {
+	age := time.Duration(nowNanos - l.segmentNanos)
+	if l.segment.GetCopyCount() > 0 && l.segmentSize < maxSegmentSize && age <= maxAge {
 		return nil
 	}
 	l.segment.Close()

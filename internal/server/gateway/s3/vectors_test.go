@@ -29,8 +29,10 @@ func writeHistory(t *testing.T, directories []string) {
 	require.NoError(t, os.Truncate(listLogFiles(t, directories[0])[0], digestSize-1))
 	recordForVectorKey(t, directories, client.Entry{Path: "one disk", Hash: "old"})
 	require.NoError(t, os.RemoveAll(filepath.Join(directories[1], versionLogDirectory)))
-	recordForVectorKey(t, directories, client.Entry{Path: "torn", Hash: "old"}, client.Entry{Path: "changed", Hash: "old"})
-	recordForVectorKey(t, directories, client.Entry{Path: "torn", Hash: "old"}, client.Entry{Path: "changed", Hash: "new"})
+	for _, hash := range []string{"old", "new"} {
+		files := []client.Entry{{Path: "torn", Hash: "old"}, {Path: "changed", Hash: hash}}
+		recordForVectorKey(t, directories, files...)
+	}
 }
 
 func TestVersionFilesEqualThoseOfVersion1(t *testing.T) {

@@ -68,13 +68,16 @@ func (l *VersionLog) recordVersions(key accessKey, bucket string, files ...clien
 		return l.shards[diskIndex].addRecords(filepath.Join(directory, day), recordsByShard, &isOtherFound)
 	})
 	if copyCount == 0 {
-		return false, errcode.New(errcode.Unavailable, "no metadata disk of the gateway accepts the version log: %v", err)
+		return false, errcode.New(errcode.Unavailable,
+			"no metadata disk of the gateway accepts the version log: %v", err)
 	}
 	return isOtherFound.Load(), nil
 }
 
 // addRecords makes the records of each shard durable in the file pathPrefix.SHARD.
-func (d *diskShards) addRecords(pathPrefix string, recordsByShard map[byte][]versionRecord, isOtherFound *atomic.Bool) error {
+func (d *diskShards) addRecords(
+	pathPrefix string, recordsByShard map[byte][]versionRecord, isOtherFound *atomic.Bool,
+) error {
 	var group errgroup.Group
 	for shardIndex, records := range recordsByShard {
 		group.Go(func() error {

@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/network/bandwidth"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
@@ -32,6 +33,10 @@ type chunk struct {
 	slices [][]byte
 	err    error
 	done   chan struct{}
+
+	// mutex guards excluded, which marks by group index the targets of a decode and the sources already tried.
+	mutex    sync.Mutex
+	excluded []bool
 }
 
 // fetchChunks writes the remaining rows in order. It runs fill ahead, for several chunks at a time,
@@ -104,12 +109,12 @@ func (t *transfer) decodeChunk(ctx context.Context, c *chunk) error {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	excluded := slices.Clone(required)
+	c.excluded = slices.Clone(required)
 	var reading sync.WaitGroup
 	for range t.geometry.GetDataGroupCount() {
 		reading.Go(func() {
 			for ctx.Err() == nil {
-				groupIndex, release := t.claimSource(excluded, c.size)
+				groupIndex, release := t.claimSource(c)
 				if groupIndex < 0 {
 					cancel(t.newShortageError())
 					return
@@ -136,32 +141,28 @@ func (t *transfer) decodeChunk(ctx context.Context, c *chunk) error {
 
 // claimSource picks the group that is not excluded and is likely to answer first, and excludes it. It
 // returns -1 if there is none.
-func (t *transfer) claimSource(excluded []bool, size int) (bestIndex int, release func()) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	bestIndex, bestCost := -1, 0
-	for _, groupIndex := range rand.Perm(len(excluded)) {
-		group := t.Stripe.GetGroups()[groupIndex]
-		cost := t.requestedBytes[group.GetSite()]
-		// A group that is believed to be unreadable, or has failed for another chunk, comes last.
-		if _, hasFailed := t.failures.Load(groupIndex); hasFailed || group.GetUnavailable() || group.GetDamaged() {
-			cost += 2 * maxBufferedBytes
-		}
-		if !excluded[groupIndex] && (bestIndex < 0 || cost < bestCost) {
-			bestIndex, bestCost = groupIndex, cost
-		}
-	}
-	if bestIndex < 0 {
+func (t *transfer) claimSource(c *chunk) (bestIndex int, release func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	candidates := slices.DeleteFunc(rand.Perm(len(c.excluded)), func(index int) bool { return c.excluded[index] })
+	if len(candidates) == 0 {
 		return -1, nil
 	}
-	site := t.Stripe.GetGroups()[bestIndex].GetSite()
-	excluded[bestIndex] = true
-	t.requestedBytes[site] += size
-	return bestIndex, func() {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		t.requestedBytes[site] -= size
+	bestIndex, release = peerhealth.ClaimBest(&t.sites, candidates, c.size, t.rankSource)
+	c.excluded[bestIndex] = true
+	return bestIndex, release
+}
+
+// rankSource counts a group as failed if it is believed to be unreadable, or has failed for another chunk.
+// That is no penalty of its site, whose other groups may be intact.
+func (t *transfer) rankSource(groupIndex int) (*peerhealth.Peer, peerhealth.Rank) {
+	group := t.Stripe.GetGroups()[groupIndex]
+	site := t.sites.GetPeer(group.GetSite())
+	rank := site.GetRank()
+	if _, hasFailed := t.failures.Load(groupIndex); hasFailed || group.GetUnavailable() || group.GetDamaged() {
+		rank.Severity = peerhealth.Failed
 	}
+	return site, rank
 }
 
 func (t *transfer) newShortageError() error {

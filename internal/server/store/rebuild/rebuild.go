@@ -19,6 +19,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/bandwidth"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/peerhealth"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
@@ -41,15 +42,13 @@ type Fetcher struct {
 	window   *bandwidth.ReceiveWindow
 	preparer *preparer
 	memory   *semaphore.Weighted
-
-	mutex sync.Mutex
-	// requestedBytes has the bytes outstanding at each site, which steers reads away from slow ones.
-	requestedBytes map[string]int
+	// sites has the bytes outstanding at each site as its load, which steers reads away from slow ones.
+	sites peerhealth.Table
 }
 
 // NewFetcher returns a Fetcher for a store of site, which draws on limiter.
 func NewFetcher(site string, dialer *transport.Dialer, trust *identity.Trust, limiter *bandwidth.Limiter) *Fetcher {
-	f := &Fetcher{site: site, dialer: dialer, trust: trust, limiter: limiter, memory: semaphore.NewWeighted(maxBufferedBytes), requestedBytes: map[string]int{}}
+	f := &Fetcher{site: site, dialer: dialer, trust: trust, limiter: limiter, memory: semaphore.NewWeighted(maxBufferedBytes)}
 	f.window = bandwidth.NewReceiveWindow(limiter.WaitToReceive, f.GetBudget)
 	f.preparer = &preparer{sendRequest: f.prepareRegenerations, queues: map[ownerKey][]preparation{}}
 	return f
