@@ -55,6 +55,13 @@ func Open(directory string) (*Federation, error) {
 	return &Federation{Directory: directory, Executable: executable}, err
 }
 
+// WithExecutable returns a handle on the same simulation that runs nodes and commands with executable.
+func (f *Federation) WithExecutable(executable string) *Federation {
+	handle := *f
+	handle.Executable = executable
+	return &handle
+}
+
 func (f *Federation) getPath(elements ...string) string {
 	return filepath.Join(append([]string{f.Directory}, elements...)...)
 }

@@ -70,7 +70,7 @@ func (l *Load) RunCase(ctx context.Context, c Case) (result Result, err error) {
 		return result, err
 	}
 	result.AddResult(warmUp)
-	result.AddError(l.visitPublishers(func(publisher *syntheticPublisher) error { return publisher.verifyChanges(ctx) }))
+	result.AddError(l.VerifyChanges(ctx))
 	if c.Name == "rescan" && l.federation != nil {
 		err = l.measureStorage(ctx, c.LargeFileCount, &result)
 	}

@@ -4,6 +4,7 @@
 package indexload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,8 +26,8 @@ import (
 )
 
 const (
-	requestTimeout = 10 * time.Second
-	setUpTimeout   = 10 * time.Minute
+	defaultRequestTimeout = 10 * time.Second
+	setUpTimeout          = 10 * time.Minute
 	// setUpConcurrency bounds the publishers that enrol, load or verify their files at once.
 	setUpConcurrency = 200
 )
@@ -38,6 +39,8 @@ type Options struct {
 	BurstDuration time.Duration
 	// AgentCount synthetic publishers hold FileCount files in all.
 	AgentCount, FileCount int
+	// RequestTimeout bounds one lookup or change, with its retries; 0 is defaultRequestTimeout.
+	RequestTimeout time.Duration
 }
 
 // Result summarizes a run.
@@ -92,6 +95,7 @@ func Prepare(ctx context.Context, federation *sim.Federation, options Options) (
 // share of the load.
 func PrepareProfiles(ctx context.Context, profileDirectories []string, options Options) (*Load, error) {
 	options.AgentCount = max(options.AgentCount, len(profileDirectories))
+	options.RequestTimeout = cmp.Or(options.RequestTimeout, defaultRequestTimeout)
 	load := &Load{options: options, namePrefix: fmt.Sprintf("load-%08x-", rand.Uint32())}
 	load.sessionCtx, load.stopSessions = context.WithCancel(ctx)
 	for _, directory := range profileDirectories {
@@ -99,7 +103,7 @@ func PrepareProfiles(ctx context.Context, profileDirectories []string, options O
 		if err != nil {
 			return nil, errors.Join(err, load.Close())
 		}
-		load.allSites = append(load.allSites, &siteLoad{name: user.Principal.Site, profile: user, client: newClient(user)})
+		load.allSites = append(load.allSites, &siteLoad{name: user.Principal.Site, profile: user, client: load.newClient(user)})
 	}
 	load.activeSites.Store(&load.allSites)
 	for number := range options.AgentCount {
@@ -120,8 +124,8 @@ func PrepareProfiles(ctx context.Context, profileDirectories []string, options O
 	return load, nil
 }
 
-func newClient(user *profile.Profile) *client.Client {
-	return client.NewFromProfile(user, client.Options{Timeout: requestTimeout})
+func (l *Load) newClient(user *profile.Profile) *client.Client {
+	return client.NewFromProfile(user, client.Options{Timeout: l.options.RequestTimeout})
 }
 
 // newVisitor returns the user of owner, connected from host's network to the core of coreSite.
@@ -129,7 +133,7 @@ func (l *Load) newVisitor(owner, host *siteLoad, coreSite string) *client.Client
 	visitor := profile.New(owner.profile.Credentials, owner.profile.Trust, host.profile.Dialer.GetProxy())
 	visitor.Core = coreclient.New(visitor.Dialer, visitor.Trust, coreSite)
 	context.AfterFunc(l.sessionCtx, func() { _ = visitor.Close() })
-	return newClient(visitor)
+	return l.newClient(visitor)
 }
 
 // visitPublishers calls visit concurrently for the publishers of all sites.
@@ -204,6 +208,11 @@ func (l *Load) Run(ctx context.Context, stop <-chan struct{}) Result {
 	elapsed := time.Since(start)
 	generators.Wait()
 	return traffic.NewResult(lookups.Summarize(elapsed), changes.Summarize(elapsed))
+}
+
+// VerifyChanges waits for the outstanding batches, and checks that the index holds the last version of every file.
+func (l *Load) VerifyChanges(ctx context.Context) error {
+	return l.visitPublishers(func(publisher *syntheticPublisher) error { return publisher.verifyChanges(ctx) })
 }
 
 // Close disconnects the publishers and clients. Their collections stay in the index.

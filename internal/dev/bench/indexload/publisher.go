@@ -33,11 +33,12 @@ const firstVersionTime = 1_700_000_000
 // version, so any answer can be checked.
 type syntheticPublisher struct {
 	// sessionCtx ends the connections.
-	sessionCtx  context.Context
-	name        string
-	owner       *siteLoad
-	credentials *identity.Credentials
-	collection  *pb.Collection
+	sessionCtx     context.Context
+	requestTimeout time.Duration
+	name           string
+	owner          *siteLoad
+	credentials    *identity.Credentials
+	collection     *pb.Collection
 	// versions holds the latest version that was sent for each file.
 	versions []atomic.Uint32
 
@@ -48,7 +49,10 @@ type syntheticPublisher struct {
 }
 
 func (l *Load) newPublisher(owner *siteLoad, suffix string, fileCount int) *syntheticPublisher {
-	return &syntheticPublisher{sessionCtx: l.sessionCtx, name: l.namePrefix + suffix, owner: owner, versions: make([]atomic.Uint32, fileCount)}
+	return &syntheticPublisher{
+		sessionCtx: l.sessionCtx, requestTimeout: l.options.RequestTimeout,
+		name: l.namePrefix + suffix, owner: owner, versions: make([]atomic.Uint32, fileCount),
+	}
 }
 
 func (p *syntheticPublisher) getFile(fileIndex int, version uint32) *pb.FileVersion {
@@ -135,7 +139,7 @@ func (p *syntheticPublisher) publishAllFiles(ctx context.Context) error {
 
 // changeFiles commits the next version of fileCount files, and returns that of the first.
 func (p *syntheticPublisher) changeFiles(ctx context.Context, firstIndex, fileCount int) (uint32, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, p.requestTimeout)
 	defer cancel()
 	var batch publisher.Builder
 	acknowledged := make(chan struct{})

@@ -131,7 +131,7 @@ func (l *Load) waitForLocalLookup(ctx context.Context, site *siteLoad, rescanFil
 		return err
 	}
 	return sim.RetryUntilSuccess(ctx, func() error {
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		ctx, cancel := context.WithTimeout(ctx, defaultRequestTimeout)
 		defer cancel()
 		connection, err := site.profile.Dialer.DialLookups(ctx, transport.GetCoreTarget(own))
 		if err != nil {

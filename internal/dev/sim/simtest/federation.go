@@ -63,10 +63,16 @@ type Federation struct {
 func Start(t testing.TB, topology sim.Topology) *Federation {
 	t.Helper()
 	AcquireSlot(t)
+	return StartExecutable(t, topology, GetExecutable())
+}
+
+// StartExecutable is Start with another binary for nodes and commands. The caller has called AcquireSlot.
+func StartExecutable(t testing.TB, topology sim.Topology, executable string) *Federation {
+	t.Helper()
 	directory, err := os.MkdirTemp("", "fedstore-test-")
 	require.NoError(t, err)
 	federation := &Federation{
-		Federation:  &sim.Federation{Directory: filepath.Join(directory, "sim"), Executable: GetExecutable(), Attached: true},
+		Federation:  &sim.Federation{Directory: filepath.Join(directory, "sim"), Executable: executable, Attached: true},
 		PublishRoot: filepath.Join(directory, "data"),
 	}
 	t.Cleanup(func() {
