@@ -870,6 +870,51 @@ func (*CheckStoreRequest) Descriptor() ([]byte, []int) {
 	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{15}
 }
 
+type CheckStripesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1024.
+	StripeIds     []uint64 `protobuf:"varint,1,rep,packed,name=stripe_ids,json=stripeIds,proto3" json:"stripe_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckStripesRequest) Reset() {
+	*x = CheckStripesRequest{}
+	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckStripesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckStripesRequest) ProtoMessage() {}
+
+func (x *CheckStripesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckStripesRequest.ProtoReflect.Descriptor instead.
+func (*CheckStripesRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CheckStripesRequest) GetStripeIds() []uint64 {
+	if x != nil {
+		return x.StripeIds
+	}
+	return nil
+}
+
 // CheckStoreProgress has cumulative counts of fragments; the last message is the result.
 type CheckStoreProgress struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -885,13 +930,16 @@ type CheckStoreProgress struct {
 	Problems []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
 	// Unreferenced, and kept because they were written before a restore of the metadata.
 	PreservedCount uint64 `protobuf:"varint,7,opt,name=preserved_count,json=preservedCount,proto3" json:"preserved_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The groups whose fragments were checked since the last message, in the order of stripe IDs.
+	// Each stripe has only its id. A store without CheckStripes lists none.
+	Groups        []*StoreGroup `protobuf:"bytes,8,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckStoreProgress) Reset() {
 	*x = CheckStoreProgress{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +951,7 @@ func (x *CheckStoreProgress) String() string {
 func (*CheckStoreProgress) ProtoMessage() {}
 
 func (x *CheckStoreProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +964,7 @@ func (x *CheckStoreProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoreProgress.ProtoReflect.Descriptor instead.
 func (*CheckStoreProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckStoreProgress) GetCheckedCount() uint64 {
@@ -966,6 +1014,13 @@ func (x *CheckStoreProgress) GetPreservedCount() uint64 {
 		return x.PreservedCount
 	}
 	return 0
+}
+
+func (x *CheckStoreProgress) GetGroups() []*StoreGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
 }
 
 var File_fedstore_v1_repair_proto protoreflect.FileDescriptor
@@ -1031,7 +1086,10 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\rreceive_bytes\x18\x02 \x01(\x04R\freceiveBytes\"5\n" +
 	"\x18AcquireBandwidthResponse\x12\x19\n" +
 	"\bdelay_ns\x18\x01 \x01(\x03R\adelayNs\"\x13\n" +
-	"\x11CheckStoreRequest\"\x94\x02\n" +
+	"\x11CheckStoreRequest\"4\n" +
+	"\x13CheckStripesRequest\x12\x1d\n" +
+	"\n" +
+	"stripe_ids\x18\x01 \x03(\x04R\tstripeIds\"\xc5\x02\n" +
 	"\x12CheckStoreProgress\x12#\n" +
 	"\rchecked_count\x18\x01 \x01(\x04R\fcheckedCount\x12#\n" +
 	"\rmissing_count\x18\x02 \x01(\x04R\fmissingCount\x12#\n" +
@@ -1039,16 +1097,18 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\forphan_count\x18\x04 \x01(\x04R\vorphanCount\x12'\n" +
 	"\x0fviolation_count\x18\x05 \x01(\x04R\x0eviolationCount\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12'\n" +
-	"\x0fpreserved_count\x18\a \x01(\x04R\x0epreservedCount2\xa7\x03\n" +
+	"\x0fpreserved_count\x18\a \x01(\x04R\x0epreservedCount\x12/\n" +
+	"\x06groups\x18\b \x03(\v2\x17.fedstore.v1.StoreGroupR\x06groups2\xa7\x03\n" +
 	"\x06Repair\x12P\n" +
 	"\vListRepairs\x12\x1f.fedstore.v1.ListRepairsRequest\x1a .fedstore.v1.ListRepairsResponse\x12F\n" +
 	"\rFinishRepairs\x12!.fedstore.v1.FinishRepairsRequest\x1a\x12.fedstore.v1.Empty\x12D\n" +
 	"\fReportDamage\x12 .fedstore.v1.ReportDamageRequest\x1a\x12.fedstore.v1.Empty\x12\\\n" +
 	"\x0fListStoreGroups\x12#.fedstore.v1.ListStoreGroupsRequest\x1a$.fedstore.v1.ListStoreGroupsResponse\x12_\n" +
-	"\x10AcquireBandwidth\x12$.fedstore.v1.AcquireBandwidthRequest\x1a%.fedstore.v1.AcquireBandwidthResponse2c\n" +
+	"\x10AcquireBandwidth\x12$.fedstore.v1.AcquireBandwidthRequest\x1a%.fedstore.v1.AcquireBandwidthResponse2\xb8\x01\n" +
 	"\x10StoreMaintenance\x12O\n" +
 	"\n" +
-	"CheckStore\x12\x1e.fedstore.v1.CheckStoreRequest\x1a\x1f.fedstore.v1.CheckStoreProgress0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"CheckStore\x12\x1e.fedstore.v1.CheckStoreRequest\x1a\x1f.fedstore.v1.CheckStoreProgress0\x01\x12S\n" +
+	"\fCheckStripes\x12 .fedstore.v1.CheckStripesRequest\x1a\x1f.fedstore.v1.CheckStoreProgress0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_repair_proto_rawDescOnce sync.Once
@@ -1062,7 +1122,7 @@ func file_fedstore_v1_repair_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_repair_proto_rawDescData
 }
 
-var file_fedstore_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_fedstore_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_fedstore_v1_repair_proto_goTypes = []any{
 	(*ListRepairsRequest)(nil),           // 0: fedstore.v1.ListRepairsRequest
 	(*RepairTask)(nil),                   // 1: fedstore.v1.RepairTask
@@ -1080,43 +1140,47 @@ var file_fedstore_v1_repair_proto_goTypes = []any{
 	(*AcquireBandwidthRequest)(nil),      // 13: fedstore.v1.AcquireBandwidthRequest
 	(*AcquireBandwidthResponse)(nil),     // 14: fedstore.v1.AcquireBandwidthResponse
 	(*CheckStoreRequest)(nil),            // 15: fedstore.v1.CheckStoreRequest
-	(*CheckStoreProgress)(nil),           // 16: fedstore.v1.CheckStoreProgress
-	(*Stripe)(nil),                       // 17: fedstore.v1.Stripe
-	(*GroupPlacement)(nil),               // 18: fedstore.v1.GroupPlacement
-	(*Subject)(nil),                      // 19: fedstore.v1.Subject
-	(*GroupAcknowledgement)(nil),         // 20: fedstore.v1.GroupAcknowledgement
-	(*Group)(nil),                        // 21: fedstore.v1.Group
-	(*Empty)(nil),                        // 22: fedstore.v1.Empty
+	(*CheckStripesRequest)(nil),          // 16: fedstore.v1.CheckStripesRequest
+	(*CheckStoreProgress)(nil),           // 17: fedstore.v1.CheckStoreProgress
+	(*Stripe)(nil),                       // 18: fedstore.v1.Stripe
+	(*GroupPlacement)(nil),               // 19: fedstore.v1.GroupPlacement
+	(*Subject)(nil),                      // 20: fedstore.v1.Subject
+	(*GroupAcknowledgement)(nil),         // 21: fedstore.v1.GroupAcknowledgement
+	(*Group)(nil),                        // 22: fedstore.v1.Group
+	(*Empty)(nil),                        // 23: fedstore.v1.Empty
 }
 var file_fedstore_v1_repair_proto_depIdxs = []int32{
-	17, // 0: fedstore.v1.RepairTask.stripe:type_name -> fedstore.v1.Stripe
-	18, // 1: fedstore.v1.RepairTask.placements:type_name -> fedstore.v1.GroupPlacement
-	19, // 2: fedstore.v1.RepairTask.owner:type_name -> fedstore.v1.Subject
+	18, // 0: fedstore.v1.RepairTask.stripe:type_name -> fedstore.v1.Stripe
+	19, // 1: fedstore.v1.RepairTask.placements:type_name -> fedstore.v1.GroupPlacement
+	20, // 2: fedstore.v1.RepairTask.owner:type_name -> fedstore.v1.Subject
 	1,  // 3: fedstore.v1.ListRepairsResponse.tasks:type_name -> fedstore.v1.RepairTask
-	20, // 4: fedstore.v1.RepairOutcome.acknowledgement:type_name -> fedstore.v1.GroupAcknowledgement
+	21, // 4: fedstore.v1.RepairOutcome.acknowledgement:type_name -> fedstore.v1.GroupAcknowledgement
 	3,  // 5: fedstore.v1.FinishRepairsRequest.outcomes:type_name -> fedstore.v1.RepairOutcome
 	5,  // 6: fedstore.v1.ReportDamageRequest.groups:type_name -> fedstore.v1.DamagedGroup
-	17, // 7: fedstore.v1.StoreGroup.stripe:type_name -> fedstore.v1.Stripe
-	21, // 8: fedstore.v1.StoreGroup.group:type_name -> fedstore.v1.Group
+	18, // 7: fedstore.v1.StoreGroup.stripe:type_name -> fedstore.v1.Stripe
+	22, // 8: fedstore.v1.StoreGroup.group:type_name -> fedstore.v1.Group
 	8,  // 9: fedstore.v1.ListStoreGroupsResponse.groups:type_name -> fedstore.v1.StoreGroup
 	10, // 10: fedstore.v1.PrepareRegenerationsRequest.regenerations:type_name -> fedstore.v1.Regeneration
-	0,  // 11: fedstore.v1.Repair.ListRepairs:input_type -> fedstore.v1.ListRepairsRequest
-	4,  // 12: fedstore.v1.Repair.FinishRepairs:input_type -> fedstore.v1.FinishRepairsRequest
-	6,  // 13: fedstore.v1.Repair.ReportDamage:input_type -> fedstore.v1.ReportDamageRequest
-	7,  // 14: fedstore.v1.Repair.ListStoreGroups:input_type -> fedstore.v1.ListStoreGroupsRequest
-	13, // 15: fedstore.v1.Repair.AcquireBandwidth:input_type -> fedstore.v1.AcquireBandwidthRequest
-	15, // 16: fedstore.v1.StoreMaintenance.CheckStore:input_type -> fedstore.v1.CheckStoreRequest
-	2,  // 17: fedstore.v1.Repair.ListRepairs:output_type -> fedstore.v1.ListRepairsResponse
-	22, // 18: fedstore.v1.Repair.FinishRepairs:output_type -> fedstore.v1.Empty
-	22, // 19: fedstore.v1.Repair.ReportDamage:output_type -> fedstore.v1.Empty
-	9,  // 20: fedstore.v1.Repair.ListStoreGroups:output_type -> fedstore.v1.ListStoreGroupsResponse
-	14, // 21: fedstore.v1.Repair.AcquireBandwidth:output_type -> fedstore.v1.AcquireBandwidthResponse
-	16, // 22: fedstore.v1.StoreMaintenance.CheckStore:output_type -> fedstore.v1.CheckStoreProgress
-	17, // [17:23] is the sub-list for method output_type
-	11, // [11:17] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 11: fedstore.v1.CheckStoreProgress.groups:type_name -> fedstore.v1.StoreGroup
+	0,  // 12: fedstore.v1.Repair.ListRepairs:input_type -> fedstore.v1.ListRepairsRequest
+	4,  // 13: fedstore.v1.Repair.FinishRepairs:input_type -> fedstore.v1.FinishRepairsRequest
+	6,  // 14: fedstore.v1.Repair.ReportDamage:input_type -> fedstore.v1.ReportDamageRequest
+	7,  // 15: fedstore.v1.Repair.ListStoreGroups:input_type -> fedstore.v1.ListStoreGroupsRequest
+	13, // 16: fedstore.v1.Repair.AcquireBandwidth:input_type -> fedstore.v1.AcquireBandwidthRequest
+	15, // 17: fedstore.v1.StoreMaintenance.CheckStore:input_type -> fedstore.v1.CheckStoreRequest
+	16, // 18: fedstore.v1.StoreMaintenance.CheckStripes:input_type -> fedstore.v1.CheckStripesRequest
+	2,  // 19: fedstore.v1.Repair.ListRepairs:output_type -> fedstore.v1.ListRepairsResponse
+	23, // 20: fedstore.v1.Repair.FinishRepairs:output_type -> fedstore.v1.Empty
+	23, // 21: fedstore.v1.Repair.ReportDamage:output_type -> fedstore.v1.Empty
+	9,  // 22: fedstore.v1.Repair.ListStoreGroups:output_type -> fedstore.v1.ListStoreGroupsResponse
+	14, // 23: fedstore.v1.Repair.AcquireBandwidth:output_type -> fedstore.v1.AcquireBandwidthResponse
+	17, // 24: fedstore.v1.StoreMaintenance.CheckStore:output_type -> fedstore.v1.CheckStoreProgress
+	17, // 25: fedstore.v1.StoreMaintenance.CheckStripes:output_type -> fedstore.v1.CheckStoreProgress
+	19, // [19:26] is the sub-list for method output_type
+	12, // [12:19] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_repair_proto_init() }
@@ -1133,7 +1197,7 @@ func file_fedstore_v1_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_repair_proto_rawDesc), len(file_fedstore_v1_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -283,7 +283,8 @@ var Repair_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	StoreMaintenance_CheckStore_FullMethodName = "/fedstore.v1.StoreMaintenance/CheckStore"
+	StoreMaintenance_CheckStore_FullMethodName   = "/fedstore.v1.StoreMaintenance/CheckStore"
+	StoreMaintenance_CheckStripes_FullMethodName = "/fedstore.v1.StoreMaintenance/CheckStripes"
 )
 
 // StoreMaintenanceClient is the client API for StoreMaintenance service.
@@ -295,6 +296,9 @@ type StoreMaintenanceClient interface {
 	// CheckStore reads every fragment and compares the disks with the manifests. It sends a message
 	// at least every second.
 	CheckStore(ctx context.Context, in *CheckStoreRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CheckStoreProgress], error)
+	// CheckStripes reads the store's groups of the given stripes, as a linearizable read of their
+	// manifests places them. It lists those that are intact, and counts nothing.
+	CheckStripes(ctx context.Context, in *CheckStripesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CheckStoreProgress], error)
 }
 
 type storeMaintenanceClient struct {
@@ -324,6 +328,25 @@ func (c *storeMaintenanceClient) CheckStore(ctx context.Context, in *CheckStoreR
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type StoreMaintenance_CheckStoreClient = grpc.ServerStreamingClient[CheckStoreProgress]
 
+func (c *storeMaintenanceClient) CheckStripes(ctx context.Context, in *CheckStripesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CheckStoreProgress], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &StoreMaintenance_ServiceDesc.Streams[1], StoreMaintenance_CheckStripes_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CheckStripesRequest, CheckStoreProgress]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type StoreMaintenance_CheckStripesClient = grpc.ServerStreamingClient[CheckStoreProgress]
+
 // StoreMaintenanceServer is the server API for StoreMaintenance service.
 // All implementations must embed UnimplementedStoreMaintenanceServer
 // for forward compatibility.
@@ -333,6 +356,9 @@ type StoreMaintenanceServer interface {
 	// CheckStore reads every fragment and compares the disks with the manifests. It sends a message
 	// at least every second.
 	CheckStore(*CheckStoreRequest, grpc.ServerStreamingServer[CheckStoreProgress]) error
+	// CheckStripes reads the store's groups of the given stripes, as a linearizable read of their
+	// manifests places them. It lists those that are intact, and counts nothing.
+	CheckStripes(*CheckStripesRequest, grpc.ServerStreamingServer[CheckStoreProgress]) error
 	mustEmbedUnimplementedStoreMaintenanceServer()
 }
 
@@ -345,6 +371,9 @@ type UnimplementedStoreMaintenanceServer struct{}
 
 func (UnimplementedStoreMaintenanceServer) CheckStore(*CheckStoreRequest, grpc.ServerStreamingServer[CheckStoreProgress]) error {
 	return status.Error(codes.Unimplemented, "method CheckStore not implemented")
+}
+func (UnimplementedStoreMaintenanceServer) CheckStripes(*CheckStripesRequest, grpc.ServerStreamingServer[CheckStoreProgress]) error {
+	return status.Error(codes.Unimplemented, "method CheckStripes not implemented")
 }
 func (UnimplementedStoreMaintenanceServer) mustEmbedUnimplementedStoreMaintenanceServer() {}
 func (UnimplementedStoreMaintenanceServer) testEmbeddedByValue()                          {}
@@ -378,6 +407,17 @@ func _StoreMaintenance_CheckStore_Handler(srv interface{}, stream grpc.ServerStr
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type StoreMaintenance_CheckStoreServer = grpc.ServerStreamingServer[CheckStoreProgress]
 
+func _StoreMaintenance_CheckStripes_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(CheckStripesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(StoreMaintenanceServer).CheckStripes(m, &grpc.GenericServerStream[CheckStripesRequest, CheckStoreProgress]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type StoreMaintenance_CheckStripesServer = grpc.ServerStreamingServer[CheckStoreProgress]
+
 // StoreMaintenance_ServiceDesc is the grpc.ServiceDesc for StoreMaintenance service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -389,6 +429,11 @@ var StoreMaintenance_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "CheckStore",
 			Handler:       _StoreMaintenance_CheckStore_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "CheckStripes",
+			Handler:       _StoreMaintenance_CheckStripes_Handler,
 			ServerStreams: true,
 		},
 	},

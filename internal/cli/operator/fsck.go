@@ -1,9 +1,12 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/dustin/go-humanize"
@@ -13,24 +16,35 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/cli/command"
-	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 type fsckJSON struct {
-	StripeCount    uint64 `json:"stripe_count"`
+	StripeCount uint64 `json:"stripe_count"`
+	// RequiredCount fragments are in the manifests that the administrator's core lists.
+	RequiredCount  uint64 `json:"required_count"`
 	CheckedCount   uint64 `json:"checked_count"`
 	MissingCount   uint64 `json:"missing_count"`
 	CorruptCount   uint64 `json:"corrupt_count"`
 	OrphanCount    uint64 `json:"orphan_count"`
 	ViolationCount uint64 `json:"violation_count"`
-	PreservedCount uint64 `json:"preserved_count"`
-	// UncheckedStores did not finish, so the counts do not cover them.
+	// UnverifiedCount fragments are required, and their store finished its check without them.
+	UnverifiedCount uint64 `json:"unverified_count"`
+	// UnexpectedCount fragments are not required, although the manifests at their store's core have them.
+	UnexpectedCount uint64 `json:"unexpected_count"`
+	PreservedCount  uint64 `json:"preserved_count"`
+	// UncheckedStores did not finish, so the counts of problems do not cover them.
 	UncheckedStores []string `json:"unchecked_stores"`
+	// CountOnlyStores run a release that does not list the fragments that it checks.
+	CountOnlyStores []string `json:"count_only_stores"`
 }
 
 // fsckRun collects the results of the core and the stores, which check concurrently.
 type fsckRun struct {
 	session
+	// siteName is --site.
+	siteName  string
+	lostSites map[string]bool
+	// mutex guards result.StripeCount, result.ViolationCount, errs and the standard error.
 	mutex  sync.Mutex
 	result fsckJSON
 	errs   []error
@@ -39,34 +53,83 @@ type fsckRun struct {
 func newFsckCommand(environment *command.Environment) *cobra.Command {
 	var siteName string
 	fsckCommand := newCommand(environment, "fsck", "Check the fragment disks against the manifests and the placement rules", cobra.NoArgs,
-		func(ctx context.Context, s session, _ []string) error {
-			sites, err := s.getSites(ctx, siteName)
-			if err != nil {
-				return err
-			}
-			if siteName != "" && sites[0].State == pb.SiteState_SITE_STATE_LOST {
-				return errcode.New(errcode.Unavailable, "site %s is lost, so its disks cannot be checked", siteName)
-			}
-			run := &fsckRun{session: s, result: fsckJSON{UncheckedStores: []string{}}}
-			var checks sync.WaitGroup
-			checks.Go(func() { run.checkManifests(ctx) })
-			for _, site := range sites {
-				for _, store := range site.Stores {
-					if site.State != pb.SiteState_SITE_STATE_LOST && len(store.Disks) > 0 {
-						checks.Go(func() { run.checkStore(ctx, site, store) })
-					}
-				}
-			}
-			checks.Wait()
-			for _, site := range sites {
-				if site.State == pb.SiteState_SITE_STATE_LOST && site.UsedBytes > 0 {
-					s.PrintMessage("the counts omit %s of fragments at lost site %s; 'fedstore status' counts the degraded and unreadable stripes", humanize.IBytes(site.UsedBytes), site.Name)
-				}
-			}
-			return run.printResult()
-		})
+		func(ctx context.Context, s session, _ []string) error { return runFsck(ctx, s, siteName) })
 	fsckCommand.Flags().StringVar(&siteName, "site", "", "check only the disks of this site")
 	return fsckCommand
+}
+
+func runFsck(ctx context.Context, s session, siteName string) error {
+	sites, err := s.getSites(ctx, siteName)
+	if err != nil {
+		return err
+	}
+	if siteName != "" && sites[0].State == pb.SiteState_SITE_STATE_LOST {
+		return errcode.New(errcode.Unavailable, "site %s is lost, so its disks cannot be checked", siteName)
+	}
+	run := &fsckRun{
+		session: s, siteName: siteName, lostSites: map[string]bool{},
+		result: fsckJSON{UncheckedStores: []string{}, CountOnlyStores: []string{}},
+	}
+	stores := run.probeStores(ctx, sites)
+	var checks sync.WaitGroup
+	checks.Go(func() { run.checkManifests(ctx) })
+	countOnly := slices.DeleteFunc(slices.Collect(maps.Values(stores)), func(store *storeCheck) bool {
+		return !store.isCountOnly
+	})
+	checks.Go(func() { run.addError("compare fragment counts with manifests", run.compareCounts(ctx, countOnly)) })
+	run.addError("compare fragments with manifests", run.compareFragments(ctx, stores))
+	checks.Wait()
+	for _, name := range slices.Sorted(maps.Keys(stores)) {
+		run.addStoreResult(stores[name])
+	}
+	for _, site := range sites {
+		if run.lostSites[site.Name] && site.UsedBytes > 0 {
+			s.PrintMessage("the counts omit %s of fragments at lost site %s; "+
+				"'fedstore status' counts the degraded and unreadable stripes", humanize.IBytes(site.UsedBytes), site.Name)
+		}
+	}
+	return run.printResult()
+}
+
+// probeStores records the lost sites, and returns by name the stores with disks at the other sites.
+func (r *fsckRun) probeStores(ctx context.Context, sites []*pb.StorageSite) map[string]*storeCheck {
+	stores := map[string]*storeCheck{}
+	var probes sync.WaitGroup
+	for _, site := range sites {
+		r.lostSites[site.Name] = site.State == pb.SiteState_SITE_STATE_LOST
+		for _, store := range site.Stores {
+			if !r.lostSites[site.Name] && len(store.Disks) > 0 {
+				check := newStoreCheck(r, &pb.Group{Site: site.Name, Store: store.Name, StoreAddress: store.Address})
+				stores[check.name] = check
+				probes.Go(func() { check.probeRelease(ctx) })
+			}
+		}
+	}
+	probes.Wait()
+	return stores
+}
+
+// listRequiredFragments returns, by store name, what stripe requires of the sites that the run covers.
+// stripe may be nil.
+func (r *fsckRun) listRequiredFragments(stripe *pb.Stripe) map[string][]fragmentRecord {
+	if stripe.GetState() != pb.StripeState_STRIPE_STATE_COMMITTED {
+		return nil
+	}
+	required := map[string][]fragmentRecord{}
+	for groupIndex, group := range stripe.Groups {
+		if name := getStoreName(group); !r.lostSites[group.Site] && cmp.Or(r.siteName, group.Site) == group.Site {
+			required[name] = append(required[name], listFragmentRecords(stripe.Id, uint32(groupIndex), group)...)
+		}
+	}
+	return required
+}
+
+func (r *fsckRun) addError(operation string, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err != nil {
+		r.errs = append(r.errs, fmt.Errorf("%s: %w", operation, err))
+	}
 }
 
 func (r *fsckRun) printProblems(source string, problems []string) {
@@ -95,40 +158,33 @@ func (r *fsckRun) checkManifests(ctx context.Context) {
 	}
 }
 
-func (r *fsckRun) checkStore(ctx context.Context, site *pb.StorageSite, store *pb.StorageStore) {
-	name, last := store.Name+"@"+site.Name, &pb.CheckStoreProgress{}
-	err := receiveAll(ctx, r.Timeout, func(ctx context.Context) (grpc.ServerStreamingClient[pb.CheckStoreProgress], error) {
-		if _, err := r.Trust.WaitForSite(ctx, site.Name); err != nil {
-			return nil, err
-		}
-		connection, err := r.Dialer.GetConnection(transport.GetStoreTarget(&pb.Group{Site: site.Name, Store: store.Name, StoreAddress: store.Address}), "")
-		if err != nil {
-			return nil, err
-		}
-		return pb.NewStoreMaintenanceClient(connection).CheckStore(ctx, &pb.CheckStoreRequest{})
-	}, func(progress *pb.CheckStoreProgress) error {
-		last = progress
-		r.printProblems(name, progress.Problems)
-		return nil
-	})
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.result.CheckedCount += last.CheckedCount
-	r.result.MissingCount += last.MissingCount
-	r.result.CorruptCount += last.CorruptCount
-	r.result.OrphanCount += last.OrphanCount
-	r.result.PreservedCount += last.PreservedCount
-	r.result.ViolationCount += last.ViolationCount
-	if err != nil {
-		r.result.UncheckedStores = append(r.result.UncheckedStores, name)
-		r.errs = append(r.errs, fmt.Errorf("check store %s: %w", name, err))
+func (r *fsckRun) addStoreResult(store *storeCheck) {
+	r.result.RequiredCount += store.requiredCount
+	r.result.CheckedCount += store.checkedCount
+	r.result.MissingCount += store.progress.GetMissingCount()
+	r.result.CorruptCount += store.progress.GetCorruptCount()
+	r.result.OrphanCount += store.progress.GetOrphanCount()
+	r.result.PreservedCount += store.progress.GetPreservedCount()
+	r.result.ViolationCount += store.progress.GetViolationCount()
+	r.result.UnverifiedCount += store.unverified.reportDisks(r, store.name,
+		"that the manifests require were not verified")
+	r.result.UnexpectedCount += store.unexpected.reportDisks(r, store.name,
+		"are in the manifests at the store's core, but not in those at yours")
+	if store.isCountOnly {
+		r.result.CountOnlyStores = append(r.result.CountOnlyStores, store.name)
+	}
+	if err := cmp.Or(store.err, store.recheckError); err != nil {
+		r.result.UncheckedStores = append(r.result.UncheckedStores, store.name)
+		r.addError(fmt.Sprintf("check store %s, which must hold %d fragments", store.name, store.requiredCount), err)
 	}
 }
 
 func (r *fsckRun) printResult() error {
 	result := r.result
-	err := r.PrintResult(result, fmt.Sprintf("%d stripes, %d fragments checked: %d missing, %d corrupt, %d orphans, %d violations",
-		result.StripeCount, result.CheckedCount, result.MissingCount, result.CorruptCount, result.OrphanCount, result.ViolationCount))
+	err := r.PrintResult(result, fmt.Sprintf("%d stripes, %d fragments required, %d checked: "+
+		"%d missing, %d corrupt, %d orphans, %d violations, %d unverified, %d unexpected",
+		result.StripeCount, result.RequiredCount, result.CheckedCount, result.MissingCount, result.CorruptCount,
+		result.OrphanCount, result.ViolationCount, result.UnverifiedCount, result.UnexpectedCount))
 	if err != nil {
 		return err
 	}
@@ -139,6 +195,8 @@ func (r *fsckRun) printResult() error {
 		r.PrintMessage("%v", err)
 	}
 	switch {
+	case result.UnverifiedCount+result.UnexpectedCount > 0:
+		return errors.New("the checked fragments differ from the required ones; the cores' replicas may differ")
 	case result.MissingCount+result.CorruptCount+result.OrphanCount+result.ViolationCount > 0:
 		return errors.New("the check found problems")
 	case len(r.errs) > 0:

@@ -41,7 +41,7 @@ type stripeJSON struct {
 func newStripeListCommand(environment *command.Environment) *cobra.Command {
 	var includeReserved bool
 	listCommand := newCommand(environment, "list", "List the manifests of committed stripes", cobra.NoArgs, func(ctx context.Context, s session, _ []string) error {
-		return s.scanStripes(ctx, func(stripe *pb.Stripe) error {
+		return s.scanStripes(ctx, 0, func(stripe *pb.Stripe) error {
 			if stripe.State == pb.StripeState_STRIPE_STATE_RESERVED && !includeReserved {
 				return nil
 			}
@@ -52,9 +52,8 @@ func newStripeListCommand(environment *command.Environment) *cobra.Command {
 	return listCommand
 }
 
-// scanStripes calls visit for each stripe in the order of IDs, and resumes a broken stream.
-func (s session) scanStripes(ctx context.Context, visit func(*pb.Stripe) error) error {
-	var startAfter uint64
+// scanStripes calls visit for each stripe above startAfter in the order of IDs, and resumes a broken stream.
+func (s session) scanStripes(ctx context.Context, startAfter uint64, visit func(*pb.Stripe) error) error {
 	for {
 		previous := startAfter
 		err := receiveAll(ctx, s.Timeout, func(ctx context.Context) (grpc.ServerStreamingClient[pb.StripePage], error) {

@@ -42,6 +42,8 @@ type State struct {
 	Items     map[uint64][]*pb.PackItem
 	Writer    *pb.Subject
 	Restores  []*pb.MetadataRestore
+	// ListsStoreGroups enables ListStoreGroups. Without it, stores run no reconciliation and no scrub.
+	ListsStoreGroups bool
 	// StaleGroupIndexes is the answer to the next commit.
 	StaleGroupIndexes                                []uint32
 	ReassignmentCount, AbortCount, EndedSessionCount int
@@ -58,7 +60,7 @@ func NewCore(registrar grpc.ServiceRegistrar, layout *pb.Layout, publicKey []byt
 	}}
 	pb.RegisterDurabilityServer(registrar, core)
 	pb.RegisterCatalogServer(registrar, catalog{core: core})
-	pb.RegisterRepairServer(registrar, unlimitedBudget{})
+	pb.RegisterRepairServer(registrar, repair{core: core})
 	return core
 }
 
@@ -276,8 +278,34 @@ func (c catalog) Authorize(ctx context.Context, request *pb.AuthorizeRequest) (*
 	})
 }
 
-type unlimitedBudget struct{ pb.UnimplementedRepairServer }
+type repair struct {
+	pb.UnimplementedRepairServer
+	core *Core
+}
 
-func (unlimitedBudget) AcquireBandwidth(context.Context, *pb.AcquireBandwidthRequest) (*pb.AcquireBandwidthResponse, error) {
+func (r repair) ListStoreGroups(
+	ctx context.Context, request *pb.ListStoreGroupsRequest,
+) (*pb.ListStoreGroupsResponse, error) {
+	return handleCall(ctx, r.core, func(state *State, caller *pb.Subject) (*pb.ListStoreGroupsResponse, error) {
+		if !state.ListsStoreGroups {
+			return r.UnimplementedRepairServer.ListStoreGroups(ctx, request)
+		}
+		response := &pb.ListStoreGroupsResponse{LogIndex: state.LogIndex}
+		for _, id := range slices.Sorted(maps.Keys(state.Stripes)) {
+			stripe := state.Stripes[id]
+			index := slices.IndexFunc(stripe.Groups, func(group *pb.Group) bool {
+				return group.GetSite() == caller.GetSite()
+			})
+			if id > request.GetStartAfter() && index >= 0 && stripe.State == pb.StripeState_STRIPE_STATE_COMMITTED {
+				group := &pb.StoreGroup{Stripe: stripe, GroupIndex: uint32(index), Group: stripe.Groups[index]}
+				response.Groups = append(response.Groups, group)
+			}
+		}
+		return response, nil
+	})
+}
+
+// AcquireBandwidth never delays the caller.
+func (repair) AcquireBandwidth(context.Context, *pb.AcquireBandwidthRequest) (*pb.AcquireBandwidthResponse, error) {
 	return &pb.AcquireBandwidthResponse{}, nil
 }
