@@ -3,6 +3,7 @@ package raftstore
 import (
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -107,4 +108,32 @@ func TestReadCacheIsBounded(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.InEpsilon(t, maxReadCacheBytes, len(store.getReadCache(3).values)*(len(padding)+cachedValueOverheadBytes), 0.01)
+}
+
+// BenchmarkCachedReader reads keys of the size of index entries, of which the cache holds about 30,000.
+func BenchmarkCachedReader(b *testing.B) {
+	store, keys := openStore(b, newDisks(b)), make([][]byte, 200_000)
+	require.NoError(b, updateMachine(store, func(spaces protocol.Spaces) error {
+		for i := range keys {
+			keys[i] = fmt.Appendf(nil, "c12345678/project/run-0001/sample/file-%06d.dat", i)
+			require.NoError(b, spaces.Machine.Set(keys[i], make([]byte, 96)))
+		}
+		return nil
+	}))
+	require.NoError(b, store.getState(3).Flush())
+	for _, keyCount := range []int{20_000, len(keys)} {
+		b.Run(fmt.Sprint(keyCount, "Keys"), func(b *testing.B) {
+			reader := store.GetCachedReader(3)
+			for _, key := range keys[:keyCount] {
+				_, _, err := reader.Get(key)
+				require.NoError(b, err)
+			}
+			b.ReportAllocs()
+			for b.Loop() {
+				if _, found, err := reader.Get(keys[rand.N(keyCount)]); !found {
+					b.Fatal("the key was not found:", err)
+				}
+			}
+		})
+	}
 }
