@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 
+	"github.com/fedstore/fedstore/internal/base/cache"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/fetch/destination"
 	"github.com/fedstore/fedstore/internal/format/content"
@@ -11,8 +12,8 @@ import (
 const (
 	// minDuplicateSize is the size in bytes from which a local copy is cheaper than a transfer.
 	minDuplicateSize = 4 << 10
-	// maxOriginalCount bounds one generation of an originalTable, at about 200 bytes each.
-	maxOriginalCount = 32 << 10
+	// maxOriginalCount bounds an originalTable, at about 300 bytes each.
+	maxOriginalCount = 64 << 10
 )
 
 // original is the first file of a fetch with some content.
@@ -22,10 +23,10 @@ type original struct {
 	finished <-chan struct{}
 }
 
-// originalTable finds files whose content an earlier file of the fetch has. It remembers at least
+// originalTable finds files whose content an earlier file of the fetch has. It remembers
 // the latest maxOriginalCount hashes.
 type originalTable struct {
-	current, previous map[content.Hash]*original
+	originals *cache.Cache[content.Hash, *original]
 }
 
 // findDuplicates returns the original of each duplicate among files, and remembers the other files.
@@ -38,18 +39,14 @@ func (t *originalTable) findDuplicates(files []*file, finished <-chan struct{}) 
 			continue
 		}
 		hash := content.Hash(version.GetHash())
-		first := t.current[hash]
-		if first == nil {
-			first = t.previous[hash]
-		}
-		if first != nil {
+		if first, isDuplicate := t.originals.Get(hash); isDuplicate {
 			duplicates[f] = first
 			continue
 		}
-		if t.current == nil || len(t.current) >= maxOriginalCount {
-			t.current, t.previous = map[content.Hash]*original{}, t.current
+		if t.originals == nil {
+			t.originals = cache.New[content.Hash, *original](maxOriginalCount)
 		}
-		t.current[hash] = &original{path: f.entry.GetPath(), finished: finished}
+		t.originals.Set(hash, &original{path: f.entry.GetPath(), finished: finished})
 	}
 	return duplicates
 }

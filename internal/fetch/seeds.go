@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/fedstore/fedstore/internal/base/cache"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/pack"
 )
@@ -16,22 +17,23 @@ const maxCachedSeedCount = 1024
 // revocation, because each read of ciphertext is authorized by its store.
 type seedCache struct {
 	mutex sync.Mutex
-	seeds map[uint64]*pack.Seed
+	seeds *cache.Cache[uint64, *pack.Seed]
 }
 
 func (c *seedCache) getSeed(stripeID uint64) *pack.Seed {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.seeds[stripeID]
+	seed, _ := c.seeds.Get(stripeID)
+	return seed
 }
 
 func (c *seedCache) putSeed(stripeID uint64, seed *pack.Seed) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.seeds == nil || len(c.seeds) >= maxCachedSeedCount {
-		c.seeds = map[uint64]*pack.Seed{}
+	if c.seeds == nil {
+		c.seeds = cache.New[uint64, *pack.Seed](maxCachedSeedCount)
 	}
-	c.seeds[stripeID] = seed
+	c.seeds.Set(stripeID, seed)
 }
 
 // planSeedRequests sets getSeed of each task. Tasks share a request up to the number of records in

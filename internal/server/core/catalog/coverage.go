@@ -5,12 +5,13 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/fedstore/fedstore/internal/base/cache"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
-// maxCachedCoverageCount empties the cache, which then takes about 5 MB.
+// maxCachedCoverageCount bounds the cache, at about 10 MB.
 const maxCachedCoverageCount = 1 << 16
 
 // coverageKey names two immutable sets: the items of one version of a project, and the records of a
@@ -24,13 +25,13 @@ type coverageKey struct {
 // grants, and any change of a project's items changes the key. Its zero value is an empty cache.
 type coverageCache struct {
 	mutex   sync.RWMutex
-	results map[coverageKey]bool
+	results *cache.Cache[coverageKey, bool]
 }
 
 // getCoverage returns the result for key, and calls scan if it is unknown. It never stores a failure.
 func (c *coverageCache) getCoverage(key coverageKey, scan func() (bool, error)) (bool, error) {
 	c.mutex.RLock()
-	isCovered, isCached := c.results[key]
+	isCovered, isCached := c.results.Get(key)
 	c.mutex.RUnlock()
 	if isCached {
 		return isCovered, nil
@@ -41,10 +42,10 @@ func (c *coverageCache) getCoverage(key coverageKey, scan func() (bool, error)) 
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.results == nil || len(c.results) >= maxCachedCoverageCount {
-		c.results = map[coverageKey]bool{}
+	if c.results == nil {
+		c.results = cache.New[coverageKey, bool](maxCachedCoverageCount)
 	}
-	c.results[key] = isCovered
+	c.results.Set(key, isCovered)
 	return isCovered, nil
 }
 

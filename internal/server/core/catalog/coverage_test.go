@@ -24,7 +24,7 @@ func TestCachedCoverageServesOnlyItsProjectVersionAndStripe(t *testing.T) {
 		require.Equal(t, stripeIDs[:1], f.getPackSeeds(bob, "first", stripeIDs...))
 		require.Equal(t, stripeIDs[1:], f.getPackSeeds(bob, "second", stripeIDs...))
 	}
-	require.Len(t, f.server.coverages.results, 4)
+	require.Equal(t, 4, f.server.coverages.results.Len())
 	lines, err := f.readAudit(alice, "first")
 	require.NoError(t, err)
 	require.Equal(t, 2, strings.Count(strings.Join(lines, "\n"), "bob@site01 read-keys [data]"))
@@ -57,7 +57,7 @@ func TestCoverageCacheIsBoundedAndStoresNoFailure(t *testing.T) {
 			require.Equal(t, expected, actual)
 		}
 	}
-	require.LessOrEqual(t, len(cache.results), maxCachedCoverageCount)
+	require.LessOrEqual(t, cache.results.Len(), maxCachedCoverageCount)
 }
 
 // failingCursor has hash at every path, and reports err only when it is closed.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/fedstore/fedstore/internal/base/cache"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -16,7 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 )
 
-// The caches are emptied when they pass these sizes. Each is then a few tens of megabytes.
+// At these bounds each cache takes a few tens of megabytes.
 const (
 	maxCachedCollectionCount       = 1 << 16
 	maxCachedVisibilityRecordCount = 1 << 19
@@ -124,24 +125,27 @@ type resolutionCache struct {
 
 	mutex sync.RWMutex
 	// appliedIndex is the access position at which all of resolutions were read.
-	appliedIndex    uint64
-	resolutions     map[resolutionKey]*resolution
-	collectionCount int
-	visibilities    map[visibilityKey]*sharing.Visibility
-	recordCount     int
+	appliedIndex uint64
+	resolutions  *cache.Cache[resolutionKey, *resolution]
+	visibilities *cache.Cache[visibilityKey, *sharing.Visibility]
 }
 
 func newResolutionCache(replica *consensus.Node) *resolutionCache {
-	return &resolutionCache{replica: replica, resolutions: map[resolutionKey]*resolution{}, visibilities: map[visibilityKey]*sharing.Visibility{}}
+	return &resolutionCache{
+		replica:      replica,
+		resolutions:  cache.New[resolutionKey, *resolution](maxCachedCollectionCount),
+		visibilities: cache.New[visibilityKey, *sharing.Visibility](maxCachedVisibilityRecordCount),
+	}
 }
 
 // resolveName returns what principal may see of name according to the local replica.
 func (c *resolutionCache) resolveName(principal principal.Principal, name string) (*resolution, error) {
 	key, appliedIndex := resolutionKey{principal, name}, c.replica.GetAppliedIndex(raftgroup.Access)
 	c.mutex.RLock()
-	resolved, isCurrent := c.resolutions[key], c.appliedIndex >= appliedIndex
+	resolved, isCached := c.resolutions.Get(key)
+	isCurrent := c.appliedIndex >= appliedIndex
 	c.mutex.RUnlock()
-	if resolved != nil && isCurrent {
+	if isCached && isCurrent {
 		return resolved, nil
 	}
 	if err := names.ValidateName(name); err != nil {
@@ -162,12 +166,12 @@ func (c *resolutionCache) resolveName(principal principal.Principal, name string
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if view.AppliedIndex > c.appliedIndex || c.collectionCount > maxCachedCollectionCount {
-		c.appliedIndex, c.resolutions, c.collectionCount = max(c.appliedIndex, view.AppliedIndex), map[resolutionKey]*resolution{}, 0
+	if view.AppliedIndex > c.appliedIndex {
+		c.appliedIndex = view.AppliedIndex
+		c.resolutions = cache.New[resolutionKey, *resolution](maxCachedCollectionCount)
 	}
 	if view.AppliedIndex == c.appliedIndex {
-		c.resolutions[key] = resolved
-		c.collectionCount += 1 + len(resolved.collections)
+		c.resolutions.SetWeighted(key, resolved, 1+len(resolved.collections))
 	}
 	return resolved, nil
 }
@@ -187,9 +191,9 @@ func (c *resolutionCache) loadResolution(reader kv.Reader, access *sharing.Acces
 
 func (c *resolutionCache) loadVisibility(reader kv.Reader, key visibilityKey) (*sharing.Visibility, error) {
 	c.mutex.RLock()
-	visibility := c.visibilities[key]
+	visibility, isCached := c.visibilities.Get(key)
 	c.mutex.RUnlock()
-	if visibility != nil {
+	if isCached {
 		return visibility, nil
 	}
 	visibility, err := sharing.LoadVisibility(reader, key.projectID, key.itemVersion)
@@ -198,10 +202,6 @@ func (c *resolutionCache) loadVisibility(reader kv.Reader, key visibilityKey) (*
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.recordCount > maxCachedVisibilityRecordCount {
-		c.visibilities, c.recordCount = map[visibilityKey]*sharing.Visibility{}, 0
-	}
-	c.visibilities[key] = visibility
-	c.recordCount += 1 + visibility.GetRecordCount()
+	c.visibilities.SetWeighted(key, visibility, 1+visibility.GetRecordCount())
 	return visibility, nil
 }
