@@ -3,11 +3,9 @@ package raftstore
 import (
 	"bytes"
 	"sync"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/fedstore/fedstore/internal/base/cache"
 	"github.com/fedstore/fedstore/internal/base/kv"
 )
 
@@ -28,14 +26,17 @@ const (
 // several structures that have left the processor's caches between two lookups.
 //
 // Readers bypass the cache during a write, so a cached result always equals a read of Pebble.
+//
+// It uses plain maps, because a hit in package cache takes about 100 ns longer (journal/plumbing.md).
 type readCache struct {
 	mutex sync.RWMutex
 	// generation is odd during a write.
 	generation uint64
-	values     *cache.Cache[string, cachedValue]
+	values     map[string]cachedValue
+	sizeBytes  int
 	// isEmptyRange is true for a prefix that no key has, as the durable copies of a collection that
 	// is not protected. It is false for one that has or had a key.
-	isEmptyRange *cache.Cache[[keyRangeSize]byte, bool]
+	isEmptyRange map[[keyRangeSize]byte]bool
 }
 
 type cachedValue struct {
@@ -43,30 +44,36 @@ type cachedValue struct {
 	found bool
 }
 
-// getValue requires c.mutex.
-func (c *readCache) getValue(key []byte) (_ cachedValue, isCached bool) {
-	return c.values.Get(unsafe.String(unsafe.SliceData(key), len(key)))
-}
-
-// setValue requires c.mutex.
+// setValue requires c.mutex. It evicts at random.
 func (c *readCache) setValue(key []byte, cached cachedValue) {
-	if c.values == nil {
-		c.values = cache.New[string, cachedValue](maxReadCacheBytes)
+	if previous, isCached := c.values[string(key)]; isCached {
+		c.sizeBytes -= len(key) + len(previous.value) + cachedValueOverheadBytes
+	} else if c.values == nil {
+		c.values = map[string]cachedValue{}
 	}
-	c.values.SetWeighted(string(key), cached, len(key)+len(cached.value)+cachedValueOverheadBytes)
+	c.values[string(key)] = cached
+	if c.sizeBytes += len(key) + len(cached.value) + cachedValueOverheadBytes; c.sizeBytes <= maxReadCacheBytes {
+		return
+	}
+	for evictedKey, evicted := range c.values {
+		delete(c.values, evictedKey)
+		if c.sizeBytes -= len(evictedKey) + len(evicted.value) + cachedValueOverheadBytes; c.sizeBytes <= maxReadCacheBytes {
+			return
+		}
+	}
 }
 
 // runWrite calls write, which commits batch, or changes any keys if batch is nil.
 func (c *readCache) runWrite(batch *pebble.Batch, write func() error) error {
 	c.mutex.Lock()
 	c.generation++
-	isCurrent := c.values.Len()+c.isEmptyRange.Len() == 0 || batch != nil && c.applyBatch(batch)
+	isCurrent := len(c.values)+len(c.isEmptyRange) == 0 || batch != nil && c.applyBatch(batch)
 	c.mutex.Unlock()
 	err := write()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.generation++; err != nil || !isCurrent {
-		c.values, c.isEmptyRange = nil, nil
+		c.values, c.sizeBytes, c.isEmptyRange = nil, 0, nil
 	}
 	return err
 }
@@ -85,14 +92,11 @@ func (c *readCache) applyBatch(batch *pebble.Batch) bool {
 			continue
 		}
 		key = key[prefixSize:]
-		if _, isCached := c.getValue(key); isCached {
+		if _, isCached := c.values[string(key)]; isCached {
 			c.setValue(key, cachedValue{bytes.Clone(value), kind == pebble.InternalKeyKindSet})
 		}
-		if len(key) < keyRangeSize {
-			continue
-		}
-		if isEmpty, _ := c.isEmptyRange.Get([keyRangeSize]byte(key)); isEmpty {
-			c.isEmptyRange.Set([keyRangeSize]byte(key), false)
+		if len(key) >= keyRangeSize && c.isEmptyRange[[keyRangeSize]byte(key)] {
+			c.isEmptyRange[[keyRangeSize]byte(key)] = false
 		}
 	}
 }
@@ -122,10 +126,10 @@ func (r *cachedReader) Get(key []byte) (value []byte, found bool, err error) {
 	isCached, isRangeKnown := false, true
 	c.mutex.RLock()
 	if len(key) >= keyRangeSize {
-		isCached, isRangeKnown = c.isEmptyRange.Get([keyRangeSize]byte(key))
+		isCached, isRangeKnown = c.isEmptyRange[[keyRangeSize]byte(key)]
 	}
 	if !isCached {
-		cached, isCached = c.getValue(key)
+		cached, isCached = c.values[string(key)]
 	}
 	generation := c.generation
 	c.mutex.RUnlock()
@@ -150,10 +154,10 @@ func (r *cachedReader) Get(key []byte) (value []byte, found bool, err error) {
 	}
 	c.setValue(key, cachedValue{value, found})
 	if isRangeScanned {
-		if c.isEmptyRange == nil {
-			c.isEmptyRange = cache.New[[keyRangeSize]byte, bool](maxKeyRangeCount)
+		if c.isEmptyRange == nil || len(c.isEmptyRange) == maxKeyRangeCount {
+			c.isEmptyRange = map[[keyRangeSize]byte]bool{}
 		}
-		c.isEmptyRange.Set([keyRangeSize]byte(key), isEmpty)
+		c.isEmptyRange[[keyRangeSize]byte(key)] = isEmpty
 	}
 	return value, found, nil
 }

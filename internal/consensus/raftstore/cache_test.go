@@ -107,7 +107,7 @@ func TestReadCacheIsBounded(t *testing.T) {
 		_, _, err := store.GetCachedReader(3).Get(fmt.Append(nil, padding, i))
 		require.NoError(t, err)
 	}
-	require.InEpsilon(t, maxReadCacheBytes, store.getReadCache(3).values.Len()*(len(padding)+cachedValueOverheadBytes), 0.01)
+	require.InEpsilon(t, maxReadCacheBytes, len(store.getReadCache(3).values)*(len(padding)+cachedValueOverheadBytes), 0.01)
 }
 
 // BenchmarkCachedReader reads keys of the size of index entries, of which the cache holds about 30,000.
