@@ -12,8 +12,8 @@ import (
 const (
 	// minDuplicateSize is the size in bytes from which a local copy is cheaper than a transfer.
 	minDuplicateSize = 4 << 10
-	// maxOriginalCount bounds an originalTable, at about 300 bytes each.
-	maxOriginalCount = 64 << 10
+	// maxOriginalCount bounds an originalTable, at about 350 bytes each.
+	maxOriginalCount = 32 << 10
 )
 
 // original is the first file of a fetch with some content.

@@ -11,7 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
-// maxCachedCoverageCount bounds the cache, at about 10 MB.
+// maxCachedCoverageCount bounds the cache, at about 12 MiB.
 const maxCachedCoverageCount = 1 << 16
 
 // coverageKey names two immutable sets: the items of one version of a project, and the records of a

@@ -141,7 +141,7 @@ func TestEvictedObjectKeepsItsVersions(t *testing.T) {
 	hasOtherVersion, err := shard.addRecords(path, records)
 	require.NoError(t, err)
 	require.False(t, hasOtherVersion)
-	require.LessOrEqual(t, len(shard.objects), maxCachedObjectCount)
+	require.LessOrEqual(t, shard.objects.Len(), maxCachedObjectCount)
 
 	records[0][digestSize]++
 	hasOtherVersion, err = shard.addRecords(path, records[:1])

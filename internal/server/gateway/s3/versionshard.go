@@ -10,12 +10,13 @@ import (
 	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
+	"github.com/fedstore/fedstore/internal/base/cache"
 	"github.com/fedstore/fedstore/internal/base/mirrorlog"
 )
 
 const (
 	digestSize = 16
-	// A shard's cache is emptied at either bound. All shards of a disk take less than 8 MiB.
+	// These bound the caches of one shard. All shards of a disk take about 9 MiB.
 	maxCachedObjectCount = 512
 	maxCachedFileCount   = 64
 )
@@ -32,8 +33,8 @@ type versionShard struct {
 	// mutex is held until a record is durable, so no call relies on another's unfinished append.
 	mutex sync.Mutex
 	// syncedFiles holds, by path, the state in which a file and its directory entry were synced.
-	syncedFiles map[string]fs.FileInfo
-	objects     map[objectDigest]cachedObject
+	syncedFiles *cache.Cache[string, fs.FileInfo]
+	objects     *cache.Cache[objectDigest, cachedObject]
 }
 
 // cachedObject is the latest result for an object. Its record is durable.
@@ -60,7 +61,8 @@ var errConcurrentAppend = errors.New("another process appended to the file after
 // tryAddRecords requires s.mutex.
 func (s *versionShard) tryAddRecords(path string, records []versionRecord) (hasOtherVersion bool, _ error) {
 	info, err := os.Stat(path)
-	isSynced := err == nil && isSameFileState(s.syncedFiles[path], info)
+	synced, _ := s.syncedFiles.Get(path)
+	isSynced := err == nil && isSameFileState(synced, info)
 	if !isSynced {
 		s.invalidateFile(path)
 	}
@@ -76,10 +78,7 @@ func (s *versionShard) tryAddRecords(path string, records []versionRecord) (hasO
 		if !isPresent {
 			missing = append(missing, record[:]...)
 		}
-		if len(s.objects) == maxCachedObjectCount {
-			clear(s.objects)
-		}
-		s.objects[objectDigest(record[:])] = cachedObject{record, isOtherFound}
+		s.objects.Set(objectDigest(record[:]), cachedObject{record, isOtherFound})
 		hasOtherVersion = hasOtherVersion || isOtherFound
 	}
 	mode := mirrorlog.OpenOrCreate
@@ -88,8 +87,9 @@ func (s *versionShard) tryAddRecords(path string, records []versionRecord) (hasO
 	}
 	// A process that crashed may have appended the same records without syncing them.
 	if err == nil && (!isSynced || len(missing) > 0) {
-		s.syncedFiles[path], err = mirrorlog.AppendToCopy(path, mode, missing)
-		if err == nil && s.syncedFiles[path].Size() != int64(len(content)+len(missing)) {
+		synced, err = mirrorlog.AppendToCopy(path, mode, missing)
+		s.syncedFiles.Set(path, synced)
+		if err == nil && synced.Size() != int64(len(content)+len(missing)) {
 			err = errConcurrentAppend
 		}
 	}
@@ -100,15 +100,16 @@ func (s *versionShard) tryAddRecords(path string, records []versionRecord) (hasO
 }
 
 func (s *versionShard) getCachedObject(record versionRecord) cachedObject {
-	return s.objects[objectDigest(record[:])]
+	cached, _ := s.objects.Get(objectDigest(record[:]))
+	return cached
 }
 
 func (s *versionShard) invalidateFile(path string) {
-	if s.syncedFiles == nil || len(s.syncedFiles) == maxCachedFileCount {
-		s.syncedFiles = map[string]fs.FileInfo{}
+	if s.syncedFiles == nil {
+		s.syncedFiles = cache.New[string, fs.FileInfo](maxCachedFileCount)
 	}
-	delete(s.syncedFiles, path)
-	s.objects = map[objectDigest]cachedObject{}
+	s.syncedFiles.Delete(path)
+	s.objects = cache.New[objectDigest, cachedObject](maxCachedObjectCount)
 }
 
 // isSameFileState is false if synced is nil.
