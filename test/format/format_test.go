@@ -1,9 +1,19 @@
-// Package format tests that this program runs on the stored state of earlier versions.
+// Package format tests that this program runs on the stored state and the logs of earlier releases.
+// The keys in testdata exist only for these tests.
 //
-// Each archive in testdata is a stopped federation of five sites, with keys that exist only for this
-// test. Never replace one. When a stored format changes, add another:
+// Each testdata/fixture-*.tar.gz is a stopped federation that a released binary wrote, with every
+// kind of stored state and the output that the binary gave for it. v1.tar.gz is a smaller one, older
+// than the first release. Never replace an archive. To add one after a release:
 //
-//	go test ./test/format -run TestCreateArchive -create-archive v2.tar.gz
+//	go test ./test/format -run TestCreateFixture -create-fixture fixture-v2.tar.gz -writer-binary PATH
+//
+// Each testdata/log-vN.zst holds the Raft logs of a federation of version N, and log-vN.digests what
+// they produce when applied. A change to Apply that is not tied to a later version alters a digest.
+// While version N is unreleased, the first command records its log and the second only rewrites its
+// digests. Both refuse a version up to lastReleasedVersion, which each release must raise.
+//
+//	go test ./test/format -run TestRecordLog -record-log -coverpkg ./internal/state/... -timeout 1h
+//	go test ./test/format -run TestReplay -update-digests
 package format
 
 import (
@@ -12,7 +22,6 @@ import (
 	"compress/gzip"
 	"context"
 	"errors"
-	"flag"
 	"io"
 	"io/fs"
 	"net"
@@ -34,8 +43,6 @@ const (
 	// rootPlaceholder stands for the test's directory in archived configuration files.
 	rootPlaceholder = "/FEDSTORE-ARCHIVE-ROOT"
 )
-
-var archiveName = flag.String("create-archive", "", "name of a new archive in testdata")
 
 var savedFiles = map[string][]byte{"empty": {}, "notes/small": simtest.GenerateBytes(1, 3000), "two-blocks": simtest.GenerateBytes(2, 256<<10+1)}
 
@@ -75,23 +82,8 @@ func replaceRoot(name string, data []byte, oldRoot, newRoot string) []byte {
 	return data
 }
 
-func TestCreateArchive(t *testing.T) {
-	if *archiveName == "" {
-		t.Skip("-create-archive is not set")
-	}
-	federation, root := newFederation(t)
-	topology := sim.NewTopology(5)
-	for index := range topology.Sites {
-		topology.Sites[index].DiskCount = new(4)
-	}
-	startFederation(t, federation, topology)
-	federation.RunAsUser(t, "site01", "publish", federation.WriteFiles(t, "data", savedFiles), "--name", "data")
-	federation.RunAsUser(t, "site01", "protect", "data:")
-	federation.RunAsUser(t, "site01", "project", "create", "study")
-	federation.RunAsUser(t, "site01", "project", "add", "study", "data:")
-	federation.RunAsUser(t, "site01", "grant", "study", sim.GetUser("site02"))
-	require.NoError(t, federation.Stop(t.Context()))
-
+// writeArchive stores the directory of a stopped federation, without its logs and process IDs.
+func writeArchive(t *testing.T, path string, federation *simtest.Federation, root string) {
 	var compressed bytes.Buffer
 	compressor := gzip.NewWriter(&compressed)
 	archive := tar.NewWriter(compressor)
@@ -112,8 +104,8 @@ func TestCreateArchive(t *testing.T) {
 		return err
 	}))
 	require.NoError(t, errors.Join(archive.Close(), compressor.Close()))
-	require.NoFileExists(t, filepath.Join("testdata", *archiveName))
-	require.NoError(t, os.WriteFile(filepath.Join("testdata", *archiveName), compressed.Bytes(), 0o644))
+	require.NoFileExists(t, path)
+	require.NoError(t, os.WriteFile(path, compressed.Bytes(), 0o644))
 }
 
 func extractArchive(t *testing.T, path, directory, root string) {
@@ -138,27 +130,26 @@ func extractArchive(t *testing.T, path, directory, root string) {
 	}
 }
 
-// The originals are not archived, so every byte comes from fragments and key shares.
-func TestArchivedFederationsRestoreTheirFiles(t *testing.T) {
-	paths, err := filepath.Glob("testdata/*.tar.gz")
-	require.NoError(t, err)
-	require.NotEmpty(t, paths)
-	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			federation, root := newFederation(t)
-			extractArchive(t, path, federation.Directory, root)
-			startFederation(t, federation, sim.Topology{})
-			output := filepath.Join(root, "output")
-			federation.RunAsUser(t, "site02", "fetch", "study:", output, "--source", "durable")
-			for name, expected := range savedFiles {
-				actual, err := os.ReadFile(filepath.Join(output, "data", name))
-				require.NoError(t, err)
-				require.True(t, bytes.Equal(expected, actual), "%s differs", name)
-			}
-			federation.RequireExit(t, 3, federation.GetUserProfile("site03"), "ls", "study:")
-			federation.RunAsAdmin(t, "site02", "fsck")
-			federation.RunAsUser(t, "site02", "publish", federation.WriteFiles(t, "later", savedFiles), "--name", "later")
-			federation.RunAsUser(t, "site02", "protect", "later:")
-		})
+// requireFiles requires that directory holds the expected files, by relative path.
+func requireFiles(t *testing.T, directory string, expectedFiles map[string][]byte) {
+	t.Helper()
+	for name, expected := range expectedFiles {
+		actual, err := os.ReadFile(filepath.Join(directory, name))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual), "%s differs", name)
 	}
+}
+
+// The originals are not archived, so every byte comes from fragments and key shares.
+func TestFirstArchiveRestoresItsFiles(t *testing.T) {
+	federation, root := newFederation(t)
+	extractArchive(t, "testdata/v1.tar.gz", federation.Directory, root)
+	startFederation(t, federation, sim.Topology{})
+	output := filepath.Join(root, "output")
+	federation.RunAsUser(t, "site02", "fetch", "study:", output, "--source", "durable")
+	requireFiles(t, filepath.Join(output, "data"), savedFiles)
+	federation.RequireExit(t, 3, federation.GetUserProfile("site03"), "ls", "study:")
+	federation.RunAsAdmin(t, "site02", "fsck")
+	federation.RunAsUser(t, "site02", "publish", federation.WriteFiles(t, "later", savedFiles), "--name", "later")
+	federation.RunAsUser(t, "site02", "protect", "later:")
 }
