@@ -1,0 +1,248 @@
+package format
+
+import (
+	"bytes"
+	"encoding/gob"
+	"flag"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
+	"github.com/fedstore/fedstore/internal/consensus/raftstore"
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/durability/simulation"
+)
+
+const (
+	simulationSeedCount = 10
+	simulationStepCount = 1500
+)
+
+var recordsLog = flag.Bool("record-log", false, "record the log of the unreleased federation version")
+
+// TestRecordLog records the logs of real processes, and adds what they seldom write: the logs of the
+// durability simulation, a history after a restore, and probes.
+func TestRecordLog(t *testing.T) {
+	if !*recordsLog {
+		t.Skip("-record-log is not set")
+	}
+	topology := newScenarioTopology()
+	topology.RepairGracePeriod = "10s"
+	federation := simtest.Start(t, topology)
+	version := max(1, waitForStatus(t, federation, status.isHealthy).FederationVersion)
+	require.Greater(t, version, lastReleasedVersion, "the log of a released federation version is final")
+	createCollections(t, federation, func(int) {})
+	createProjects(t, federation)
+	replaceSite(t, federation)
+	runOtherCommands(t, federation)
+	terminateNode(t, federation, "core")
+	require.NoError(t, federation.Stop(t.Context()))
+
+	logs, finalStates := readReplicaLogs(t, getStateDirectories(t, federation, "core"))
+	logs = append(logs, createRestoredLog(t, logs[raftgroup.Access], finalStates[raftgroup.Access]))
+	for seed := range uint64(simulationSeedCount) {
+		logs = append(logs, createSimulatedLog(t, seed, finalStates[raftgroup.Durability]))
+	}
+	addProbes(t, logs)
+
+	var encoded bytes.Buffer
+	require.NoError(t, gob.NewEncoder(&encoded).Encode(logs))
+	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(getLogPath(version, "zst"), compressor.EncodeAll(encoded.Bytes(), nil), 0o644))
+	lines := replayLogs(t, logs, map[string]bool{})
+	require.NoError(t, os.WriteFile(getLogPath(version, "digests"), []byte(lines), 0o644))
+}
+
+// runOtherCommands proposes the kinds of commands that the fixture has no use for.
+func runOtherCommands(t *testing.T, federation *simtest.Federation) {
+	const joiningSite = "site07"
+	runAsOwner := func(arguments ...string) { federation.RunAsUser(t, ownerSite, arguments...) }
+	publishFiles(t, federation, "data", map[string][]byte{"changing": fileVersions[0]})
+	runAsOwner("project", "update", "study")
+	runAsOwner("protect", "study:")
+	runAsOwner("unprotect", "released:", "--undo")
+	runAsOwner("unprotect", "released:")
+	federation.RequireExit(t, 3, federation.GetUserProfile(ownerSite), "unprotect", "held:")
+	runAsOwner("unprotect", "data:notes")
+	runAsOwner("protect", "data:", "--retain-until", holdDate)
+	runAsOwner("unpublish", "cached")
+	root := filepath.Join(federation.PublishRoot, "cached")
+	runAsOwner("publish", root, "--name", "cached", "--exclude", "unread", "--region", "valley")
+	federation.RunAsUser(t, readerSite, "publish", root, "--name", "other")
+	runAsOwner("grant", "study", sim.GetUser(revokedSite), "--role", "manager")
+	federation.RunAsUser(t, revokedSite, "project", "remove", "study", "data/empty")
+	runAsOwner("transfer", "paper", sim.GetUser(readerSite))
+	runAsOwner("transfer", "released", sim.GetUser(readerSite))
+
+	federation.RunAsUser(t, expiredSite, "project", "create", "orphan")
+	federation.RunAsAdmin(t, expiredSite, "user", "disable", "researcher")
+	federation.RequireExit(t, 3, federation.GetAdminProfile(ownerSite), "transfer", "orphan", sim.GetUser(ownerSite))
+	federation.RunAsAdmin(t, readerSite, "transfer", "orphan", sim.GetUser(ownerSite))
+	federation.RunAsAdmin(t, expiredSite, "user", "enable", "researcher")
+
+	federation.RunAsAdmin(t, readerSite, "site", "set", readerSite, "--pledge", "50GiB", "--repair-mbit", "500")
+	for _, site := range []string{revokedSite, expiredSite} {
+		federation.RunAsAdmin(t, site, "site", "away", site, "--for", "1h")
+	}
+	federation.RequireExit(t, 1, federation.GetAdminProfile(readerSite), "site", "away", readerSite, "--for", "1h")
+	for _, site := range []string{revokedSite, expiredSite} {
+		federation.RunAsAdmin(t, site, "site", "resume", site)
+	}
+	require.NoError(t, federation.AddSite(t.Context(), newSiteTopology(joiningSite)))
+	waitForKeyShare(t, federation, joiningSite)
+	federation.RunAsAdmin(t, lostSite, "site", "resume", lostSite)
+	require.NoError(t, federation.KillTarget(t.Context(), revokedSite))
+	waitForStatus(t, federation, func(s status) bool {
+		return s.getSiteState(revokedSite) == "lost" && s.getSiteState(lostSite) == "lost"
+	})
+	require.NoError(t, federation.StartTarget(t.Context(), revokedSite))
+	waitForKeyShare(t, federation, revokedSite)
+	federation.RunAsAdmin(t, expiredSite, "site", "leave", expiredSite, "--timeout", simtest.Timeout.String())
+
+	fragment := listStripes(t, federation)[0].Fragments[0]
+	require.NoError(t, federation.WipeDisk(fragment.Site, fragment.Disk))
+	waitForExit(t, federation, 0, federation.GetAdminProfile(ownerSite), "fsck")
+	federation.RunAsAdmin(t, fragment.Site, "disk", "replace", fragment.Disk)
+	waitForStatus(t, federation, status.isHealthy)
+}
+
+// readReplicaLogs returns the logs of the founder's stopped core, and their applied states, by group.
+// It requires that each log replays to the key space that the core has stored.
+func readReplicaLogs(t *testing.T, directories []string) (logs []*recordedLog, states []*pb.RaftAppliedState) {
+	store, err := raftstore.Open(raftstore.Options{
+		FS: vfs.Default, Directories: directories, SiteID: 1, CacheBytes: 64 << 20, Logger: slog.Default(),
+		Abort: func(cause error) { panic(cause) },
+	})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
+	directory, err := membership.GetDirectory(store.GetReader(raftgroup.Access))
+	require.NoError(t, err)
+	founder := directory.GetSites()[0]
+	initialState := protocol.MakeInitialState(store.RaftID, founder.GetStateSinceNs())
+	for group := range raftgroup.Durability + 1 + directory.GetIndexShardCount() {
+		log := &recordedLog{Source: "processes", Group: group, InitialState: encodeMessage(initialState)}
+		r := newReplica(t, log)
+		if group == raftgroup.Access {
+			// 'fedstore init' applies this command without logging it.
+			body, err := membership.EncodeCommand(&pb.MembershipCommand{Command: &pb.MembershipCommand_CreateFederation{
+				CreateFederation: &pb.Directory{
+					FederationId: directory.GetFederationId(), IndexShardCount: directory.GetIndexShardCount(),
+					RepairGracePeriodNs: directory.GetRepairGracePeriodNs(),
+					RetentionPeriodNs:   directory.GetRetentionPeriodNs(), Sites: []*pb.Site{founder},
+				},
+			}})
+			require.NoError(t, err)
+			appendEntry(t, log, r, r.encodeNextEntry(probeCommand{Body: body}))
+		}
+		stored, err := store.LoadGroup(group)
+		require.NoError(t, err)
+		entries, err := store.ReadEntries(group, r.state.GetIndex()+1, stored.Applied.GetIndex()+1, math.MaxUint64)
+		require.NoError(t, err)
+		for _, entry := range entries {
+			appendEntry(t, log, r, encodeMessage(protocol.EncodeEntry(entry)))
+		}
+		require.Equal(t, listPairs(t, store.GetReader(group)), listPairs(t, r.machine), "group %d", group)
+		logs, states = append(logs, log), append(states, r.state)
+	}
+	return logs, states
+}
+
+// appendEntry adds an encoded pb.RaftEntry to log, and applies it to r.
+func appendEntry(t *testing.T, log *recordedLog, r *replica, entry []byte) effect {
+	log.Entries = append(log.Entries, recordedEntry{Entry: entry})
+	applied, err := r.applyEntry(entry)
+	require.NoError(t, err)
+	return applied
+}
+
+// createRestoredLog restores the access group as of its first key epoch, and adopts its last epoch.
+func createRestoredLog(t *testing.T, access *recordedLog, finalState *pb.RaftAppliedState) *recordedLog {
+	var backup *kv.Memory
+	var lastEpoch *pb.KeyEpoch
+	r := newReplica(t, access)
+	for _, entry := range access.Entries {
+		_, err := r.applyEntry(entry.Entry)
+		require.NoError(t, err)
+		state, err := keyepoch.GetState(r.machine)
+		require.NoError(t, err)
+		if lastEpoch = state.GetCurrent(); lastEpoch.GetEpoch() != 0 && backup == nil {
+			backup = r.machine.Clone()
+		}
+	}
+	require.NoError(t, keyepoch.PrepareRestore(backup, kv.LogEntry{Index: finalState.GetIndex()}))
+	log := &recordedLog{
+		Source: "restore", Group: raftgroup.Access,
+		InitialState: encodeMessage(finalState), InitialPairs: listPairs(t, backup),
+	}
+	adoption := &pb.KeyCommand{Site: ownerSite, Step: &pb.KeyCommand_Adopt{Adopt: lastEpoch}}
+	body := encodeMessage(&pb.AccessCommand{Command: &pb.AccessCommand_Key{Key: adoption}})
+	r = newReplica(t, log)
+	appendEntry(t, log, r, r.encodeNextEntry(probeCommand{Body: body}))
+	return log
+}
+
+// delayingLog is a simulation.Log that reorders commands and serves views that lag.
+type delayingLog struct {
+	random    *rand.Rand
+	views     []simulation.View
+	proposals []proposal
+}
+
+type proposal struct {
+	command []byte
+	done    func([]byte, uint64, error)
+}
+
+func (l *delayingLog) Propose(command []byte, done func([]byte, uint64, error)) {
+	l.proposals = append(l.proposals, proposal{command, done})
+}
+
+func (l *delayingLog) GetCurrentView() simulation.View { return l.views[len(l.views)-1] }
+
+func (l *delayingLog) GetStaleView() simulation.View {
+	const maxLag = 8
+	return l.views[max(0, len(l.views)-1-max(0, l.random.IntN(2*maxLag)-maxLag))]
+}
+
+// createSimulatedLog runs one schedule of the durability simulation, at the federation version of state.
+func createSimulatedLog(t *testing.T, seed uint64, state *pb.RaftAppliedState) *recordedLog {
+	state = proto.CloneOf(state)
+	state.TimeNs = 0
+	log := &recordedLog{Source: "simulation", Group: raftgroup.Durability, InitialState: encodeMessage(state)}
+	r, random := newReplica(t, log), rand.New(rand.NewPCG(seed, 0))
+	firstView := simulation.View{Reader: kv.NewMemory(), LogIndex: state.GetIndex()}
+	queue := &delayingLog{random: random, views: []simulation.View{firstView}}
+	workload := simulation.NewWorkload(queue, random)
+	for step := range simulationStepCount {
+		require.NoError(t, workload.Step())
+		for len(queue.proposals) > 0 && random.IntN(3) > 0 {
+			index := random.IntN(len(queue.proposals))
+			next := queue.proposals[index]
+			queue.proposals = slices.Delete(queue.proposals, index, index+1)
+			delay := time.Duration(step+1)*time.Second - time.Duration(r.state.GetTimeNs())
+			result := appendEntry(t, log, r, r.encodeNextEntry(probeCommand{next.command, delay})).result
+			queue.views = append(queue.views, simulation.View{Reader: r.machine.Clone(), LogIndex: r.state.GetIndex()})
+			next.done(result.GetValue(), r.state.GetIndex(), errcode.FromFailure(result.GetFailure()))
+		}
+	}
+	return log
+}
