@@ -39,6 +39,12 @@ groups:
           runbook: replace-a-metadata-disk
   - name: fedstore-federation
     rules:
+      - alert: FedstoreReplicasDiverged
+        expr: fedstore_replica_mismatches > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Metadata replicas differ from that of {{ $labels.instance }}; deletions are stopped"
+          runbook: replicas-have-diverged
       - alert: FedstoreNoLeader
         expr: fedstore_raft_has_leader == 0
         for: 2m

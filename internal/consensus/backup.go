@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 	"github.com/fedstore/fedstore/internal/consensus/raftstore"
 )
@@ -78,9 +79,9 @@ func Restore(config Config, receive func() (*pb.RaftSnapshotChunk, error), adapt
 			return err
 		}
 		header := first.GetHeader()
-		if header.GetFormatVersion() != raftstore.FormatVersion || header.GetGroup() != group || header.GetState() == nil {
-			return errcode.New(errcode.Invalid, "the backup has group %d in format %d, expected group %d in format %d",
-				header.GetGroup(), header.GetFormatVersion(), group, raftstore.FormatVersion)
+		if header.GetFormatVersion() > version.Supported || header.GetGroup() != group || header.GetState() == nil {
+			return errcode.New(errcode.Invalid, "the backup has group %d in format %d, expected group %d in format %d at most",
+				header.GetGroup(), header.GetFormatVersion(), group, version.Supported)
 		}
 		state := protocol.MakeRestoredState(header.GetState(), raftID, now)
 		if group == raftgroup.Access {
@@ -95,7 +96,7 @@ func Restore(config Config, receive func() (*pb.RaftSnapshotChunk, error), adapt
 			return err
 		}
 		return store.UpdateState(group, func(spaces protocol.Spaces) (*pb.RaftAppliedState, error) {
-			entry := kv.LogEntry{Index: snapshot.State.GetIndex(), TimeNanos: snapshot.State.GetTimeNs()}
+			entry := kv.LogEntry{Index: snapshot.State.GetIndex(), TimeNanos: state.GetTimeNs(), Version: protocol.GetVersion(state)}
 			// A remembered result could claim a change that adapt has undone.
 			if err := spaces.Requests.DeleteRange(nil, nil); err != nil {
 				return nil, err

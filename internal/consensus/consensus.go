@@ -25,6 +25,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 	"github.com/fedstore/fedstore/internal/consensus/raftstore"
 	"github.com/fedstore/fedstore/internal/network/transport"
@@ -131,7 +132,8 @@ func Bootstrap(config Config, accessCommands [][]byte) error {
 			}
 			for i := 0; group == raftgroup.Access && i < len(accessCommands); i++ {
 				state.Index++
-				if _, err := config.Machines[group](spaces.Machine, kv.LogEntry{Index: state.GetIndex(), TimeNanos: now, Command: accessCommands[i]}); err != nil {
+				entry := kv.LogEntry{Index: state.GetIndex(), TimeNanos: now, Version: version.Supported, Command: accessCommands[i]}
+				if _, err := config.Machines[group](spaces.Machine, entry); err != nil {
 					return nil, fmt.Errorf("apply initial command %d: %w", i, err)
 				}
 			}

@@ -25,9 +25,12 @@ type groupState struct {
 
 	// appliedIndex is stored after the state is visible to readers.
 	appliedIndex atomic.Uint64
-	confirmedAt  atomic.Int64 // protocol.Status.ConfirmedAt
-	behindSince  atomic.Int64 // protocol.Status.BehindSince
-	isLeader     atomic.Bool
+	// publishedState is stored before appliedIndex. It is nil while the group has no state.
+	publishedState atomic.Pointer[pb.RaftAppliedState]
+	hashes         hashHistory
+	confirmedAt    atomic.Int64 // protocol.Status.ConfirmedAt
+	behindSince    atomic.Int64 // protocol.Status.BehindSince
+	isLeader       atomic.Bool
 	// isReceiving states that a snapshot is being received.
 	isReceiving atomic.Bool
 	// openReads is the batch that new reads join, or nil. The loop removes it before it starts it.
@@ -46,6 +49,8 @@ func newGroupState(n *Node, id raftgroup.ID, applied *pb.RaftAppliedState) *grou
 		node: n, id: id, reader: n.store.GetReader(id), cachedReader: n.store.GetCachedReader(id), applies: newQueue[protocol.ApplyTask](),
 		applier: protocol.NewApplier(n.config.Machines[id], applied), state: applied, status: protocol.Status{Membership: applied.GetMembership()},
 	}
+	g.hashes.resetPoints(applied)
+	g.publishedState.Store(applied)
 	g.appliedIndex.Store(applied.GetIndex())
 	return g
 }
@@ -88,6 +93,12 @@ func (g *groupState) runApplyTasks(tasks []protocol.ApplyTask) error {
 			return err
 		}
 		g.state = state
+		if task.Snapshot != nil {
+			g.hashes.resetPoints(state)
+		} else {
+			g.hashes.addPoints(g.applier.GetHashPoints(), state.GetIndex())
+		}
+		g.publishedState.Store(state)
 		g.publishApplied(state.GetIndex())
 		g.node.reportEvent(func() { g.node.replica.ReportApplied(task, state, outcomes) })
 		tasks = tasks[count:]

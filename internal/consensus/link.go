@@ -85,6 +85,7 @@ func (n *Node) openLink(ctx context.Context, siteID uint32, target transport.Tar
 	for _, opened := range l.lanes {
 		n.tasks.Go(func() { opened.runStreams(l.ctx) })
 	}
+	n.tasks.Go(func() { n.compareHashes(l.ctx, siteID, l.lanes[protocol.ControlLane].connection) })
 	n.links[siteID] = l
 	return nil
 }
@@ -134,7 +135,9 @@ func (l *lane) runStream(ctx context.Context) error {
 	l.dropEnvelopes() // they are as old as the outage
 	l.reportLoss()
 	var bootTable *pb.CoreBootTable
+	streamContext := stream.Context()
 	err = l.sends.consumeItems(ctx, func(sends []protocol.Send) (err error) {
+		err = l.node.checkReceiverVersion(streamContext)
 		l.reportLoss()
 		for _, send := range sends {
 			if send.Envelope.GetBootTable() == bootTable {

@@ -58,6 +58,10 @@ type Node struct {
 	storeMutex sync.RWMutex
 
 	peers atomic.Pointer[[]protocol.PeerStatus]
+
+	comparison      comparison
+	isDissenting    atomic.Bool
+	upgradeBlockers atomic.Pointer[[]string]
 }
 
 // Open opens the replica in config.Directories. If they are empty, the node joins every group as
@@ -115,8 +119,10 @@ func (n *Node) loadReplica() (err error) {
 	if options.BootTable, err = n.store.LoadBootTable(); err != nil {
 		return err
 	}
-	n.replica, err = protocol.NewReplica(options)
-	return err
+	if n.replica, err = protocol.NewReplica(options); err != nil {
+		return err
+	}
+	return n.loadMismatches()
 }
 
 // Register registers the Raft service.
@@ -135,6 +141,7 @@ func (n *Node) SetDirectory(directory *pb.Directory) {
 		}
 		if n.directory.CompareAndSwap(current, directory) {
 			raiseSignal(n.directorySignal)
+			n.updateComparison(func() {})
 			return
 		}
 	}
@@ -170,6 +177,7 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	for _, g := range n.groups {
 		workers.Go(func() error { return g.applies.consumeItems(ctx, g.runApplyTasks) })
+		workers.Go(func() error { return g.followActivation(ctx) })
 	}
 	defer n.tasks.Wait()
 	return workers.Wait()
@@ -222,6 +230,7 @@ func (n *Node) runLoop(ctx context.Context) error {
 		now := time.Now()
 		elapsed := now.Sub(n.startedAt)
 		n.replica.SetMirrorCount(n.GetMirrorCount())
+		n.replica.SetDissenting(n.isDissenting.Load())
 		n.replica.AdvanceTime(elapsed, now.UnixNano())
 		event()
 		for range len(n.events) {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -16,7 +18,13 @@ type Proposal struct {
 	// RequestID is for callers that retry, perhaps at another node. Within protocol.RequestRetention,
 	// further proposals with the same ID get the first one's result and change nothing.
 	RequestID []byte
-	Command   []byte
+	// Message is the command. The proposal fails if it has a field that the group's version lacks.
+	Message proto.Message
+	// Command is an encoded command, for a proposal without Message.
+	Command []byte
+
+	activatedVersion uint32
+	continuesDigest  bool
 }
 
 // Result is the outcome of a command. Index is also set when the state machine rejected it.
@@ -49,9 +57,12 @@ func (n *Node) Propose(ctx context.Context, proposal Proposal) (Result, error) {
 // order. When ctx ends, the node stops retransmitting the command.
 func (n *Node) ProposeAsync(ctx context.Context, proposal Proposal) *Future {
 	future := &Future{node: n, done: make(chan struct{})}
-	err := n.validateProposal(ctx, proposal)
+	err := n.prepareProposal(ctx, &proposal)
 	if err == nil {
-		queued := protocol.Proposal{Group: proposal.Group, RequestID: bytes.Clone(proposal.RequestID), Handle: future}
+		queued := protocol.Proposal{
+			Group: proposal.Group, RequestID: bytes.Clone(proposal.RequestID), Handle: future,
+			ActivatedVersion: proposal.activatedVersion, ContinuesDigest: proposal.continuesDigest,
+		}
 		if queued.Body, queued.IsCompressed = protocol.CompressCommand(proposal.Command); !queued.IsCompressed {
 			queued.Body = bytes.Clone(queued.Body)
 		}
@@ -64,8 +75,17 @@ func (n *Node) ProposeAsync(ctx context.Context, proposal Proposal) *Future {
 	return future
 }
 
-func (n *Node) validateProposal(ctx context.Context, proposal Proposal) error {
-	if size := len(proposal.Command); size == 0 || size > MaxCommandSize {
+// prepareProposal encodes proposal.Message, and validates proposal.
+func (n *Node) prepareProposal(ctx context.Context, proposal *Proposal) error {
+	_, err := n.getGroup(proposal.Group)
+	if err == nil && proposal.Message != nil {
+		proposal.Command, err = n.encodeCommand(proposal)
+	}
+	if err != nil {
+		return err
+	}
+	needsCommand := proposal.activatedVersion == 0 && !proposal.continuesDigest
+	if size := len(proposal.Command); size == 0 && needsCommand || size > MaxCommandSize {
 		return errcode.New(errcode.Invalid, "a metadata command has %d bytes; it must have 1 to %d", size, MaxCommandSize)
 	}
 	if size := len(proposal.RequestID); size > MaxRequestIDSize {
@@ -74,8 +94,7 @@ func (n *Node) validateProposal(ctx context.Context, proposal Proposal) error {
 	if ctx.Err() != nil {
 		return makeCommitError(ctx)
 	}
-	_, err := n.getGroup(proposal.Group)
-	return err
+	return n.CheckNotDissenting()
 }
 
 func makeCommitError(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -29,7 +30,7 @@ type readBatch struct {
 
 func (n *Node) joinReadBatch(group raftgroup.ID) (*readBatch, error) {
 	g, err := n.getGroup(group)
-	if err != nil {
+	if err := cmp.Or(err, n.CheckNotDissenting()); err != nil {
 		return nil, err
 	}
 	for {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 	"github.com/fedstore/fedstore/internal/consensus/raftstore"
 )
@@ -82,6 +84,9 @@ func (n *Node) sendState(ctx context.Context, stream pb.Raft_SendSnapshotClient,
 		return err
 	}
 	defer view.Close()
+	if err := cmp.Or(n.CheckNotDissenting(), n.checkReceiverVersion(stream.Context())); err != nil {
+		return err
+	}
 	return streamView(view, header, func(chunk *pb.RaftSnapshotChunk) error {
 		// The access group is small, and a new replica needs it first.
 		for remaining := len(chunk.GetPairs()); remaining > 0 && header.GetGroup() != raftgroup.Access; remaining -= snapshotBurstBytes {
@@ -95,7 +100,7 @@ func (n *Node) sendState(ctx context.Context, stream pb.Raft_SendSnapshotClient,
 
 // streamView calls send with header, which it completes, then the pairs of view, then the end.
 func streamView(view *raftstore.View, header *pb.RaftSnapshotHeader, send func(*pb.RaftSnapshotChunk) error) error {
-	header.FormatVersion, header.State = raftstore.FormatVersion, view.State
+	header.FormatVersion, header.State = protocol.GetVersion(view.State), view.State
 	if err := send(&pb.RaftSnapshotChunk{Header: header}); err != nil {
 		return err
 	}
@@ -168,8 +173,11 @@ func (s server) SendSnapshot(stream pb.Raft_SendSnapshotServer) error {
 
 func (n *Node) validateSnapshotHeader(siteID uint32, header *pb.RaftSnapshotHeader) error {
 	switch {
-	case header.GetFormatVersion() != raftstore.FormatVersion:
-		return errcode.New(errcode.Invalid, "the snapshot has format %d; site %q reads format %d", header.GetFormatVersion(), n.config.Site, raftstore.FormatVersion)
+	case header.GetFormatVersion() > version.Supported:
+		return errcode.New(errcode.Invalid, "the snapshot has format %d; site %q reads up to format %d",
+			header.GetFormatVersion(), n.config.Site, version.Supported)
+	case n.isDissenting.Load():
+		return n.CheckNotDissenting() // Its state is evidence.
 	case protocol.GetSiteID(header.GetSender().GetRaftId()) != siteID || len(header.GetState().GetMembership().GetVoterSet().GetVoters()) == 0:
 		return errcode.New(errcode.Invalid, "the snapshot from site ID %d names sender %x or has no voters", siteID, header.GetSender().GetRaftId())
 	case header.GetReceiverId() != n.store.RaftID:

@@ -11,7 +11,8 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 )
 
-// unconfirmedStaleness is the staleness of a state that has not been confirmed since the start.
+// unconfirmedStaleness is the staleness of a state that has not been confirmed since the start,
+// and of a dissenter's.
 const unconfirmedStaleness = 365 * 24 * time.Hour
 
 // GroupStatus describes a group as this node knows it. The names are those of sites, sorted.
@@ -85,7 +86,7 @@ func (n *Node) IsLeader(group raftgroup.ID) bool { return n.groups[group].isLead
 // earlier than that. A connected node that keeps up stays below 1.3 s plus a round trip.
 func (n *Node) GetStaleness(group raftgroup.ID) time.Duration {
 	confirmedAt := time.Duration(n.groups[group].confirmedAt.Load())
-	if confirmedAt == 0 {
+	if confirmedAt == 0 || n.isDissenting.Load() {
 		return unconfirmedStaleness
 	}
 	return time.Since(n.startedAt) - confirmedAt

@@ -44,7 +44,12 @@ type LogEntry struct {
 	Index uint64
 	// TimeNanos is the proposing leader's Unix time. It never decreases within a group.
 	TimeNanos int64
-	Command   []byte
+	// Version is the group's active federation version. Whatever a machine writes or rejects may
+	// depend on it, and never on the build.
+	Version uint32
+	// IsActivation states that the group has Version from this entry on, unless the machine rejects it.
+	IsActivation bool
+	Command      []byte
 }
 
 // ApplyFunc is a deterministic state machine whose whole state is in tx. An *errcode.Error rejects

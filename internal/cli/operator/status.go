@@ -14,7 +14,10 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
@@ -37,6 +40,15 @@ type siteJSON struct {
 	FailedDiskCount uint32   `json:"failed_disk_count"`
 	RepairMbit      float64  `json:"repair_mbit"`
 	LinkMbit        float64  `json:"link_mbit"`
+	// Release and SupportedVersion are those of the site's core, and empty and 0 if unknown.
+	Release          string `json:"release"`
+	SupportedVersion uint32 `json:"supported_version"`
+}
+
+type mismatchJSON struct {
+	Site  string `json:"site"`
+	Group string `json:"group"`
+	Index uint64 `json:"index"`
 }
 
 type repairJSON struct {
@@ -62,6 +74,9 @@ type statusJSON struct {
 	KeyHolders          []string          `json:"key_holders"`
 	DurableWritesReady  bool              `json:"durable_writes_ready"`
 	DurableWriteRefusal string            `json:"durable_write_refusal,omitempty"`
+	FederationVersion   uint32            `json:"federation_version"`
+	UpgradeBlockers     []string          `json:"upgrade_blockers"`
+	Mismatches          []mismatchJSON    `json:"mismatches"`
 }
 
 func newStatusCommand(environment *command.Environment) *cobra.Command {
@@ -79,6 +94,7 @@ func toSiteJSON(site *pb.SiteStatus) siteJSON {
 		Name: site.Name, State: membership.FormatState(site.State), Regions: site.Regions, PledgedBytes: site.PledgedBytes,
 		UsedBytes: site.UsedBytes, DiskCount: site.DiskCount, FailedDiskCount: site.FailedDiskCount,
 		RepairMbit: float64(site.RepairBytesPerSecond) * 8 / 1e6, LinkMbit: float64(site.LinkBytesPerSecond) * 8 / 1e6,
+		Release: site.Release, SupportedVersion: site.SupportedVersion,
 	}
 }
 
@@ -105,6 +121,11 @@ func toStatusJSON(status *pb.FederationStatus) statusJSON {
 		Voters: append([]string{}, status.Voters...), Leaders: map[string]uint32{}, Sites: []siteJSON{},
 		KeyEpoch: status.KeyEpoch, KeyThreshold: status.KeyThreshold, KeyHolders: append([]string{}, status.KeyHolders...),
 		DurableWritesReady: status.DurableWriteRefusal == "", DurableWriteRefusal: status.DurableWriteRefusal,
+		FederationVersion: version.Decode(status.FederationVersion), UpgradeBlockers: append([]string{}, status.UpgradeBlockers...),
+		Mismatches: []mismatchJSON{},
+	}
+	for _, mismatch := range status.Mismatches {
+		result.Mismatches = append(result.Mismatches, mismatchJSON{mismatch.Site, raftgroup.Format(mismatch.Group), mismatch.Index})
 	}
 	if status.Leaders != nil {
 		result.Leaders = status.Leaders
@@ -123,6 +144,15 @@ func formatStatus(status *pb.FederationStatus) string {
 	var text strings.Builder
 	if !status.Current {
 		text.WriteString(formatStaleWarning(status) + "\n\n")
+	}
+	if len(status.Mismatches) > 0 {
+		fmt.Fprintf(&text, "REPLICAS HAVE DIVERGED. These differ from the core of %s: %s.\n"+
+			"No fragment is deleted until they agree; see \"Replicas have diverged\" in the runbooks.\n\n",
+			names.EscapeText(status.Site), names.EscapeText(consensus.FormatMismatches(status.Mismatches)))
+	}
+	fmt.Fprintf(&text, "Version:        %d\n", version.Decode(status.FederationVersion))
+	for _, blocker := range status.UpgradeBlockers {
+		fmt.Fprintf(&text, "                the next one waits: %s\n", names.EscapeText(blocker))
 	}
 	stripes := status.GetStripes()
 	fmt.Fprintf(&text, "Stripes:        %d saved, %d degraded, %d unreadable, %d reserved\n",
@@ -154,7 +184,7 @@ func formatStatus(status *pb.FederationStatus) string {
 func formatSites(status *pb.FederationStatus) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SITE\tSTATE\tCORE\tKEY SHARE\tDISKS\tUSED\tPLEDGED\tREGIONS")
+	fmt.Fprintln(table, "SITE\tSTATE\tCORE\tKEY SHARE\tDISKS\tUSED\tPLEDGED\tREGIONS\tRELEASE")
 	for _, site := range status.Sites {
 		var role string
 		switch {
@@ -175,9 +205,21 @@ func formatSites(status *pb.FederationStatus) string {
 		if site.FailedDiskCount > 0 {
 			disks += fmt.Sprintf(" (+%d failed)", site.FailedDiskCount)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", names.EscapeText(site.Name), membership.FormatState(site.State), cmp.Or(role, "-"), keyShare, disks,
-			humanize.IBytes(site.UsedBytes), humanize.IBytes(site.PledgedBytes), names.EscapeText(strings.Join(site.Regions, ",")))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", names.EscapeText(site.Name), membership.FormatState(site.State), cmp.Or(role, "-"), keyShare, disks,
+			humanize.IBytes(site.UsedBytes), humanize.IBytes(site.PledgedBytes), names.EscapeText(strings.Join(site.Regions, ",")),
+			names.EscapeText(formatRelease(site, status.FederationVersion)))
 	}
 	_ = table.Flush() // a strings.Builder does not fail
 	return strings.TrimSuffix(text.String(), "\n")
+}
+
+func formatRelease(site *pb.SiteStatus, activeVersion uint32) string {
+	switch {
+	case site.SupportedVersion == 0:
+		return "-"
+	case site.SupportedVersion < activeVersion:
+		return fmt.Sprintf("version %d, must upgrade", site.SupportedVersion)
+	default:
+		return strings.TrimSpace(fmt.Sprintf("%s (version %d)", site.Release, site.SupportedVersion))
+	}
 }

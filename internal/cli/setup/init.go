@@ -13,6 +13,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/identity"
@@ -70,7 +71,7 @@ func createFederation(plan *installation, founding *pb.Directory) error {
 	// A trial run validates the command and yields the directory to cache. Its version is 0, so
 	// the replica's own replaces it.
 	trial := kv.NewMemory()
-	if _, err := membership.Apply(trial, kv.LogEntry{TimeNanos: time.Now().UnixNano()}, creation); err != nil {
+	if _, err := membership.Apply(trial, kv.LogEntry{TimeNanos: time.Now().UnixNano(), Version: version.Supported}, creation); err != nil {
 		return err
 	}
 	directory, err := membership.GetDirectory(trial)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -35,6 +34,8 @@ type Applier struct {
 	// results holds, by site, the results that the proposer may still ask for again, by ascending
 	// sequence. They are not replicated: losing them changes no state, only a duplicate's answer.
 	results map[uint32][]*pb.RaftOutcome
+	// hashPoints holds each change of the running hash during the last Apply.
+	hashPoints []HashPoint
 }
 
 // Spaces are the two key spaces of a group within one transaction.
@@ -52,9 +53,13 @@ func NewApplier(machine kv.ApplyFunc, state *pb.RaftAppliedState) *Applier {
 // atomically with the writes to spaces. After an error the applier is unusable.
 func (a *Applier) Apply(spaces Spaces, entries []*raftpb.Entry) (*pb.RaftAppliedState, []*pb.RaftOutcome, error) {
 	previous := a.state
+	a.hashPoints = nil
 	a.state = &pb.RaftAppliedState{
-		Index: previous.GetIndex(), TimeNs: previous.GetTimeNs(), Membership: previous.GetMembership(), Sessions: slices.Clone(previous.GetSessions()),
-		RequestExpiryIndex: previous.GetRequestExpiryIndex(), RequestExpiryNs: previous.GetRequestExpiryNs(), HistorySecret: previous.GetHistorySecret(),
+		Index: previous.GetIndex(), TimeNs: previous.GetTimeNs(), Membership: previous.GetMembership(),
+		Sessions: slices.Clone(previous.GetSessions()), HistorySecret: previous.GetHistorySecret(),
+		RequestExpiryIndex: previous.GetRequestExpiryIndex(), RequestExpiryNs: previous.GetRequestExpiryNs(),
+		FederationVersion: previous.GetFederationVersion(), RunningHash: previous.GetRunningHash(),
+		DigestCursor: previous.GetDigestCursor(), DigestEndIndex: previous.GetDigestEndIndex(),
 	}
 	var outcomes []*pb.RaftOutcome
 	for _, entry := range entries {
@@ -79,8 +84,8 @@ func (a *Applier) Apply(spaces Spaces, entries []*raftpb.Entry) (*pb.RaftApplied
 
 // applyCommand runs a command if it is the next of its session.
 func (a *Applier) applyCommand(spaces Spaces, data []byte) (*pb.RaftOutcome, error) {
-	command := &pb.RaftCommand{}
-	if err := proto.Unmarshal(data, command); err != nil {
+	command, err := decodeCommand(data, GetVersion(a.state))
+	if err != nil {
 		return nil, err
 	}
 	siteID := command.GetSiteId()
@@ -103,7 +108,6 @@ func (a *Applier) applyCommand(spaces Spaces, data []byte) (*pb.RaftOutcome, err
 	case command.GetPreviousSequence() <= session.GetSequence():
 		a.state.Sessions[i] = &pb.RaftSession{SiteId: siteID, Boot: command.GetBoot(), Sequence: command.GetSequence()}
 		a.state.TimeNs = max(a.state.GetTimeNs(), command.GetTimeNs())
-		var err error
 		if outcome.Result, err = a.runRequest(spaces, command); err != nil {
 			return nil, err
 		}
@@ -174,20 +178,34 @@ func (a *Applier) expireRequests(requests kv.Writer) error {
 }
 
 func (a *Applier) runMachine(tx kv.Writer, command *pb.RaftCommand) (*pb.RaftResult, error) {
-	body, err := command.GetBody(), error(nil)
+	entry := kv.LogEntry{
+		Index: a.state.GetIndex(), TimeNanos: a.state.GetTimeNs(), Command: command.GetBody(),
+		Version: max(GetVersion(a.state), command.GetActivatedVersion()), IsActivation: command.GetActivatedVersion() != 0,
+	}
+	result := &pb.RaftResult{Index: entry.Index}
+	if entry.IsActivation && command.GetActivatedVersion() <= GetVersion(a.state) {
+		return result, nil
+	}
+	if command.GetContinuesDigest() {
+		return result, a.continueDigest(tx)
+	}
+	var err error
 	if command.GetCompressed() {
 		// A machine may return part of its command, so the buffer is not reused.
-		if body, err = Decompress(nil, body); err != nil {
+		if entry.Command, err = Decompress(nil, entry.Command); err != nil {
 			err = errcode.New(errcode.Invalid, "decompress command: %v", err)
 		}
 	}
-	result := &pb.RaftResult{Index: a.state.GetIndex()}
 	if err == nil {
-		result.Value, err = a.machine(tx, kv.LogEntry{Index: a.state.GetIndex(), TimeNanos: a.state.GetTimeNs(), Command: body})
+		result.Value, err = a.runHashed(tx, entry)
 	}
 	if _, isRejection := errors.AsType[*errcode.Error](err); isRejection {
 		result.Value, result.Failure = nil, errcode.ToFailure(err)
 		return result, nil
+	}
+	if err == nil && entry.IsActivation {
+		a.state.FederationVersion = entry.Version
+		err = a.continueDigest(tx)
 	}
 	return result, err
 }

@@ -68,7 +68,10 @@ func TestSessionAppliesEachCommandOnceAndInOrder(t *testing.T) {
 	f.restartApplier()
 	require.Equal(t, errcode.Unavailable, errcode.Get(errcode.FromFailure(f.applyCommand(first).GetFailure())))
 	require.NotNil(t, f.applyCommand(&pb.RaftCommand{Boot: 4, Sequence: 9}).GetFailure())
-	require.Equal(t, []kv.LogEntry{{Index: 2, TimeNanos: 20, Command: []byte("first")}, {Index: 3, TimeNanos: 20, Command: []byte("second")}}, f.entries)
+	require.Equal(t, []kv.LogEntry{
+		{Index: 2, TimeNanos: 20, Version: 1, Command: []byte("first")},
+		{Index: 3, TimeNanos: 20, Version: 1, Command: []byte("second")},
+	}, f.entries)
 }
 
 func TestRequestRecordsExpire(t *testing.T) {

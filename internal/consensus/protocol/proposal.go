@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -39,6 +38,9 @@ type Proposal struct {
 	RequestID    []byte
 	Body         []byte
 	IsCompressed bool
+	// ActivatedVersion and ContinuesDigest are those of pb.RaftCommand.
+	ActivatedVersion uint32
+	ContinuesDigest  bool
 	// Handle is returned in the Completion.
 	Handle any
 }
@@ -167,6 +169,7 @@ func (g *group) transmitProposals() {
 		command := &pb.RaftCommand{
 			Group: g.id, SiteId: r.siteID, Boot: r.boot.GetNumber(), Sequence: proposal.sequence, OldestSequence: state.pending[0].sequence,
 			Attempt: state.attempt, RequestId: proposal.RequestID, Compressed: proposal.IsCompressed, Body: proposal.Body,
+			ActivatedVersion: proposal.ActivatedVersion, ContinuesDigest: proposal.ContinuesDigest,
 		}
 		if state.sentCount > 0 {
 			command.PreviousSequence = state.pending[state.sentCount-1].sequence
@@ -189,10 +192,7 @@ func (g *group) receiveCommand(command *pb.RaftCommand) {
 		return
 	}
 	command.TimeNs = g.replica.unixNanos
-	data, err := proto.Marshal(command)
-	if err != nil {
-		panic(err) // the message has no field that can be invalid
-	}
+	data := encodeCommand(command)
 	state := &g.proposals
 	state.unappended, g.isDirty = append(state.unappended, &raftpb.Entry{Data: data}), true
 	state.unappendedBytes += len(data)
@@ -237,7 +237,7 @@ func (g *group) routeOutcome(outcome *pb.RaftOutcome) {
 		return
 	}
 	p := r.getPeer(outcome.GetSiteId())
-	if !g.isLeader() || p == nil || p.boot.GetNumber() != outcome.GetBoot() {
+	if !g.isLeader() || r.isDissenting || p == nil || p.boot.GetNumber() != outcome.GetBoot() {
 		return
 	}
 	lane, sizeBytes := ControlLane, len(outcome.GetResult().GetValue())

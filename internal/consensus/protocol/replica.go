@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // LogReader reads entries whose write has been reported.
@@ -69,6 +70,7 @@ type Replica struct {
 	hasDirectory                bool // SetDirectory has been called
 	isLost                      bool // the directory lists this site as lost
 	isLowBandwidth              bool
+	isDissenting                bool
 	congestedUntilTick          uint64
 	quorumRoundTrip             time.Duration
 
@@ -131,8 +133,15 @@ const initialIndex = 1
 // so that every other replica starts from a snapshot.
 func MakeInitialState(raftID uint64, unixNanos int64) *pb.RaftAppliedState {
 	voterSet := &pb.RaftVoterSet{Index: initialIndex, Term: 1, Voters: []uint64{raftID}}
-	return &pb.RaftAppliedState{Index: initialIndex, Term: 1, TimeNs: unixNanos, Membership: &pb.RaftMembership{VoterSet: voterSet}}
+	return &pb.RaftAppliedState{
+		Index: initialIndex, Term: 1, TimeNs: unixNanos, Membership: &pb.RaftMembership{VoterSet: voterSet},
+		FederationVersion: version.Supported, DigestEndIndex: initialIndex,
+	}
 }
 
 // SetMirrorCount sets the number of disks that peers are told hold this replica.
 func (r *Replica) SetMirrorCount(count int) { r.mirrorCount = uint32(count) }
+
+// SetDissenting states whether the state differs from that of most voters. A dissenter hands its
+// groups to other voters, and reports no outcomes to them.
+func (r *Replica) SetDissenting(isDissenting bool) { r.isDissenting = isDissenting }

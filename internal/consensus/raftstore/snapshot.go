@@ -17,6 +17,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
 )
 
 const (
@@ -146,6 +147,9 @@ func (in *IncomingSnapshot) Finish() error {
 
 // Install durably replaces the group's state. It follows Finish.
 func (in *IncomingSnapshot) Install() error {
+	if err := in.store.RaiseFormatVersion(protocol.GetVersion(in.State)); err != nil {
+		return err
+	}
 	ingestTables := func() error { return in.store.getState(in.group).Ingest(context.Background(), in.paths) }
 	if err := in.store.getReadCache(in.group).runWrite(nil, ingestTables); err != nil {
 		return fmt.Errorf("install a snapshot of group %d at index %d: %w", in.group, in.State.GetIndex(), err)

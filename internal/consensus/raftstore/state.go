@@ -26,6 +26,9 @@ func (s *Store) UpdateState(group uint32, update func(protocol.Spaces) (*pb.Raft
 		Requests: newSpaceWriter(batch, makePrefix(group, kindRequests)),
 	})
 	if err == nil {
+		err = s.RaiseFormatVersion(protocol.GetVersion(state))
+	}
+	if err == nil {
 		err = setMessage(batch, makePrefix(group, kindApplied), state)
 	}
 	if err == nil {

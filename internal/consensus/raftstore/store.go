@@ -7,8 +7,6 @@
 package raftstore
 
 import (
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,16 +18,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/consensus/mirrorfs"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 )
-
-// FormatVersion is the version of the keys, values and snapshots of this package.
-const FormatVersion = 1
 
 // MaxGroupCount follows from the two bytes of group number in a key.
 const MaxGroupCount = 1<<16 - 1
@@ -60,7 +55,8 @@ const (
 )
 
 var (
-	identityKey  = []byte("\xff\xffidentity") // format version (4 bytes), Raft ID (8 bytes)
+	identityKey  = []byte("\xff\xffidentity")   // format version (4 bytes), Raft ID (8 bytes)
+	mismatchKey  = []byte("\xff\xffmismatches") // pb.ReplicaMismatches
 	bootTableKey = []byte("\xff\xffboots")
 	rollbackKey  = []byte("\xff\xffrollback") // pb.Directory
 )
@@ -86,6 +82,10 @@ type Store struct {
 	Mirror *mirrorfs.FS
 	// RaftID is 0 until SaveRaftID if the disks were empty.
 	RaftID uint64
+
+	// formatVersion is that of the identity record. identityMutex serializes its changes.
+	formatVersion atomic.Uint32
+	identityMutex sync.Mutex
 
 	options       Options
 	log           *pebble.DB
@@ -192,34 +192,6 @@ func (s *Store) makeDatabaseOptions(cache *pebble.Cache, memtableBytes uint64, m
 	return options
 }
 
-func (s *Store) loadIdentity() error {
-	value, found, err := getValue(s.log, identityKey)
-	if !found {
-		return err
-	}
-	if len(value) < 4 || binary.BigEndian.Uint32(value) > FormatVersion || len(value) != 12 {
-		return errcode.New(errcode.Invalid, "the identity record %x has a newer format than version %d", value, FormatVersion)
-	}
-	s.RaftID = binary.BigEndian.Uint64(value[4:])
-	if siteID := protocol.GetSiteID(s.RaftID); siteID != s.options.SiteID {
-		return errcode.New(errcode.Invalid, "it belongs to site ID %d, not %d", siteID, s.options.SiteID)
-	}
-	return nil
-}
-
-// DrawRaftID returns a Raft ID that this site has not used before.
-func (s *Store) DrawRaftID() uint64 {
-	var incarnation [4]byte
-	rand.Read(incarnation[:])
-	return protocol.MakeRaftID(s.options.SiteID, binary.BigEndian.Uint32(incarnation[:]))
-}
-
-// SaveRaftID durably records the identity of a new store.
-func (s *Store) SaveRaftID(raftID uint64) error {
-	s.RaftID = raftID
-	return s.log.Set(identityKey, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, FormatVersion), raftID), pebble.Sync)
-}
-
 // LoadBootTable returns the last boot table written, or nil.
 func (s *Store) LoadBootTable() (*pb.CoreBootTable, error) {
 	return getMessage[pb.CoreBootTable](s.log, bootTableKey)
@@ -228,9 +200,24 @@ func (s *Store) LoadBootTable() (*pb.CoreBootTable, error) {
 // SaveRollback durably marks the store as an old copy that must not be used. directory is that of
 // the sites that reported it.
 func (s *Store) SaveRollback(directory *pb.Directory) error {
+	return s.saveMessage(rollbackKey, directory)
+}
+
+func (s *Store) saveMessage(key []byte, message proto.Message) error {
 	batch := s.log.NewBatch()
 	defer batch.Close()
-	return errors.Join(setMessage(batch, rollbackKey, directory), batch.Commit(pebble.Sync))
+	return errors.Join(setMessage(batch, key, message), batch.Commit(pebble.Sync))
+}
+
+// SaveMismatches durably replaces the mismatches that this replica has found.
+func (s *Store) SaveMismatches(mismatches []*pb.ReplicaMismatch) error {
+	return s.saveMessage(mismatchKey, &pb.ReplicaMismatches{Mismatches: mismatches})
+}
+
+// LoadMismatches returns the argument of the last SaveMismatches.
+func (s *Store) LoadMismatches() ([]*pb.ReplicaMismatch, error) {
+	saved, err := getMessage[pb.ReplicaMismatches](s.log, mismatchKey)
+	return saved.GetMismatches(), err
 }
 
 // LoadRollback returns the directory of SaveRollback, or nil.

@@ -23,6 +23,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 )
 
@@ -243,7 +244,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	fs := newDisks(t)
 	store, err := Open(makeOptions(fs))
 	require.NoError(t, err)
-	require.NoError(t, store.log.Set(identityKey, append(binary.BigEndian.AppendUint32(nil, FormatVersion+1), make([]byte, 8)...), pebble.Sync))
+	require.NoError(t, store.log.Set(identityKey, append(binary.BigEndian.AppendUint32(nil, version.Supported+1), make([]byte, 8)...), pebble.Sync))
 	require.NoError(t, store.Close())
 	_, err = Open(makeOptions(fs))
 	require.ErrorContains(t, err, "newer format")

@@ -70,7 +70,8 @@ func (w *World) StartSite(siteID uint32) {
 	for group, state := range s.disk.states {
 		c.recordSmallVoterSets(uint32(group), s.disk.logs[group])
 		options.Groups = append(options.Groups, protocol.StoredGroup{Log: s.disk.logs[group], Applied: state.applied})
-		c.states, c.appliers = append(c.states, state.makeCopy()), append(c.appliers, w.newApplier(uint32(group), state))
+		state = state.makeCopy()
+		c.states, c.appliers = append(c.states, state), append(c.appliers, w.newApplier(uint32(group), state))
 	}
 	var err error
 	if c.replica, err = protocol.NewReplica(options); err != nil {
@@ -181,6 +182,7 @@ func (c *core) runApplyTask(task protocol.ApplyTask) {
 			c.site.disk.states[task.Group] = state.makeCopy()
 		}
 	}
+	w.checkRunningHash(task.Group, state.applied)
 	c.replica.ReportApplied(task, state.applied, outcomes)
 	c.finishReads()
 }

@@ -18,6 +18,7 @@ import (
 type history struct {
 	entries       map[entryKey]*raftpb.Entry
 	executions    map[entryKey]*execution
+	runningHashes map[entryKey]uint64
 	lastSequences map[sessionKey]uint64
 	leaders       map[entryKey]uint64 // by group and term
 	commitIndexes []uint64
@@ -39,6 +40,7 @@ func newHistory(groupCount int) history {
 	return history{
 		entries: map[entryKey]*raftpb.Entry{}, executions: map[entryKey]*execution{}, lastSequences: map[sessionKey]uint64{},
 		leaders: map[entryKey]uint64{}, commitIndexes: make([]uint64, groupCount), electedTerms: make([]uint64, groupCount),
+		runningHashes: map[entryKey]uint64{},
 	}
 }
 
@@ -66,6 +68,15 @@ func (w *World) checkEntries(task protocol.ApplyTask) {
 	}
 }
 
+// checkRunningHash requires that crashes, snapshots and batching never cause a mismatch.
+func (w *World) checkRunningHash(group uint32, state *pb.RaftAppliedState) {
+	key := entryKey{group, state.GetIndex()}
+	if expected, found := w.history.runningHashes[key]; found && expected != state.GetRunningHash() {
+		w.Failf("index %d of group %d has running hash %x; on another replica it had %x", key.index, group, state.GetRunningHash(), expected)
+	}
+	w.history.runningHashes[key] = state.GetRunningHash()
+}
+
 // newApplier returns an applier whose machine is checked against its runs on other replicas.
 func (w *World) newApplier(group uint32, state groupState) *protocol.Applier {
 	return protocol.NewApplier(func(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
@@ -75,7 +86,7 @@ func (w *World) newApplier(group uint32, state groupState) *protocol.Applier {
 			w.history.executions[key] = &execution{entry.Command, value, errcode.Get(err)}
 			w.checkSession(key)
 			if w.CheckState != nil {
-				w.CheckState(group, entry, tx)
+				w.CheckState(group, entry, state.machine)
 			}
 		} else if !bytes.Equal(expected.value, value) || expected.code != errcode.Get(err) {
 			w.Failf("index %d of group %d gave %x, %v; on another replica it gave %x, code %d", entry.Index, group, value, err, expected.value, expected.code)

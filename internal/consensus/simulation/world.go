@@ -61,7 +61,7 @@ type World struct {
 	// Filter, if set, sees every envelope and drops it by returning false.
 	Filter func(from uint32, send protocol.Send) bool
 	// CheckState, if set, is called once for each command, with the state right after it.
-	CheckState func(group uint32, entry kv.LogEntry, state kv.Reader)
+	CheckState func(group uint32, entry kv.LogEntry, state *kv.Memory)
 	// Counts has the number of operations and faults by kind. Tests may add their own.
 	Counts map[string]int
 

@@ -6,9 +6,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"path"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -68,8 +71,20 @@ func New(runtime *node.Runtime) (node.Service, error) {
 		}
 		return staleness
 	})
-	services := []node.Service{replica.Run}
-	for _, newService := range []func(*node.Runtime, *consensus.Node) (node.Service, error){federation.New, catalog.New, durabilityservice.New, keyservice.New, administration.New} {
+	runtime.Server.SetServingCheck(func(fullMethodName string) error {
+		if err := replica.CheckNotDissenting(); err != nil && !isServedByDissenter(fullMethodName) {
+			return err
+		}
+		return nil
+	})
+	runFederation, addReleases := federation.New(runtime, replica)
+	newDurabilityService := func(*node.Runtime, *consensus.Node) (node.Service, error) {
+		return durabilityservice.New(runtime, replica, addReleases)
+	}
+	services := []node.Service{replica.Run, runFederation}
+	for _, newService := range []func(*node.Runtime, *consensus.Node) (node.Service, error){
+		catalog.New, newDurabilityService, keyservice.New, administration.New,
+	} {
 		service, err := newService(runtime, replica)
 		if err != nil {
 			return nil, errors.Join(err, replica.Close())
@@ -87,6 +102,18 @@ func New(runtime *node.Runtime) (node.Service, error) {
 		}
 		return errors.Join(err, replica.Close())
 	}, nil
+}
+
+// isServedByDissenter reports whether a core whose state differs from that of most voters still
+// serves a method: replication, its own administration, and reports about the process.
+func isServedByDissenter(fullMethodName string) bool {
+	switch service, _ := path.Split(fullMethodName); strings.Trim(service, "/") {
+	case pb.Raft_ServiceDesc.ServiceName, pb.ReplicaAdministration_ServiceDesc.ServiceName,
+		pb.NodeReporter_ServiceDesc.ServiceName, grpc_health_v1.Health_ServiceDesc.ServiceName:
+		return true
+	default:
+		return fullMethodName == pb.Membership_GetSiteRelease_FullMethodName
+	}
 }
 
 // openReplica is consensus.Open, except that it replaces a replica that other sites have reported

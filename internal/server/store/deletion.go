@@ -39,10 +39,11 @@ func (s *server) runDeletionPass(ctx context.Context) (int, error) {
 	var mutex sync.Mutex
 	deletedByDisk := map[uint64][]*pb.FragmentDeletion{}
 	var deleting errgroup.Group
-	deleting.SetLimit(maxConcurrentDeletionCount)
+	// All stripes of the page wait for the cores' agreement together, and then for the disks in turn.
+	diskSlots := make(chan struct{}, maxConcurrentDeletionCount)
 	for _, deletions := range byStripe {
 		deleting.Go(func() error {
-			deleted, err := s.deleteFragments(ctx, disks, deletions)
+			deleted, err := s.deleteFragments(ctx, disks, deletions, diskSlots)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, deletion := range deleted {
@@ -73,7 +74,9 @@ func (s *server) runDeletionPass(ctx context.Context) (int, error) {
 
 // deleteFragments stops the writes of one stripe's retired placements, and returns the members of
 // deletions that are done. A disk that a live placement has taken over keeps its file.
-func (s *server) deleteFragments(ctx context.Context, disks map[uint64]*disk, deletions []*pb.FragmentDeletion) (deleted []*pb.FragmentDeletion, err error) {
+func (s *server) deleteFragments(ctx context.Context, disks map[uint64]*disk, deletions []*pb.FragmentDeletion,
+	diskSlots chan struct{},
+) (deleted []*pb.FragmentDeletion, err error) {
 	stripeID, lock := deletions[0].GetStripeId(), &stripeLock{logIndex: 1}
 	for _, deletion := range deletions {
 		// The retiring entry may also have assigned the successor, whose write must continue.
@@ -86,11 +89,13 @@ func (s *server) deleteFragments(ctx context.Context, disks map[uint64]*disk, de
 		return nil, err
 	}
 	defer release()
-	view, err := s.getView(ctx, stripeID, 0)
+	view, err := s.getAgreedView(ctx, stripeID)
 	if err != nil {
 		return nil, err
 	}
 	view.isQueued = true
+	diskSlots <- struct{}{}
+	defer func() { <-diskSlots }()
 	for _, deletion := range deletions {
 		if target := disks[deletion.GetDiskId()]; target == nil {
 			continue

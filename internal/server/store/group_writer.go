@@ -129,6 +129,15 @@ func (w *groupWriter) resolveExistingFile(ctx context.Context, fragment *fragmen
 	if err == nil && header.Generation > view.logIndex {
 		return newFutureGenerationError(fragment.path, header, view)
 	}
+	// A committed position has the same bytes in every generation. Any other file is about to be lost.
+	if err == nil && header.Generation != fragment.header.Generation {
+		isSamePosition := header.GroupIndex == fragment.header.GroupIndex && header.FragmentIndex == fragment.header.FragmentIndex
+		if !isSamePosition || view.stripe.GetState() != pb.StripeState_STRIPE_STATE_COMMITTED {
+			if err := view.confirmPlacement(w.location); err != nil {
+				return err
+			}
+		}
+	}
 	var existing *fragmentReader
 	if err == nil {
 		existing, err = openFragment(files, fragment.disk, w.location, fragment.header.FragmentIndex)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -30,6 +31,9 @@ type stripeView struct {
 	restores         []*pb.MetadataRestore
 	// isQueued is set by a caller that has the stripe from the core's list of deletions.
 	isQueued bool
+	// getAgreed returns a view, no older than this one, on which the cores agree. Only such a view
+	// justifies the removal of a fragment, because one replica may have diverged.
+	getAgreed func() (*stripeView, error)
 }
 
 func isStoreOf(principal principal.Principal, group *pb.Group) bool {
@@ -53,12 +57,31 @@ func (s *server) raiseMinLogIndex(logIndex uint64) {
 
 // getView returns a view that is at least as new as minLogIndex and as every earlier view.
 func (s *server) getView(ctx context.Context, stripeID, minLogIndex uint64) (*stripeView, error) {
+	view, err := s.requestView(ctx, &pb.GetStripeRequest{StripeId: stripeID, MinLogIndex: minLogIndex})
+	if err == nil {
+		view.getAgreed = sync.OnceValues(func() (*stripeView, error) { return s.getAgreedView(ctx, stripeID) })
+	}
+	return view, err
+}
+
+// getAgreedView is getView for a caller that expects to remove a fragment.
+func (s *server) getAgreedView(ctx context.Context, stripeID uint64) (*stripeView, error) {
+	view, err := s.requestView(ctx, &pb.GetStripeRequest{StripeId: stripeID, RequireAgreement: true})
+	if err == nil {
+		view.getAgreed = func() (*stripeView, error) { return view, nil }
+	}
+	return view, err
+}
+
+func (s *server) requestView(ctx context.Context, request *pb.GetStripeRequest) (*stripeView, error) {
 	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
 	defer cancel()
 	if err := s.waitUntilReady(ctx); err != nil {
 		return nil, err
 	}
-	response, err := s.durability.GetStripe(ctx, &pb.GetStripeRequest{StripeId: stripeID, MinLogIndex: max(minLogIndex, s.minLogIndex.Load())})
+	stripeID := request.StripeId
+	request.MinLogIndex = max(request.MinLogIndex, s.minLogIndex.Load())
+	response, err := s.durability.GetStripe(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -98,6 +121,30 @@ func hasDisk(group *pb.Group, diskID uint64) bool {
 func (v *stripeView) isReferenced(diskID uint64) bool {
 	return slices.ContainsFunc(v.stripe.GetGroups(), func(group *pb.Group) bool { return hasDisk(group, diskID) }) ||
 		slices.ContainsFunc(v.stripe.GetPendingGroups(), func(pending *pb.GroupPlacement) bool { return hasDisk(pending.GetGroup(), diskID) })
+}
+
+// confirmUnreferenced fails unless the cores agree that the stripe has no fragment on the disk.
+func (v *stripeView) confirmUnreferenced(diskID uint64) error {
+	agreed, err := v.getAgreed()
+	if err == nil && agreed.isReferenced(diskID) {
+		return errcode.New(errcode.Conflict, "stripe %d has a fragment on disk %d at log index %d", v.stripeID, diskID, agreed.logIndex)
+	}
+	return err
+}
+
+// confirmPlacement fails unless the cores agree that location is reserved or committed at this store.
+func (v *stripeView) confirmPlacement(location groupLocation) error {
+	agreed, err := v.getAgreed()
+	if err != nil {
+		return err
+	}
+	for _, target := range []*pb.GroupPlacement{agreed.current, agreed.pending} {
+		if target != nil && int(target.GroupIndex) == location.groupIndex && target.Group.GetGeneration() == location.group.GetGeneration() {
+			return nil
+		}
+	}
+	return errcode.New(errcode.Conflict, "generation %d of group %d of stripe %d is not placed at this store at log index %d",
+		location.group.GetGeneration(), location.groupIndex, v.stripeID, agreed.logIndex)
 }
 
 // isPreserved reports whether an unreferenced file stays, because log entries that a restore of the
@@ -155,6 +202,9 @@ func removeDeadFiles(disks *diskSet, view *stripeView, diskID uint64, target *di
 		case err == nil && header.Generation > view.logIndex:
 			return false, newFutureGenerationError(path, header, view)
 		case !view.isPreserved(header):
+			if err := view.confirmUnreferenced(diskID); err != nil {
+				return false, err
+			}
 			deadPaths = append(deadPaths, path)
 		}
 	}

@@ -3,10 +3,9 @@
 package access
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/logcommand"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
@@ -16,8 +15,11 @@ import (
 // Apply is the kv.ApplyFunc for pb.AccessCommand entries.
 func Apply(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 	var decoded pb.AccessCommand
-	if err := proto.Unmarshal(entry.Command, &decoded); err != nil {
-		return nil, errcode.New(errcode.Invalid, "decode access command at index %d: %w", entry.Index, err)
+	if err := logcommand.Decode(entry, &decoded); err != nil {
+		return nil, err
+	}
+	if entry.IsActivation {
+		return nil, membership.Activate(tx, entry, decoded.GetActivateVersion())
 	}
 	switch command := decoded.GetCommand().(type) {
 	case *pb.AccessCommand_Membership:

@@ -16,30 +16,37 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/logcommand"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
-// EncodeCommand sets the format version of command and returns its log entry.
-func EncodeCommand(command *pb.DurabilityCommand) ([]byte, error) {
-	command.FormatVersion = FormatVersion
-	return proto.Marshal(command)
-}
-
 // Apply is the kv.ApplyFunc of the durability group. Its result is an encoded pb.DurabilityResult.
 func Apply(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
-	command := &pb.DurabilityCommand{}
-	if err := proto.Unmarshal(entry.Command, command); err != nil {
-		return nil, errcode.New(errcode.Invalid, "decode durability command: %w", err)
+	if entry.IsActivation {
+		return nil, stampHeader(tx, entry)
 	}
-	if command.FormatVersion > FormatVersion {
+	command := &pb.DurabilityCommand{}
+	if err := logcommand.Decode(entry, command); err != nil {
+		return nil, err
+	}
+	if active := GetFormatVersion(entry.Version); command.FormatVersion > active {
 		// Not a rejection: newer replicas apply the command, so this one must stop rather than diverge.
-		return nil, fmt.Errorf("durability entry %d has format version %d; this build supports up to %d", entry.Index, command.FormatVersion, FormatVersion)
+		return nil, fmt.Errorf("durability entry %d has format version %d; the active one is %d", entry.Index, command.FormatVersion, active)
 	}
 	result, err := ApplyCommands(tx, entry, command)
 	if err != nil {
 		return nil, err
 	}
 	return proto.MarshalOptions{Deterministic: true}.Marshal(result)
+}
+
+func stampHeader(tx kv.Writer, entry kv.LogEntry) error {
+	header, err := GetHeader(tx)
+	if err != nil {
+		return err
+	}
+	header.FormatVersion = GetFormatVersion(entry.Version)
+	return kv.SetMessage(tx, encodeKey(prefixHeader), header)
 }
 
 // ApplyCommands applies decoded commands at the index and time of entry, and returns the last one's result.
@@ -168,6 +175,6 @@ func (t *transaction) flushTable() error {
 			}
 		}
 	}
-	t.header.FormatVersion = FormatVersion
+	t.header.FormatVersion = GetFormatVersion(t.entry.Version)
 	return t.setMessage(encodeKey(prefixHeader), t.header)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/state/durability"
@@ -371,14 +372,14 @@ func TestSiteIsIneligibleUntilItConfirmsDeletion(t *testing.T) {
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
-	command, err := proto.Marshal(&pb.DurabilityCommand{FormatVersion: durability.FormatVersion + 1})
+	command, err := proto.Marshal(&pb.DurabilityCommand{FormatVersion: durability.GetFormatVersion(version.Supported) + 1})
 	require.NoError(t, err)
 	_, err = durability.Apply(kv.NewMemory(), kv.LogEntry{Index: 1, Command: command})
 	require.ErrorContains(t, err, "format version")
 	require.Equal(t, errcode.Other, errcode.Get(err), "the replica must stop, not reject")
 
 	state := kv.NewMemory()
-	require.NoError(t, kv.SetMessage(state, []byte("h"), &pb.DurabilityHeader{FormatVersion: durability.FormatVersion + 1}))
+	require.NoError(t, kv.SetMessage(state, []byte("h"), &pb.DurabilityHeader{FormatVersion: durability.GetFormatVersion(version.Supported) + 1}))
 	_, err = durability.LoadSiteTable(state)
 	require.ErrorContains(t, err, "format version")
 }
@@ -391,7 +392,7 @@ func FuzzApply(f *testing.F) {
 	require.NoError(f, err)
 	for _, command := range []*pb.DurabilityCommand{commit, reservation, newAbortCommand(stripe), newReassignCommand(stripe, 0, stripe.Groups[1])} {
 		command.PublisherId = durabilitytest.PublisherID
-		encoded, err := durability.EncodeCommand(command)
+		encoded, err := proto.Marshal(command)
 		require.NoError(f, err)
 		f.Add(encoded)
 	}
@@ -413,7 +414,7 @@ func BenchmarkCommitSmallFiles(b *testing.B) {
 	}
 	_, commit := f.reserveFiles(files...)
 	commit.PublisherId = durabilitytest.PublisherID
-	encoded, err := durability.EncodeCommand(commit)
+	encoded, err := proto.Marshal(commit)
 	require.NoError(b, err)
 	for b.Loop() {
 		if _, err := durability.Apply(f.state.Clone(), kv.LogEntry{Index: 1000, Command: encoded}); err != nil {

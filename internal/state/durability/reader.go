@@ -8,23 +8,24 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
-// FormatVersion is the version of the key space and of the commands.
-const FormatVersion = 2
+// GetFormatVersion returns the version of the key space and of the commands under federationVersion.
+func GetFormatVersion(federationVersion uint32) uint32 { return 1 + version.Decode(federationVersion) }
 
 // SiteTable is the view of sites, stores and disks that LoadSiteTable returns.
 type SiteTable = placement.Table
 
-// GetHeader returns the counters of the key space. It fails if the format is newer than FormatVersion.
+// GetHeader returns the counters of the key space. It fails if the format is newer than this build.
 func GetHeader(reader kv.Reader) (*pb.DurabilityHeader, error) {
 	header := &pb.DurabilityHeader{}
 	if _, err := kv.GetMessage(reader, encodeKey(prefixHeader), header); err != nil {
 		return nil, err
 	}
-	if header.FormatVersion > FormatVersion {
-		return nil, fmt.Errorf("durability state has format version %d; this build supports up to %d", header.FormatVersion, FormatVersion)
+	if supported := GetFormatVersion(version.Supported); header.FormatVersion > supported {
+		return nil, fmt.Errorf("durability state has format version %d; this build supports up to %d", header.FormatVersion, supported)
 	}
 	return header, nil
 }

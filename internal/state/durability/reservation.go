@@ -6,9 +6,11 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
+
+// maxStripeFormatVersion is not erasure.FormatVersion, because a rejection must not depend on the build.
+const maxStripeFormatVersion = 1
 
 const (
 	// MaxStripesPerReservation keeps a command and its result near 1.5 MiB.
@@ -89,8 +91,8 @@ func (t *transaction) reserveStripes(caller sessionCaller, command *pb.ReserveSt
 			stripes[i].Groups = append(stripes[i].Groups, newPlacement(group, t.entry.Index))
 			t.changedSites[group.Site] = true
 		}
-		if proposal.FormatVersion == 0 || proposal.FormatVersion > erasure.FormatVersion {
-			return errcode.New(errcode.Invalid, "stripe format version is %d; expected 1 to %d", proposal.FormatVersion, erasure.FormatVersion)
+		if proposal.FormatVersion == 0 || proposal.FormatVersion > maxStripeFormatVersion {
+			return errcode.New(errcode.Invalid, "stripe format version is %d; expected 1 to %d", proposal.FormatVersion, maxStripeFormatVersion)
 		}
 		if err := placement.ReserveStripe(t.table, stripes[i]); err != nil {
 			return err

@@ -31,7 +31,7 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64, retenti
 	}
 	t.keepsFragments = true
 	t.header.Restores = append(t.header.Restores, &pb.MetadataRestore{BackupLogIndex: backupIndex, LogIndex: entry.Index, BackupLastStripeId: t.header.LastStripeId})
-	t.header.LastStripeId, t.header.FormatVersion = entry.Index, FormatVersion
+	t.header.LastStripeId, t.header.FormatVersion = entry.Index, GetFormatVersion(entry.Version)
 	err = ScanSessions(tx, func(sessionID uint64, session *pb.ProtectSession) error {
 		return t.endSession(sessionCaller{sessionID, session.PublisherId}, &pb.EndSessionCommand{})
 	})

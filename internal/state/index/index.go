@@ -9,10 +9,9 @@ package index
 import (
 	"encoding/binary"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/logcommand"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
@@ -38,8 +37,8 @@ func makeKey(prefix byte, ids ...uint64) []byte {
 // Apply is the kv.ApplyFunc of an index shard. entry.Command is a pb.IndexCommand.
 func Apply(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 	var command pb.IndexCommand
-	if err := proto.Unmarshal(entry.Command, &command); err != nil {
-		return nil, errcode.New(errcode.Invalid, "decode index command %d: %w", entry.Index, err)
+	if err := logcommand.Decode(entry, &command); err != nil || entry.IsActivation {
+		return nil, err
 	}
 	switch variant := command.Command.(type) {
 	case *pb.IndexCommand_BeginEpoch:

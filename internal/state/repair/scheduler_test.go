@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -275,7 +277,7 @@ func TestBudgetOfTheLeaderPacesOnlyLocalRepairs(t *testing.T) {
 	f.setHolderState(f.getGroup(1), lost)
 	tasks := f.runPass(0)
 	require.Less(t, f.lastPlan.GetDelay(), time.Second)
-	command, err := durability.EncodeCommand(f.lastPlan.Commands[len(f.lastPlan.Commands)-1])
+	command, err := proto.Marshal(f.lastPlan.Commands[len(f.lastPlan.Commands)-1])
 	require.NoError(t, err)
 	replicationTime := time.Duration(13*(len(command)+48*countMethods(tasks)[local])) * time.Millisecond
 
@@ -286,7 +288,7 @@ func TestBudgetOfTheLeaderPacesOnlyLocalRepairs(t *testing.T) {
 	require.Positive(t, countMethods(f.runPass(replicationTime * 4 / 100))[local])
 	require.True(t, durability.IsRepairCommand(command))
 
-	command, err = durability.EncodeCommand(durability.NewSyncSitesCommand(f.Directory))
+	command, err = proto.Marshal(durability.NewSyncSitesCommand(f.Directory))
 	require.NoError(t, err)
 	require.False(t, durability.IsRepairCommand(command))
 }

@@ -73,15 +73,14 @@ func deriveRequestID(sender, operation string, message retryableRequest) ([]byte
 
 // proposeSharing commits command. A message with a request ID takes effect at most once.
 func (s *server) proposeSharing(ctx context.Context, message retryableRequest, command *pb.SharingCommand) (*pb.SharingResult, *pb.Position, error) {
-	proposal := consensus.Proposal{Group: raftgroup.Access}
+	proposal := consensus.Proposal{
+		Group: raftgroup.Access, Message: &pb.AccessCommand{Command: &pb.AccessCommand_Sharing{Sharing: command}},
+	}
 	var err error
 	if message != nil {
 		if proposal.RequestID, err = deriveRequestID(command.User, fmt.Sprintf("%T", command.Command), message); err != nil {
 			return nil, nil, err
 		}
-	}
-	if proposal.Command, err = proto.Marshal(&pb.AccessCommand{Command: &pb.AccessCommand_Sharing{Sharing: command}}); err != nil {
-		return nil, nil, err
 	}
 	committed, err := s.replica.Propose(ctx, proposal)
 	if err != nil {
@@ -94,15 +93,11 @@ func (s *server) proposeSharing(ctx context.Context, message retryableRequest, c
 	return result, &pb.Position{Group: raftgroup.Access, Index: committed.Index}, proto.Unmarshal(committed.Value, result)
 }
 
-func newIndexProposal(shard uint32, command *pb.IndexCommand) (consensus.Proposal, error) {
-	encoded, err := proto.Marshal(command)
-	return consensus.Proposal{Group: raftgroup.GetIndexID(shard), Command: encoded}, err
+func newIndexProposal(shard uint32, command *pb.IndexCommand) consensus.Proposal {
+	return consensus.Proposal{Group: raftgroup.GetIndexID(shard), Message: command}
 }
 
 func (s *server) proposeIndex(ctx context.Context, shard uint32, command *pb.IndexCommand) error {
-	proposal, err := newIndexProposal(shard, command)
-	if err == nil {
-		_, err = s.replica.Propose(ctx, proposal)
-	}
+	_, err := s.replica.Propose(ctx, newIndexProposal(shard, command))
 	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -90,7 +91,7 @@ func (r *request) proposeBatches(ctx context.Context, receive func() (*pb.Change
 		if err != nil {
 			return err
 		}
-		weight := int64(min(max(len(proposal.Command), windowBytes/maxPendingBatchCount), windowBytes))
+		weight := int64(min(max(proto.Size(proposal.Message), windowBytes/maxPendingBatchCount), windowBytes))
 		if err := window.Acquire(ctx, weight); err != nil {
 			return err
 		}
@@ -128,5 +129,5 @@ func (r *request) prepareBatch(ctx context.Context, message *pb.ChangeBatch) (co
 	if err != nil {
 		return consensus.Proposal{}, err
 	}
-	return newIndexProposal(shard, &pb.IndexCommand{Command: &pb.IndexCommand_ApplyChanges{ApplyChanges: changes}})
+	return newIndexProposal(shard, &pb.IndexCommand{Command: &pb.IndexCommand_ApplyChanges{ApplyChanges: changes}}), nil
 }

@@ -54,10 +54,7 @@ func (s *server) BeginEpoch(ctx context.Context, message *pb.BeginEpochRequest) 
 	if err != nil {
 		return nil, err
 	}
-	proposal, err := newIndexProposal(publisher.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_BeginEpoch{BeginEpoch: publisher.Id}})
-	if err != nil {
-		return nil, err
-	}
+	proposal := newIndexProposal(publisher.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_BeginEpoch{BeginEpoch: publisher.Id}})
 	if proposal.RequestID, err = deriveRequestID(r.caller.GetAddress(), "BeginEpoch", message); err != nil {
 		return nil, err
 	}

@@ -126,10 +126,7 @@ func (s *stager) proposeCommand(ctx context.Context) error {
 	for _, run := range command.runs {
 		stage.Runs = append(stage.Runs, run.run)
 	}
-	proposal, err := newIndexProposal(command.collection.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_StageItems{StageItems: stage}})
-	if err != nil {
-		return err
-	}
+	proposal := newIndexProposal(command.collection.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_StageItems{StageItems: stage}})
 	command.future = s.server.replica.ProposeAsync(ctx, proposal)
 	s.building, s.inFlight = nil, append(s.inFlight, command)
 	return nil

@@ -148,13 +148,10 @@ func (c *controller) completeLeaves(ctx context.Context, table *durability.SiteT
 			}) {
 			continue
 		}
-		command, err := membership.EncodeCommand(&pb.MembershipCommand{
+		command := membership.WrapCommand(&pb.MembershipCommand{
 			ActorSite: c.site, Command: &pb.MembershipCommand_CompleteLeave{CompleteLeave: &pb.SiteRequest{Site: site.Name}},
 		})
-		if err == nil {
-			_, err = c.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Access, Command: command})
-		}
-		if err != nil {
+		if _, err := c.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Access, Message: command}); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
@@ -83,6 +85,12 @@ func (s *service) CheckManifests(_ *pb.Empty, stream grpc.ServerStreamingServer[
 		return sendProgress()
 	}
 	if err := checker.Run(); err != nil {
+		return err
+	}
+	err = s.replica.WaitFullAgreement(stream.Context(), raftgroup.Durability, state.AppliedIndex)
+	if mismatches := s.replica.GetMismatches(); len(mismatches) > 0 {
+		checker.ReportViolation("replicas differ from that of site " + s.site + ": " + consensus.FormatMismatches(mismatches))
+	} else if err != nil {
 		return err
 	}
 	return sendProgress()

@@ -30,6 +30,14 @@ func (s *service) GetStripe(ctx context.Context, request *pb.GetStripeRequest) (
 	if err := s.replica.WaitApplied(ctx, raftgroup.Durability, request.MinLogIndex); err != nil {
 		return nil, err
 	}
+	response, err := s.readStripe(ctx, caller, request)
+	if err == nil && request.RequireAgreement {
+		err = s.replica.WaitFullAgreement(ctx, raftgroup.Durability, response.LogIndex)
+	}
+	return response, err
+}
+
+func (s *service) readStripe(ctx context.Context, caller principal.Principal, request *pb.GetStripeRequest) (*pb.GetStripeResponse, error) {
 	state, err := s.openSnapshot()
 	if err != nil {
 		return nil, err

@@ -54,7 +54,7 @@ func (s *service) waitForPublicKey(ctx context.Context) ([]byte, error) {
 }
 
 // checkLossTolerance returns errcode.Unavailable unless the metadata and the federation key would
-// survive the loss of any two more sites.
+// survive the loss of any two more sites. One site whose replica differs counts as down.
 func (s *service) checkLossTolerance() error {
 	epoch, err := s.getKeyEpoch()
 	if err != nil {
@@ -64,9 +64,17 @@ func (s *service) checkLossTolerance() error {
 	if err != nil {
 		return err
 	}
+	mismatches := s.replica.GetMismatches()
+	if len(mismatches) > 0 && mismatches[0].Site != mismatches[len(mismatches)-1].Site {
+		return errcode.New(errcode.Unavailable, "the metadata of several sites differs from that of %s: %s",
+			s.site, consensus.FormatMismatches(mismatches))
+	}
 	var onlineSites, mirroredSites []string
 	peers := s.replica.GetPeers()
 	for _, site := range directory.Sites {
+		if len(mismatches) > 0 && mismatches[0].Site == site.Name {
+			continue
+		}
 		if placement.IsOnline(site.State) && (site.Name == s.site || time.Since(peers[site.Name].LastHeard) < peerIdleTimeout) {
 			onlineSites = append(onlineSites, site.Name)
 			if site.Name == s.site && s.replica.GetMirrorCount() >= minMirrorCount || peers[site.Name].MirrorCount >= minMirrorCount {

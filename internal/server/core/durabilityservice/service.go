@@ -39,14 +39,17 @@ type service struct {
 	trust      *identity.Trust
 	budgets    budgetTable
 	repairRate rateMeter
+	// addReleases completes a status with the releases of the sites.
+	addReleases func(*pb.FederationStatus)
 }
 
 // New registers the services on runtime.Server and returns their loops.
-func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
+func New(runtime *node.Runtime, replica *consensus.Node, addReleases func(*pb.FederationStatus)) (node.Service, error) {
 	if _, err := durability.GetHeader(replica.GetReader(raftgroup.Durability)); err != nil {
 		return nil, err
 	}
 	s := registerService(runtime, replica)
+	s.addReleases = addReleases
 	return func(ctx context.Context) error {
 		var loops sync.WaitGroup
 		loops.Go(func() { (&controller{service: s}).runLoop(ctx) })
@@ -68,11 +71,8 @@ func registerService(runtime *node.Runtime, replica *consensus.Node) *service {
 
 // proposeCommand returns the result of command and its log index.
 func (s *service) proposeCommand(ctx context.Context, command *pb.DurabilityCommand) (*pb.DurabilityResult, uint64, error) {
-	encoded, err := durability.EncodeCommand(command)
-	if err != nil {
-		return nil, 0, errcode.New(errcode.Invalid, "encode durability command: %w", err)
-	}
-	outcome, err := s.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Command: encoded})
+	command.FormatVersion = durability.GetFormatVersion(s.replica.GetVersion(raftgroup.Durability))
+	outcome, err := s.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Message: command})
 	if err != nil {
 		return nil, 0, err
 	}

@@ -51,7 +51,11 @@ func (s *service) GetFederationStatus(ctx context.Context, _ *pb.Empty) (*pb.Fed
 	if err != nil {
 		return nil, err
 	}
-	return s.getStatus(ctx, caller.Site)
+	status, err := s.getStatus(ctx, caller.Site)
+	if err == nil && s.addReleases != nil {
+		s.addReleases(status)
+	}
+	return status, err
 }
 
 // getStatus plans its trial write in the default region of writerSite.
@@ -59,6 +63,7 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 	readContext, cancel := context.WithTimeout(ctx, statusReadTimeout)
 	status := &pb.FederationStatus{Site: s.site, Current: s.catchUp(readContext) == nil, Leaders: map[string]uint32{}}
 	cancel()
+	status.Mismatches = s.replica.GetMismatches()
 	state, err := s.openSnapshot()
 	if err != nil {
 		return nil, err

@@ -77,7 +77,7 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 			return nil, err
 		}
 	}
-	return &pb.ReportStoreResponse{HasDeletions: len(deletions) > 0}, nil
+	return &pb.ReportStoreResponse{HasDeletions: len(deletions) > 0 && len(s.replica.GetMismatches()) == 0}, nil
 }
 
 func (s *service) updateStore(ctx context.Context, site string, store *pb.StorageStore) error {
@@ -144,7 +144,7 @@ func isStoreChanged(known, update *pb.StorageStore) bool {
 	return slices.ContainsFunc(known.Disks, func(disk *pb.StorageDisk) bool { return !disk.Failed && placement.GetDisk(update, disk.Id) == nil })
 }
 
-// ListDeletions implements pb.DurabilityServer.
+// ListDeletions implements pb.DurabilityServer. It lists nothing while replicas differ.
 func (s *service) ListDeletions(ctx context.Context, _ *pb.Empty) (*pb.FragmentDeletions, error) {
 	caller, err := transport.RequirePeer(ctx, principal.RoleStore)
 	if err != nil {
@@ -155,6 +155,9 @@ func (s *service) ListDeletions(ctx context.Context, _ *pb.Empty) (*pb.FragmentD
 		return nil, err
 	}
 	defer state.Close()
+	if len(s.replica.GetMismatches()) > 0 {
+		return &pb.FragmentDeletions{LogIndex: state.AppliedIndex}, nil
+	}
 	deletions, err := durability.ListDeletions(state, state.table.GetStore(caller.Site, caller.Name), durability.MaxDeletionBatchSize)
 	return &pb.FragmentDeletions{Deletions: deletions, LogIndex: state.AppliedIndex}, err
 }

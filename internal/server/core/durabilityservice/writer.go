@@ -190,10 +190,31 @@ func (s *service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 			FragmentHashes: request.FragmentHashes, Acknowledgements: request.Acknowledgements,
 		}},
 	})
+	if err == nil && len(result.StaleGroupIndexes) == 0 {
+		err = s.confirmCommit(ctx, stripe.Id, logIndex)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return &pb.CommitStripeResponse{LogIndex: logIndex, StaleGroupIndexes: result.StaleGroupIndexes}, nil
+}
+
+// confirmCommit returns once a majority of the voters has the stripe committed. The result of the
+// command alone comes from one replica, which may have diverged.
+func (s *service) confirmCommit(ctx context.Context, stripeID, logIndex uint64) error {
+	if err := s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex); err != nil {
+		return err
+	}
+	view := s.replica.OpenView(raftgroup.Durability)
+	stripe, err := durability.GetStripeWithoutHashes(view, stripeID)
+	view.Close()
+	if err != nil {
+		return err
+	}
+	if stripe.GetState() != pb.StripeState_STRIPE_STATE_COMMITTED {
+		return errcode.New(errcode.Unavailable, "the replica of site %s does not have stripe %d as committed", s.site, stripeID)
+	}
+	return s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, view.AppliedIndex)
 }
 
 // verifyCommit returns the stripe of request, and the groups whose acknowledgement was not signed

@@ -1,6 +1,7 @@
 // Package federation is the part of a core that manages the federation's sites and users. It serves
 // the Membership service, feeds the directory to the node and its replica, and, at the leader of the
-// access group, turns the silence of sites into site states and voter changes.
+// access group, turns the silence of sites into site states and voter changes. It also activates a
+// federation version once every site supports it.
 package federation
 
 import (
@@ -29,19 +30,21 @@ const (
 // service implements pb.MembershipServer.
 type service struct {
 	pb.UnimplementedMembershipServer
-	runtime *node.Runtime
-	replica *consensus.Node
+	runtime  *node.Runtime
+	replica  *consensus.Node
+	releases releaseTable
 }
 
-// New registers the Membership service and gives replica the cached directory.
-func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
+// New registers the Membership service and gives replica the cached directory. addReleases completes
+// a status with the sites' releases.
+func New(runtime *node.Runtime, replica *consensus.Node) (_ node.Service, addReleases func(*pb.FederationStatus)) {
 	s := &service{runtime: runtime, replica: replica}
 	pb.RegisterMembershipServer(runtime.Server, s)
 	runtime.Server.SetPublic(pb.Membership_GetDirectory_FullMethodName, pb.Membership_JoinSite_FullMethodName, pb.Membership_ReturnSite_FullMethodName)
 	runtime.AddCollector(s.collectMetrics)
 	runtime.AddHealthCheck(s.checkHealth)
 	replica.SetDirectory(runtime.Trust.GetDirectory())
-	return s.runLoops, nil
+	return s.runLoops, s.addReleases
 }
 
 func (s *service) runLoops(ctx context.Context) error {
@@ -52,6 +55,7 @@ func (s *service) runLoops(ctx context.Context) error {
 	group.Go(func() { s.feedReplica(ctx) })
 	group.Go(func() { s.followPeers(ctx) })
 	group.Go(func() { s.runDetector(ctx) })
+	group.Go(func() { s.runUpgrades(ctx) })
 	return s.followAccessState(ctx)
 }
 

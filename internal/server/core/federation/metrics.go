@@ -15,6 +15,9 @@ import (
 const maxHealthyStaleness = 15 * time.Second
 
 func (s *service) checkHealth() error {
+	if err := s.replica.CheckNotDissenting(); err != nil {
+		return err
+	}
 	if s.replica.GetStaleness(raftgroup.Access) > maxHealthyStaleness {
 		return fmt.Errorf("the replica has not been confirmed as current for over %s", maxHealthyStaleness)
 	}
@@ -32,6 +35,8 @@ func (s *service) collectMetrics(_ context.Context, samples node.Samples) error 
 		samples.AddGauge("raft_applied_index", "Index of the last applied entry.", float64(status.AppliedIndex), labels...)
 		samples.AddGauge("raft_staleness_seconds", "Time since the replica was confirmed as current.", s.replica.GetStaleness(group).Seconds(), labels...)
 	}
+	samples.AddGauge("federation_version", "The lowest active federation version among the groups.", float64(s.getActiveVersion()))
+	samples.AddGauge("replica_mismatches", "Replicas of a group that differ from the core's.", float64(len(s.replica.GetMismatches())))
 	samples.AddGauge("metadata_copies", "Number of disks that hold the core's log and state.", float64(s.replica.GetMirrorCount()))
 	for site, peer := range s.replica.GetPeers() {
 		samples.AddGauge("peer_round_trip_seconds", "Round trip to another site's core.", peer.RoundTrip.Seconds(), "peer", site)

@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/network/identity"
@@ -32,13 +33,15 @@ const (
 // proposeCommand commits command and decodes its result into result.
 func proposeCommand[T proto.Message](ctx context.Context, s *service, command *pb.MembershipCommand, result T) (_ T, err error) {
 	var none T
-	encoded, err := membership.EncodeCommand(command)
-	if err != nil || len(encoded) > maxCommandSize {
-		return none, errcode.New(errcode.Invalid, "the request has %d bytes, expected a valid one of at most %d", proto.Size(command), maxCommandSize)
+	if size := proto.Size(command); size > maxCommandSize {
+		return none, errcode.New(errcode.Invalid, "the request has %d bytes, expected at most %d", size, maxCommandSize)
+	}
+	if s.replica.GetVersion(raftgroup.Access) >= version.Hashed {
+		command.DeclaredVersion = transport.GetCallerVersion(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, consensusTimeout)
 	defer cancel()
-	outcome, err := s.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Access, Command: encoded})
+	outcome, err := s.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Access, Message: membership.WrapCommand(command)})
 	if err != nil {
 		return none, convertTimeout(ctx, err)
 	}
@@ -83,9 +86,11 @@ func (s *service) getCurrentDirectory(ctx context.Context) (*pb.Directory, error
 }
 
 func (s *service) GetDirectory(ctx context.Context, request *pb.GetDirectoryRequest) (*pb.Directory, error) {
-	if _, err := transport.AuthenticatePeer(ctx); err != nil {
+	caller, err := transport.AuthenticatePeer(ctx)
+	if err != nil {
 		return nil, err
 	}
+	s.recordLostCore(ctx, caller)
 	ctx, cancel := context.WithTimeout(ctx, directoryPollTimeout)
 	defer cancel()
 	for {
@@ -165,10 +170,15 @@ func (s *service) ReturnSite(ctx context.Context, _ *pb.Empty) (*pb.Directory, e
 	if caller.Role != principal.RoleCore {
 		return nil, errcode.New(errcode.Denied, "%s is refused: only a core can report the return of its site", caller)
 	}
+	s.recordLostCore(ctx, caller)
 	directory, err := s.getCurrentDirectory(ctx)
 	site := membership.FindSite(directory, caller.Site)
 	if site.GetState() != pb.SiteState_SITE_STATE_LOST || site.GetRetired() {
 		return directory, err
+	}
+	// The state machine checks this too. An old core asks many times a second, which must not fill the log.
+	if declared, active := transport.GetCallerVersion(ctx), directory.FederationVersion; declared < active {
+		return nil, version.NewUpgradeError(errcode.Conflict, site.Name, declared, active)
 	}
 	return s.proposeState(ctx, site, pb.SiteState_SITE_STATE_UP)
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -108,10 +107,7 @@ func (s *service) SubmitKeyCommand(ctx context.Context, command *pb.KeyCommand) 
 }
 
 func proposeCommand(ctx context.Context, replica *consensus.Node, command *pb.KeyCommand) error {
-	encoded, err := proto.Marshal(&pb.AccessCommand{Command: &pb.AccessCommand_Key{Key: command}})
-	if err != nil {
-		return err
-	}
-	_, err = replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Access, Command: encoded})
+	wrapped := &pb.AccessCommand{Command: &pb.AccessCommand_Key{Key: command}}
+	_, err := replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Access, Message: wrapped})
 	return err
 }

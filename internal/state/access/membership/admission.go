@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 const (
@@ -195,6 +196,10 @@ func (t *transaction) joinSite(request *pb.JoinSiteRequest) (*pb.SiteAdmission, 
 	if err := t.useToken(admission.GetToken(), principal.EncodeJoinProof(t.directory.FederationId, candidate), request.TokenSignature); err != nil {
 		return nil, err
 	}
+	if err := t.requireActiveVersion(candidate.Name, t.declaredVersion); err != nil {
+		return nil, err
+	}
+	admission.DeclaredVersion = t.declaredVersion
 	if admission.Candidate == nil {
 		// The ID commits to the request, so approvers who are told it approve exactly that request.
 		admission.RequestId = fmt.Sprintf("%s-%x", candidate.Name, admission.Token.RedeemedDigest[:10])
@@ -225,6 +230,10 @@ func (t *transaction) saveAdmission(admission *pb.SiteAdmission) (*pb.SiteAdmiss
 	requiredCount := GetRequiredApprovalCount(t.directory)
 	approvalCount := countSites(t.directory, func(site *pb.Site) bool { return isMember(site) && slices.Contains(admission.Approvals, site.Name) })
 	if !admission.Admitted && admission.Candidate != nil && approvalCount >= max(1, requiredCount) {
+		if version.Decode(admission.DeclaredVersion) < t.entry.Version {
+			return nil, errcode.New(errcode.Conflict, "site %s asked to join before federation version %d was active; "+
+				"it must upgrade if it has not, and join with a new invitation", admission.Site, t.entry.Version)
+		}
 		if len(t.directory.Sites) >= maxSiteCount {
 			return nil, errcode.New(errcode.Conflict, "the federation has reached its limit of %d sites", maxSiteCount)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // The keys of this package in the access key space.
@@ -74,9 +75,14 @@ func countSites(directory *pb.Directory, matches func(*pb.Site) bool) (count int
 	return count
 }
 
-// EncodeCommand returns command as an entry of the access group.
+// WrapCommand returns command as a command of the access group.
+func WrapCommand(command *pb.MembershipCommand) *pb.AccessCommand {
+	return &pb.AccessCommand{Command: &pb.AccessCommand_Membership{Membership: command}}
+}
+
+// EncodeCommand returns the encoding of WrapCommand.
 func EncodeCommand(command *pb.MembershipCommand) ([]byte, error) {
-	return proto.Marshal(&pb.AccessCommand{Command: &pb.AccessCommand_Membership{Membership: command}})
+	return proto.Marshal(WrapCommand(command))
 }
 
 // transaction is one command's view of the state.
@@ -84,6 +90,8 @@ type transaction struct {
 	kv.Writer
 	entry     kv.LogEntry
 	actorSite string
+	// declaredVersion is that of pb.MembershipCommand.
+	declaredVersion uint32
 	// directory is a private copy, which takes effect in saveDirectory.
 	directory *pb.Directory
 }
@@ -91,7 +99,7 @@ type transaction struct {
 // Apply executes command. Its result is an encoded SiteAdmission, Directory, User or Publisher, as
 // the corresponding call of the Membership service returns.
 func Apply(tx kv.Writer, entry kv.LogEntry, command *pb.MembershipCommand) ([]byte, error) {
-	t := &transaction{Writer: tx, entry: entry, actorSite: command.GetActorSite()}
+	t := &transaction{Writer: tx, entry: entry, actorSite: command.GetActorSite(), declaredVersion: command.GetDeclaredVersion()}
 	result, err := t.executeCommand(command)
 	if err != nil {
 		return nil, err
@@ -155,6 +163,9 @@ func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Mes
 
 func (t *transaction) saveDirectory() (*pb.Directory, error) {
 	t.directory.Version = t.entry.Index
+	if t.entry.Version >= version.Hashed {
+		t.directory.FederationVersion = t.entry.Version
+	}
 	t.directory.PeakSiteCount = max(t.directory.PeakSiteCount, uint32(countSites(t.directory, isMember)))
 	return t.directory, kv.SetMessage(t, []byte(directoryKey), t.directory)
 }

@@ -148,6 +148,11 @@ func (t *transaction) resumeSite(name string) (*pb.Directory, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !isMember(site) {
+		if err := t.requireActiveVersion(name, t.declaredVersion); err != nil {
+			return nil, err
+		}
+	}
 	// Ending an absence does not also cancel a request to leave.
 	if site.AwayEndNs <= t.entry.TimeNanos {
 		site.Leaving = false
@@ -220,6 +225,11 @@ func (t *transaction) setSiteState(command *pb.SetSiteStateCommand) (*pb.Directo
 	}
 	if site.State != command.ExpectedState || site.StateSinceNs != command.ExpectedSinceNs {
 		return nil, errcode.New(errcode.Conflict, "site %s has been %s since %s", site.Name, FormatState(site.State), formatTime(site.StateSinceNs))
+	}
+	if !isMember(site) {
+		if err := t.requireActiveVersion(site.Name, t.declaredVersion); err != nil {
+			return nil, err
+		}
 	}
 	state := GetPresentState(site, t.entry.TimeNanos)
 	switch command.State {

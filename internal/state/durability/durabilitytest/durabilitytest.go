@@ -55,7 +55,7 @@ func (d *Driver) Execute(command *pb.DurabilityCommand) (*pb.DurabilityResult, e
 	if command.PublisherId == 0 {
 		command.PublisherId = PublisherID
 	}
-	encoded, err := durability.EncodeCommand(command)
+	encoded, err := proto.Marshal(command)
 	if err != nil {
 		return nil, err
 	}

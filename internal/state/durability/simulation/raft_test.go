@@ -41,8 +41,8 @@ func (l *raftLog) GetStaleView() View {
 func runRaftSchedule(t *testing.T, seed uint64) *raftsimulation.World {
 	world := raftsimulation.NewWorld(t, raftsimulation.Options{Seed: seed, SiteCount: 3 + int(seed%3), Machines: []kv.ApplyFunc{durability.Apply}})
 	log := &raftLog{world: world, current: View{Reader: kv.NewMemory()}}
-	world.CheckState = func(_ uint32, entry kv.LogEntry, state kv.Reader) {
-		log.current = View{state.(*kv.Memory).Clone(), entry.Index}
+	world.CheckState = func(_ uint32, entry kv.LogEntry, state *kv.Memory) {
+		log.current = View{state.Clone(), entry.Index}
 	}
 	world.FaultRate = []float64{0, 0.002, 0.02}[seed/3%3]
 	workload := NewWorkload(log, world.Random)

@@ -120,7 +120,7 @@ func requireValue[T any](value T, err error) T {
 
 // proposeCommand submits command. done may be nil.
 func (w *Workload) proposeCommand(command *pb.DurabilityCommand, done func(*pb.DurabilityResult, error)) {
-	w.log.Propose(requireValue(durability.EncodeCommand(command)), func(value []byte, _ uint64, err error) {
+	w.log.Propose(requireValue(proto.Marshal(command)), func(value []byte, _ uint64, err error) {
 		result := &pb.DurabilityResult{}
 		if err == nil {
 			err = proto.Unmarshal(value, result)

@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
@@ -80,7 +81,7 @@ func (b *Builder) AddSite(site *pb.Site, approvers ...string) {
 	b.executeCommand(&pb.MembershipCommand{ActorSite: approvers[0], Command: &pb.MembershipCommand_InviteSite{InviteSite: &pb.InviteSiteRequest{
 		Site: site.Name, TokenPublicKey: key.Public().(ed25519.PublicKey), LifetimeNs: int64(time.Hour),
 	}}}, admission)
-	b.executeCommand(&pb.MembershipCommand{Command: &pb.MembershipCommand_JoinSite{JoinSite: &pb.JoinSiteRequest{
+	b.executeCommand(&pb.MembershipCommand{DeclaredVersion: version.Supported, Command: &pb.MembershipCommand_JoinSite{JoinSite: &pb.JoinSiteRequest{
 		Candidate: candidate, TokenSignature: ed25519.Sign(key, principal.EncodeJoinProof(FederationID, candidate)),
 	}}}, admission)
 	for _, approver := range approvers[1:] {

@@ -1,0 +1,161 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
+)
+
+const (
+	// agreementTimeout bounds a wait for other cores. It exceeds comparisonTimeout plus maxPeerSilence.
+	agreementTimeout = 10 * time.Second
+	// maxPeerSilence is the silence after which a core that fails comparisons counts as unreachable.
+	maxPeerSilence = 3 * time.Second
+)
+
+func (n *Node) loadMismatches() (err error) {
+	n.comparison.peers = map[string]*peerComparison{}
+	n.comparison.mismatches, err = n.store.LoadMismatches()
+	return err
+}
+
+// updateComparison runs change under the comparison's mutex, and draws the consequences.
+func (n *Node) updateComparison(change func()) {
+	c := &n.comparison
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	defer c.changed.wakeWaiters()
+	previous := c.mismatches
+	change()
+	for _, site := range n.directory.Load().GetSites() {
+		if site.GetState() == pb.SiteState_SITE_STATE_LOST {
+			delete(c.peers, site.GetName())
+		}
+		if site.GetRetired() {
+			c.removeMismatches(func(m *pb.ReplicaMismatch) bool { return m.GetSite() == site.GetName() })
+		}
+	}
+	if !slices.Equal(previous, c.mismatches) {
+		if len(c.mismatches) > 0 {
+			n.config.Logger.Error("replicas have diverged; deletions are stopped", "mismatches", FormatMismatches(c.mismatches))
+		} else {
+			n.config.Logger.Info("every replica agrees with this one again")
+		}
+		if err := n.store.SaveMismatches(c.mismatches); err != nil {
+			n.config.Logger.Error("the mismatches were not saved", "error", err)
+		}
+	}
+	n.isDissenting.Store(slices.ContainsFunc(c.mismatches, func(m *pb.ReplicaMismatch) bool {
+		return c.isOutvoted(n.config.Site, m.GetGroup(), n.GetStatus(m.GetGroup()).Voters)
+	}))
+}
+
+// FormatMismatches returns a list for messages.
+func FormatMismatches(mismatches []*pb.ReplicaMismatch) string {
+	var texts []string
+	for _, m := range mismatches {
+		texts = append(texts, fmt.Sprintf("%s in %s at index %d", m.GetSite(), raftgroup.Format(m.GetGroup()), m.GetIndex()))
+	}
+	return strings.Join(texts, ", ")
+}
+
+// GetMismatches returns the replicas that are known to differ from this one, by site and group.
+func (n *Node) GetMismatches() []*pb.ReplicaMismatch {
+	n.comparison.mutex.Lock()
+	defer n.comparison.mutex.Unlock()
+	return n.comparison.listMismatches(n.config.Site)
+}
+
+// CheckNotDissenting returns errcode.Unavailable while this replica differs from most voters. Its
+// reads and proposals then fail too, but it still replicates, applies and votes.
+func (n *Node) CheckNotDissenting() error {
+	if !n.isDissenting.Load() {
+		return nil
+	}
+	return errcode.New(errcode.Unavailable, "the metadata of site %s differs from that of most voters, so its core does not answer",
+		n.config.Site)
+}
+
+// WaitMajorityAgreement returns once a majority of the voters of group is known to have had the same
+// state as this replica at index. It returns at once if the group has no running hash yet.
+func (n *Node) WaitMajorityAgreement(ctx context.Context, group raftgroup.ID, index uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
+	defer cancel()
+	if err := n.WaitApplied(ctx, group, index); err != nil || n.GetVersion(group) < version.Hashed {
+		return err
+	}
+	d := &demand{group: group, index: index, sites: n.GetStatus(group).Voters}
+	return n.waitAgreement(ctx, d, func() (bool, error) { return n.hasMajority(d), n.CheckNotDissenting() })
+}
+
+// WaitFullAgreement is WaitMajorityAgreement that also needs the agreement of every reachable core,
+// and the digest of the whole state. It fails while any replica of any group is known to differ.
+func (n *Node) WaitFullAgreement(ctx context.Context, group raftgroup.ID, index uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
+	defer cancel()
+	if err := n.WaitApplied(ctx, group, index); err != nil || n.GetVersion(group) < version.Hashed {
+		return err
+	}
+	state := n.groups[group].publishedState.Load()
+	for ; state.GetDigestEndIndex() == 0; state = n.groups[group].publishedState.Load() {
+		if err := n.WaitApplied(ctx, group, state.GetIndex()+1); err != nil {
+			return err
+		}
+	}
+	d := &demand{group: group, index: max(index, state.GetDigestEndIndex())}
+	for _, site := range n.directory.Load().GetSites() {
+		if site.GetName() != n.config.Site && site.GetState() != pb.SiteState_SITE_STATE_LOST {
+			d.sites = append(d.sites, site.GetName())
+		}
+	}
+	return n.waitAgreement(ctx, d, func() (bool, error) {
+		if mismatches := n.comparison.listMismatches(n.config.Site); len(mismatches) > 0 {
+			return false, errcode.New(errcode.Unavailable, "replicas differ from that of site %s: %s", n.config.Site, FormatMismatches(mismatches))
+		}
+		links := n.GetPeers()
+		return n.hasMajority(d) && !slices.ContainsFunc(d.sites, func(site string) bool {
+			other := n.comparison.getPeer(site)
+			isReachable := !other.hasFailed || time.Since(links[site].LastHeard) < maxPeerSilence
+			return isReachable && !other.emptyGroups[group] && other.agreedIndexes[group] < d.index
+		}), nil
+	})
+}
+
+// hasMajority requires the comparison's mutex.
+func (n *Node) hasMajority(d *demand) bool {
+	voters, agreedCount := n.GetStatus(d.group).Voters, 0
+	for _, site := range voters {
+		if site == n.config.Site || n.comparison.getPeer(site).agreedIndexes[d.group] >= d.index {
+			agreedCount++
+		}
+	}
+	return 2*agreedCount > len(voters)
+}
+
+// waitAgreement has the sites of d compared without delay, until check succeeds or fails.
+func (n *Node) waitAgreement(ctx context.Context, d *demand, check func() (bool, error)) (err error) {
+	c := &n.comparison
+	c.mutex.Lock()
+	c.demands = append(c.demands, d)
+	c.demanded.wakeWaiters()
+	c.mutex.Unlock()
+	waitErr := c.waitUntil(ctx, &c.changed, func() (isAgreed bool) {
+		isAgreed, err = check()
+		return isAgreed || err != nil
+	})
+	c.mutex.Lock()
+	c.demands = slices.DeleteFunc(c.demands, func(other *demand) bool { return other == d })
+	c.mutex.Unlock()
+	if waitErr != nil {
+		return errcode.New(errcode.Unavailable, "other cores have not confirmed the %s state of site %s at index %d: %w",
+			raftgroup.Format(d.group), n.config.Site, d.index, waitErr)
+	}
+	return err
+}

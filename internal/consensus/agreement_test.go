@@ -1,0 +1,104 @@
+package consensus_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/consensus"
+)
+
+// restartWithMachine restarts a site with another state machine for the durability group.
+func (c *cluster) restartWithMachine(index int, machine kv.ApplyFunc) {
+	c.stopSite(index)
+	c.sites[index].config.Machines[raftgroup.Durability] = machine
+	c.startSite(index)
+}
+
+func rejectDivergent(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
+	if string(entry.Command) == "divergent" {
+		return nil, errcode.New(errcode.Invalid, "an extra rule")
+	}
+	return appendCommand(tx, entry)
+}
+
+// waitForSides waits until exactly dissenters are outvoted, and every site names the other side.
+func (c *cluster) waitForSides(dissenters ...int) {
+	waitUntil(c.t, "every site knows the other side", func() bool {
+		for i, s := range c.sites {
+			var expected, actual []string
+			for j, other := range c.sites {
+				if slices.Contains(dissenters, i) != slices.Contains(dissenters, j) {
+					expected = append(expected, other.config.Site)
+				}
+			}
+			for _, mismatch := range s.node.GetMismatches() {
+				actual = append(actual, mismatch.GetSite())
+			}
+			if !slices.Equal(expected, actual) || slices.Contains(dissenters, i) != (s.node.CheckNotDissenting() != nil) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestDivergedReplicas(t *testing.T) {
+	for name, test := range map[string]struct{ faulty, dissenters []int }{
+		"a learner":      {[]int{4}, []int{4}},
+		"a voter":        {[]int{0}, []int{0}},
+		"half":           {[]int{0, 2}, []int{1, 3, 4}},
+		"most of voters": {[]int{0, 1, 2}, []int{3, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, ctx, group := startCluster(t, 5, 4), makeContext(t), raftgroup.Durability
+			answering := slices.IndexFunc([]int{0, 1}, func(i int) bool { return !slices.Contains(test.dissenters, i) })
+			requireAgreement := func() error {
+				node := c.sites[answering].node
+				c.proposeCommands(answering, group, "shared", 1)
+				require.NoError(t, node.WaitLinearizable(ctx, group))
+				return node.WaitFullAgreement(ctx, group, node.GetAppliedIndex(group))
+			}
+			for _, index := range test.faulty {
+				c.restartWithMachine(index, rejectDivergent)
+			}
+			require.NoError(t, requireAgreement())
+
+			result, _ := c.sites[answering].node.Propose(ctx, consensus.Proposal{Group: group, Command: []byte("divergent")})
+			require.NotZero(t, result.Index)
+			require.ErrorContains(t, c.sites[answering].node.WaitFullAgreement(ctx, group, result.Index), "differ")
+			c.waitForSides(test.dissenters...)
+			dissenter := c.sites[test.dissenters[0]].node
+			require.ErrorContains(t, dissenter.WaitLinearizable(ctx, raftgroup.Access), "differs")
+			waitUntil(t, "the dissenter leads no group", func() bool {
+				return !slices.ContainsFunc([]raftgroup.ID{0, 1, 2, 3}, dissenter.IsLeader)
+			})
+
+			// A restart forgets nothing, even if the other side is away.
+			c.stopSite(test.dissenters[0])
+			c.restartWithMachine(answering, c.sites[answering].config.Machines[group])
+			require.NotEmpty(t, c.sites[answering].node.GetMismatches())
+			c.startSite(test.dissenters[0])
+			require.ErrorContains(t, requireAgreement(), "differ")
+
+			for _, index := range test.dissenters {
+				c.stopSite(index)
+				_, err := consensus.Reset(c.sites[index].config)
+				require.NoError(t, err)
+				c.restartWithMachine(index, appendCommand)
+				waitUntil(t, "the empty replica has caught up", func() bool {
+					return !slices.ContainsFunc([]raftgroup.ID{0, 1, 2, 3}, func(id raftgroup.ID) bool {
+						return c.sites[index].node.GetStatus(id).IsVoting == (index == 4)
+					})
+				})
+			}
+			c.waitForSides()
+			require.NoError(t, requireAgreement())
+		})
+	}
+}

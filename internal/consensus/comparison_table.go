@@ -1,0 +1,161 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+)
+
+// comparison is what this replica knows about the states of the others. Its methods require mutex.
+type comparison struct {
+	mutex sync.Mutex
+	peers map[string]*peerComparison
+	// mismatches were found by this replica. It is stored on disk, and replaced on a change. An element
+	// stays until its site has the same hash again, or has left or been declared lost.
+	mismatches []*pb.ReplicaMismatch
+	demands    []*demand
+	// changed follows each comparison, and demanded each new demand.
+	changed, demanded broadcast
+}
+
+// broadcast is closed at the next event. It is nil while nobody waits.
+type broadcast chan struct{}
+
+func (b *broadcast) wakeWaiters() {
+	if *b != nil {
+		close(*b)
+		*b = nil
+	}
+}
+
+type peerComparison struct {
+	hasFailed bool // the last comparison got no answer
+	// agreedIndexes has the highest index of each group at which the hashes were equal.
+	agreedIndexes map[raftgroup.ID]uint64
+	// emptyGroups are those that the peer has not received, and so has no opinion about.
+	emptyGroups        map[raftgroup.ID]bool
+	reportedMismatches []*pb.ReplicaMismatch
+}
+
+// demand is a caller's wait for the agreement of sites at an index.
+type demand struct {
+	group raftgroup.ID
+	index uint64
+	sites []string
+}
+
+func (c *comparison) getPeer(site string) *peerComparison {
+	if c.peers[site] == nil {
+		c.peers[site] = &peerComparison{agreedIndexes: map[raftgroup.ID]uint64{}, emptyGroups: map[raftgroup.ID]bool{}}
+	}
+	return c.peers[site]
+}
+
+func (c *comparison) findMismatch(site string, group raftgroup.ID) *pb.ReplicaMismatch {
+	i := slices.IndexFunc(c.mismatches, func(m *pb.ReplicaMismatch) bool { return m.GetSite() == site && m.GetGroup() == group })
+	if i < 0 {
+		return nil
+	}
+	return c.mismatches[i]
+}
+
+func (c *comparison) removeMismatches(matches func(*pb.ReplicaMismatch) bool) {
+	c.mismatches = slices.DeleteFunc(slices.Clone(c.mismatches), matches)
+}
+
+// recordHash compares the hash of site with this replica's at the same index.
+func (c *comparison) recordHash(site string, group raftgroup.ID, actual, expected *pb.RaftHash) {
+	other, index := c.getPeer(site), actual.GetIndex()
+	other.emptyGroups[group] = actual.GetIsEmpty()
+	switch known := c.findMismatch(site, group); {
+	case index == 0 || index != expected.GetIndex():
+	case actual.GetHash() == expected.GetHash():
+		other.agreedIndexes[group] = index
+		if known != nil && index >= known.GetIndex() {
+			c.removeMismatches(func(m *pb.ReplicaMismatch) bool { return m == known })
+		}
+	case known == nil:
+		other.agreedIndexes[group] = min(other.agreedIndexes[group], index-1)
+		c.mismatches = append(slices.Clip(c.mismatches), &pb.ReplicaMismatch{Site: site, Group: group, Index: index})
+	}
+}
+
+func (c *comparison) listAwaitedGroups(site string) (groups []raftgroup.ID) {
+	other := c.getPeer(site)
+	for _, d := range c.demands {
+		isOpen := other.agreedIndexes[d.group] < d.index && c.findMismatch(site, d.group) == nil
+		if isOpen && slices.Contains(d.sites, site) && !slices.Contains(groups, d.group) {
+			groups = append(groups, d.group)
+		}
+	}
+	return groups
+}
+
+// waitUntil takes mutex itself, and holds it during each call of condition.
+func (c *comparison) waitUntil(ctx context.Context, event *broadcast, condition func() bool) error {
+	for {
+		c.mutex.Lock()
+		if *event == nil {
+			*event = make(broadcast)
+		}
+		changed, isMet := *event, condition()
+		c.mutex.Unlock()
+		if isMet {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// isOutvoted reports whether more of voters differ from ownSite in group than may be on its side.
+// In a tie, the side with the first of voters wins.
+func (c *comparison) isOutvoted(ownSite string, group raftgroup.ID, voters []string) bool {
+	var divergenceIndex uint64
+	for _, m := range c.mismatches {
+		if m.GetGroup() == group {
+			divergenceIndex = min(cmp.Or(divergenceIndex, m.GetIndex()), m.GetIndex())
+		}
+	}
+	balance, firstVote := 0, 0
+	for _, site := range voters {
+		vote, other := 0, c.getPeer(site)
+		if c.findMismatch(site, group) != nil {
+			vote = -1
+		} else if site == ownSite || !other.hasFailed || other.agreedIndexes[group] >= divergenceIndex {
+			vote = 1
+		}
+		balance, firstVote = balance+vote, cmp.Or(firstVote, vote)
+	}
+	return cmp.Or(balance, firstVote) < 0
+}
+
+// listMismatches adds to its own mismatches those that cores on its side have reported.
+func (c *comparison) listMismatches(ownSite string) []*pb.ReplicaMismatch {
+	all := slices.Clone(c.mismatches)
+	for site, other := range c.peers {
+		for _, reported := range other.reportedMismatches {
+			isOpposed := slices.ContainsFunc(other.reportedMismatches, func(m *pb.ReplicaMismatch) bool {
+				return m.GetSite() == ownSite && m.GetGroup() == reported.GetGroup()
+			})
+			if isOpposed || c.findMismatch(site, reported.GetGroup()) != nil {
+				reported = &pb.ReplicaMismatch{Site: site, Group: reported.GetGroup(), Index: reported.GetIndex()}
+			}
+			all = append(all, reported)
+		}
+	}
+	compareKeys := func(a, b *pb.ReplicaMismatch) int {
+		return cmp.Or(cmp.Compare(a.GetSite(), b.GetSite()), cmp.Compare(a.GetGroup(), b.GetGroup()))
+	}
+	slices.SortFunc(all, func(a, b *pb.ReplicaMismatch) int {
+		return cmp.Or(compareKeys(a, b), cmp.Compare(a.GetIndex(), b.GetIndex()))
+	})
+	return slices.CompactFunc(all, func(a, b *pb.ReplicaMismatch) bool { return compareKeys(a, b) == 0 })
+}

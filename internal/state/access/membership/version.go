@@ -1,0 +1,35 @@
+package membership
+
+import (
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+)
+
+// Activate records entry.Version in the directory. Any change of the directory since the proposer
+// checked the sites rejects it, because a site may have joined or returned.
+func Activate(tx kv.Writer, entry kv.LogEntry, command *pb.ActivateVersionCommand) error {
+	directory, err := GetDirectory(tx)
+	if err != nil {
+		return err
+	}
+	if expected := command.GetExpectedDirectoryVersion(); expected != directory.Version {
+		return errcode.New(errcode.Conflict, "the directory has version %d, expected %d", directory.Version, expected)
+	}
+	_, err = (&transaction{Writer: tx, entry: entry, directory: directory}).saveDirectory()
+	return err
+}
+
+// requireActiveVersion refuses the return or admission of a site that has declared an earlier
+// version. A proposer that had not applied the activation declared none, and a retry will.
+func (t *transaction) requireActiveVersion(site string, declaredVersion uint32) error {
+	if version.Decode(declaredVersion) >= t.entry.Version {
+		return nil
+	}
+	code := errcode.Conflict
+	if declaredVersion == 0 {
+		code = errcode.Unavailable
+	}
+	return version.NewUpgradeError(code, site, version.Decode(declaredVersion), t.entry.Version)
+}
