@@ -30,7 +30,8 @@ func (n *Node) BackUp(send func(*pb.RaftSnapshotChunk) error) error {
 			return err
 		}
 		defer view.Close()
-		if views = append(views, view); view.State == nil {
+		views = append(views, view)
+		if view.State == nil {
 			return errcode.New(errcode.Unavailable, "site %q has not received metadata group %d yet", n.config.Site, g.id)
 		}
 		// The secret would let a reader of the backup call ReportVoterSet. Restore draws a new one.

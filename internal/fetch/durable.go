@@ -56,7 +56,8 @@ func (j *job) readStripes() {
 	var running sync.WaitGroup
 	slots := make(chan struct{}, maxConcurrentStripeCount)
 	for _, task := range j.planStripes() {
-		if slots <- struct{}{}; j.ctx.Err() != nil {
+		slots <- struct{}{}
+		if j.ctx.Err() != nil {
 			break
 		}
 		running.Go(func() {

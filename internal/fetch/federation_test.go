@@ -137,7 +137,8 @@ func (f *fakeFederation) beginCall(call string, file *pb.FileVersion) error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.callCounts[call]++; f.authorize == nil {
+	f.callCounts[call]++
+	if f.authorize == nil {
 		return nil
 	}
 	return f.authorize(call, file)

@@ -95,7 +95,8 @@ func (t *stripeTask) unwrapKeys(batch *stripereader.Batch, segments []segment) e
 		}
 		t.readCapsules(elsewhere)
 	}
-	if close(unwrapped); err != nil {
+	close(unwrapped)
+	if err != nil {
 		return err
 	}
 	// If the other batch fails, it records the error or ends the stripe's read.
@@ -151,7 +152,8 @@ func (t *stripeTask) unwrapCapsules(batch *stripereader.Batch, rangeIndexes []in
 	for i, result := range results {
 		switch current := getRecord(rangeIndexes[i]); errcode.Get(result.Err) {
 		case errcode.OK:
-			if current.key.Store(&result.Key); t.fileKeys != nil {
+			current.key.Store(&result.Key)
+			if t.fileKeys != nil {
 				t.fileKeys.Store(current.extent, &result.Key)
 			}
 		case errcode.Corrupt:

@@ -99,7 +99,8 @@ func (e *Engine) ReadRange(ctx context.Context, version *Version, source Source,
 		byteCount, err := output.Write(data[max(offset, blockOffset)-blockOffset : min(end-blockOffset, uint64(len(data)))])
 		blocks.recordWriteTime(time.Since(start))
 		bufferpool.Put(data)
-		if writtenSize += uint64(byteCount); err != nil {
+		writtenSize += uint64(byteCount)
+		if err != nil {
 			return writtenSize, err
 		}
 	}

@@ -115,7 +115,8 @@ func BenchmarkEmptyReplicaJoins(b *testing.B) {
 			require.Less(b, time.Since(startedAt), simtest.Timeout, err)
 			continue // the core does not listen yet
 		}
-		if isBehind = false; accessDuration == 0 && actual.Groups[0].AppliedIndex >= expected.Groups[0].AppliedIndex {
+		isBehind = false
+		if accessDuration == 0 && actual.Groups[0].AppliedIndex >= expected.Groups[0].AppliedIndex {
 			accessDuration, startBytes = time.Since(startedAt), getSites(b, federation)[index].ReceivedBytes
 		}
 		for i, group := range actual.Groups {

@@ -170,7 +170,8 @@ func (f *federation) startReads(name, path string, expected []byte) {
 			if err != nil {
 				continue
 			}
-			if successCount++; !bytes.Equal(result.Stdout, expected) {
+			successCount++
+			if !bytes.Equal(result.Stdout, expected) {
 				f.t.Errorf("cat %s:%s returned wrong bytes", name, path)
 			}
 		}

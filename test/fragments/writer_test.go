@@ -186,7 +186,8 @@ func testInterruptedWriters(f *federation, fault string) {
 	}
 	for _, writer := range writers {
 		err := writer.command.Wait()
-		if f.requireCommittedFragments(); err == nil {
+		f.requireCommittedFragments()
+		if err == nil {
 			f.requireRestorable(writer.site, writer.site, writer.files)
 		}
 		f.RunAsUser(t, writer.site, "protect", writer.site+":")

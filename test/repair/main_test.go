@@ -149,7 +149,8 @@ func checkSiteDisks(site sim.SiteStatus) (int, error) {
 			continue
 		}
 		for path, header := range readHeaders(filepath.Join(disk.Path, "fragments")) {
-			if fragmentCount++; !slices.Contains(site.Regions, "valley") {
+			fragmentCount++
+			if !slices.Contains(site.Regions, "valley") {
 				return 0, fmt.Errorf("%s is outside the region", path)
 			}
 			for _, other := range fragmentsByStripe[header.StripeID] {
@@ -178,7 +179,8 @@ func startTraffic(t *testing.T, federation *simtest.Federation, target string, e
 		for ; t.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
 			for _, site := range simulation.Sites {
 				count, err := checkSiteDisks(site)
-				if sampledCount += count; !assert.NoError(t, err) {
+				sampledCount += count
+				if !assert.NoError(t, err) {
 					return
 				}
 			}
@@ -187,7 +189,8 @@ func startTraffic(t *testing.T, federation *simtest.Federation, target string, e
 	loops.Go(func() {
 		for ; t.Context().Err() == nil || readCount == 0; time.Sleep(200 * time.Millisecond) {
 			result, err := federation.RunCommand(context.WithoutCancel(t.Context()), federation.GetUserProfile(owner), "cat", target, "--source", "durable")
-			if readCount++; !assert.NoError(t, err) || !assert.True(t, bytes.Equal(expected, result.Stdout), "cat: %s", result.Stderr) {
+			readCount++
+			if !assert.NoError(t, err) || !assert.True(t, bytes.Equal(expected, result.Stdout), "cat: %s", result.Stderr) {
 				return
 			}
 		}

@@ -49,7 +49,8 @@ func TestConcurrentDurableGetsFollowEachChangeOfAccess(t *testing.T) {
 					if !isChecked {
 						continue
 					}
-					if checkedCount++; i < step.deniedCount {
+					checkedCount++
+					if i < step.deniedCount {
 						assert.Equal(t, step.deniedStatus, actual.status, "object %d after %v", i, step.arguments)
 					} else if assert.Equal(t, http.StatusOK, actual.status, "object %d after %v", i, step.arguments) {
 						assert.Equal(t, string(files[fmt.Sprint(i)]), string(actual.body))

@@ -84,7 +84,8 @@ func (c *s3Client) listItems(t require.TestingT, query url.Values) (items []stri
 			pageItems = append(pageItems, decoded)
 		}
 		require.True(t, slices.IsSorted(pageItems[:len(page.Keys)]) && slices.IsSorted(pageItems[len(page.Keys):]))
-		if items = append(items, slices.Sorted(slices.Values(pageItems))...); !page.IsTruncated {
+		items = append(items, slices.Sorted(slices.Values(pageItems))...)
+		if !page.IsTruncated {
 			return items
 		}
 		marker, _ := url.QueryUnescape(page.NextMarker)

@@ -176,7 +176,8 @@ func (s *Store) findNewest(name string) (newest record, generations []uint64, _ 
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && (i < s.primaryCount || errcode.Get(err) == errcode.Corrupt) {
 			failure = err
 		}
-		if generations[i] = current.generation; current.generation > newest.generation {
+		generations[i] = current.generation
+		if current.generation > newest.generation {
 			newest = current
 		}
 	}

@@ -102,7 +102,8 @@ func TestSparesReplaceFailedDisks(t *testing.T) {
 	var spares []string
 	for i := range 4 {
 		disk := t.TempDir()
-		if spares = append(spares, filepath.Join(disk, "core")); i > 0 { // The first is an absent mount.
+		spares = append(spares, filepath.Join(disk, "core"))
+		if i > 0 { // The first is an absent mount.
 			require.NoError(t, os.WriteFile(filepath.Join(disk, "label"), nil, 0o600))
 		}
 	}

@@ -85,7 +85,8 @@ func printStripe(environment *command.Environment, stripe *pb.Stripe) error {
 	}
 	var sites []string
 	for groupIndex, group := range stripe.Groups {
-		if sites = append(sites, group.Site); group.Unavailable {
+		sites = append(sites, group.Site)
+		if group.Unavailable {
 			sites[groupIndex] += "(unavailable)"
 		}
 		for fragmentIndex, fragment := range group.Fragments {

@@ -29,7 +29,8 @@ func (c commands) newGrantCommand() *cobra.Command {
 	var lifetime time.Duration
 	subcommand := c.newCommand("grant PROJECT USER", "Give NAME@SITE access to a project", cobra.ExactArgs(2),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
-			if grant.User = arguments[1]; lifetime > 0 {
+			grant.User = arguments[1]
+			if lifetime > 0 {
 				grant.Expiry = time.Now().Add(lifetime)
 			}
 			if err := user.AddGrant(ctx, arguments[0], grant); err != nil {

@@ -70,7 +70,8 @@ func readAny[T any](f *FS, operation func(*member) (T, error)) (T, error) {
 	errs := make([]error, 0, len(members))
 	for _, m := range members {
 		result, err = operation(m)
-		if errs = append(errs, err); err == nil {
+		errs = append(errs, err)
+		if err == nil {
 			return result, f.dropFailed(members, errs)
 		}
 	}

@@ -87,7 +87,8 @@ func (f *FS) readLabelFile(root, name string) (label, error) {
 	if err == nil && result.Checksum != result.computeChecksum() {
 		err = fmt.Errorf("%+v has the wrong checksum", result)
 	}
-	if result.Checksum = 0; err != nil {
+	result.Checksum = 0
+	if err != nil {
 		return label{}, fmt.Errorf("%w in %q; 'fedstore core reset' lets the core rejoin from other sites: %w", errUnreadableLabel, root, err)
 	}
 	return result, nil

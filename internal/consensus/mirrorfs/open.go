@@ -85,7 +85,8 @@ func (f *FS) lockCandidates() (candidates []candidate, err error) {
 			continue
 		}
 		found, err := f.readLabel(root)
-		if candidates = append(candidates, candidate{m, found}); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		candidates = append(candidates, candidate{m, found})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			failures = errors.Join(failures, err)
 		}
 		if found.FormatVersion > formatVersion {

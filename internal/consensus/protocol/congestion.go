@@ -35,7 +35,8 @@ func (g *group) detectCongestion() {
 	state.recentLastIndexes[slot] = g.log.lastIndex
 	// A leader without a majority commits nothing, and one with a slow disk has a small backlog.
 	isCommitting := g.log.commit > state.recentCommits[slot]
-	if state.lateHeartbeats++; GetLane(g.id) != IndexLane || !isLate || !isCommitting || g.log.getUncommittedBytes() < 4*minBulkBytes {
+	state.lateHeartbeats++
+	if GetLane(g.id) != IndexLane || !isLate || !isCommitting || g.log.getUncommittedBytes() < 4*minBulkBytes {
 		state.lateHeartbeats = 0
 	}
 	if state.lateHeartbeats >= congestedHeartbeats {
@@ -64,7 +65,8 @@ func (g *group) tickRaft() {
 // falls behind forwards its lookups without waiting for the read of the next ping tick.
 func (g *group) measureLagUnderLoad() {
 	isBulk := g.log.recentBytes >= minBulkBytes && GetLane(g.id) == IndexLane && !g.isLeader()
-	if g.log.recentBytes = 0; !isBulk {
+	g.log.recentBytes = 0
+	if !isBulk {
 		return
 	}
 	if !g.reads.isAwaited() {

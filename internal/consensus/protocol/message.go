@@ -47,7 +47,8 @@ func (g *group) sendMessage(message *raftpb.Message) {
 		}
 	case raftpb.MsgHeartbeatResp:
 		// A follower that has acknowledged nothing in this term waits for the probe that this triggers.
-		if isDue = g.acknowledged.term != message.GetTerm(); g.pulling.sourceID != 0 {
+		isDue = g.acknowledged.term != message.GetTerm()
+		if g.pulling.sourceID != 0 {
 			encoded.Type, isDue = int32(raftpb.MsgUnreachable), false
 		}
 	case raftpb.MsgAppResp:

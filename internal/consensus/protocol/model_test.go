@@ -230,7 +230,8 @@ func exploreModel(voterCount int, rule restartRule) (stateCount, recoveredCount 
 				m.visitElections(s, candidate, term)
 			}
 		}
-		if m.visitReplication(s); s.hasRestarted {
+		m.visitReplication(s)
+		if s.hasRestarted {
 			m.visitRecovery(s)
 		} else {
 			m.visitRestarts(s)

@@ -103,7 +103,8 @@ func getLowBandwidthRate(directory *pb.Directory) uint64 {
 			rates = append(rates, rate)
 		}
 	}
-	if slices.Sort(rates); len(rates) == 0 {
+	slices.Sort(rates)
+	if len(rates) == 0 {
 		return 0
 	}
 	return rates[len(rates)/2] / 4

@@ -80,7 +80,8 @@ func (g *group) maintainPulls() {
 	g.feeds = slices.DeleteFunc(g.feeds, func(f *feed) bool { f.idlePings++; return f.idlePings > feedExpiryPings })
 	r, state := g.replica, &g.pulling
 	isLagging, isStalled := g.log.commit < state.dueIndex, g.log.commit == state.lastCommit
-	if state.laggingPings++; !isLagging {
+	state.laggingPings++
+	if !isLagging {
 		state.laggingPings = 0
 	} else if state.laggingPings%maxLaggingPings == 0 {
 		state.rotation++ // the source's link may be the bottleneck
@@ -219,7 +220,8 @@ func (g *group) feedLearners() {
 		for p != nil && f.sentIndex < lastIndex && f.inflightBytes < maxInflightBytes {
 			relay, sizeBytes := g.makeRelay(f.sentIndex, lastIndex)
 			envelope := g.replica.getDeferrableOutbox(p, IndexLane, sizeBytes)
-			if envelope.Relays = append(envelope.Relays, relay); relay.GetReject() {
+			envelope.Relays = append(envelope.Relays, relay)
+			if relay.GetReject() {
 				return true
 			}
 			f.sentIndex, f.inflightBytes = relay.GetCommit(), f.inflightBytes+sizeBytes
@@ -233,7 +235,8 @@ func (g *group) feedLearners() {
 func (g *group) makeRelay(previousIndex, lastIndex uint64) (relay *pb.RaftMessage, sizeBytes int) {
 	relay = &pb.RaftMessage{Group: g.id, Type: int32(raftpb.MsgApp), Term: g.log.term, Index: previousIndex}
 	entries, err := g.log.Entries(previousIndex+1, lastIndex+1, maxAppendBytes)
-	if relay.Reject = err != nil; err == nil {
+	relay.Reject = err != nil
+	if err == nil {
 		relay.LogTerm, _ = g.log.Term(previousIndex)
 		relay.Commit = previousIndex + uint64(len(entries))
 		relay.Entries, sizeBytes = encodeEntries(entries)

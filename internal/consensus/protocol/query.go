@@ -147,7 +147,8 @@ func (q quorumResponses) findBound(electorates [][]uint64, getCount func(voters 
 		if len(keys) < count {
 			return position{}, false
 		}
-		if slices.SortFunc(keys, comparePositions); count > 0 && comparePositions(keys[count-1], bound) > 0 {
+		slices.SortFunc(keys, comparePositions)
+		if count > 0 && comparePositions(keys[count-1], bound) > 0 {
 			bound = keys[count-1]
 		}
 	}

@@ -113,7 +113,8 @@ func (g *group) updateRecoveryFloors() {
 			nextBound = slices.MaxFunc([]position{nextBound, g.log.getLastPosition()}, comparePositions)
 		}
 		isFinal := comparePositions(nextBound, logBound) <= 0
-		if logBound = nextBound; isFinal {
+		logBound = nextBound
+		if isFinal {
 			break
 		}
 	}

@@ -69,7 +69,8 @@ func TestRestoredVoterRefusesMessagesOfForgottenTerms(t *testing.T) {
 		w.RestoreDisk(3)
 		w.Filter = func(_ uint32, send protocol.Send) bool {
 			if send.SiteID == 3 {
-				if send.Envelope.Messages = nil; !hasAnswers {
+				send.Envelope.Messages = nil
+				if !hasAnswers {
 					send.Envelope.Answers = nil
 				}
 			}

@@ -87,7 +87,8 @@ func TestFiveOfSevenVotersRestartTogether(t *testing.T) {
 	proposeCommand(w, 1, 0)
 	w.RunFor(30 * time.Millisecond)
 	for siteID := uint32(1); siteID <= 7; siteID++ {
-		if w.CrashSite(siteID); siteID > 2 {
+		w.CrashSite(siteID)
+		if siteID > 2 {
 			w.StartSite(siteID)
 		}
 	}

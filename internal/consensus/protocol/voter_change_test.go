@@ -97,7 +97,8 @@ func hideCommits(w *simulation.World, firstSiteID uint32) {
 func runUntilNextCommit(w *simulation.World) {
 	commitIndex, deadline := w.GetStatus(1, 0).CommitIndex, w.GetTime()+5*time.Second
 	for w.GetStatus(1, 0).CommitIndex == commitIndex {
-		if w.RunFor(10 * time.Microsecond); w.GetTime() > deadline {
+		w.RunFor(10 * time.Microsecond)
+		if w.GetTime() > deadline {
 			w.Failf("site 1 committed no entry after index %d", commitIndex)
 		}
 	}

@@ -72,7 +72,8 @@ func (c *readCache) runWrite(batch *pebble.Batch, write func() error) error {
 	err := write()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.generation++; err != nil || !isCurrent {
+	c.generation++
+	if err != nil || !isCurrent {
 		c.values, c.sizeBytes, c.isEmptyRange = nil, 0, nil
 	}
 	return err

@@ -40,7 +40,8 @@ func (v *View) ScanChunks(visit func(chunk []byte) error) error {
 	for valid := iterator.First(); valid && err == nil; {
 		chunk = appendPair(chunk, iterator.Key()[groupNumberSize:], iterator.Value())
 		if valid = iterator.Next(); !valid || len(chunk) >= snapshotChunkBytes {
-			if err = visit(chunk); valid {
+			err = visit(chunk)
+			if valid {
 				chunk = make([]byte, 0, snapshotChunkBytes+snapshotChunkBytes/16)
 			}
 		}
@@ -98,7 +99,8 @@ func (in *IncomingSnapshot) AddChunk(chunk []byte) error {
 		if bytes.Compare(key, in.lastKey) <= 0 {
 			return errcode.New(errcode.Invalid, "key %q follows %q in a snapshot of group %d", key, in.lastKey, in.group)
 		}
-		if in.lastKey = key; in.tableBytes >= snapshotTableBytes {
+		in.lastKey = key
+		if in.tableBytes >= snapshotTableBytes {
 			in.startTable(slices.Concat(in.tableStart[:groupNumberSize], key))
 		}
 	}

@@ -146,7 +146,8 @@ func flipBit(t *testing.T, fs vfs.FS, path string, drawOffset func(size int64) i
 	require.NoError(t, err)
 	defer file.Close()
 	info, err := file.Stat()
-	if require.NoError(t, err); info.Size() > 0 {
+	require.NoError(t, err)
+	if info.Size() > 0 {
 		content, offset := []byte{0}, drawOffset(info.Size())
 		_, err = file.ReadAt(content, offset)
 		require.NoError(t, err)
@@ -157,7 +158,8 @@ func flipBit(t *testing.T, fs vfs.FS, path string, drawOffset func(size int64) i
 
 func listFiles(t *testing.T, fs vfs.FS, path string) (paths []string) {
 	info, err := fs.Stat(path)
-	if require.NoError(t, err); !info.IsDir() {
+	require.NoError(t, err)
+	if !info.IsDir() {
 		return []string{path}
 	}
 	names, err := fs.List(path)

@@ -126,7 +126,8 @@ func (c *core) runEvent(event func()) {
 		}
 		c.scheduleDiskOperation(&c.writesDoneAt, func() {
 			for _, write := range writes {
-				if c.unsynced = append(c.unsynced, write); !write.SkipsSync {
+				c.unsynced = append(c.unsynced, write)
+				if !write.SkipsSync {
 					c.syncWrites()
 				}
 			}

@@ -81,7 +81,8 @@ func (c *campaign) loseAndReturnSite(ctx context.Context, random *rand.Rand, eve
 	const declarationTimeout = 20 * time.Second
 	sites, unlock := c.lockSites(c.getLossCandidates(), 1)
 	defer unlock()
-	if event.Sites = sites; len(sites) == 0 {
+	event.Sites = sites
+	if len(sites) == 0 {
 		return nil
 	}
 	site := sites[0]

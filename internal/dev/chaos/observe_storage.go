@@ -78,7 +78,8 @@ func (o *storageObserver) listManifests(ctx context.Context, site string) []hist
 	}
 	usedBytes, listing := map[string]uint64{}, map[uint64]history.Stripe{}
 	for _, stripe := range stripes {
-		if listing[stripe.ID] = stripe; !reflect.DeepEqual(stripe, o.lastListing[stripe.ID]) {
+		listing[stripe.ID] = stripe
+		if !reflect.DeepEqual(stripe, o.lastListing[stripe.ID]) {
 			recordManifest(stripe)
 		}
 		for _, fragment := range stripe.Fragments {

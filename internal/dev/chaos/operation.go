@@ -79,7 +79,8 @@ func (c *campaign) recordOperation(event history.Event, operation func(*history.
 		event.Start = c.recorder.GetTime()
 	}
 	err := operation(&event)
-	if event.Outcome = classifyError(err); err != nil {
+	event.Outcome = classifyError(err)
+	if err != nil {
 		event.Error = fmt.Sprintf("%.600s", err)
 	}
 	c.recorder.Record(event)

@@ -154,7 +154,8 @@ func (p *publisher) lookUpFile(ctx context.Context, path string) error {
 	target := client.Target{Name: p.collection, Path: path}
 	return p.recordOperation(newClientEvent(history.Lookup, p.site, target), func(event *history.Event) error {
 		entry, _, err := p.clients[p.site].Stat(ctx, target)
-		if event.Files = map[string]string{path: entry.Hash}; client.GetErrorKind(err) == client.KindNotFound {
+		event.Files = map[string]string{path: entry.Hash}
+		if client.GetErrorKind(err) == client.KindNotFound {
 			return nil
 		}
 		return err

@@ -138,7 +138,8 @@ func (f *File) findPresentBlocks(ctx context.Context, parent *directory, reportP
 		if _, err := partial.ReadAt(tail[:], int64(blockIndex+1)*content.BlockSize-int64(len(tail))); err != nil || ctx.Err() != nil {
 			return
 		}
-		if f.reportProgress(); tail != zeros {
+		f.reportProgress()
+		if tail != zeros {
 			reportPresent(blockIndex)
 		}
 	}

@@ -110,7 +110,8 @@ func (r *Reader) Read(ctx context.Context, request Request) error {
 	defer cancel(nil)
 	s.abort = cancel
 	for run, weight := range splitRuns(s.splitChunks(), maxRunWeight) {
-		if s.startRun(ctx, run, weight); ctx.Err() != nil {
+		s.startRun(ctx, run, weight)
+		if ctx.Err() != nil {
 			break
 		}
 	}

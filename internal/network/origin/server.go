@@ -108,7 +108,8 @@ func (w *responseWriter) writeSegments(ctx context.Context, isHelper bool) error
 			return err
 		}
 		preparation, total := plan.preparedTime.Sub(start), time.Since(start)
-		if needsHelp = preparation > total/2; isHelper && preparation < total/4 {
+		needsHelp = preparation > total/2
+		if isHelper && preparation < total/4 {
 			break
 		}
 	}

@@ -205,7 +205,8 @@ func (h *Hub) recordAnswer(agentName string, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	connections := h.agents[agentName]
-	if connections.lastSeen = time.Now(); err != nil {
+	connections.lastSeen = time.Now()
+	if err != nil {
 		connections.lastSeen = time.Time{}
 	}
 	connections.pendingAnswerCount--

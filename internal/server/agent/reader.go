@@ -27,7 +27,8 @@ type fileReader struct {
 func (r *fileReader) openContent(root *dataset.Directory) error {
 	if r.file.Type == pb.EntryType_ENTRY_TYPE_FILE {
 		descriptor, _, err := openRegularFile(root, r.file)
-		if r.data = descriptor; r.file.Size > content.BlockSize {
+		r.data = descriptor
+		if r.file.Size > content.BlockSize {
 			r.prover = content.NewProver(r.file, r.loadPage)
 		}
 		return err

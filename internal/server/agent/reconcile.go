@@ -96,7 +96,8 @@ func (a *agent) listEntries(ctx context.Context, query *pb.ListRequest) iter.Seq
 				var page *pb.ListPage
 				page, err = stream.Recv()
 				for _, entry := range page.GetEntries() {
-					if lastPath, failureCount = entry.Path, 0; !yield(entry, nil) {
+					lastPath, failureCount = entry.Path, 0
+					if !yield(entry, nil) {
 						return
 					}
 				}

@@ -194,7 +194,8 @@ func (b *batcher) submitChanges(ctx context.Context, changes []statcache.Change)
 		} else {
 			b.builder.AddFile(change.Record.ToFileVersion(change.Path))
 		}
-		if b.changes = append(b.changes, change); b.builder.IsFull() && b.sendBatch(ctx) != nil {
+		b.changes = append(b.changes, change)
+		if b.builder.IsFull() && b.sendBatch(ctx) != nil {
 			break
 		}
 	}

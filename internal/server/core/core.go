@@ -132,7 +132,8 @@ func openReplica(runtime *node.Runtime, config consensus.Config) (*consensus.Nod
 		return nil, err
 	}
 	runtime.Logger.Warn("moved the rolled-back metadata aside; copying it from the other sites", "paths", paths)
-	if runtime.Trust.Update(rollback.Directory); !proto.Equal(runtime.Trust.GetDirectory(), rollback.Directory) {
+	runtime.Trust.Update(rollback.Directory)
+	if !proto.Equal(runtime.Trust.GetDirectory(), rollback.Directory) {
 		return nil, errors.New("the cached directory was of the rolled-back metadata and has been replaced; start the core again")
 	}
 	return consensus.Open(config)

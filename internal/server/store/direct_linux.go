@@ -91,7 +91,8 @@ func (f osFile) startDirectWrite(cells [][]byte, offset int64) (wait func() (cel
 		}
 		_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, 0) // if the flag stays, an unaligned write fails
 	}
-	if pinner.Unpin(); err != nil {
+	pinner.Unpin()
+	if err != nil {
 		releaseContext(aioContext)
 		return nil
 	}

@@ -132,7 +132,8 @@ func (s *diskSet) checkDisk(target *disk) error {
 		err = s.validateIndependence(target, label.ID, usage.deviceID)
 	}
 	previousID, wasUsable, isFirstCheck := target.id, target.getFailure() == nil, errors.Is(target.checkFailure, errUnchecked)
-	if target.checkFailure = err; err == nil {
+	target.checkFailure = err
+	if err == nil {
 		if target.id != label.ID {
 			target.writeFailure, target.syncedDirectory = nil, ""
 		}

@@ -49,7 +49,8 @@ func newLazyGroupWriter(ctx context.Context, disks *diskSet, view *stripeView, l
 		if seenDisks[fragment.GetDiskId()] {
 			return nil, errcode.New(errcode.Placement, "two fragments are placed on disk %d", fragment.GetDiskId())
 		}
-		if seenDisks[fragment.GetDiskId()] = true; fragmentIndexes != nil && !slices.Contains(fragmentIndexes, fragmentIndex) {
+		seenDisks[fragment.GetDiskId()] = true
+		if fragmentIndexes != nil && !slices.Contains(fragmentIndexes, fragmentIndex) {
 			continue
 		}
 		target, err := disks.getWritable(fragment.GetDiskId())
@@ -158,7 +159,8 @@ func (w *groupWriter) resolveExistingFile(ctx context.Context, fragment *fragmen
 			fragment.file, fragment.header, fragment.isRetained = existing.file, existing.header, true
 			return nil
 		}
-		if _ = existing.file.Close(); !isDamage(err) {
+		_ = existing.file.Close()
+		if !isDamage(err) {
 			return errcode.New(errcode.Unavailable, "verify %q: %w", fragment.path, err)
 		}
 	default:

@@ -126,7 +126,8 @@ func (s *server) runReconciliations(ctx context.Context) {
 			return
 		}
 		listingTime, err := s.reconcileDisks(ctx)
-		if delay = max(minReconciliationInterval, listingTime*reconciliationDutyDivisor); err != nil {
+		delay = max(minReconciliationInterval, listingTime*reconciliationDutyDivisor)
+		if err != nil {
 			delay = maintenanceRetryDelay
 		}
 	}
@@ -182,7 +183,8 @@ func (s *server) runScrubs(ctx context.Context) {
 		}
 		err := s.scrubDisks(ctx, &state)
 		state.IsRunning = err != nil
-		if s.saveScrubState(state); err != nil {
+		s.saveScrubState(state)
+		if err != nil {
 			_ = timing.Sleep(ctx, maintenanceRetryDelay)
 		}
 	}
@@ -205,7 +207,8 @@ func (s *server) scrubDisks(ctx context.Context, state *scrubState) error {
 			return err
 		}
 		s.metrics.scrubbedBytes.Add(float64(entry.location.geometry.GetFragmentFileSize()) * float64(entry.location.geometry.GetFragmentCount()))
-		if state.LastStripeID = entry.stripeID; time.Since(lastSave) > scrubSaveInterval {
+		state.LastStripeID = entry.stripeID
+		if time.Since(lastSave) > scrubSaveInterval {
 			lastSave = time.Now()
 			s.saveScrubState(*state)
 		}

@@ -70,7 +70,8 @@ func (s *server) handleUpload(writer http.ResponseWriter, httpRequest *http.Requ
 	}
 	stopInterrupting := interruptReadsWhenDone(ctx, http.NewResponseController(writer))
 	err = receiveRows(ctx, httpRequest.Body, group, lock, pacer)
-	if stopInterrupting(); err != nil {
+	stopInterrupting()
+	if err != nil {
 		return err
 	}
 	acknowledgement, err := s.acknowledgeGroup(group)
@@ -156,7 +157,8 @@ func interruptReadsWhenDone(ctx context.Context, controller *http.ResponseContro
 		}
 	})
 	return func() {
-		if close(stopped); !cancelInterrupt() {
+		close(stopped)
+		if !cancelInterrupt() {
 			<-finished // the controller must not be used after the handler returns
 		}
 	}

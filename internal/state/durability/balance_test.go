@@ -61,7 +61,8 @@ func TestConcurrentReservationsSpreadEvenly(t *testing.T) {
 				for range 3 {
 					counts := reserveAtEverySite(t, f, unseenCount, hasAlternatives)
 					slices.Sort(counts)
-					if medians = append(medians, counts[len(counts)/2]); hasAlternatives {
+					medians = append(medians, counts[len(counts)/2])
+					if hasAlternatives {
 						// A site may start one group below the mean of 10, and end one above it.
 						require.LessOrEqual(t, slices.Max(counts), 12, "%d sites, %d unseen reservations", siteCount, unseenCount)
 					}

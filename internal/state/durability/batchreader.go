@@ -72,7 +72,8 @@ func (c *stripeCursor) moveTo(key []byte) (isValid bool) {
 		} else {
 			isValid = c.SeekGE(key)
 		}
-		if c.stripeID = 0; !isValid {
+		c.stripeID = 0
+		if !isValid {
 			return false
 		}
 		if c.stripeID = decodeFinalNumber(c.Key()); c.stripeID >= stripeID {

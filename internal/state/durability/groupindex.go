@@ -136,7 +136,8 @@ func ScanGroups(reader kv.Reader, table *SiteTable, include func(*pb.StorageSite
 		}
 	}()
 	loadEntry := func(cursor *cursor, valid bool) {
-		if cursor.stripeID = 0; valid {
+		cursor.stripeID = 0
+		if valid {
 			cursor.stripeID, cursor.value = decodeNumber(cursor.iterator.Key(), 1), cursor.iterator.Value()
 		}
 	}

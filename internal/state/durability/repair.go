@@ -165,7 +165,8 @@ func (t *transaction) finishStripeRepairs(outcomes []*pb.RepairResult) error {
 			continue
 		}
 		isRepaired, err := t.isRepaired(stripe, pending, outcome.AcknowledgementDigest)
-		switch isChanged = true; {
+		isChanged = true
+		switch {
 		case err != nil:
 		case isRepaired:
 			err = t.commitRepair(stripe, pending, fragmentBytes)

@@ -84,7 +84,8 @@ func TestLargeStripesAvoidSlowLinks(t *testing.T) {
 	newPlanner := func(slowSiteCount int) *Planner {
 		planner := newTestPlanner(14, 10)
 		for i, site := range planner.Table.Sites {
-			if site.LinkBytesPerSecond = 125e6; i >= 14-slowSiteCount {
+			site.LinkBytesPerSecond = 125e6
+			if i >= 14-slowSiteCount {
 				site.LinkBytesPerSecond /= 20
 			}
 		}

@@ -165,7 +165,8 @@ func (p *Planner) estimateDelays(candidates []candidate, sentBytes uint64, group
 	ownerRate, meanUse := p.Table.GetSite(p.OwnerSite).GetLinkBytesPerSecond(), 0.0
 	isOwnerRateKnown := ownerRate > 0
 	for _, candidate := range candidates {
-		if meanUse += candidate.score / float64(len(candidates)); !isOwnerRateKnown {
+		meanUse += candidate.score / float64(len(candidates))
+		if !isOwnerRateKnown {
 			ownerRate = max(ownerRate, candidate.site.LinkBytesPerSecond)
 		}
 	}
@@ -265,13 +266,16 @@ func (p *Planner) explainRefusal(stripe *pb.Stripe) error {
 		if !isInRegion(site, stripe) || site.State == pb.SiteState_SITE_STATE_LOST {
 			continue
 		}
-		if legalSites = append(legalSites, site.Name); site.State != pb.SiteState_SITE_STATE_UP {
+		legalSites = append(legalSites, site.Name)
+		if site.State != pb.SiteState_SITE_STATE_UP {
 			continue
 		}
-		if upSites = append(upSites, site.Name); selectStore(site, 2, fragmentBytes) == nil {
+		upSites = append(upSites, site.Name)
+		if selectStore(site, 2, fragmentBytes) == nil {
 			continue
 		}
-		if sitesWithDisks = append(sitesWithDisks, site.Name); getFreeBytes(site) >= 2*fragmentBytes {
+		sitesWithDisks = append(sitesWithDisks, site.Name)
+		if getFreeBytes(site) >= 2*fragmentBytes {
 			sitesWithPledge = append(sitesWithPledge, site.Name)
 		}
 	}

@@ -160,7 +160,8 @@ func (p *pass) loadJob(stripeID uint64) (*job, error) {
 // reservePlacement charges pending to the table and adds it to the job's proposal, unless it is illegal.
 func (p *pass) reservePlacement(job *job, pending *pb.GroupPlacement) bool {
 	generation := job.stripe.Groups[pending.GroupIndex].Generation
-	if pending.Group.Generation = math.MaxUint64; pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL {
+	pending.Group.Generation = math.MaxUint64
+	if pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL {
 		pending.Group.Generation = generation
 	}
 	if placement.ReserveRepair(p.table, job.stripe, pending, job.fragmentBytes) != nil {

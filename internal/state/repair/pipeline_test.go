@@ -17,12 +17,14 @@ func TestPassesOverlapByOneBatchAndStopAtAnError(t *testing.T) {
 	planned, refusal := make(chan struct{}, failingPass), errors.New("no leader")
 	_, err := repair.RunPasses(func() (repair.Plan, error) {
 		number := passCount.Add(1)
-		if require.GreaterOrEqual(t, appliedCount.Load()+2, number); number > 1 {
+		require.GreaterOrEqual(t, appliedCount.Load()+2, number)
+		if number > 1 {
 			planned <- struct{}{}
 		}
 		return repair.Plan{Commands: []*pb.DurabilityCommand{{}}, IsFull: true}, nil
 	}, func(*pb.DurabilityCommand) error {
-		if <-planned; appliedCount.Add(1) == failingPass {
+		<-planned
+		if appliedCount.Add(1) == failingPass {
 			return refusal
 		}
 		return nil

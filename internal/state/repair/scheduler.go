@@ -242,14 +242,16 @@ func (s *scan) advanceScan(p *pass, level priority) (hasMore bool, err error) {
 			if err != nil {
 				return false, err
 			}
-			if s.segments = s.segments[1:]; isBlocked {
+			s.segments = s.segments[1:]
+			if isBlocked {
 				blocked = append(blocked, current)
 			} else if current.startAfter < current.lastID {
 				s.segments = append(s.segments, current)
 			}
 		}
 		hasMore = len(s.segments) > 0
-		if s.segments = slices.Concat(s.segments, blocked); hasMore {
+		s.segments = slices.Concat(s.segments, blocked)
+		if hasMore {
 			return true, nil
 		}
 	}

@@ -26,7 +26,8 @@ type usageMeter struct {
 }
 
 func (l *Load) beginUsage() (meter usageMeter, err error) {
-	if meter.federation = l.federation; l.federation != nil {
+	meter.federation = l.federation
+	if l.federation != nil {
 		meter.before, err = l.federation.GetStatus()
 	}
 	meter.start = time.Now()
@@ -49,7 +50,8 @@ func (m usageMeter) addFigures(result *Result) error {
 		maxSentBytes = max(maxSentBytes, float64(site.SentBytes-m.before.Sites[i].SentBytes))
 		for j, process := range site.Processes {
 			used := max(process.CPUSeconds-m.before.Sites[i].Processes[j].CPUSeconds, 0)
-			if cpuSeconds += used; process.Role == "core" {
+			cpuSeconds += used
+			if process.Role == "core" {
 				coreCPUSeconds, peakMebibytes = coreCPUSeconds+used, max(peakMebibytes, readPeakMebibytes(process.PID))
 				descriptors, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", process.PID)) // A destroyed core has none.
 				maxDescriptorCount = max(maxDescriptorCount, len(descriptors))
@@ -94,7 +96,8 @@ func (l *Load) measureStorage(ctx context.Context, rescanFileCount int, result *
 			if err != nil {
 				return err
 			}
-			if totalBytes += float64(info.Size()); filepath.Base(filepath.Dir(path)) == "index" {
+			totalBytes += float64(info.Size())
+			if filepath.Base(filepath.Dir(path)) == "index" {
 				indexBytes += float64(info.Size())
 			}
 			return nil

@@ -203,7 +203,8 @@ func (r *metadataRun) runStore(ctx context.Context, site string, repairCount *in
 			})
 		}
 		view.Close()
-		switch *repairCount += len(command.Outcomes); {
+		*repairCount += len(command.Outcomes)
+		switch {
 		case err != nil:
 		case len(command.Outcomes) == 0:
 			err = r.replica.WaitApplied(ctx, raftgroup.Durability, view.AppliedIndex+1)

@@ -70,7 +70,8 @@ func (j *Job) measureTraffic(ctx context.Context, load *indexload.Load, isDone f
 		for _, site := range status.Sites {
 			sample.bySite[site.Name] = site.Traffic
 		}
-		if result.samples = append(result.samples, sample); done {
+		result.samples = append(result.samples, sample)
+		if done {
 			return result, nil
 		}
 		time.Sleep(pollInterval)

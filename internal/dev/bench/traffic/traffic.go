@@ -48,7 +48,8 @@ func ScheduleArrivals(ctx context.Context, rate float64, arrive func(intended ti
 	start := time.Now()
 	for count := 0.0; rate > 0; count++ {
 		intended := start.Add(time.Duration(count / rate * float64(time.Second)))
-		if time.Sleep(time.Until(intended)); ctx.Err() != nil {
+		time.Sleep(time.Until(intended))
+		if ctx.Err() != nil {
 			return
 		}
 		arrive(intended)
@@ -66,7 +67,8 @@ func RunOpenLoop(ctx context.Context, rate float64, operationCount int, recorder
 		for next.request != nil {
 			recorder.Record(next.intended, operationCount, next.request())
 			<-outstanding
-			if next = (arrival{}); idleCount.Add(1) <= maxIdleWorkerCount {
+			next = (arrival{})
+			if idleCount.Add(1) <= maxIdleWorkerCount {
 				next = <-idleWorkers
 			}
 			idleCount.Add(-1)

@@ -197,7 +197,8 @@ func (m *attemptMonitor) checkLiveness(ctx context.Context) error {
 		return nil
 	}
 	m.probeStore(ctx)
-	if m.observeStream(); ctx.Err() != nil {
+	m.observeStream()
+	if ctx.Err() != nil {
 		return nil //nolint:nilerr // the upload has ended and has its own result
 	}
 	site := m.attempt.getGroup().GetSite()

@@ -201,7 +201,8 @@ func (e *recordEncoder) encodeBlock(ctx context.Context, blockIndex uint64, targ
 			if file.hasFailed.CompareAndSwap(false, true) {
 				e.payload.reportFailure(file.version, err)
 			}
-			if state.CompareAndSwap(blockUnread, blockZeroed); state.Load() == blockSealed {
+			state.CompareAndSwap(blockUnread, blockZeroed)
+			if state.Load() == blockSealed {
 				return errStripeObsolete
 			}
 		}

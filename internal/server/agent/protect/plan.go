@@ -95,7 +95,8 @@ func planStripes(files iter.Seq2[*pb.FileVersion, error], limits stripeLimits) i
 		plan := &stripePlan{}
 		var listError error
 		for version, err := range files {
-			if listError = err; err != nil {
+			listError = err
+			if err != nil {
 				break
 			}
 			rest := blockRun{file: &sourceFile{version: version}, blockCount: content.GetBlockCount(version.GetSize())}

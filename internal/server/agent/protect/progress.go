@@ -54,7 +54,8 @@ func (p *progressTracker) addCommit(plan *stripePlan, items []*pb.PackItem, stor
 			if items[index].GetAbandoned() || run.file.savedBlockCount.Add(run.blockCount) != content.GetBlockCount(version.GetSize()) {
 				continue
 			}
-			if current.TotalBytes += version.GetSize(); version.GetType() != pb.EntryType_ENTRY_TYPE_DIRECTORY {
+			current.TotalBytes += version.GetSize()
+			if version.GetType() != pb.EntryType_ENTRY_TYPE_DIRECTORY {
 				current.FileCount++
 			}
 		}

@@ -96,7 +96,8 @@ func TestFailedStoreIsReplaced(t *testing.T) {
 			var isSilent atomic.Bool
 			ctx := f.Context()
 			f.interceptUploads(site, func(sentBytes int) bool {
-				if isSilent.CompareAndSwap(false, sentBytes > failureOffset); isSilent.Load() {
+				isSilent.CompareAndSwap(false, sentBytes > failureOffset)
+				if isSilent.Load() {
 					<-ctx.Done()
 				}
 				return ctx.Err() == nil
@@ -213,7 +214,8 @@ func TestPlansCoverEveryBlockWithinTheLimits(t *testing.T) {
 		}
 		fileIndex, nextBlock, finalError := 0, uint64(0), error(nil)
 		for plan, err := range planStripes(listFiles(files, listError), limits) {
-			if finalError = err; err != nil {
+			finalError = err
+			if err != nil {
 				continue
 			}
 			require.True(t, len(plan.runs) > 0 && len(plan.runs) <= limits.maxRecordCount && plan.pathBytes <= limits.maxPathBytes && plan.payloadSize <= limits.maxPayloadSize)

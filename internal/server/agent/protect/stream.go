@@ -53,7 +53,8 @@ func (s *groupStream) Read(target []byte) (int, error) {
 func (s *groupStream) WriteTo(writer io.Writer) (totalSize int64, err error) {
 	for {
 		size, err := s.consumeBytes(writer.Write)
-		if totalSize += int64(size); errors.Is(err, io.EOF) && s.isComplete() {
+		totalSize += int64(size)
+		if errors.Is(err, io.EOF) && s.isComplete() {
 			return totalSize, nil
 		} else if err != nil {
 			return totalSize, err
@@ -83,7 +84,8 @@ func (s *groupStream) consumeBytes(write func([]byte) (int, error)) (int, error)
 	}
 	size, err := write(s.pending)
 	s.pending = s.pending[size:]
-	if s.sentBytes.Add(uint64(size)); s.isComplete() {
+	s.sentBytes.Add(uint64(size))
+	if s.isComplete() {
 		s.releaseBatch()
 	}
 	return size, err

@@ -85,7 +85,8 @@ func (f *fixture) runScan(job Job, paths ...string) error {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		for _, change := range changes {
-			if delete(f.index, change.Path); change.Record != nil {
+			delete(f.index, change.Path)
+			if change.Record != nil {
 				f.index[change.Path] = describeEntry(change.Record.Type, change.Record.Mode, change.Record.Hash)
 			}
 		}

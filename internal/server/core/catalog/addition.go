@@ -95,7 +95,8 @@ func (r *request) stageDurableVersions(ctx context.Context, stage *stager, sourc
 				return err
 			}
 		}
-		if versions.startAfter = result.resumeAfter; !result.isFull {
+		versions.startAfter = result.resumeAfter
+		if !result.isFull {
 			return nil
 		}
 	}

@@ -169,7 +169,8 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 			copies = slices.Delete(copies, copyIndex, copyIndex+1)
 		}
 		entry := newEntry(file, currentHash, fileCopy, j.query.includeExtents)
-		if entries = append(entries, entry); j.query.isForProtect {
+		entries = append(entries, entry)
+		if j.query.isForProtect {
 			if entry.Durable {
 				var isLost bool
 				isLost, err = j.losses.IsCopyLost(fileCopy)

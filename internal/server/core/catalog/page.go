@@ -139,7 +139,8 @@ func (p *page) appendRun(resolved *resolution, collection *pb.Collection, join *
 		for _, entry := range added {
 			entry.Path = path
 		}
-		if p.finishPath(query, path, added); p.isFull {
+		p.finishPath(query, path, added)
+		if p.isFull {
 			break
 		}
 	}

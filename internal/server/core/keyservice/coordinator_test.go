@@ -15,7 +15,8 @@ func TestChooseCommand(t *testing.T) {
 	current := &pb.KeyEpoch{Epoch: 1, Threshold: 2, ActivatedNs: now.UnixNano()}
 	var joined []*pb.KeyParticipant
 	for i, site := range sites {
-		if joined = append(joined, &pb.KeyParticipant{Site: site, Dealer: i < 5}); i < 5 {
+		joined = append(joined, &pb.KeyParticipant{Site: site, Dealer: i < 5})
+		if i < 5 {
 			current.Holders = append(current.Holders, &pb.KeyHolderInfo{Site: site})
 		}
 	}

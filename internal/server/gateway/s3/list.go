@@ -163,7 +163,8 @@ func (c *call) readPage(query listQuery) (page listPage, _ error) {
 			page.isTruncated = query.maxKeyCount > 0
 			break
 		}
-		if page.lastItem = item; isCommonPrefix {
+		page.lastItem = item
+		if isCommonPrefix {
 			page.commonPrefixes = append(page.commonPrefixes, item)
 		} else {
 			page.files = append(page.files, entry)

@@ -64,7 +64,8 @@ func (t *transfer) fetchChunks(ctx context.Context, sourceCount int, fill func(c
 	}()
 	var err error
 	for next := range chunks {
-		if <-next.done; err == nil {
+		<-next.done
+		if err == nil {
 			if err = t.writeChunk(next); err != nil {
 				cancel()
 			}
@@ -104,7 +105,8 @@ func (t *transfer) copyChunk(ctx context.Context, c *chunk) error {
 // decodeChunk reads k groups concurrently, replacing each that fails with another, and decodes.
 func (t *transfer) decodeChunk(ctx context.Context, c *chunk) error {
 	required := make([]bool, len(c.slices))
-	if required[t.groupIndex] = true; t.Supplied != nil {
+	required[t.groupIndex] = true
+	if t.Supplied != nil {
 		required[t.Supplied.GetGroupIndex()] = true
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -120,7 +122,8 @@ func (t *transfer) decodeChunk(ctx context.Context, c *chunk) error {
 					return
 				}
 				err := t.readSlice(ctx, c, groupIndex)
-				if release(); err == nil {
+				release()
+				if err == nil {
 					return
 				} else if ctx.Err() == nil {
 					t.failures.Store(groupIndex, err)
@@ -128,7 +131,8 @@ func (t *transfer) decodeChunk(ctx context.Context, c *chunk) error {
 			}
 		})
 	}
-	if reading.Wait(); ctx.Err() != nil {
+	reading.Wait()
+	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	for groupIndex, isRequired := range required {

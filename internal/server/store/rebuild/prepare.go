@@ -58,7 +58,8 @@ func (p *preparer) queueRegeneration(ctx context.Context, owner *pb.Subject, reg
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	queue, isDraining := p.queues[key]
-	if p.queues[key] = append(queue, preparation{regeneration, isRefused}); !isDraining {
+	p.queues[key] = append(queue, preparation{regeneration, isRefused})
+	if !isDraining {
 		go p.drainQueue(ctx, owner, key)
 	}
 	return isRefused
@@ -68,7 +69,8 @@ func (p *preparer) takeQueue(key ownerKey) []preparation {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	queue := p.queues[key]
-	if p.queues[key] = nil; queue == nil {
+	p.queues[key] = nil
+	if queue == nil {
 		delete(p.queues, key)
 	}
 	return queue

@@ -100,7 +100,8 @@ func (f *Fetcher) FetchGroup(ctx context.Context, request Request) (waitForSuppl
 	var preferredError error
 	switch request.Pending.GetMethod() {
 	case pb.RepairMethod_REPAIR_METHOD_REGENERATE:
-		if preferredError = t.receiveRegenerated(ctx); t.writeError == nil && t.shouldShareDecode() {
+		preferredError = t.receiveRegenerated(ctx)
+		if t.writeError == nil && t.shouldShareDecode() {
 			return t.supply.finishUpload(ErrSharedDecode), ErrSharedDecode
 		}
 	case pb.RepairMethod_REPAIR_METHOD_COPY:

@@ -66,7 +66,8 @@ func (s *supplyStream) finishUpload(decodeError error) func() (*pb.GroupAcknowle
 		if s == nil {
 			return nil, nil
 		}
-		if _ = s.writer.CloseWithError(decodeError); decodeError != nil {
+		_ = s.writer.CloseWithError(decodeError)
+		if decodeError != nil {
 			return nil, decodeError
 		}
 		<-s.done

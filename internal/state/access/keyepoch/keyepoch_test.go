@@ -53,7 +53,8 @@ func (m *machine) applyCommand(expected errcode.Code, site string, command *pb.K
 	m.Helper()
 	before := m.getState()
 	command = proto.CloneOf(command)
-	if command.Site = site; command.GetEpoch() == 0 {
+	command.Site = site
+	if command.GetEpoch() == 0 {
 		command.Epoch = before.GetLastEpoch()
 	}
 	m.index++

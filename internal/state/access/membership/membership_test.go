@@ -286,7 +286,8 @@ func TestRestoreReusesNoIdentifier(t *testing.T) {
 
 	var lastPublisherID uint64
 	for _, index := range []uint64{1000, 1 << 47, 1<<47 + 1<<30} { // The first is the lost history.
-		if *m.state, m.entry.Index = *backup.Clone(), index; index > 1000 {
+		*m.state, m.entry.Index = *backup.Clone(), index
+		if index > 1000 {
 			require.NoError(t, membership.PrepareRestore(m.state, m.entry, "site09"))
 			require.Equal(t, index, m.getDirectory().Version)
 			require.Equal(t, up, m.getSite("site09").State)

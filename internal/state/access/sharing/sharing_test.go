@@ -54,7 +54,8 @@ func dumpState(t *testing.T, state kv.Reader) map[string]string {
 func (f *fixture) applyCommand(user, name string, command *pb.SharingCommand) (*pb.SharingResult, error) {
 	f.entry.Index++
 	command = proto.CloneOf(command)
-	if command.User, command.Name = user, name; command.ReadVersion == 0 {
+	command.User, command.Name = user, name
+	if command.ReadVersion == 0 {
 		command.ReadVersion = f.project.GetVersion()
 	}
 	previous := f.state.Clone()

@@ -45,12 +45,14 @@ func checkCounts(reader kv.Reader) error {
 	err := durability.ScanStripes(reader, 0, func(stripe *pb.Stripe) error {
 		margin, failedCount := 2, 0
 		for _, group := range stripe.Groups {
-			if failedCount += placement.CountFailedDisks(table.GetStore(group.Site, group.Store), group); !table.IsReadable(group) {
+			failedCount += placement.CountFailedDisks(table.GetStore(group.Site, group.Store), group)
+			if !table.IsReadable(group) {
 				margin--
 			}
 		}
 		if stripe.State == pb.StripeState_STRIPE_STATE_COMMITTED && margin >= 0 {
-			if byMargin[margin]++; margin < 2 || failedCount > 0 {
+			byMargin[margin]++
+			if margin < 2 || failedCount > 0 {
 				degradedCount++
 			}
 		}

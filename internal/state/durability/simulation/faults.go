@@ -105,7 +105,8 @@ func (w *Workload) StopFaults() {
 		s.isStopped, s.site.PledgeBytes = false, ampleBytes
 		w.setSiteState(s, pb.SiteState_SITE_STATE_UP)
 		for _, current := range s.disks {
-			if current.hasFailed = current.isWiped; current.isWiped {
+			current.hasFailed = current.isWiped
+			if current.isWiped {
 				w.addDisk(s)
 			}
 		}

@@ -235,7 +235,8 @@ func (w *Workload) runRepairs(s *store) {
 			} else if hasSource {
 				acknowledgement = write()
 			}
-			if request.Outcomes = append(request.Outcomes, outcome); acknowledgement != nil {
+			request.Outcomes = append(request.Outcomes, outcome)
+			if acknowledgement != nil {
 				outcome.AcknowledgementDigest = durability.DigestAcknowledgement(acknowledgement)
 				methods = append(methods, placed.Method)
 			}

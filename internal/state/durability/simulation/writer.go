@@ -61,7 +61,8 @@ func (w *Workload) callCore(current *writer, command *pb.DurabilityCommand, done
 		if current.callID != callID {
 			return
 		}
-		switch current.waitUntilStep = 0; errcode.Get(err) {
+		current.waitUntilStep = 0
+		switch errcode.Get(err) {
 		case errcode.OK:
 			done(result)
 		case errcode.Conflict:
