@@ -66,11 +66,11 @@ func startFixture(t *testing.T, path string) *fixture {
 	return f
 }
 
-// waitUntilReady waits until every live site is up and every stripe is complete.
+// waitUntilReady waits until the newest version is active, every live site is up and every stripe is complete.
 func (f *fixture) waitUntilReady(t *testing.T) {
 	waitForStatus(t, f.Federation, func(s status) bool {
 		isDown := func(site string) bool { return s.getSiteState(site) != "up" }
-		return s.isHealthy() && !slices.ContainsFunc(liveSites, isDown)
+		return s.isActivated() && s.isHealthy() && !slices.ContainsFunc(liveSites, isDown)
 	})
 }
 

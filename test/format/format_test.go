@@ -145,6 +145,7 @@ func TestFirstArchiveRestoresItsFiles(t *testing.T) {
 	federation, root := newFederation(t)
 	extractArchive(t, "testdata/v1.tar.gz", federation.Directory, root)
 	startFederation(t, federation, sim.Topology{})
+	waitForStatus(t, federation, status.isActivated)
 	output := filepath.Join(root, "output")
 	federation.RunAsUser(t, "site02", "fetch", "study:", output, "--source", "durable")
 	requireFiles(t, filepath.Join(output, "data"), savedFiles)

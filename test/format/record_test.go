@@ -22,6 +22,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 	"github.com/fedstore/fedstore/internal/consensus/raftstore"
 	"github.com/fedstore/fedstore/internal/dev/sim"
@@ -39,16 +40,16 @@ const (
 var recordsLog = flag.Bool("record-log", false, "record the log of the unreleased federation version")
 
 // TestRecordLog records the logs of real processes, and adds what they seldom write: the logs of the
-// durability simulation, a history after a restore, and probes.
+// durability simulation, a history after a restore, an activation, and probes.
 func TestRecordLog(t *testing.T) {
 	if !*recordsLog {
 		t.Skip("-record-log is not set")
 	}
+	require.Greater(t, version.Supported, lastReleasedVersion, "the log of a released federation version is final")
 	topology := newScenarioTopology()
 	topology.RepairGracePeriod = "10s"
 	federation := simtest.Start(t, topology)
-	version := max(1, waitForStatus(t, federation, status.isHealthy).FederationVersion)
-	require.Greater(t, version, lastReleasedVersion, "the log of a released federation version is final")
+	waitForStatus(t, federation, status.isActivated)
 	createCollections(t, federation, func(int) {})
 	createProjects(t, federation)
 	replaceSite(t, federation)
@@ -61,15 +62,19 @@ func TestRecordLog(t *testing.T) {
 	for seed := range uint64(simulationSeedCount) {
 		logs = append(logs, createSimulatedLog(t, seed, finalStates[raftgroup.Durability]))
 	}
+	for _, previous := range readLogs(t, version.Supported-1)[:raftgroup.Durability+2] {
+		logs = append(logs, createUpgradeLog(t, previous))
+	}
 	addProbes(t, logs)
 
 	var encoded bytes.Buffer
 	require.NoError(t, gob.NewEncoder(&encoded).Encode(logs))
 	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(getLogPath(version, "zst"), compressor.EncodeAll(encoded.Bytes(), nil), 0o644))
+	compressed := compressor.EncodeAll(encoded.Bytes(), nil)
+	require.NoError(t, os.WriteFile(getLogPath(version.Supported, "zst"), compressed, 0o644))
 	lines := replayLogs(t, logs, map[string]bool{})
-	require.NoError(t, os.WriteFile(getLogPath(version, "digests"), []byte(lines), 0o644))
+	require.NoError(t, os.WriteFile(getLogPath(version.Supported, "digests"), []byte(lines), 0o644))
 }
 
 // runOtherCommands proposes the kinds of commands that the fixture has no use for.
@@ -136,23 +141,9 @@ func readReplicaLogs(t *testing.T, directories []string) (logs []*recordedLog, s
 	defer func() { require.NoError(t, store.Close()) }()
 	directory, err := membership.GetDirectory(store.GetReader(raftgroup.Access))
 	require.NoError(t, err)
-	founder := directory.GetSites()[0]
-	initialState := protocol.MakeInitialState(store.RaftID, founder.GetStateSinceNs())
 	for group := range raftgroup.Durability + 1 + directory.GetIndexShardCount() {
-		log := &recordedLog{Source: "processes", Group: group, InitialState: encodeMessage(initialState)}
+		log := createEmptyLog(t, group, store.RaftID, directory)
 		r := newReplica(t, log)
-		if group == raftgroup.Access {
-			// 'fedstore init' applies this command without logging it.
-			body, err := membership.EncodeCommand(&pb.MembershipCommand{Command: &pb.MembershipCommand_CreateFederation{
-				CreateFederation: &pb.Directory{
-					FederationId: directory.GetFederationId(), IndexShardCount: directory.GetIndexShardCount(),
-					RepairGracePeriodNs: directory.GetRepairGracePeriodNs(),
-					RetentionPeriodNs:   directory.GetRetentionPeriodNs(), Sites: []*pb.Site{founder},
-				},
-			}})
-			require.NoError(t, err)
-			appendEntry(t, log, r, r.encodeNextEntry(probeCommand{Body: body}))
-		}
 		stored, err := store.LoadGroup(group)
 		require.NoError(t, err)
 		entries, err := store.ReadEntries(group, r.state.GetIndex()+1, stored.Applied.GetIndex()+1, math.MaxUint64)
@@ -164,6 +155,23 @@ func readReplicaLogs(t *testing.T, directories []string) (logs []*recordedLog, s
 		logs, states = append(logs, log), append(states, r.state)
 	}
 	return logs, states
+}
+
+// createEmptyLog repeats consensus.Bootstrap for the founder of directory, whose settings have not changed.
+func createEmptyLog(t *testing.T, group raftgroup.ID, raftID uint64, directory *pb.Directory) *recordedLog {
+	founding := proto.CloneOf(directory)
+	founding.Sites = founding.Sites[:1]
+	state, machine := protocol.MakeInitialState(raftID, founding.Sites[0].GetStateSinceNs()), kv.NewMemory()
+	if group == raftgroup.Access {
+		state.Index++
+		creation := &pb.MembershipCommand{Command: &pb.MembershipCommand_CreateFederation{CreateFederation: founding}}
+		entry := kv.LogEntry{Index: state.GetIndex(), TimeNanos: state.GetTimeNs(), Version: version.Supported}
+		_, err := membership.Apply(machine, entry, creation)
+		require.NoError(t, err)
+	}
+	return &recordedLog{
+		Source: "processes", Group: group, InitialState: encodeMessage(state), InitialPairs: listPairs(t, machine),
+	}
 }
 
 // appendEntry adds an encoded pb.RaftEntry to log, and applies it to r.
@@ -197,6 +205,41 @@ func createRestoredLog(t *testing.T, access *recordedLog, finalState *pb.RaftApp
 	body := encodeMessage(&pb.AccessCommand{Command: &pb.AccessCommand_Key{Key: adoption}})
 	r = newReplica(t, log)
 	appendEntry(t, log, r, r.encodeNextEntry(probeCommand{Body: body}))
+	return log
+}
+
+// createUpgradeLog activates version.Supported at the end of a log of the previous version. A new
+// federation starts at that version, so its processes log no activation.
+func createUpgradeLog(t *testing.T, previous *recordedLog) *recordedLog {
+	r := newReplica(t, previous)
+	for _, entry := range previous.Entries {
+		_, err := r.applyEntry(entry.Entry)
+		require.NoError(t, err)
+	}
+	// No machine reads these keys. They make the digest of the state take several entries.
+	for i := range byte(5) {
+		require.NoError(t, r.machine.Set([]byte{0xff, i}, make([]byte, 1<<20)))
+	}
+	log := &recordedLog{
+		Source: "upgrade", Group: r.group, InitialState: encodeMessage(r.state), InitialPairs: listPairs(t, r.machine),
+	}
+	activation := &pb.RaftCommand{ActivatedVersion: version.Supported}
+	if r.group == raftgroup.Access {
+		directory, err := membership.GetDirectory(r.machine)
+		require.NoError(t, err)
+		// The first is stale, and is rejected.
+		for _, expectedVersion := range []uint64{directory.GetVersion() - 1, directory.GetVersion()} {
+			activation.Body = encodeMessage(&pb.AccessCommand{Command: &pb.AccessCommand_ActivateVersion{
+				ActivateVersion: &pb.ActivateVersionCommand{ExpectedDirectoryVersion: expectedVersion},
+			}})
+			appendEntry(t, log, r, r.encodeEnvelope(activation))
+		}
+	}
+	appendEntry(t, log, r, r.encodeEnvelope(activation))
+	require.Equal(t, version.Supported, protocol.GetVersion(r.state))
+	for r.state.GetDigestEndIndex() == 0 {
+		appendEntry(t, log, r, r.encodeEnvelope(&pb.RaftCommand{ContinuesDigest: true}))
+	}
 	return log
 }
 

@@ -25,14 +25,18 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 	"github.com/fedstore/fedstore/internal/server/core"
 )
 
 // lastReleasedVersion is the highest federation version whose log and digests are final.
-const lastReleasedVersion = 1
+const lastReleasedVersion = version.Initial
 
 var updatesDigests = flag.Bool("update-digests", false, "rewrite the digests of unreleased federation versions")
+
+// activationPrefix precedes the pb.RaftCommand of an activation entry.
+var activationPrefix = []byte{0}
 
 // recordedLog is the committed log of one group. testdata/log-vN.zst holds a gob of a list of them,
 // so field names are part of the format.
@@ -143,12 +147,20 @@ func (r *replica) applyEntry(encoded []byte) (effect, error) {
 	return applied, nil
 }
 
-// encodeNextEntry returns the pb.RaftEntry that proposes command. No real site has ID 0.
+// encodeNextEntry returns the pb.RaftEntry that proposes command.
 func (r *replica) encodeNextEntry(command probeCommand) []byte {
-	data := encodeMessage(&pb.RaftCommand{
-		Group: r.group, Boot: 1, Sequence: r.state.GetIndex() + 1, OldestSequence: r.state.GetIndex() + 1,
-		TimeNs: r.state.GetTimeNs() + int64(command.Delay), Body: command.Body,
-	})
+	return r.encodeEnvelope(&pb.RaftCommand{TimeNs: r.state.GetTimeNs() + int64(command.Delay), Body: command.Body})
+}
+
+// encodeEnvelope makes envelope the next command of site ID 0, which no real site has, and returns
+// its pb.RaftEntry.
+func (r *replica) encodeEnvelope(envelope *pb.RaftCommand) []byte {
+	envelope.Group, envelope.Boot = r.group, 1
+	envelope.Sequence, envelope.OldestSequence = r.state.GetIndex()+1, r.state.GetIndex()+1
+	data := encodeMessage(envelope)
+	if envelope.GetActivatedVersion() != 0 {
+		data = slices.Concat(activationPrefix, data)
+	}
 	return encodeMessage(&pb.RaftEntry{Term: r.state.GetTerm(), Data: data})
 }
 
@@ -174,7 +186,7 @@ func newCommand(group raftgroup.ID) protoreflect.Message {
 // decodeCommand returns the state machine's command in entry, which is empty if there is none.
 func decodeCommand(group raftgroup.ID, entry *pb.RaftEntry) protoreflect.Message {
 	command, envelope := newCommand(group), &pb.RaftCommand{}
-	data := bytes.TrimPrefix(entry.GetData(), []byte{0}) // the prefix of an activation
+	data := bytes.TrimPrefix(entry.GetData(), activationPrefix)
 	if entry.GetChangesMembership() || proto.Unmarshal(data, envelope) != nil {
 		return command
 	}
@@ -211,13 +223,13 @@ func getKind(command protoreflect.Message) string {
 	return formatKind(field)
 }
 
-// listKinds returns every value of getKind for a command that is not empty, up to a federation version.
-func listKinds(command protoreflect.MessageDescriptor, maxVersion int) (kinds []string) {
+// listKinds returns every value of getKind for a command that is not empty.
+func listKinds(command protoreflect.MessageDescriptor) (kinds []string) {
 	fields := getSelector(command).Fields()
 	for i := range fields.Len() {
 		if field := fields.Get(i); getSelector(field.Message()) != nil {
-			kinds = append(kinds, listKinds(field.Message(), maxVersion)...)
-		} else if int(proto.GetExtension(field.Options(), pb.E_SinceVersion).(uint32)) <= maxVersion {
+			kinds = append(kinds, listKinds(field.Message())...)
+		} else {
 			kinds = append(kinds, formatKind(field))
 		}
 	}
@@ -299,17 +311,21 @@ func replayLogs(t *testing.T, logs []*recordedLog, acceptedKinds map[string]bool
 			final.count++
 			fmt.Fprintf(final.hash, "%x %x\n", pair[0], pair[1])
 		}
+		// Replicas of different releases compare this value. Version 1 has none.
+		if runningHash := r.state.GetRunningHash(); runningHash != 0 {
+			fmt.Fprintln(final.hash, runningHash)
+		}
 	}
 	return computed.formatLines()
 }
 
-func getLogPath(version int, extension string) string {
-	return filepath.Join("testdata", fmt.Sprintf("log-v%d.%s", version, extension))
+func getLogPath(logVersion uint32, extension string) string {
+	return filepath.Join("testdata", fmt.Sprintf("log-v%d.%s", logVersion, extension))
 }
 
-func readLogs(t *testing.T, version int) (logs []*recordedLog) {
-	file, err := os.Open(getLogPath(version, "zst"))
-	require.NoError(t, err)
+func readLogs(t *testing.T, logVersion uint32) (logs []*recordedLog) {
+	file, err := os.Open(getLogPath(logVersion, "zst"))
+	require.NoError(t, err, "run TestRecordLog with -record-log")
 	defer file.Close()
 	decompressor, err := zstd.NewReader(file)
 	require.NoError(t, err)
@@ -319,30 +335,28 @@ func readLogs(t *testing.T, version int) (logs []*recordedLog) {
 }
 
 func TestReplayGivesTheRecordedDigests(t *testing.T) {
-	paths, err := filepath.Glob("testdata/log-v*.zst")
-	require.NoError(t, err)
 	acceptedKinds := map[string]bool{}
-	for version := 1; version <= max(len(paths), lastReleasedVersion); version++ {
-		actual := replayLogs(t, readLogs(t, version), acceptedKinds)
+	for logVersion := version.Initial; logVersion <= version.Supported; logVersion++ {
+		actual := replayLogs(t, readLogs(t, logVersion), acceptedKinds)
 		advice := "tie the change of Apply to a later federation version"
-		if version > lastReleasedVersion {
+		if logVersion > lastReleasedVersion {
 			advice = "if the change of Apply is intended, run this test with -update-digests"
 			if *updatesDigests {
-				require.NoError(t, os.WriteFile(getLogPath(version, "digests"), []byte(actual), 0o644))
+				require.NoError(t, os.WriteFile(getLogPath(logVersion, "digests"), []byte(actual), 0o644))
 			}
 		}
-		expected, err := os.ReadFile(getLogPath(version, "digests"))
+		expected, err := os.ReadFile(getLogPath(logVersion, "digests"))
 		require.NoError(t, err)
 		if string(expected) != actual {
 			expectedLines := strings.Split(string(expected), "\n")
 			isExpected := func(line string) bool { return slices.Contains(expectedLines, line) }
 			newLines := slices.DeleteFunc(strings.Split(actual, "\n"), isExpected)
 			t.Errorf("the log of version %d gives other digests; %s. These lines are not in %s:\n%s",
-				version, advice, getLogPath(version, "digests"), strings.Join(newLines, "\n"))
+				logVersion, advice, getLogPath(logVersion, "digests"), strings.Join(newLines, "\n"))
 		}
 	}
 	for _, group := range []raftgroup.ID{raftgroup.Access, raftgroup.Durability, raftgroup.Durability + 1} {
-		for _, kind := range listKinds(newCommand(group).Descriptor(), len(paths)) {
+		for _, kind := range listKinds(newCommand(group).Descriptor()) {
 			assert.True(t, acceptedKinds[kind], "no log has an accepted %s; run TestRecordLog with -record-log", kind)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
@@ -46,7 +47,7 @@ type status struct {
 	sim.Health
 	KeyEpoch uint64 `json:"key_epoch"`
 	// FederationVersion is 0 in the output of the first release.
-	FederationVersion int `json:"federation_version"`
+	FederationVersion uint32 `json:"federation_version"`
 	Repair            struct {
 		PendingGroupCount int `json:"pending_group_count"`
 	} `json:"repair"`
@@ -60,6 +61,8 @@ func (s status) getSiteState(name string) string {
 	}
 	return ""
 }
+
+func (s status) isActivated() bool { return s.FederationVersion == version.Supported }
 
 func (s status) isHealthy() bool {
 	return s.DurableWritesReady && s.Stripes.Degraded+s.Stripes.Unreadable+s.Repair.PendingGroupCount == 0
