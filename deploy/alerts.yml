@@ -10,6 +10,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or fails /healthz"
           runbook: a-node-is-unhealthy
+      - alert: FedstoreWarning
+        expr: fedstore_warning{critical="false"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.kind }}; see fedstore status"
+          runbook: status-shows-a-warning
+      - alert: FedstoreCriticalWarning
+        expr: fedstore_warning{critical="true"} > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.kind }}; see fedstore status"
+          runbook: status-shows-a-warning
       - alert: FedstoreReplicaLagging
         expr: fedstore_raft_staleness_seconds > 300
         for: 15m

@@ -1,6 +1,8 @@
 package membership_test
 
 import (
+	"bytes"
+	"fmt"
 	"net"
 	"path/filepath"
 	"testing"
@@ -43,6 +45,12 @@ func TestFurtherStoreAndGateway(t *testing.T) {
 	gatewayAddress := addNode(t, federation, "gateway", "7501")
 	require.NoError(t, federation.KillTarget(t.Context(), "site01-gateway"))
 	require.Equal(t, files["large"], federation.RunAsUser(t, "site01", "cat", "data:large", "--source", "origin").Stdout)
+	simtest.WaitUntil(t, func() error {
+		if status := federation.RunAsAdmin(t, "site02", "status").Stdout; !bytes.Contains(status, []byte("Warning (core@site01): gateway of site01")) {
+			return fmt.Errorf("status does not name the stopped gateway: %s", status)
+		}
+		return nil
+	})
 	requireRestorable(t, federation, "site01", "enrolled-by-second", files)
 
 	// Once it is the site's only gateway, it gets a share. With a threshold of 2, that is now required.

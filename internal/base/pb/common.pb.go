@@ -484,6 +484,79 @@ func (x *Subject) GetGeneration() uint64 {
 	return 0
 }
 
+// Warning is a condition that needs an administrator. It never enters the log.
+type Warning struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A constant in snake case, which labels the metric.
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// One sentence that names the subject and, if there is one, the remedy.
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// Saved data or the service is at risk.
+	IsCritical bool `protobuf:"varint,3,opt,name=is_critical,json=isCritical,proto3" json:"is_critical,omitempty"`
+	// The reporting node, as NAME@SITE; empty for the federation as a whole.
+	Node          string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Warning) Reset() {
+	*x = Warning{}
+	mi := &file_fedstore_v1_common_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Warning) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Warning) ProtoMessage() {}
+
+func (x *Warning) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_common_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Warning.ProtoReflect.Descriptor instead.
+func (*Warning) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_common_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Warning) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Warning) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Warning) GetIsCritical() bool {
+	if x != nil {
+		return x.IsCritical
+	}
+	return false
+}
+
+func (x *Warning) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
 var File_fedstore_v1_common_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_common_proto_rawDesc = "" +
@@ -516,7 +589,13 @@ const file_fedstore_v1_common_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation*R\n" +
+	"generation\"l\n" +
+	"\aWarning\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1f\n" +
+	"\vis_critical\x18\x03 \x01(\bR\n" +
+	"isCritical\x12\x12\n" +
+	"\x04node\x18\x04 \x01(\tR\x04node*R\n" +
 	"\tEntryType\x12\x13\n" +
 	"\x0fENTRY_TYPE_FILE\x10\x00\x12\x18\n" +
 	"\x14ENTRY_TYPE_DIRECTORY\x10\x01\x12\x16\n" +
@@ -535,7 +614,7 @@ func file_fedstore_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fedstore_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fedstore_v1_common_proto_goTypes = []any{
 	(EntryType)(0),      // 0: fedstore.v1.EntryType
 	(*Empty)(nil),       // 1: fedstore.v1.Empty
@@ -545,6 +624,7 @@ var file_fedstore_v1_common_proto_goTypes = []any{
 	(*FileFailure)(nil), // 5: fedstore.v1.FileFailure
 	(*ByteRange)(nil),   // 6: fedstore.v1.ByteRange
 	(*Subject)(nil),     // 7: fedstore.v1.Subject
+	(*Warning)(nil),     // 8: fedstore.v1.Warning
 }
 var file_fedstore_v1_common_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.FileVersion.type:type_name -> fedstore.v1.EntryType
@@ -567,7 +647,7 @@ func file_fedstore_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_common_proto_rawDesc), len(file_fedstore_v1_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

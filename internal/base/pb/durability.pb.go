@@ -1406,6 +1406,7 @@ type FederationStatus struct {
 	// One sentence for each node that delays the activation of the answering core's version.
 	UpgradeBlockers []string           `protobuf:"bytes,13,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty"`
 	Mismatches      []*ReplicaMismatch `protobuf:"bytes,14,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
+	Warnings        []*Warning         `protobuf:"bytes,15,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1534,6 +1535,13 @@ func (x *FederationStatus) GetUpgradeBlockers() []string {
 func (x *FederationStatus) GetMismatches() []*ReplicaMismatch {
 	if x != nil {
 		return x.Mismatches
+	}
+	return nil
+}
+
+func (x *FederationStatus) GetWarnings() []*Warning {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -1740,7 +1748,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x15link_bytes_per_second\x18\t \x01(\x04R\x12linkBytesPerSecond\x12\x18\n" +
 	"\arelease\x18\n" +
 	" \x01(\tR\arelease\x12+\n" +
-	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\"\xa0\x05\n" +
+	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\"\xd2\x05\n" +
 	"\x10FederationStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x123\n" +
@@ -1759,7 +1767,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x10upgrade_blockers\x18\r \x03(\tR\x0fupgradeBlockers\x12<\n" +
 	"\n" +
 	"mismatches\x18\x0e \x03(\v2\x1c.fedstore.v1.ReplicaMismatchR\n" +
-	"mismatches\x1a:\n" +
+	"mismatches\x120\n" +
+	"\bwarnings\x18\x0f \x03(\v2\x14.fedstore.v1.WarningR\bwarnings\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xea\x01\n" +
@@ -1830,8 +1839,9 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*Subject)(nil),                // 27: fedstore.v1.Subject
 	(SiteState)(0),                 // 28: fedstore.v1.SiteState
 	(*ReplicaMismatch)(nil),        // 29: fedstore.v1.ReplicaMismatch
-	(*Empty)(nil),                  // 30: fedstore.v1.Empty
-	(*Position)(nil),               // 31: fedstore.v1.Position
+	(*Warning)(nil),                // 30: fedstore.v1.Warning
+	(*Empty)(nil),                  // 31: fedstore.v1.Empty
+	(*Position)(nil),               // 32: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
@@ -1851,37 +1861,38 @@ var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	22, // 14: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
 	21, // 15: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
 	29, // 16: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	1,  // 17: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	30, // 18: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 19: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 20: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 21: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 22: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 23: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 24: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 25: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 26: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	13, // 27: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	16, // 28: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	30, // 29: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 30: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 31: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	30, // 32: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 33: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	14, // 34: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 35: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	30, // 36: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	30, // 37: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	31, // 38: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	30, // 39: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
-	14, // 40: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	17, // 41: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	20, // 42: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	30, // [30:43] is the sub-list for method output_type
-	17, // [17:30] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	30, // 17: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	1,  // 18: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	31, // 19: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 20: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 21: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 22: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 23: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 24: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 25: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 26: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 27: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	13, // 28: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	16, // 29: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	31, // 30: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 31: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 32: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	31, // 33: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 34: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	14, // 35: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 36: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	31, // 37: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	31, // 38: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	32, // 39: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	31, // 40: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
+	14, // 41: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	17, // 42: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	20, // 43: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	31, // [31:44] is the sub-list for method output_type
+	18, // [18:31] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }

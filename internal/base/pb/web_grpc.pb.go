@@ -174,7 +174,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// NodeReporter is served by cores and stores, to the administrators of every site.
+// NodeReporter is served by cores, gateways and stores, to cores and administrators.
 type NodeReporterClient interface {
 	GetNodeReport(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeReport, error)
 }
@@ -201,7 +201,7 @@ func (c *nodeReporterClient) GetNodeReport(ctx context.Context, in *Empty, opts 
 // All implementations must embed UnimplementedNodeReporterServer
 // for forward compatibility.
 //
-// NodeReporter is served by cores and stores, to the administrators of every site.
+// NodeReporter is served by cores, gateways and stores, to cores and administrators.
 type NodeReporterServer interface {
 	GetNodeReport(context.Context, *Empty) (*NodeReport, error)
 	mustEmbedUnimplementedNodeReporterServer()

@@ -45,6 +45,13 @@ type siteJSON struct {
 	SupportedVersion uint32 `json:"supported_version"`
 }
 
+type warningJSON struct {
+	Kind     string `json:"kind"`
+	Node     string `json:"node"`
+	Critical bool   `json:"critical"`
+	Message  string `json:"message"`
+}
+
 type mismatchJSON struct {
 	Site  string `json:"site"`
 	Group string `json:"group"`
@@ -77,6 +84,7 @@ type statusJSON struct {
 	FederationVersion   uint32            `json:"federation_version"`
 	UpgradeBlockers     []string          `json:"upgrade_blockers"`
 	Mismatches          []mismatchJSON    `json:"mismatches"`
+	Warnings            []warningJSON     `json:"warnings"`
 }
 
 func newStatusCommand(environment *command.Environment) *cobra.Command {
@@ -122,7 +130,10 @@ func toStatusJSON(status *pb.FederationStatus) statusJSON {
 		KeyEpoch: status.KeyEpoch, KeyThreshold: status.KeyThreshold, KeyHolders: append([]string{}, status.KeyHolders...),
 		DurableWritesReady: status.DurableWriteRefusal == "", DurableWriteRefusal: status.DurableWriteRefusal,
 		FederationVersion: version.Decode(status.FederationVersion), UpgradeBlockers: append([]string{}, status.UpgradeBlockers...),
-		Mismatches: []mismatchJSON{},
+		Mismatches: []mismatchJSON{}, Warnings: []warningJSON{},
+	}
+	for _, warning := range status.Warnings {
+		result.Warnings = append(result.Warnings, warningJSON{warning.Kind, warning.Node, warning.IsCritical, warning.Message})
 	}
 	for _, mismatch := range status.Mismatches {
 		result.Mismatches = append(result.Mismatches, mismatchJSON{mismatch.Site, raftgroup.Format(mismatch.Group), mismatch.Index})
@@ -150,6 +161,7 @@ func formatStatus(status *pb.FederationStatus) string {
 			"No fragment is deleted until they agree; see \"Replicas have diverged\" in the runbooks.\n\n",
 			names.EscapeText(status.Site), names.EscapeText(consensus.FormatMismatches(status.Mismatches)))
 	}
+	text.WriteString(formatWarnings(status.Warnings))
 	fmt.Fprintf(&text, "Version:        %d\n", version.Decode(status.FederationVersion))
 	for _, blocker := range status.UpgradeBlockers {
 		fmt.Fprintf(&text, "                the next one waits: %s\n", names.EscapeText(blocker))
@@ -222,4 +234,21 @@ func formatRelease(site *pb.SiteStatus, activeVersion uint32) string {
 	default:
 		return strings.TrimSpace(fmt.Sprintf("%s (version %d)", site.Release, site.SupportedVersion))
 	}
+}
+
+// formatWarnings puts the critical ones first.
+func formatWarnings(warnings []*pb.Warning) string {
+	var lines []string
+	for _, warning := range warnings {
+		severity := "Warning"
+		if warning.IsCritical {
+			severity = "CRITICAL"
+		}
+		lines = append(lines, names.EscapeText(fmt.Sprintf("%s (%s): %s", severity, cmp.Or(warning.Node, "federation"), warning.Message)))
+	}
+	if len(lines) == 0 {
+		return ""
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, "\n") + "\n\n"
 }

@@ -142,6 +142,8 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	if !c.isServing {
 		return
 	}
+	samples.addWarningCount("none", "false", 0) // The metric exists on a healthy node too.
+	samples.AddWarnings(c.ListWarnings())
 	ctx, cancel := context.WithTimeout(context.Background(), collectionTimeout)
 	defer cancel()
 	for _, collect := range c.collectors {

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/network/config"
@@ -38,10 +39,11 @@ type Runtime struct {
 	// Metrics is served at /metrics of the metrics address. See also AddCollector.
 	Metrics *prometheus.Registry
 
-	// The role's constructor sets these two, and they are read only while isServing is set.
-	collectors   []func(context.Context, Samples) error
-	healthChecks []func() error
-	isServing    bool
+	// The role's constructor sets these three, and they are read only while isServing is set.
+	collectors     []func(context.Context, Samples) error
+	healthChecks   []func() error
+	warningSources []func() []*pb.Warning
+	isServing      bool
 	// servingMutex guards isServing. A collector or health check holds it for reading, so that none
 	// outlives the role.
 	servingMutex sync.RWMutex

@@ -9,7 +9,8 @@ import (
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
-// ServeReports, called by a role's constructor, lets the console read the node's traffic.
+// ServeReports, called by a role's constructor, lets the console read the node's traffic,
+// and cores its warnings.
 // getStaleness is nil for a node without a replica.
 func (r *Runtime) ServeReports(getStaleness func() time.Duration) {
 	pb.RegisterNodeReporterServer(r.Server, reporter{runtime: r, getStaleness: getStaleness})
@@ -22,13 +23,14 @@ type reporter struct {
 }
 
 func (r reporter) GetNodeReport(ctx context.Context, _ *pb.Empty) (*pb.NodeReport, error) {
-	if _, err := transport.RequirePeer(ctx, principal.RoleAdmin); err != nil {
+	if _, err := transport.RequirePeer(ctx, principal.RoleAdmin, principal.RoleCore); err != nil {
 		return nil, err
 	}
 	inbound, outbound := &r.runtime.Server.Traffic, &r.runtime.Dialer.Traffic
 	report := &pb.NodeReport{
 		SentBytes:     inbound.SentBytes.Load() + outbound.SentBytes.Load(),
 		ReceivedBytes: inbound.ReceivedBytes.Load() + outbound.ReceivedBytes.Load(),
+		Warnings:      r.runtime.ListWarnings(),
 	}
 	if r.getStaleness != nil {
 		report.StalenessNs = int64(r.getStaleness())

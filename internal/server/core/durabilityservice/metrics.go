@@ -13,6 +13,7 @@ func (s *service) collectMetrics(ctx context.Context, samples node.Samples) erro
 	if err != nil {
 		return err
 	}
+	samples.AddWarnings(status.Warnings)
 	stripes, repair := status.GetStripes(), status.GetRepair()
 	samples.AddGauge("stripes", "Saved stripes.", float64(stripes.GetTotal()))
 	samples.AddGauge("stripes_reserved", "Stripes that are being written.", float64(stripes.GetReserved()))

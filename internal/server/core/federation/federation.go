@@ -7,6 +7,7 @@ package federation
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -30,19 +31,21 @@ const (
 // service implements pb.MembershipServer.
 type service struct {
 	pb.UnimplementedMembershipServer
-	runtime  *node.Runtime
-	replica  *consensus.Node
-	releases releaseTable
+	runtime     *node.Runtime
+	replica     *consensus.Node
+	releases    releaseTable
+	nodeReports atomic.Pointer[[]nodeReport]
 }
 
 // New registers the Membership service and gives replica the cached directory. addReleases completes
-// a status with the sites' releases.
+// a status with the sites' releases and warnings.
 func New(runtime *node.Runtime, replica *consensus.Node) (_ node.Service, addReleases func(*pb.FederationStatus)) {
 	s := &service{runtime: runtime, replica: replica}
 	pb.RegisterMembershipServer(runtime.Server, s)
 	runtime.Server.SetPublic(pb.Membership_GetDirectory_FullMethodName, pb.Membership_JoinSite_FullMethodName, pb.Membership_ReturnSite_FullMethodName)
 	runtime.AddCollector(s.collectMetrics)
 	runtime.AddHealthCheck(s.checkHealth)
+	runtime.AddWarnings(s.listSilentNodes)
 	replica.SetDirectory(runtime.Trust.GetDirectory())
 	return s.runLoops, s.addReleases
 }
@@ -56,6 +59,7 @@ func (s *service) runLoops(ctx context.Context) error {
 	group.Go(func() { s.followPeers(ctx) })
 	group.Go(func() { s.runDetector(ctx) })
 	group.Go(func() { s.runUpgrades(ctx) })
+	group.Go(func() { s.runNodeProbes(ctx) })
 	return s.followAccessState(ctx)
 }
 

@@ -3,21 +3,17 @@ package federation
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/peer"
 
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/transport"
-	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
 const (
@@ -52,6 +48,9 @@ func (s *service) addReleases(status *pb.FederationStatus) {
 	for _, site := range status.Sites {
 		release := s.releases.releases[site.Name]
 		site.Release, site.SupportedVersion = release.GetRelease(), release.GetSupportedVersion()
+		if site.State != pb.SiteState_SITE_STATE_LOST {
+			status.Warnings = append(status.Warnings, release.GetWarnings()...)
+		}
 	}
 }
 
@@ -67,43 +66,34 @@ func (s *service) recordLostCore(ctx context.Context, caller principal.Principal
 	}
 }
 
-// GetSiteRelease probes this site's gateways and stores while an activation is pending, so that the
-// answer is no older than the call.
 func (s *service) GetSiteRelease(ctx context.Context, _ *pb.Empty) (*pb.SiteRelease, error) {
 	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
 		return nil, err
 	}
-	return s.getOwnRelease(ctx)
+	return s.getOwnRelease(ctx), nil
 }
 
-func (s *service) getOwnRelease(ctx context.Context) (*pb.SiteRelease, error) {
+// getOwnRelease probes this site's gateways and stores again while an activation is pending, so that
+// the answer is no older than the call.
+func (s *service) getOwnRelease(ctx context.Context) *pb.SiteRelease {
 	release := &pb.SiteRelease{
-		Release: version.GetBuild().Version, SupportedVersion: version.Supported, RollbackVersion: s.replica.GetRollbackVersion(),
+		Release: version.GetBuild().Version, SupportedVersion: version.Supported,
+		RollbackVersion: s.replica.GetRollbackVersion(), Warnings: s.runtime.ListWarnings(),
 	}
-	if s.replica.GetVersion(raftgroup.Access) == version.Supported {
-		return release, nil
+	reports := s.getNodeReports()
+	if s.replica.GetVersion(raftgroup.Access) < version.Supported {
+		var err error
+		if reports, err = s.probeOwnNodes(ctx); err != nil {
+			release.UpgradeBlockers = []string{err.Error()}
+		}
 	}
-	targets, err := s.listOwnNodes()
-	if err != nil {
-		return nil, err
+	for _, report := range reports {
+		release.Warnings = append(release.Warnings, report.warnings...)
+		if blocker := describeBlocker(report.target, report.supportedVersion); blocker != "" {
+			release.UpgradeBlockers = append(release.UpgradeBlockers, blocker)
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, nodeProbeTimeout)
-	defer cancel()
-	blockers := make([]string, len(targets))
-	var probes sync.WaitGroup
-	for i, target := range targets {
-		probes.Go(func() {
-			// The handshake declares the version, whether or not the node then serves the call.
-			var remote peer.Peer
-			if connection, err := s.runtime.Dialer.GetConnection(target, ""); err == nil {
-				_, _ = grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, grpc.Peer(&remote))
-			}
-			blockers[i] = describeBlocker(target, transport.GetSharedVersion(&remote))
-		})
-	}
-	probes.Wait()
-	release.UpgradeBlockers = slices.DeleteFunc(blockers, func(blocker string) bool { return blocker == "" })
-	return release, nil
+	return release
 }
 
 // describeBlocker returns "" for a node that supports version.Supported.
@@ -118,34 +108,12 @@ func describeBlocker(node transport.Target, supportedVersion uint32) string {
 	}
 }
 
-// listOwnNodes returns the site's gateways, and its stores that have a disk.
-func (s *service) listOwnNodes() ([]transport.Target, error) {
-	site := s.runtime.Principal.Site
-	if s.replica.GetStaleness(raftgroup.Durability) > maxHealthyStaleness {
-		return nil, errcode.New(errcode.Unavailable, "the core of site %s does not know its current stores", site)
-	}
-	view := s.replica.OpenView(raftgroup.Durability)
-	defer view.Close()
-	table, err := durability.LoadSiteTable(view)
-	if err != nil {
-		return nil, err
-	}
-	targets := transport.GetGatewayTargets(s.runtime.Trust.GetSite(site))
-	for _, store := range table.GetSite(site).GetStores() {
-		if len(store.Disks) > 0 {
-			targets = append(targets, transport.GetStoreTarget(&pb.Group{Site: site, Store: store.Name, StoreAddress: store.Address}))
-		}
-	}
-	return targets, nil
-}
-
 // probeSite returns nil if the site's core does not answer.
 func (s *service) probeSite(ctx context.Context, site *pb.Site) *pb.SiteRelease {
 	ctx, cancel := context.WithTimeout(ctx, siteProbeTimeout)
 	defer cancel()
 	if site.Name == s.runtime.Principal.Site {
-		release, _ := s.getOwnRelease(ctx)
-		return release
+		return s.getOwnRelease(ctx)
 	}
 	connection, err := s.runtime.Dialer.GetConnection(transport.GetCoreTarget(site), "")
 	if err != nil {
