@@ -75,3 +75,13 @@ Counting only reachable voters lets the sides swap when two cores of the larger 
 therefore counts for a side if it is known to have agreed after the divergence, or is reachable and not
 known to differ. Mismatches are stored with the replica, so that `core reset` clears them and a restart
 does not. A site that merely becomes lost after the grace period does not clear one: it may be the right one.
+
+## A trial from the documents
+
+A model that had not written the code upgraded seven sites under partitions, pauses and downgrades. It
+found no fork, lost fragment or false mismatch, and these faults:
+
+- With three sides of 3, 2 and 2 voters, every core counted more opponents than allies, so none answered,
+  not even `status`. A core now compares its side with each opposing side, from their reports.
+- A reachable core that could not catch up blocked deletions, and nothing named it.
+- An old gateway after the activation was refused by everyone, and invisible in `status`.

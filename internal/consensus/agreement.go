@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -115,17 +116,41 @@ func (n *Node) WaitFullAgreement(ctx context.Context, group raftgroup.ID, index 
 			d.sites = append(d.sites, site.GetName())
 		}
 	}
-	return n.waitAgreement(ctx, d, func() (bool, error) {
+	err := n.waitAgreement(ctx, d, func() (bool, error) {
 		if mismatches := n.comparison.listMismatches(n.config.Site); len(mismatches) > 0 {
-			return false, errcode.New(errcode.Unavailable, "replicas differ from that of site %s: %s", n.config.Site, FormatMismatches(mismatches))
+			return false, errcode.New(errcode.Unavailable, "replicas differ from that of site %s: %s",
+				n.config.Site, FormatMismatches(mismatches))
 		}
-		links := n.GetPeers()
-		return n.hasMajority(d) && !slices.ContainsFunc(d.sites, func(site string) bool {
-			other := n.comparison.getPeer(site)
-			isReachable := !other.hasFailed || time.Since(links[site].LastHeard) < maxPeerSilence
-			return isReachable && !other.emptyGroups[group] && other.agreedIndexes[group] < d.index
-		}), nil
+		return n.hasMajority(d) && len(n.listUnconfirmedSites(d)) == 0, nil
 	})
+	if err == nil || !errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return err
+	}
+	n.comparison.mutex.Lock()
+	defer n.comparison.mutex.Unlock()
+	n.comparison.expiredDemand = d
+	return errcode.New(errcode.Unavailable, "%w; reachable cores that lag: %q", err, n.listUnconfirmedSites(d))
+}
+
+// listUnconfirmedSites returns the reachable sites that d waits for. It requires the comparison's mutex.
+func (n *Node) listUnconfirmedSites(d *demand) []string {
+	links := n.GetPeers()
+	return slices.DeleteFunc(slices.Clone(d.sites), func(site string) bool {
+		link, isMember := links[site]
+		other := n.comparison.getPeer(site)
+		isReachable := isMember && (!other.hasFailed || time.Since(link.LastHeard) < maxPeerSilence)
+		return !isReachable || other.emptyGroups[d.group] || other.agreedIndexes[d.group] >= d.index
+	})
+}
+
+// ListLaggingSites returns the sites that made a WaitFullAgreement time out, and have not caught up since.
+func (n *Node) ListLaggingSites() []string {
+	n.comparison.mutex.Lock()
+	defer n.comparison.mutex.Unlock()
+	if n.comparison.expiredDemand == nil {
+		return nil
+	}
+	return n.listUnconfirmedSites(n.comparison.expiredDemand)
 }
 
 // hasMajority requires the comparison's mutex.

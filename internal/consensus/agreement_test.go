@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -101,4 +102,39 @@ func TestDivergedReplicas(t *testing.T) {
 			require.NoError(t, requireAgreement())
 		})
 	}
+}
+
+func TestLargestOfThreeSidesAnswers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4, 4)
+	c.restartWithMachine(0, rejectDivergent)
+	c.restartWithMachine(1, func(tx kv.Writer, entry kv.LogEntry) ([]byte, error) { return nil, tx.Set(entry.Command, nil) })
+	_, _ = c.sites[3].node.Propose(makeContext(t), consensus.Proposal{Group: raftgroup.Durability, Command: []byte("divergent")})
+	waitUntil(t, "only the side of two voters answers", func() bool {
+		for i, expectedCount := range []int{3, 3, 2, 2} {
+			node := c.sites[i].node
+			if len(node.GetMismatches()) != expectedCount || (node.CheckNotDissenting() == nil) != (expectedCount == 2) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestCoreThatDoesNotApplyIsNamed(t *testing.T) {
+	t.Parallel()
+	c, ctx, resumed := startCluster(t, 3, 2), makeContext(t), make(chan struct{})
+	c.restartWithMachine(2, func(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
+		<-resumed
+		return appendCommand(tx, entry)
+	})
+	node := c.sites[0].node
+	waitUntil(t, "the learner is heard", func() bool { return c.sites[2].node.WaitLinearizable(ctx, raftgroup.Durability) == nil })
+	result, err := node.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Command: []byte("command")})
+	assert.NoError(t, err)
+	assert.NoError(t, node.WaitMajorityAgreement(ctx, raftgroup.Durability, result.Index))
+	assert.ErrorContains(t, node.WaitFullAgreement(ctx, raftgroup.Durability, result.Index), "site03")
+	assert.Equal(t, []string{"site03"}, node.ListLaggingSites())
+	close(resumed)
+	waitUntil(t, "the learner has caught up", func() bool { return len(node.ListLaggingSites()) == 0 })
 }

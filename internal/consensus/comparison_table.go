@@ -18,6 +18,8 @@ type comparison struct {
 	// stays until its site has the same hash again, or has left or been declared lost.
 	mismatches []*pb.ReplicaMismatch
 	demands    []*demand
+	// expiredDemand is the last one for full agreement that timed out, or nil.
+	expiredDemand *demand
 	// changed follows each comparison, and demanded each new demand.
 	changed, demanded broadcast
 }
@@ -55,12 +57,13 @@ func (c *comparison) getPeer(site string) *peerComparison {
 	return c.peers[site]
 }
 
-func (c *comparison) findMismatch(site string, group raftgroup.ID) *pb.ReplicaMismatch {
-	i := slices.IndexFunc(c.mismatches, func(m *pb.ReplicaMismatch) bool { return m.GetSite() == site && m.GetGroup() == group })
-	if i < 0 {
-		return nil
+func findMismatch(mismatches []*pb.ReplicaMismatch, site string, group raftgroup.ID) *pb.ReplicaMismatch {
+	for _, mismatch := range mismatches {
+		if mismatch.GetSite() == site && mismatch.GetGroup() == group {
+			return mismatch
+		}
 	}
-	return c.mismatches[i]
+	return nil
 }
 
 func (c *comparison) removeMismatches(matches func(*pb.ReplicaMismatch) bool) {
@@ -71,7 +74,7 @@ func (c *comparison) removeMismatches(matches func(*pb.ReplicaMismatch) bool) {
 func (c *comparison) recordHash(site string, group raftgroup.ID, actual, expected *pb.RaftHash) {
 	other, index := c.getPeer(site), actual.GetIndex()
 	other.emptyGroups[group] = actual.GetIsEmpty()
-	switch known := c.findMismatch(site, group); {
+	switch known := findMismatch(c.mismatches, site, group); {
 	case index == 0 || index != expected.GetIndex():
 	case actual.GetHash() == expected.GetHash():
 		other.agreedIndexes[group] = index
@@ -87,7 +90,7 @@ func (c *comparison) recordHash(site string, group raftgroup.ID, actual, expecte
 func (c *comparison) listAwaitedGroups(site string) (groups []raftgroup.ID) {
 	other := c.getPeer(site)
 	for _, d := range c.demands {
-		isOpen := other.agreedIndexes[d.group] < d.index && c.findMismatch(site, d.group) == nil
+		isOpen := other.agreedIndexes[d.group] < d.index && findMismatch(c.mismatches, site, d.group) == nil
 		if isOpen && slices.Contains(d.sites, site) && !slices.Contains(groups, d.group) {
 			groups = append(groups, d.group)
 		}
@@ -115,8 +118,8 @@ func (c *comparison) waitUntil(ctx context.Context, event *broadcast, condition 
 	}
 }
 
-// isOutvoted reports whether more of voters differ from ownSite in group than may be on its side.
-// In a tie, the side with the first of voters wins.
+// isOutvoted reports whether voters that differ from ownSite in group, and may agree with each other,
+// are more than those that may be on its side. In a tie, the side with the first voter by name wins.
 func (c *comparison) isOutvoted(ownSite string, group raftgroup.ID, voters []string) bool {
 	var divergenceIndex uint64
 	for _, m := range c.mismatches {
@@ -124,17 +127,21 @@ func (c *comparison) isOutvoted(ownSite string, group raftgroup.ID, voters []str
 			divergenceIndex = min(cmp.Or(divergenceIndex, m.GetIndex()), m.GetIndex())
 		}
 	}
-	balance, firstVote := 0, 0
+	var ownSide, opponents []string
 	for _, site := range voters {
-		vote, other := 0, c.getPeer(site)
-		if c.findMismatch(site, group) != nil {
-			vote = -1
+		if other := c.getPeer(site); findMismatch(c.mismatches, site, group) != nil {
+			opponents = append(opponents, site)
 		} else if site == ownSite || !other.hasFailed || other.agreedIndexes[group] >= divergenceIndex {
-			vote = 1
+			ownSide = append(ownSide, site)
 		}
-		balance, firstVote = balance+vote, cmp.Or(firstVote, vote)
 	}
-	return cmp.Or(balance, firstVote) < 0
+	return slices.ContainsFunc(opponents, func(opponent string) bool {
+		side := slices.DeleteFunc(slices.Clone(opponents), func(site string) bool {
+			return findMismatch(c.getPeer(opponent).reportedMismatches, site, group) != nil ||
+				findMismatch(c.getPeer(site).reportedMismatches, opponent, group) != nil
+		})
+		return cmp.Or(cmp.Compare(len(side), len(ownSide)), slices.Compare(ownSide, side)) > 0
+	})
 }
 
 // listMismatches adds to its own mismatches those that cores on its side have reported.
@@ -142,10 +149,8 @@ func (c *comparison) listMismatches(ownSite string) []*pb.ReplicaMismatch {
 	all := slices.Clone(c.mismatches)
 	for site, other := range c.peers {
 		for _, reported := range other.reportedMismatches {
-			isOpposed := slices.ContainsFunc(other.reportedMismatches, func(m *pb.ReplicaMismatch) bool {
-				return m.GetSite() == ownSite && m.GetGroup() == reported.GetGroup()
-			})
-			if isOpposed || c.findMismatch(site, reported.GetGroup()) != nil {
+			isOpposed := findMismatch(other.reportedMismatches, ownSite, reported.GetGroup()) != nil
+			if isOpposed || findMismatch(c.mismatches, site, reported.GetGroup()) != nil {
 				reported = &pb.ReplicaMismatch{Site: site, Group: reported.GetGroup(), Index: reported.GetIndex()}
 			}
 			all = append(all, reported)

@@ -164,7 +164,7 @@ func formatStatus(status *pb.FederationStatus) string {
 	text.WriteString(formatWarnings(status.Warnings))
 	fmt.Fprintf(&text, "Version:        %d\n", version.Decode(status.FederationVersion))
 	for _, blocker := range status.UpgradeBlockers {
-		fmt.Fprintf(&text, "                the next one waits: %s\n", names.EscapeText(blocker))
+		fmt.Fprintf(&text, "                upgrade pending: %s\n", names.EscapeText(blocker))
 	}
 	stripes := status.GetStripes()
 	fmt.Fprintf(&text, "Stripes:        %d saved, %d degraded, %d unreadable, %d reserved\n",

@@ -45,7 +45,7 @@ func New(runtime *node.Runtime, replica *consensus.Node) (_ node.Service, addRel
 	runtime.Server.SetPublic(pb.Membership_GetDirectory_FullMethodName, pb.Membership_JoinSite_FullMethodName, pb.Membership_ReturnSite_FullMethodName)
 	runtime.AddCollector(s.collectMetrics)
 	runtime.AddHealthCheck(s.checkHealth)
-	runtime.AddWarnings(s.listSilentNodes)
+	runtime.AddWarnings(s.listNodeWarnings)
 	replica.SetDirectory(runtime.Trust.GetDirectory())
 	return s.runLoops, s.addReleases
 }

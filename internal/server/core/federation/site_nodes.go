@@ -40,12 +40,19 @@ func (s *service) getNodeReports() []nodeReport {
 	return nil
 }
 
-// listSilentNodes is a source of warnings.
-func (s *service) listSilentNodes() (warnings []*pb.Warning) {
+// listNodeWarnings names the nodes that do not work, and the cores that delay deletions.
+func (s *service) listNodeWarnings() (warnings []*pb.Warning) {
+	for _, site := range s.replica.ListLaggingSites() {
+		message := fmt.Sprintf("deletions wait for the core of %s, which is reachable and does not catch up", site)
+		warnings = append(warnings, &pb.Warning{Kind: "deletions_blocked", Message: message})
+	}
 	for _, report := range s.getNodeReports() {
 		if report.supportedVersion == 0 {
 			message := fmt.Sprintf("%s does not answer its site's core", report.target)
 			warnings = append(warnings, &pb.Warning{Kind: "node_down", Message: message})
+		} else if report.supportedVersion < s.replica.GetVersion(raftgroup.Access) {
+			message := describeBlocker(report.target, report.supportedVersion) + ", so other nodes refuse it; upgrade it"
+			warnings = append(warnings, &pb.Warning{Kind: "node_outdated", Message: message})
 		}
 	}
 	return warnings

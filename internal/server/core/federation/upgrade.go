@@ -2,6 +2,7 @@ package federation
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -67,6 +68,12 @@ func (s *service) runUpgradePass(ctx context.Context) error {
 		}
 		blockers = append(blockers, releases[i].GetUpgradeBlockers()...)
 	}
+	canRollBack := func(release *pb.SiteRelease) bool { return release.GetRollbackVersion() < version.Supported }
+	for i := 0; len(blockers) > 0 && i < len(sites); i++ {
+		if !canRollBack(releases[i]) {
+			blockers = append(blockers, fmt.Sprintf("%s can no longer go back to its previous release", sites[i].Name))
+		}
+	}
 	s.replica.SetUpgradeBlockers(blockers)
 	s.releases.mutex.Lock()
 	s.releases.blockers = blockers
@@ -82,7 +89,6 @@ func (s *service) runUpgradePass(ctx context.Context) error {
 			"version", version.Supported)
 		return s.replica.EndRollback()
 	}
-	canRollBack := func(release *pb.SiteRelease) bool { return release.RollbackVersion < version.Supported }
 	if !s.replica.IsLeader(raftgroup.Access) || slices.ContainsFunc(releases, canRollBack) {
 		return nil
 	}
