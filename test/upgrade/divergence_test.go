@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -244,20 +245,13 @@ func (d *divergence) checkService(t *testing.T) {
 	require.NoError(t, err)
 	assert.Regexp(t, `(?m)^fedstore_replica_mismatches(\{.*\})? [1-9]`, metrics)
 
-	// A refusal takes most of the default timeout, so it runs beside the other checks.
-	var refusals sync.WaitGroup
-	defer refusals.Wait()
 	for _, site := range []string{d.observerSite, d.dissenters[0]} {
 		result, err := d.RunCommand(t.Context(), d.GetAdminProfile(site), "fsck")
 		assert.Error(t, err, "fsck at %s printed %s", site, result.Stdout)
-		assert.Regexp(t, "differ|mismatch", string(result.Stderr)+string(result.Stdout))
+		assert.Contains(t, string(result.Stdout)+string(result.Stderr), "differ")
 		published := d.publishJob(t, "later-"+site, site, "accepted")
 		if len(d.dissenters) > 1 {
-			refusals.Go(func() {
-				result := d.protectJob(t, published)
-				assert.Equal(t, exitUnavailable, result.ExitCode)
-				assert.Contains(t, string(result.Stderr), "differ")
-			})
+			d.checkRefusal(t, published)
 		} else if assert.Zero(t, d.protectJob(t, published).ExitCode) {
 			d.savedJobs = append(d.savedJobs, published)
 		}
@@ -272,6 +266,18 @@ func (d *divergence) checkService(t *testing.T) {
 	require.NoError(t, shared.checkDenied(reader))
 	requireThroughout(t, d.deletionWait, d.watcher.checkNoDeletion)
 	d.requireSavedData(t)
+}
+
+// checkRefusal checks that a save is refused before it uploads fragments, which could not be deleted.
+func (d *divergence) checkRefusal(t *testing.T, published job) {
+	expectedPaths, _ := d.watcher.scanDisks()
+	assert.Equal(t, exitUnavailable, d.protectJob(t, published, "--timeout", "5s").ExitCode)
+	actualPaths, _ := d.watcher.scanDisks()
+	assert.Empty(t, subtractNames(actualPaths, expectedPaths...), "the refused protect wrote fragments")
+	_, err := d.checkStatus(t.Context(), published.ownerSite, func(s status) bool {
+		return !s.DurableWritesReady && strings.Contains(s.DurableWriteRefusal, "differs")
+	})
+	assert.NoError(t, err)
 }
 
 func (d *divergence) requireSavedData(t *testing.T) {

@@ -16,13 +16,14 @@ import (
 
 // status is the output of 'fedstore status'.
 type status struct {
-	AnsweredBy         string   `json:"answered_by"`
-	FederationVersion  int      `json:"federation_version"`
-	UpgradeBlockers    []string `json:"upgrade_blockers"`
-	KeyHolders         []string `json:"key_holders"`
-	DurableWritesReady bool     `json:"durable_writes_ready"`
-	Voters             []string
-	Mismatches         []struct {
+	AnsweredBy          string   `json:"answered_by"`
+	FederationVersion   int      `json:"federation_version"`
+	UpgradeBlockers     []string `json:"upgrade_blockers"`
+	KeyHolders          []string `json:"key_holders"`
+	DurableWritesReady  bool     `json:"durable_writes_ready"`
+	DurableWriteRefusal string   `json:"durable_write_refusal"`
+	Voters              []string
+	Mismatches          []struct {
 		Site, Group string
 		Index       uint64
 	}

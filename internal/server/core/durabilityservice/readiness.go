@@ -65,9 +65,8 @@ func (s *service) checkLossTolerance() error {
 		return err
 	}
 	mismatches := s.replica.GetMismatches()
-	if len(mismatches) > 0 && mismatches[0].Site != mismatches[len(mismatches)-1].Site {
-		return errcode.New(errcode.Unavailable, "the metadata of several sites differs from that of %s: %s",
-			s.site, consensus.FormatMismatches(mismatches))
+	if err := s.checkMismatches(mismatches); err != nil {
+		return err
 	}
 	var onlineSites, mirroredSites []string
 	peers := s.replica.GetPeers()
@@ -83,6 +82,15 @@ func (s *service) checkLossTolerance() error {
 		}
 	}
 	return checkQuorums(onlineSites, mirroredSites, s.getGroupStatuses(), epoch)
+}
+
+// checkMismatches returns errcode.Unavailable if mismatches, which are sorted by site, name several sites.
+func (s *service) checkMismatches(mismatches []*pb.ReplicaMismatch) error {
+	if len(mismatches) == 0 || mismatches[0].Site == mismatches[len(mismatches)-1].Site {
+		return nil
+	}
+	return errcode.New(errcode.Unavailable, "the metadata of several sites differs from that of %s: %s",
+		s.site, consensus.FormatMismatches(mismatches))
 }
 
 func (s *service) getGroupStatuses() []consensus.GroupStatus {

@@ -59,6 +59,10 @@ func (s *service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 	if count := len(request.PayloadSizes); count == 0 || count > durability.MaxStripesPerReservation {
 		return nil, errcode.New(errcode.Invalid, "payload_sizes has %d elements; expected 1 to %d", count, durability.MaxStripesPerReservation)
 	}
+	// The commit would be refused too, and its fragments could not be deleted while the mismatch lasts.
+	if err := s.checkMismatches(s.replica.GetMismatches()); err != nil {
+		return nil, err
+	}
 	var publicKey []byte
 	stripes, logIndex, err := s.proposePlan(ctx, func(state snapshot) (*pb.DurabilityCommand, error) {
 		command, err := planReservation(state, publisher, collection, request)
