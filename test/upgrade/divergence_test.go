@@ -214,11 +214,11 @@ func (d *divergence) isReported(s status) bool {
 		expectedSites = d.listSites(d.dissenters...)
 	}
 	var actualSites []string
-	for _, mismatch := range s.Mismatches {
-		if mismatch.Group != "durability" || mismatch.Index == 0 {
+	for _, listed := range s.Mismatches {
+		if listed.Group != "durability" || listed.Index == 0 {
 			return false
 		}
-		actualSites = append(actualSites, mismatch.Site)
+		actualSites = append(actualSites, listed.Site)
 	}
 	return slices.Equal(slices.Sorted(slices.Values(expectedSites)), slices.Sorted(slices.Values(actualSites)))
 }
@@ -352,7 +352,9 @@ func (d *divergence) resetDissenters(t *testing.T) {
 		d.killNodes(t, site, "core")
 		d.runOffline(t, site, "core", "reset")
 		d.restartNodes(t, d.correct, site, "core")
-		d.waitUntilRecovered(t, site)
+		d.waitForStatus(t, d.observerSite, func(s status) bool {
+			return !slices.ContainsFunc(s.Mismatches, func(listed mismatch) bool { return listed.Site == site })
+		})
 	}
 }
 

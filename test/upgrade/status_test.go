@@ -23,12 +23,14 @@ type status struct {
 	DurableWritesReady  bool     `json:"durable_writes_ready"`
 	DurableWriteRefusal string   `json:"durable_write_refusal"`
 	Voters              []string
-	Mismatches          []struct {
-		Site, Group string
-		Index       uint64
-	}
-	Stripes struct{ Total, Degraded, Unreadable, Reserved int }
-	Sites   []siteStatus
+	Mismatches          []mismatch
+	Stripes             struct{ Total, Degraded, Unreadable, Reserved int }
+	Sites               []siteStatus
+}
+
+type mismatch struct {
+	Site, Group string
+	Index       uint64
 }
 
 type siteStatus struct {
