@@ -43,15 +43,11 @@ func (f *federation) OpenOrigin(ctx context.Context, collection *pb.Collection, 
 	if err != nil {
 		return nil, err
 	}
-	response, err := f.profile.Dialer.DoBulk(ctx, target, http.MethodPost, origin.Path, bytes.NewReader(body), int64(len(body)))
-	transport.PromiseFullReads(response)
-	return response, err
+	return f.profile.Dialer.DoBulk(ctx, target, http.MethodPost, origin.Path, bytes.NewReader(body), int64(len(body)))
 }
 
 func (f *federation) OpenGroup(ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error) {
-	response, err := storeclient.ReadGroup(ctx, f.profile.Dialer, group, request)
-	transport.PromiseFullReads(response)
-	return response, err
+	return storeclient.ReadGroup(ctx, f.profile.Dialer, group, request)
 }
 
 // getAgentTarget returns a route to an agent. Each failure moves to the site's next gateway.

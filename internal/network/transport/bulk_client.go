@@ -197,8 +197,6 @@ type bulkBody struct {
 	connection *bulkConnection
 	stop       func() bool // cancels the closing of connection at the end of ctx
 	isReusable bool
-	// hasFullReads is set by PromiseFullReads.
-	hasFullReads bool
 
 	readMutex sync.Mutex
 	body      io.Reader
@@ -212,12 +210,8 @@ func (b *bulkBody) Read(p []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err
 	}
-	if b.hasFullReads {
-		b.connection.socket.expectBytes(len(p))
-	}
 	// net/http fills the whole buffer from a chunk, which would make a slow stream appear silent.
 	n, err := b.body.Read(p[:min(len(p), maxPlaintextSize)])
-	b.connection.socket.expectBytes(0)
 	if errors.Is(err, io.EOF) {
 		b.err = io.EOF
 		b.releaseConnection(b.isReusable)

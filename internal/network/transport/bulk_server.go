@@ -30,7 +30,7 @@ func (s *Server) HandleBulk(pattern string, handler func(http.ResponseWriter, *h
 		// net/http inspects the body of the original request after the handler returns.
 		request = request.WithContext(request.Context())
 		if request.Body != http.NoBody {
-			request.Body = &requestBody{ReadCloser: request.Body, writer: writer, unreadSize: request.ContentLength}
+			request.Body = &requestBody{ReadCloser: request.Body, writer: writer}
 		}
 		response.Header()["Content-Type"] = []string{"application/octet-stream"}
 		response.Header()["Date"] = nil
@@ -126,7 +126,6 @@ func (w *responseWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter 
 type requestBody struct {
 	io.ReadCloser
 	writer       *responseWriter
-	unreadSize   int64     // negative if unknown
 	deadlineTime time.Time // when the deadline was last extended
 	isAtEnd      bool      // net/http has cleared the deadline, to watch for a disconnection
 }
@@ -139,13 +138,7 @@ func (b *requestBody) Read(p []byte) (int, error) {
 		b.deadlineTime = time.Now()
 		_ = b.writer.socket.SetReadDeadline(b.deadlineTime.Add(bulkStallTimeout))
 	}
-	// A Read that may reach the end announces nothing: net/http then reads the socket in the background.
-	if b.unreadSize > int64(len(p)) {
-		b.writer.socket.expectBytes(len(p))
-		defer b.writer.socket.expectBytes(0)
-	}
 	n, err := b.ReadCloser.Read(p)
-	b.unreadSize -= int64(n)
 	if b.isAtEnd = errors.Is(err, io.EOF); err != nil && !b.isAtEnd {
 		err = errcode.New(errcode.Unavailable, "read the request: %w", err)
 	}

@@ -67,9 +67,6 @@ func newRawConnection(connection net.Conn) net.Conn {
 	return c
 }
 
-// SyscallConn implements syscall.Conn.
-func (c *rawConnection) SyscallConn() (syscall.RawConn, error) { return c.raw, nil }
-
 func (c *rawConnection) Read(p []byte) (int, error) {
 	if len(p) == 0 {
 		return 0, nil

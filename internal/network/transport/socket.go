@@ -40,7 +40,6 @@ type socket struct {
 	readBuffer *buffer
 	unread     []byte // part of readBuffer
 	streaming  bool   // the last system call suggested that more bytes are waiting
-	lowWater   lowWaterMark
 
 	writeMutex  sync.Mutex
 	batchDepth  int // writes are deferred while it is positive
@@ -73,7 +72,7 @@ func (s *socket) Read(p []byte) (int, error) {
 }
 
 func (s *socket) readSystem(p []byte) (int, error) {
-	n, err := s.readBatch(p)
+	n, err := s.Conn.Read(p)
 	s.traffic.ReceivedBytes.Add(uint64(n))
 	return n, err
 }

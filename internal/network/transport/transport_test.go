@@ -127,32 +127,9 @@ func TestBulkReadReturnsBeforeItsChunkEnds(t *testing.T) {
 	response, err := federation.NewDialer(alice).DoBulk(ctx, target, "GET", "/half", nil, 0)
 	require.NoError(t, err)
 	defer response.Close()
-	transport.PromiseFullReads(response)
 	size, err := response.Read(make([]byte, chunkSize))
 	require.NoError(t, err)
 	require.Positive(t, size)
-}
-
-// The low-water mark of a large read stays on the socket, and must not delay later small messages.
-func TestSmallExchangeAfterLargeReads(t *testing.T) {
-	federation := transporttest.NewFederation(t, "site01", "site02")
-	target := startEchoServer(federation, storeNode, func(server *transporttest.Server) {
-		server.HandleBulk("PUT /count", func(response http.ResponseWriter, request *http.Request) error {
-			// The wrapper hides ReadFrom, so that the reads have the size of the buffer.
-			size, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, request.Body, make([]byte, 512<<10))
-			_, _ = fmt.Fprint(response, size)
-			return err
-		})
-	}).Target
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	dialer := federation.NewDialer(alice)
-	for _, size := range []int{2 << 20, 1, 700 << 10, 100, 513 << 10, 0} {
-		body := iotest.HalfReader(bytes.NewReader(generateBytes(size)))
-		actual, err := readResponse(ctx, dialer, target, "PUT", "/count", body, int64(size))
-		require.NoError(t, err)
-		require.Equal(t, fmt.Sprint(size), string(actual))
-	}
 }
 
 func TestBulkBurstThroughRelay(t *testing.T) {

@@ -15,7 +15,6 @@ import (
 	"github.com/fedstore/fedstore/internal/network/bandwidth"
 	"github.com/fedstore/fedstore/internal/network/peerhealth"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
-	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 const (
@@ -196,7 +195,6 @@ func (t *transfer) readSlice(ctx context.Context, c *chunk, groupIndex int) erro
 	}
 	defer release(0)
 	defer response.Close()
-	transport.PromiseFullReads(response)
 	buffer := bufferpool.Get(c.size)
 	if _, err := io.ReadFull(response, buffer); err != nil {
 		bufferpool.Put(buffer)

@@ -61,7 +61,6 @@ func (t *transfer) receiveRegenerated(ctx context.Context) error {
 	}
 	release(0)
 	defer response.Close()
-	transport.PromiseFullReads(response)
 	buffer := bufferpool.Get(t.getSliceSize(0))
 	defer bufferpool.Put(buffer)
 	for t.nextRow < t.geometry.GetRowCount() {

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package transport
-
-func (*lowWaterMark) waitForBytes(int) {}
