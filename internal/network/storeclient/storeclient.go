@@ -28,7 +28,7 @@ const (
 
 // PutGroup uploads the group stream in body to the store of stripe.Groups[groupIndex], and returns
 // once its fragments are synced. logIndex is a durability log index that holds the reservation. The
-// caller must compare the acknowledged hashes with its own.
+// caller must compare the acknowledged hashes with its own. A Read of body may outlast the call.
 func PutGroup(ctx context.Context, dialer *transport.Dialer, stripe *pb.Stripe, groupIndex int, logIndex uint64, body io.Reader) (*pb.GroupAcknowledgement, error) {
 	geometry, err := erasure.GetStripeGeometry(stripe)
 	if err != nil {

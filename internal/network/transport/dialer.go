@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"strconv"
 	"strings"
 	"sync"
@@ -58,8 +59,7 @@ type Dialer struct {
 
 	mutex          sync.RWMutex
 	rpcConnections map[laneKey]*grpc.ClientConn
-	// idleConnections holds the pooled bulk connections, the most recently used last.
-	idleConnections map[Target][]*bulkConnection
+	bulkPools      map[Target]*http.Transport
 }
 
 type laneKey struct {
@@ -73,8 +73,8 @@ func NewDialer(credentials *identity.Credentials, trust *identity.Trust, proxy P
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Dialer{
 		credentials: credentials, trust: trust, proxy: proxy, ctx: ctx, cancel: cancel,
-		rpcConnections:  make(map[laneKey]*grpc.ClientConn),
-		idleConnections: make(map[Target][]*bulkConnection),
+		rpcConnections: make(map[laneKey]*grpc.ClientConn),
+		bulkPools:      make(map[Target]*http.Transport),
 	}
 }
 
@@ -157,16 +157,14 @@ func (d *Dialer) DialRelay(ctx context.Context, gateway Target) (net.Conn, error
 func (d *Dialer) Close() error {
 	d.cancel()
 	d.mutex.Lock()
-	rpcConnections, idleConnections := d.rpcConnections, d.idleConnections
-	d.rpcConnections, d.idleConnections = nil, nil
+	rpcConnections, bulkPools := d.rpcConnections, d.bulkPools
+	d.rpcConnections, d.bulkPools = nil, nil
 	d.mutex.Unlock()
 	for _, connection := range rpcConnections {
 		_ = connection.Close() // It fails only if it is already closed.
 	}
-	for _, connections := range idleConnections {
-		for _, connection := range connections {
-			_ = connection.Close()
-		}
+	for _, pool := range bulkPools {
+		pool.CloseIdleConnections()
 	}
 	return nil
 }

@@ -169,6 +169,28 @@ func TestBulkReusesConnection(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 }
 
+func TestBulkRepeatsRequestOnClosedPooledConnection(t *testing.T) {
+	federation := transporttest.NewFederation(t, "site01", "site02")
+	var requestCount atomic.Int64
+	target := startEchoServer(federation, storeNode, func(server *transporttest.Server) {
+		server.HandleBulk("POST /abort-second", func(response http.ResponseWriter, request *http.Request) error {
+			data, err := io.ReadAll(request.Body)
+			if requestCount.Add(1) == 2 {
+				panic(http.ErrAbortHandler)
+			}
+			_, _ = response.Write(data)
+			return err
+		})
+	}).Target
+	dialer, expected := federation.NewDialer(alice), generateBytes(100)
+	for range 2 {
+		actual, err := readResponse(t.Context(), dialer, target, "POST", "/abort-second", bytes.NewReader(expected), 100)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+	require.EqualValues(t, 3, requestCount.Load())
+}
+
 func TestBulkErrors(t *testing.T) {
 	federation := transporttest.NewFederation(t, "site01", "site02")
 	dialer := federation.NewDialer(alice)
@@ -199,9 +221,9 @@ func TestBulkErrors(t *testing.T) {
 		_, err = dialer.DoBulk(t.Context(), target, "POST", "/echo", iotest.ErrReader(errcode.New(errcode.Corrupt, "changed")), 10)
 		require.Equal(t, errcode.Corrupt, errcode.Get(err))
 		_, err = dialer.DoBulk(t.Context(), target, "POST", "/echo", bytes.NewReader(make([]byte, 5)), 10)
-		require.ErrorContains(t, err, "5 bytes short")
+		require.ErrorContains(t, err, "ContentLength=10 with Body length 5")
 		_, err = dialer.DoBulk(t.Context(), target, "POST", "/echo", bytes.NewReader(make([]byte, 11)), 10)
-		require.ErrorContains(t, err, "longer than its declared size")
+		require.ErrorContains(t, err, "ContentLength=10 with Body length 11")
 		_, err = dialer.DoBulk(t.Context(), target, "GET", "/absent", nil, 0)
 		require.ErrorContains(t, err, "404")
 		_, err = dialer.DoBulk(t.Context(), target, "GET", "/a b", nil, 0)

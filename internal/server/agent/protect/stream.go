@@ -49,7 +49,7 @@ func (s *groupStream) Read(target []byte) (int, error) {
 	return s.consumeBytes(func(data []byte) (int, error) { return copy(target, data), nil })
 }
 
-// WriteTo implements io.WriterTo, which passes the encoder's buffers to the connection uncopied.
+// WriteTo implements io.WriterTo, which passes the encoder's buffers to writer uncopied.
 func (s *groupStream) WriteTo(writer io.Writer) (totalSize int64, err error) {
 	for {
 		size, err := s.consumeBytes(writer.Write)
