@@ -1,18 +1,22 @@
-//go:build !race
-
 package transport
 
 import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 )
 
+// rawWriteCount is incremented before each write and loaded after each read. That orders the two in
+// Go's memory model when both ends are in one process, which package syscall does for ordinary calls.
+var rawWriteCount atomic.Uint64
+
 // rawConnection reads and writes without telling the Go scheduler of the system calls, which is
 // safe because the socket never blocks. In a mostly idle process an ordinary call wakes the
-// runtime's monitor thread, and that costs more than a small message does.
+// runtime's monitor thread, and that costs more than a small message does. See
+// journal/tuning-transport.md for the gain.
 type rawConnection struct {
 	net.Conn
 	raw         syscall.RawConn
@@ -72,6 +76,7 @@ func (c *rawConnection) Read(p []byte) (int, error) {
 		return 0, nil
 	}
 	size, err := c.read.runCall("read", c.raw.Read, p)
+	rawWriteCount.Load()
 	if size == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -79,6 +84,7 @@ func (c *rawConnection) Read(p []byte) (int, error) {
 }
 
 func (c *rawConnection) Write(p []byte) (writtenSize int, err error) {
+	rawWriteCount.Add(1)
 	for writtenSize < len(p) && err == nil {
 		var size int
 		size, err = c.write.runCall("write", c.raw.Write, p[writtenSize:])

@@ -1,9 +1,8 @@
-//go:build !linux || race
+//go:build !linux
 
 package transport
 
 import "net"
 
-// newRawConnection returns connection. The race detector learns from ordinary system calls that a
-// write precedes its read.
+// newRawConnection returns connection: only Linux has a stable interface for raw system calls.
 func newRawConnection(connection net.Conn) net.Conn { return connection }
