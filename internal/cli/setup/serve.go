@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
-	"github.com/fedstore/fedstore/internal/base/parallelism"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/config"
@@ -54,9 +53,6 @@ func newServeCommand(environment *command.Environment) *cobra.Command {
 				return fmt.Errorf("%s: %w", configPath, err)
 			}
 			defer runtime.Close()
-			if role == principal.RoleCore || role == principal.RoleStore {
-				go parallelism.Adapt(subcommand.Context())
-			}
 			return runtime.Serve(subcommand.Context(), constructors[role])
 		},
 	}

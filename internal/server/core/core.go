@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
-	"github.com/fedstore/fedstore/internal/base/parallelism"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
@@ -36,20 +35,12 @@ import (
 func NewReplicaConfig(site *pb.Site, indexShardCount uint32, stateDirectories []string, logger *slog.Logger) consensus.Config {
 	config := consensus.Config{
 		Site: site.GetName(), SiteID: site.GetId(), Directories: stateDirectories, Logger: logger,
-		Machines: []kv.ApplyFunc{raftgroup.Access: access.Apply, raftgroup.Durability: applyDurabilityEntry},
+		Machines: []kv.ApplyFunc{raftgroup.Access: access.Apply, raftgroup.Durability: durability.Apply},
 	}
 	for range indexShardCount {
 		config.Machines = append(config.Machines, index.Apply)
 	}
 	return config
-}
-
-// applyDurabilityEntry keeps lookups from waiting for a repair batch, which applies for up to 100 ms.
-func applyDurabilityEntry(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
-	if durability.IsRepairCommand(entry.Command) {
-		parallelism.ReserveProcessors()
-	}
-	return durability.Apply(tx, entry)
 }
 
 // New opens the replica and registers the core's services on runtime.Server.

@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"sync"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -24,26 +21,6 @@ func checkRepairBatchSize(itemCount int) error {
 		return errcode.New(errcode.Invalid, "a repair batch has %d items; the maximum is %d", itemCount, MaxRepairBatchSize)
 	}
 	return nil
-}
-
-// getRepairFieldNumbers is lazy, so that no process builds the descriptors at its start.
-var getRepairFieldNumbers = sync.OnceValue(func() []protowire.Number {
-	fields := (&pb.DurabilityCommand{}).ProtoReflect().Descriptor().Fields()
-	return []protowire.Number{fields.ByName("reserve_repairs").Number(), fields.ByName("finish_repairs").Number()}
-})
-
-// IsRepairCommand reports whether an encoded command reserves or finishes repairs. It reads only its tags.
-func IsRepairCommand(command []byte) bool {
-	for {
-		number, _, size := protowire.ConsumeField(command)
-		if size < 0 {
-			return false
-		}
-		if slices.Contains(getRepairFieldNumbers(), number) {
-			return true
-		}
-		command = command[size:]
-	}
 }
 
 // loadCommittedStripe returns a manifest without hashes and the size of its fragments, or nil.

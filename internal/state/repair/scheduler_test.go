@@ -286,9 +286,4 @@ func TestBudgetOfTheLeaderPacesOnlyLocalRepairs(t *testing.T) {
 	require.Zero(t, counts[local])
 	require.Positive(t, counts[regenerate])
 	require.Positive(t, countMethods(f.runPass(replicationTime * 4 / 100))[local])
-	require.True(t, durability.IsRepairCommand(command))
-
-	command, err = proto.Marshal(durability.NewSyncSitesCommand(f.Directory))
-	require.NoError(t, err)
-	require.False(t, durability.IsRepairCommand(command))
 }
