@@ -2,8 +2,9 @@ GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2
 BUF = go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 VERSION = $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo devel)
 PLATFORMS = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
-# These tests pass a time of their own clock to --at or --since.
-WALL_CLOCK_TESTS = TestDurableVersionsStayListed|TestAuditSurvivesRestart|TestCommands/restore_at_a_time
+# These tests pass a time of their own clock to --at or --since, or mix skewed and unskewed binaries
+# under a retention period of one second.
+WALL_CLOCK_TESTS = TestDurableVersionsStayListed|TestAuditSurvivesRestart|TestCommands/restore_at_a_time|TestDivergence
 SCRIPTS = .ci/run $(wildcard bench/*.sh bench/*/*.sh test/*/*.sh) test/planted/run
 SEEDS = 1-4
 PARALLEL = 1
