@@ -22,7 +22,7 @@ and a median system time of 1.31 s against 1.47 s, so it stays.
 
 The bulk client is our own, on `http.ReadResponse`. `http.Transport` cannot open a connection ahead
 of a request, and may read a request body after `RoundTrip` has returned, which rules out pooled
-buffers.
+buffers. It was [later replaced](tuning-transport.md) by `http.Transport`.
 
 ## The relay's copy loop
 
