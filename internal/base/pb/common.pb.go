@@ -557,6 +557,69 @@ func (x *Warning) GetNode() string {
 	return ""
 }
 
+// MaintenanceTimes says when a store last checked all its working disks. It never enters the log.
+type MaintenanceTimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	// Unix times by the store's clock. 0 means no reconciliation since the store started, or a disk that
+	// has never been scrubbed.
+	ReconciliationEndNs int64 `protobuf:"varint,2,opt,name=reconciliation_end_ns,json=reconciliationEndNs,proto3" json:"reconciliation_end_ns,omitempty"`
+	ScrubEndNs          int64 `protobuf:"varint,3,opt,name=scrub_end_ns,json=scrubEndNs,proto3" json:"scrub_end_ns,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *MaintenanceTimes) Reset() {
+	*x = MaintenanceTimes{}
+	mi := &file_fedstore_v1_common_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaintenanceTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaintenanceTimes) ProtoMessage() {}
+
+func (x *MaintenanceTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_common_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaintenanceTimes.ProtoReflect.Descriptor instead.
+func (*MaintenanceTimes) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_common_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MaintenanceTimes) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *MaintenanceTimes) GetReconciliationEndNs() int64 {
+	if x != nil {
+		return x.ReconciliationEndNs
+	}
+	return 0
+}
+
+func (x *MaintenanceTimes) GetScrubEndNs() int64 {
+	if x != nil {
+		return x.ScrubEndNs
+	}
+	return 0
+}
+
 var File_fedstore_v1_common_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_common_proto_rawDesc = "" +
@@ -595,7 +658,12 @@ const file_fedstore_v1_common_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1f\n" +
 	"\vis_critical\x18\x03 \x01(\bR\n" +
 	"isCritical\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\tR\x04node*R\n" +
+	"\x04node\x18\x04 \x01(\tR\x04node\"~\n" +
+	"\x10MaintenanceTimes\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\x122\n" +
+	"\x15reconciliation_end_ns\x18\x02 \x01(\x03R\x13reconciliationEndNs\x12 \n" +
+	"\fscrub_end_ns\x18\x03 \x01(\x03R\n" +
+	"scrubEndNs*R\n" +
 	"\tEntryType\x12\x13\n" +
 	"\x0fENTRY_TYPE_FILE\x10\x00\x12\x18\n" +
 	"\x14ENTRY_TYPE_DIRECTORY\x10\x01\x12\x16\n" +
@@ -614,17 +682,18 @@ func file_fedstore_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fedstore_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fedstore_v1_common_proto_goTypes = []any{
-	(EntryType)(0),      // 0: fedstore.v1.EntryType
-	(*Empty)(nil),       // 1: fedstore.v1.Empty
-	(*Failure)(nil),     // 2: fedstore.v1.Failure
-	(*Position)(nil),    // 3: fedstore.v1.Position
-	(*FileVersion)(nil), // 4: fedstore.v1.FileVersion
-	(*FileFailure)(nil), // 5: fedstore.v1.FileFailure
-	(*ByteRange)(nil),   // 6: fedstore.v1.ByteRange
-	(*Subject)(nil),     // 7: fedstore.v1.Subject
-	(*Warning)(nil),     // 8: fedstore.v1.Warning
+	(EntryType)(0),           // 0: fedstore.v1.EntryType
+	(*Empty)(nil),            // 1: fedstore.v1.Empty
+	(*Failure)(nil),          // 2: fedstore.v1.Failure
+	(*Position)(nil),         // 3: fedstore.v1.Position
+	(*FileVersion)(nil),      // 4: fedstore.v1.FileVersion
+	(*FileFailure)(nil),      // 5: fedstore.v1.FileFailure
+	(*ByteRange)(nil),        // 6: fedstore.v1.ByteRange
+	(*Subject)(nil),          // 7: fedstore.v1.Subject
+	(*Warning)(nil),          // 8: fedstore.v1.Warning
+	(*MaintenanceTimes)(nil), // 9: fedstore.v1.MaintenanceTimes
 }
 var file_fedstore_v1_common_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.FileVersion.type:type_name -> fedstore.v1.EntryType
@@ -647,7 +716,7 @@ func file_fedstore_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_common_proto_rawDesc), len(file_fedstore_v1_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

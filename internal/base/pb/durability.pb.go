@@ -1272,8 +1272,10 @@ type SiteStatus struct {
 	// Of its core; empty and 0 if unknown.
 	Release          string `protobuf:"bytes,10,opt,name=release,proto3" json:"release,omitempty"`
 	SupportedVersion uint32 `protobuf:"varint,11,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Of the stores that answer.
+	Maintenance   []*MaintenanceTimes `protobuf:"bytes,12,rep,name=maintenance,proto3" json:"maintenance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -1381,6 +1383,13 @@ func (x *SiteStatus) GetSupportedVersion() uint32 {
 		return x.SupportedVersion
 	}
 	return 0
+}
+
+func (x *SiteStatus) GetMaintenance() []*MaintenanceTimes {
+	if x != nil {
+		return x.Maintenance
+	}
+	return nil
 }
 
 type FederationStatus struct {
@@ -1732,7 +1741,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x04 \x01(\x04R\n" +
 	"unreadable\x12\x1b\n" +
-	"\tby_margin\x18\x05 \x03(\x04R\bbyMargin\"\xa8\x03\n" +
+	"\tby_margin\x18\x05 \x03(\x04R\bbyMargin\"\xe9\x03\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
@@ -1748,7 +1757,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x15link_bytes_per_second\x18\t \x01(\x04R\x12linkBytesPerSecond\x12\x18\n" +
 	"\arelease\x18\n" +
 	" \x01(\tR\arelease\x12+\n" +
-	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\"\xd2\x05\n" +
+	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\x12?\n" +
+	"\vmaintenance\x18\f \x03(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\"\xd2\x05\n" +
 	"\x10FederationStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x123\n" +
@@ -1838,10 +1848,11 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*FileVersion)(nil),            // 26: fedstore.v1.FileVersion
 	(*Subject)(nil),                // 27: fedstore.v1.Subject
 	(SiteState)(0),                 // 28: fedstore.v1.SiteState
-	(*ReplicaMismatch)(nil),        // 29: fedstore.v1.ReplicaMismatch
-	(*Warning)(nil),                // 30: fedstore.v1.Warning
-	(*Empty)(nil),                  // 31: fedstore.v1.Empty
-	(*Position)(nil),               // 32: fedstore.v1.Position
+	(*MaintenanceTimes)(nil),       // 29: fedstore.v1.MaintenanceTimes
+	(*ReplicaMismatch)(nil),        // 30: fedstore.v1.ReplicaMismatch
+	(*Warning)(nil),                // 31: fedstore.v1.Warning
+	(*Empty)(nil),                  // 32: fedstore.v1.Empty
+	(*Position)(nil),               // 33: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
@@ -1856,43 +1867,44 @@ var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	15, // 9: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
 	23, // 10: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
 	28, // 11: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	18, // 12: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	19, // 13: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	22, // 14: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	21, // 15: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	29, // 16: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	30, // 17: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
-	1,  // 18: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	31, // 19: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 20: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 21: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 22: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 23: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 24: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 25: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 26: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 27: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	13, // 28: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	16, // 29: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	31, // 30: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 31: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 32: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	31, // 33: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 34: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	14, // 35: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 36: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	31, // 37: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	31, // 38: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	32, // 39: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	31, // 40: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
-	14, // 41: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	17, // 42: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	20, // 43: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	31, // [31:44] is the sub-list for method output_type
-	18, // [18:31] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	29, // 12: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	18, // 13: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	19, // 14: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	22, // 15: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	21, // 16: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	30, // 17: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	31, // 18: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	1,  // 19: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	32, // 20: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 21: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 22: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 23: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 24: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 25: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 26: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 27: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 28: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	13, // 29: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	16, // 30: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	32, // 31: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 32: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 33: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	32, // 34: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 35: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	14, // 36: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 37: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	32, // 38: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	32, // 39: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	33, // 40: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	32, // 41: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
+	14, // 42: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	17, // 43: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	20, // 44: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	32, // [32:45] is the sub-list for method output_type
+	19, // [19:32] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }

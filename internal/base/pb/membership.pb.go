@@ -1626,7 +1626,9 @@ type SiteRelease struct {
 	// One sentence for each gateway or store that is not known to support supported_version.
 	UpgradeBlockers []string `protobuf:"bytes,4,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty"`
 	// Of the core, the gateways and the stores.
-	Warnings      []*Warning `protobuf:"bytes,5,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []*Warning `protobuf:"bytes,5,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Of the stores that answer.
+	Maintenance   []*MaintenanceTimes `protobuf:"bytes,6,rep,name=maintenance,proto3" json:"maintenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1692,6 +1694,13 @@ func (x *SiteRelease) GetUpgradeBlockers() []string {
 func (x *SiteRelease) GetWarnings() []*Warning {
 	if x != nil {
 		return x.Warnings
+	}
+	return nil
+}
+
+func (x *SiteRelease) GetMaintenance() []*MaintenanceTimes {
+	if x != nil {
+		return x.Maintenance
 	}
 	return nil
 }
@@ -1822,13 +1831,14 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"owner_name\x18\x02 \x01(\tR\townerName\x12)\n" +
-	"\x10owner_generation\x18\x03 \x01(\x04R\x0fownerGeneration\"\xdc\x01\n" +
+	"\x10owner_generation\x18\x03 \x01(\x04R\x0fownerGeneration\"\x9d\x02\n" +
 	"\vSiteRelease\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12+\n" +
 	"\x11supported_version\x18\x02 \x01(\rR\x10supportedVersion\x12)\n" +
 	"\x10rollback_version\x18\x03 \x01(\rR\x0frollbackVersion\x12)\n" +
 	"\x10upgrade_blockers\x18\x04 \x03(\tR\x0fupgradeBlockers\x120\n" +
-	"\bwarnings\x18\x05 \x03(\v2\x14.fedstore.v1.WarningR\bwarnings2\xab\v\n" +
+	"\bwarnings\x18\x05 \x03(\v2\x14.fedstore.v1.WarningR\bwarnings\x12?\n" +
+	"\vmaintenance\x18\x06 \x03(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance2\xab\v\n" +
 	"\n" +
 	"Membership\x12H\n" +
 	"\fGetDirectory\x12 .fedstore.v1.GetDirectoryRequest\x1a\x16.fedstore.v1.Directory\x12:\n" +
@@ -1900,9 +1910,10 @@ var file_fedstore_v1_membership_proto_goTypes = []any{
 	(SiteState)(0),                   // 25: fedstore.v1.SiteState
 	(*Site)(nil),                     // 26: fedstore.v1.Site
 	(*Warning)(nil),                  // 27: fedstore.v1.Warning
-	(*Empty)(nil),                    // 28: fedstore.v1.Empty
-	(*Publisher)(nil),                // 29: fedstore.v1.Publisher
-	(*User)(nil),                     // 30: fedstore.v1.User
+	(*MaintenanceTimes)(nil),         // 28: fedstore.v1.MaintenanceTimes
+	(*Empty)(nil),                    // 29: fedstore.v1.Empty
+	(*Publisher)(nil),                // 30: fedstore.v1.Publisher
+	(*User)(nil),                     // 31: fedstore.v1.User
 }
 var file_fedstore_v1_membership_proto_depIdxs = []int32{
 	23, // 0: fedstore.v1.MembershipCommand.create_federation:type_name -> fedstore.v1.Directory
@@ -1933,53 +1944,54 @@ var file_fedstore_v1_membership_proto_depIdxs = []int32{
 	23, // 25: fedstore.v1.JoinSiteResponse.directory:type_name -> fedstore.v1.Directory
 	5,  // 26: fedstore.v1.ListAdmissionsResponse.admissions:type_name -> fedstore.v1.SiteAdmission
 	27, // 27: fedstore.v1.SiteRelease.warnings:type_name -> fedstore.v1.Warning
-	6,  // 28: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
-	28, // 29: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
-	8,  // 30: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
-	28, // 31: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
-	28, // 32: fedstore.v1.Membership.GetSiteRelease:input_type -> fedstore.v1.Empty
-	7,  // 33: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
-	10, // 34: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
-	28, // 35: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
-	12, // 36: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
-	13, // 37: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
-	14, // 38: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
-	12, // 39: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
-	12, // 40: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
-	15, // 41: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
-	16, // 42: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
-	17, // 43: fedstore.v1.Membership.RevokeCredentials:input_type -> fedstore.v1.RevokeCredentialsRequest
-	28, // 44: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
-	18, // 45: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
-	19, // 46: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
-	20, // 47: fedstore.v1.Membership.SignInUser:input_type -> fedstore.v1.SignInUserRequest
-	21, // 48: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
-	23, // 49: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
-	29, // 50: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
-	9,  // 51: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
-	23, // 52: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
-	22, // 53: fedstore.v1.Membership.GetSiteRelease:output_type -> fedstore.v1.SiteRelease
-	5,  // 54: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
-	5,  // 55: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
-	11, // 56: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
-	23, // 57: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
-	23, // 58: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
-	23, // 59: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
-	23, // 60: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
-	23, // 61: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
-	30, // 62: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
-	30, // 63: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
-	23, // 64: fedstore.v1.Membership.RevokeCredentials:output_type -> fedstore.v1.Directory
-	30, // 65: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
-	30, // 66: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
-	30, // 67: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
-	30, // 68: fedstore.v1.Membership.SignInUser:output_type -> fedstore.v1.User
-	29, // 69: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
-	49, // [49:70] is the sub-list for method output_type
-	28, // [28:49] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	28, // 28: fedstore.v1.SiteRelease.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	6,  // 29: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
+	29, // 30: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
+	8,  // 31: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
+	29, // 32: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
+	29, // 33: fedstore.v1.Membership.GetSiteRelease:input_type -> fedstore.v1.Empty
+	7,  // 34: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
+	10, // 35: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
+	29, // 36: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
+	12, // 37: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
+	13, // 38: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
+	14, // 39: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
+	12, // 40: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
+	12, // 41: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
+	15, // 42: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
+	16, // 43: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
+	17, // 44: fedstore.v1.Membership.RevokeCredentials:input_type -> fedstore.v1.RevokeCredentialsRequest
+	29, // 45: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
+	18, // 46: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
+	19, // 47: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
+	20, // 48: fedstore.v1.Membership.SignInUser:input_type -> fedstore.v1.SignInUserRequest
+	21, // 49: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
+	23, // 50: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
+	30, // 51: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
+	9,  // 52: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
+	23, // 53: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
+	22, // 54: fedstore.v1.Membership.GetSiteRelease:output_type -> fedstore.v1.SiteRelease
+	5,  // 55: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
+	5,  // 56: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
+	11, // 57: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
+	23, // 58: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
+	23, // 59: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
+	23, // 60: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
+	23, // 61: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
+	23, // 62: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
+	31, // 63: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
+	31, // 64: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
+	23, // 65: fedstore.v1.Membership.RevokeCredentials:output_type -> fedstore.v1.Directory
+	31, // 66: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
+	31, // 67: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
+	31, // 68: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
+	31, // 69: fedstore.v1.Membership.SignInUser:output_type -> fedstore.v1.User
+	30, // 70: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
+	50, // [50:71] is the sub-list for method output_type
+	29, // [29:50] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_membership_proto_init() }

@@ -254,8 +254,10 @@ type NodeReport struct {
 	SentBytes     uint64 `protobuf:"varint,1,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
 	ReceivedBytes uint64 `protobuf:"varint,2,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	// For a core, the longest time since one of its groups was confirmed as current.
-	StalenessNs   int64      `protobuf:"varint,3,opt,name=staleness_ns,json=stalenessNs,proto3" json:"staleness_ns,omitempty"`
-	Warnings      []*Warning `protobuf:"bytes,4,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	StalenessNs int64      `protobuf:"varint,3,opt,name=staleness_ns,json=stalenessNs,proto3" json:"staleness_ns,omitempty"`
+	Warnings    []*Warning `protobuf:"bytes,4,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Set by a store.
+	Maintenance   *MaintenanceTimes `protobuf:"bytes,5,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +320,13 @@ func (x *NodeReport) GetWarnings() []*Warning {
 	return nil
 }
 
+func (x *NodeReport) GetMaintenance() *MaintenanceTimes {
+	if x != nil {
+		return x.Maintenance
+	}
+	return nil
+}
+
 var File_fedstore_v1_web_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_web_proto_rawDesc = "" +
@@ -339,14 +348,15 @@ const file_fedstore_v1_web_proto_rawDesc = "" +
 	"\bendpoint\x18\x01 \x01(\v2\x18.fedstore.v1.WebEndpointR\bendpoint\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
-	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\xa7\x01\n" +
+	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\xe8\x01\n" +
 	"\n" +
 	"NodeReport\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18\x01 \x01(\x04R\tsentBytes\x12%\n" +
 	"\x0ereceived_bytes\x18\x02 \x01(\x04R\rreceivedBytes\x12!\n" +
 	"\fstaleness_ns\x18\x03 \x01(\x03R\vstalenessNs\x120\n" +
-	"\bwarnings\x18\x04 \x03(\v2\x14.fedstore.v1.WarningR\bwarnings2\xa2\x01\n" +
+	"\bwarnings\x18\x04 \x03(\v2\x14.fedstore.v1.WarningR\bwarnings\x12?\n" +
+	"\vmaintenance\x18\x05 \x01(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance2\xa2\x01\n" +
 	"\tWebAccess\x12S\n" +
 	"\x12IssueS3Credentials\x12!.fedstore.v1.S3CredentialsRequest\x1a\x1a.fedstore.v1.S3Credentials\x12@\n" +
 	"\x10IssueConsoleLink\x12\x12.fedstore.v1.Empty\x1a\x18.fedstore.v1.ConsoleLink2L\n" +
@@ -373,23 +383,25 @@ var file_fedstore_v1_web_proto_goTypes = []any{
 	(*ConsoleLink)(nil),          // 3: fedstore.v1.ConsoleLink
 	(*NodeReport)(nil),           // 4: fedstore.v1.NodeReport
 	(*Warning)(nil),              // 5: fedstore.v1.Warning
-	(*Empty)(nil),                // 6: fedstore.v1.Empty
+	(*MaintenanceTimes)(nil),     // 6: fedstore.v1.MaintenanceTimes
+	(*Empty)(nil),                // 7: fedstore.v1.Empty
 }
 var file_fedstore_v1_web_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.S3Credentials.endpoint:type_name -> fedstore.v1.WebEndpoint
 	0, // 1: fedstore.v1.ConsoleLink.endpoint:type_name -> fedstore.v1.WebEndpoint
 	5, // 2: fedstore.v1.NodeReport.warnings:type_name -> fedstore.v1.Warning
-	1, // 3: fedstore.v1.WebAccess.IssueS3Credentials:input_type -> fedstore.v1.S3CredentialsRequest
-	6, // 4: fedstore.v1.WebAccess.IssueConsoleLink:input_type -> fedstore.v1.Empty
-	6, // 5: fedstore.v1.NodeReporter.GetNodeReport:input_type -> fedstore.v1.Empty
-	2, // 6: fedstore.v1.WebAccess.IssueS3Credentials:output_type -> fedstore.v1.S3Credentials
-	3, // 7: fedstore.v1.WebAccess.IssueConsoleLink:output_type -> fedstore.v1.ConsoleLink
-	4, // 8: fedstore.v1.NodeReporter.GetNodeReport:output_type -> fedstore.v1.NodeReport
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 3: fedstore.v1.NodeReport.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	1, // 4: fedstore.v1.WebAccess.IssueS3Credentials:input_type -> fedstore.v1.S3CredentialsRequest
+	7, // 5: fedstore.v1.WebAccess.IssueConsoleLink:input_type -> fedstore.v1.Empty
+	7, // 6: fedstore.v1.NodeReporter.GetNodeReport:input_type -> fedstore.v1.Empty
+	2, // 7: fedstore.v1.WebAccess.IssueS3Credentials:output_type -> fedstore.v1.S3Credentials
+	3, // 8: fedstore.v1.WebAccess.IssueConsoleLink:output_type -> fedstore.v1.ConsoleLink
+	4, // 9: fedstore.v1.NodeReporter.GetNodeReport:output_type -> fedstore.v1.NodeReport
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_web_proto_init() }

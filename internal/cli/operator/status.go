@@ -43,6 +43,8 @@ type siteJSON struct {
 	// Release and SupportedVersion are those of the site's core, and empty and 0 if unknown.
 	Release          string `json:"release"`
 	SupportedVersion uint32 `json:"supported_version"`
+	// Maintenance has the stores that answer.
+	Maintenance []maintenanceJSON `json:"maintenance"`
 }
 
 type warningJSON struct {
@@ -103,6 +105,7 @@ func toSiteJSON(site *pb.SiteStatus) siteJSON {
 		UsedBytes: site.UsedBytes, DiskCount: site.DiskCount, FailedDiskCount: site.FailedDiskCount,
 		RepairMbit: float64(site.RepairBytesPerSecond) * 8 / 1e6, LinkMbit: float64(site.LinkBytesPerSecond) * 8 / 1e6,
 		Release: site.Release, SupportedVersion: site.SupportedVersion,
+		Maintenance: toMaintenanceJSON(site.Maintenance),
 	}
 }
 
@@ -179,6 +182,7 @@ func formatStatus(status *pb.FederationStatus) string {
 	} else if repair.RemainingBytes > 0 {
 		fmt.Fprintf(&text, "Repair:         %s left, none in progress; it needs a legal site or a spare disk with free space, or the replacement of a failed disk\n", humanize.IBytes(repair.RemainingBytes))
 	}
+	text.WriteString(formatMaintenance(status.Sites))
 	if status.KeyEpoch == 0 {
 		text.WriteString("Federation key: not generated\n")
 	} else {

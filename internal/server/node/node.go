@@ -38,6 +38,8 @@ type Runtime struct {
 	Logger      *slog.Logger
 	// Metrics is served at /metrics of the metrics address. See also AddCollector.
 	Metrics *prometheus.Registry
+	// GetMaintenanceTimes is set by the constructor of a store, for its reports.
+	GetMaintenanceTimes func() *pb.MaintenanceTimes
 
 	// The role's constructor sets these three, and they are read only while isServing is set.
 	collectors     []func(context.Context, Samples) error

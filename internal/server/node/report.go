@@ -35,5 +35,8 @@ func (r reporter) GetNodeReport(ctx context.Context, _ *pb.Empty) (*pb.NodeRepor
 	if r.getStaleness != nil {
 		report.StalenessNs = int64(r.getStaleness())
 	}
+	if r.runtime.GetMaintenanceTimes != nil {
+		report.Maintenance = r.runtime.GetMaintenanceTimes()
+	}
 	return report, nil
 }

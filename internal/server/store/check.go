@@ -74,8 +74,9 @@ func (s *server) CheckStore(_ *pb.CheckStoreRequest, stream grpc.ServerStreaming
 		return err
 	}
 	var deletionMutex sync.Mutex
-	entries := s.listInventory(stream.Context(), 0)
-	return streamChecks(stream, entries, func(ctx context.Context, entry *inventoryEntry) (*stripeCheck, error) {
+	var skipError error
+	entries := s.listInventory(stream.Context(), 0, func(err error) { skipError = err })
+	err := streamChecks(stream, entries, func(ctx context.Context, entry *inventoryEntry) (*stripeCheck, error) {
 		if entry.location != nil && !entry.hasUnreferencedFiles() {
 			if failures := s.verifyGroup(ctx, *entry.location); errors.Join(failures...) == nil {
 				result := &stripeCheck{stripeID: entry.stripeID}
@@ -86,6 +87,10 @@ func (s *server) CheckStore(_ *pb.CheckStoreRequest, stream grpc.ServerStreaming
 		defer s.corrections.addStripe(entry.stripeID)
 		return s.checkSuspectStripe(ctx, entry, &deletionMutex)
 	})
+	if err != nil {
+		return err
+	}
+	return skipError
 }
 
 // CheckStripes implements pb.StoreMaintenanceServer.
@@ -253,7 +258,7 @@ func (s *server) checkGroup(ctx context.Context, view *stripeView, result *strip
 		return err
 	}
 	failures := s.verifyGroup(ctx, location)
-	if index := slices.IndexFunc(failures, isResourceError); index >= 0 {
+	if index := slices.IndexFunc(failures, isInconclusive); index >= 0 {
 		return failures[index]
 	}
 	result.addGroup(location, failures)
@@ -267,7 +272,7 @@ func (s *server) checkFileNames(entry *inventoryEntry, view *stripeView, result 
 	for diskID, source := range disks {
 		path := source.getFragmentPath(entry.stripeID)
 		if slices.Contains(entry.replacementDiskIDs, diskID) && s.locks.getHolder(entry.stripeID) == nil {
-			if _, err := s.disks.files.Stat(path + replacementSuffix); err == nil {
+			if _, err := s.disks.files.Stat(path + replacementSuffix); !errors.Is(err, fs.ErrNotExist) {
 				result.addProblem(&result.OrphanCount, "%q is an unfinished replacement", path+replacementSuffix)
 			}
 		}

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -47,6 +46,8 @@ type disk struct {
 	checkStart time.Time
 	// syncedDirectory is a stripe directory whose own entry is known to be durable.
 	syncedDirectory string
+	// replacements has its own mutex.
+	replacements directoryReplacements
 }
 
 func (d *disk) getFailure() error {
@@ -72,6 +73,7 @@ type diskSet struct {
 	changed chan struct{}
 	// attached receives a value when a disk becomes usable.
 	attached chan struct{}
+	problems recentProblems
 	mutex    sync.Mutex
 	disks    []*disk
 }
@@ -126,6 +128,7 @@ func (s *diskSet) checkDisk(target *disk) error {
 	defer s.mutex.Unlock()
 	target.checkStart = time.Time{}
 	if isResourceError(err) && target.id != 0 {
+		s.problems.addIfResourceError(err)
 		return err // says nothing about the disk
 	}
 	if err == nil {
@@ -197,23 +200,15 @@ func (s *diskSet) monitorDisk(ctx context.Context, target *disk) {
 // recordWriteError updates target after a failed write, sync or removal, and returns the error for
 // the caller's client.
 func (s *diskSet) recordWriteError(target *disk, err error) error {
+	s.problems.addIfResourceError(err)
 	isPathError := errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist)
-	if s.checkDisk(target) == nil && !isPathError && !isResourceError(err) {
+	if s.checkDisk(target) == nil && !isPathError && !isResourceError(err) && !s.replaceDirectoryOf(target, err) {
 		s.mutex.Lock()
 		target.writeFailure = err
 		s.announceChange(target)
 		s.mutex.Unlock()
 	}
 	return errcode.New(errcode.Unavailable, "write to disk %q: %w", target.path, err)
-}
-
-func isResourceError(err error) bool {
-	for _, number := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
-		if errors.Is(err, number) {
-			return true
-		}
-	}
-	return false
 }
 
 // getWritable returns the disk with id, or Unavailable if it is absent or failed.

@@ -21,7 +21,9 @@ type fileSystem interface {
 	Open(path string) (file, error)
 	Remove(path string) error
 	Rename(oldPath, newPath string) error
-	// ListNames returns the names in a directory, in any order.
+	// Link gives a file a second name, and fails if newPath exists.
+	Link(oldPath, newPath string) error
+	// ListNames returns the names in a directory, in any order. With an error it may return some of them.
 	ListNames(path string) ([]string, error)
 	Stat(path string) (fs.FileInfo, error)
 	// MakeDirectory creates one directory, never its parents.
@@ -88,6 +90,7 @@ func (osFileSystem) Stat(path string) (fs.FileInfo, error) { return os.Stat(path
 func (osFileSystem) MakeDirectory(path string) error       { return os.Mkdir(path, directoryMode) }
 
 func (osFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+func (osFileSystem) Link(oldPath, newPath string) error   { return os.Link(oldPath, newPath) }
 
 func (osFileSystem) ListNames(path string) ([]string, error) {
 	directory, err := os.Open(path)

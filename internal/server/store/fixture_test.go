@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"io/fs"
 	"math/rand/v2"
@@ -44,6 +45,11 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
+	return startFixture(t, func(s *server) func(context.Context) error { return s.runLoops })
+}
+
+// startFixture runs the loops that prepare returns.
+func startFixture(t *testing.T, prepare func(*server) func(context.Context) error) *fixture {
 	f := &fixture{T: t, federation: transporttest.NewFederation(t, testSite), files: &faultFileSystem{unsynced: map[string]bool{}}}
 	core := f.federation.NewServer(principal.Principal{Site: testSite, Role: principal.RoleCore, Name: "core"})
 	f.core = storetest.NewCore(core, &pb.Layout{DataGroupCount: 2, DataFragmentCount: 3}, nil)
@@ -58,7 +64,7 @@ func newFixture(t *testing.T) *fixture {
 	var err error
 	f.server, err = newServer(node.Runtime, f.files)
 	require.NoError(t, err)
-	node.Start(f.server.runLoops)
+	node.Start(prepare(f.server))
 	f.dialer = f.federation.NewDialer(testWriter)
 	f.waitUntil(func(*storetest.State) bool { return f.server.isReady() })
 	return f

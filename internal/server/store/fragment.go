@@ -57,6 +57,15 @@ func readHeaderPrefix(files fileSystem, path string) (*erasure.Header, error) {
 	return erasure.ParseHeaderPrefix(encoded)
 }
 
+// statFragment returns Corrupt if the disk's file of the stripe is too short for a fragment of location.
+func statFragment(files fileSystem, source *disk, location groupLocation) (fs.FileInfo, error) {
+	info, err := files.Stat(source.getFragmentPath(location.stripeID))
+	if expected := int64(location.geometry.GetFragmentFileSize()); err == nil && info.Size() < expected {
+		return nil, errcode.New(errcode.Corrupt, "fragment is truncated: expected %d bytes, actual %d", expected, info.Size())
+	}
+	return info, err
+}
+
 // fragmentReader reads the cells of a complete fragment.
 type fragmentReader struct {
 	file   file
@@ -188,6 +197,13 @@ func (w *fragmentWriter) finishFragment(hash content.Hash) error {
 			w.header.FragmentIndex, w.header.Generation, w.header.Hash, hash)
 	}
 	if !w.isRetained {
+		// An image of the disk must not have a complete header without the cells. The size of a
+		// preallocated file does not show that they are missing.
+		if w.header.Geometry.HasAlignedCells() && !w.isReplacing {
+			if err := w.file.Sync(); err != nil {
+				return w.recordError(err)
+			}
+		}
 		w.header.Hash = hash
 		if _, err := w.file.WriteAt(w.header.Encode(), 0); err != nil {
 			return w.recordError(err)

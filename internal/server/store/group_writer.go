@@ -71,6 +71,7 @@ func newLazyGroupWriter(ctx context.Context, disks *diskSet, view *stripeView, l
 		err = runConcurrently(writer.fragments, func(fragment *fragmentWriter) error { return writer.resolveExistingFile(ctx, fragment, view) })
 	}
 	if err != nil {
+		disks.problems.addIfResourceError(err)
 		writer.closeFiles()
 		return nil, err
 	}

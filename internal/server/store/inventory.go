@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"iter"
 	"maps"
@@ -11,7 +12,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -35,41 +35,39 @@ func (e *inventoryEntry) hasUnreferencedFiles() bool {
 
 // listInventory yields, in the order of their IDs after startAfter, the stripes that have a file or a
 // committed group at the store. It holds one page of manifests and one directory's names at a time.
-func (s *server) listInventory(ctx context.Context, startAfter uint64) iter.Seq2[*inventoryEntry, error] {
+// It ends with an error if the cores fail. It passes to skip, and continues after, the error of a directory
+// that it cannot list or of a manifest that it cannot interpret.
+func (s *server) listInventory(ctx context.Context, startAfter uint64, skip func(error)) iter.Seq2[*inventoryEntry, error] {
 	return func(yield func(*inventoryEntry, error) bool) {
-		nextFiles, stop := iter.Pull2(s.listFiles(startAfter))
+		nextFiles, stop := iter.Pull(s.listFiles(ctx, startAfter, skip))
 		defer stop()
-		files, err, _ := nextFiles()
-		for {
-			var page []*pb.StoreGroup
-			if err == nil {
-				page, err = s.listGroups(ctx, startAfter)
+		files, _ := nextFiles()
+		for isLastPage := false; !isLastPage; {
+			page, err := s.listGroups(ctx, startAfter)
+			if err != nil {
+				yield(nil, err)
+				return
 			}
-			isLastPage := len(page) == 0
-			for err == nil && (len(page) > 0 || isLastPage && files != nil) {
+			for isLastPage = len(page) == 0; len(page) > 0 || isLastPage && files != nil; {
 				entry := files
 				if len(page) > 0 && (files == nil || page[0].GetStripe().GetId() < files.stripeID) {
 					entry = &inventoryEntry{stripeID: page[0].GetStripe().GetId()}
 				}
 				if len(page) > 0 && page[0].GetStripe().GetId() == entry.stripeID {
-					var location groupLocation
-					if location, err = newGroupLocation(page[0].GetStripe(), int(page[0].GetGroupIndex()), page[0].GetGroup()); err != nil {
-						break
+					location, err := newGroupLocation(page[0].GetStripe(), int(page[0].GetGroupIndex()), page[0].GetGroup())
+					if err == nil {
+						entry.location = &location
+					} else {
+						skip(err)
 					}
-					entry.location, startAfter, page = &location, entry.stripeID, page[1:]
+					startAfter, page = entry.stripeID, page[1:]
 				}
 				if !yield(entry, nil) {
 					return
 				}
 				if entry == files {
-					files, err, _ = nextFiles()
+					files, _ = nextFiles()
 				}
-			}
-			if err != nil {
-				yield(nil, err)
-			}
-			if err != nil || isLastPage {
-				return
 			}
 		}
 	}
@@ -86,17 +84,17 @@ func (s *server) listGroups(ctx context.Context, startAfter uint64) ([]*pb.Store
 }
 
 // listFiles yields entries without locations. It ignores names that the store would not have written.
-func (s *server) listFiles(startAfter uint64) iter.Seq2[*inventoryEntry, error] {
-	return func(yield func(*inventoryEntry, error) bool) {
+func (s *server) listFiles(ctx context.Context, startAfter uint64, skip func(error)) iter.Seq[*inventoryEntry] {
+	return func(yield func(*inventoryEntry) bool) {
 		disks := s.disks.listWritable()
 		var directoryNumbers []uint64
-		for _, source := range disks {
-			names, err := s.listNames(source, filepath.Join(source.path, fragmentDirectoryName))
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, name := range names {
+		for diskID, source := range disks {
+			root := filepath.Join(source.path, fragmentDirectoryName)
+			for _, name := range s.listNames(ctx, diskID, source, root, skip) {
+				if strings.HasSuffix(name, damagedSuffix) {
+					s.disks.problems.addProblem("directory_damaged", fmt.Sprintf(
+						"%q could not be listed and was replaced; check the file system, and then delete it", filepath.Join(root, name)))
+				}
 				if number, err := strconv.ParseUint(name, 16, 64-directoryIDBitCount); err == nil && number >= startAfter>>directoryIDBitCount {
 					directoryNumbers = append(directoryNumbers, number)
 				}
@@ -104,13 +102,9 @@ func (s *server) listFiles(startAfter uint64) iter.Seq2[*inventoryEntry, error] 
 		}
 		slices.Sort(directoryNumbers)
 		for _, number := range slices.Compact(directoryNumbers) {
-			entries, err := s.listDirectory(disks, number)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
+			entries := s.listDirectory(ctx, disks, number, skip)
 			for _, stripeID := range slices.Sorted(maps.Keys(entries)) {
-				if stripeID > startAfter && !yield(entries[stripeID], nil) {
+				if stripeID > startAfter && !yield(entries[stripeID]) {
 					return
 				}
 			}
@@ -119,14 +113,13 @@ func (s *server) listFiles(startAfter uint64) iter.Seq2[*inventoryEntry, error] 
 }
 
 // listDirectory returns the files in one stripe directory of all disks, by stripe ID.
-func (s *server) listDirectory(disks map[uint64]*disk, number uint64) (map[uint64]*inventoryEntry, error) {
+func (s *server) listDirectory(
+	ctx context.Context, disks map[uint64]*disk, number uint64, skip func(error),
+) map[uint64]*inventoryEntry {
 	entries := map[uint64]*inventoryEntry{}
 	for diskID, source := range disks {
-		names, err := s.listNames(source, filepath.Dir(source.getFragmentPath(number<<directoryIDBitCount)))
-		if err != nil {
-			return nil, err
-		}
-		for _, name := range names {
+		directory := filepath.Dir(source.getFragmentPath(number << directoryIDBitCount))
+		for _, name := range s.listNames(ctx, diskID, source, directory, skip) {
 			name, isReplacement := strings.CutSuffix(name, replacementSuffix)
 			stripeID, err := strconv.ParseUint(name, 10, 64)
 			if err != nil || stripeID>>directoryIDBitCount != number {
@@ -142,43 +135,53 @@ func (s *server) listDirectory(disks map[uint64]*disk, number uint64) (map[uint6
 			}
 		}
 	}
-	return entries, nil
+	return entries
 }
 
-// listNames treats a directory that is absent, or on a disk that has just failed, as empty.
-func (s *server) listNames(source *disk, directory string) ([]string, error) {
-	names, err := s.disks.files.ListNames(directory)
-	if err == nil || errors.Is(err, fs.ErrNotExist) || s.disks.checkDisk(source) != nil && !isResourceError(err) {
-		return names, nil
+// listNames returns the names that can be listed. A directory that does not exist, or is on a disk that has
+// failed, is no reason to call skip.
+func (s *server) listNames(
+	ctx context.Context, diskID uint64, source *disk, directory string, skip func(error),
+) []string {
+	names, err := callDisk(ctx, s.disks, diskID, func() ([]string, error) {
+		names, err := s.disks.files.ListNames(directory)
+		if isMediaError(err) && s.disks.replaceDamagedDirectory(source, directory) {
+			return s.disks.files.ListNames(directory)
+		}
+		return names, err
+	})
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && errcode.Get(err) != errcode.Unavailable && ctx.Err() == nil {
+		skip(err)
 	}
-	return nil, err
+	return names
 }
 
 // verifyGroup reads the fragments of location concurrently, and returns each one's error.
 func (s *server) verifyGroup(ctx context.Context, location groupLocation) []error {
 	failures := make([]error, len(location.group.GetFragments()))
 	var verifying sync.WaitGroup
-	for fragmentIndex, fragment := range location.group.GetFragments() {
-		verifying.Go(func() {
-			source, err := s.disks.getReadable(fragment.GetDiskId())
-			var reader *fragmentReader
-			if err == nil {
-				reader, err = openFragment(s.disks.files, source, location, fragmentIndex)
-			}
-			if err == nil {
-				err = reader.verifyCells(ctx)
-				_ = reader.file.Close()
-			}
-			failures[fragmentIndex] = err
-		})
+	for fragmentIndex := range failures {
+		verifying.Go(func() { failures[fragmentIndex] = s.verifyFragment(ctx, location, fragmentIndex) })
 	}
 	verifying.Wait()
 	return failures
 }
 
-func isMediaError(err error) bool { return errors.Is(err, syscall.EIO) }
-
-// isDamage reports whether err shows that a fragment on an attached disk needs to be written again.
-func isDamage(err error) bool {
-	return errcode.Get(err) != errcode.Unavailable && (errcode.Get(err) == errcode.Corrupt || errors.Is(err, fs.ErrNotExist) || isMediaError(err))
+// verifyFragment reads one fragment of location. The error is Unavailable if its disk has failed.
+func (s *server) verifyFragment(ctx context.Context, location groupLocation, fragmentIndex int) error {
+	diskID := location.group.GetFragments()[fragmentIndex].GetDiskId()
+	source, err := s.disks.getReadable(diskID)
+	if err != nil {
+		return err
+	}
+	_, err = callDisk(ctx, s.disks, diskID, func() (any, error) {
+		reader, err := openFragment(s.disks.files, source, location, fragmentIndex)
+		if err != nil {
+			return nil, err
+		}
+		defer reader.file.Close()
+		return nil, reader.verifyCells(ctx)
+	})
+	s.disks.problems.addIfResourceError(err)
+	return err
 }

@@ -63,8 +63,8 @@ func TestInventoryJoinsManifestsAndFiles(t *testing.T) {
 				expected[id]++
 			}
 		}
-		previousID := startAfter
-		for entry, err := range (&server{disks: disks, repair: pagedGroups{stripeIDs: manifestIDs}}).listInventory(t.Context(), startAfter) {
+		previousID, skip := startAfter, func(err error) { require.NoError(t, err) }
+		for entry, err := range (&server{disks: disks, repair: pagedGroups{stripeIDs: manifestIDs}}).listInventory(t.Context(), startAfter, skip) {
 			require.NoError(t, err)
 			require.Greater(t, entry.stripeID, previousID)
 			require.Equal(t, expected[entry.stripeID] >= 10, entry.location != nil)

@@ -4,11 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -16,212 +17,196 @@ import (
 )
 
 const (
-	// scrubBytesPerSecond is each disk's rate: a tenth of a hard disk, or 20 TB in 14 days.
-	scrubBytesPerSecond = 16 << 20
-	scrubStateName      = "scrub"
-	scrubSaveInterval   = time.Minute
-	// A reconciliation lists names only. They are at least minReconciliationInterval apart, and take
-	// at most one part in reconciliationDutyDivisor of the time.
-	minReconciliationInterval = time.Minute
-	reconciliationDutyDivisor = 1000
-	// maintenanceRetryDelay follows a pass that failed, usually for lack of a core.
-	maintenanceRetryDelay = 5 * time.Second
-	// maxQueuedCorrectionCount bounds the damage found by readers. The next scrub finds the rest.
-	maxQueuedCorrectionCount = 1 << 16
+	// minScrubBytesPerSecond is a tenth of a hard disk, or 20 TB in 14 days.
+	minScrubBytesPerSecond = 16 << 20
+	// scrubIntervalShare is the part of the scrub interval that a pass is paced to take at most.
+	scrubIntervalShare = 0.8
+	// scrubGracePeriod keeps a restart, or a short interval, from raising a warning.
+	scrubGracePeriod  = 10 * time.Minute
+	scrubStateName    = "disk-scrubs"
+	scrubPollInterval = time.Second
+	scrubSaveInterval = time.Minute
 )
 
-// correctionQueue holds the IDs of stripes in which a read or a check has found a fault.
-type correctionQueue struct {
-	stripeIDs chan uint64
-	queued    sync.Map
-}
-
-func (q *correctionQueue) addStripe(stripeID uint64) {
-	if _, isQueued := q.queued.LoadOrStore(stripeID, true); !isQueued {
-		select {
-		case q.stripeIDs <- stripeID:
-		default:
-			q.queued.Delete(stripeID)
-		}
-	}
-}
-
-func (s *server) queueCorrectionIfDamaged(reader *groupReader) {
-	if slices.ContainsFunc(reader.damage, isDamage) {
-		s.corrections.addStripe(reader.location.stripeID)
-	}
-}
-
-func (s *server) runCorrections(ctx context.Context) {
-	for {
-		select {
-		case stripeID := <-s.corrections.stripeIDs:
-			_ = s.correctStripe(ctx, stripeID, correctAll) // logged, and found again by a scrub
-			s.corrections.queued.Delete(stripeID)
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// correctionScope selects the work of correctStripe.
-type correctionScope int
-
-const (
-	removeOrphans correctionScope = iota
-	correctAll
-)
-
-// correctStripe removes the stripe's dead files, and rewrites its damaged fragments from local
-// parity. It leaves alone a stripe that is being written, and the fragments of failed disks, which
-// the scheduler moves.
-func (s *server) correctStripe(ctx context.Context, stripeID uint64, scope correctionScope) (err error) {
-	defer func(parent context.Context) {
-		if errcode.Get(err) == errcode.Conflict {
-			err = nil
-		} else if err != nil && parent.Err() == nil {
-			s.logger.Warn("correcting a stripe failed", "stripe_id", stripeID, "error", err)
-		}
-	}(ctx)
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	release, err := s.locks.acquireLock(ctx, stripeID, &stripeLock{cancel: cancel})
-	if err != nil {
-		return err
-	}
-	defer release()
-	view, err := s.getView(ctx, stripeID, 0)
-	if err == nil {
-		err = removeDeadFilesDurably(s.disks, view)
-	}
-	if err != nil || scope == removeOrphans || view.getCommitted() == nil || view.current.GetGroup().GetDamaged() {
-		return err
-	}
-	location, err := view.getLocation(view.current)
-	if err != nil {
-		return err
-	}
-	var damagedIndexes []int
-	for fragmentIndex, failure := range s.verifyGroup(ctx, location) {
-		diskID := location.group.GetFragments()[fragmentIndex].GetDiskId()
-		if target, err := s.disks.getWritable(diskID); isDamage(failure) && err == nil && s.disks.confirmAttached(target, diskID) == nil {
-			s.logger.Warn("rebuilding a damaged fragment", "stripe_id", stripeID, "disk_id", diskID, "error", failure)
-			s.metrics.damagedFragments.Inc()
-			damagedIndexes = append(damagedIndexes, fragmentIndex)
-		}
-	}
-	if len(damagedIndexes) > 0 {
-		_, err = s.rebuildLocally(ctx, view, location, damagedIndexes)
-	}
-	return err
-}
-
-// runReconciliations compares file names with manifests at start, when a disk returns, and periodically.
-func (s *server) runReconciliations(ctx context.Context) {
-	for delay := minReconciliationInterval; s.waitUntilReady(ctx) == nil; {
-		select {
-		case <-s.disks.attached:
-		case <-time.After(delay):
-		case <-ctx.Done():
-			return
-		}
-		listingTime, err := s.reconcileDisks(ctx)
-		delay = max(minReconciliationInterval, listingTime*reconciliationDutyDivisor)
-		if err != nil {
-			delay = maintenanceRetryDelay
-		}
-	}
-}
-
-// reconcileDisks corrects the stripes whose files are missing or unreferenced. It returns the time
-// that it spent on listing, and an error if a pass should follow soon.
-func (s *server) reconcileDisks(ctx context.Context) (listingTime time.Duration, err error) {
-	disks, start := s.disks.listWritable(), time.Now()
-	var correcting errgroup.Group
-	correcting.SetLimit(maxLocalRepairCount)
-	for entry, listError := range s.listInventory(ctx, 0) {
-		if err = listError; err != nil {
-			break
-		}
-		scope := removeOrphans
-		if entry.location != nil && slices.ContainsFunc(entry.location.group.GetFragments(), func(fragment *pb.Fragment) bool {
-			return disks[fragment.GetDiskId()] != nil && !slices.Contains(entry.diskIDs, fragment.GetDiskId())
-		}) {
-			scope = correctAll
-		} else if !entry.hasUnreferencedFiles() {
-			continue
-		}
-		waitStart := time.Now()
-		correcting.Go(func() error { return s.correctStripe(ctx, entry.stripeID, scope) })
-		start = start.Add(time.Since(waitStart))
-	}
-	listingTime = time.Since(start)
-	return listingTime, errors.Join(err, correcting.Wait())
-}
-
-// scrubState survives restarts, so that a pass of two weeks completes.
+// scrubState is the progress of one disk. It survives restarts, so that a pass of two weeks completes.
 type scrubState struct {
 	PassStart time.Time `json:"pass_start"`
 	IsRunning bool      `json:"is_running"`
 	// LastStripeID is the last stripe that the running pass has verified.
 	LastStripeID uint64 `json:"last_stripe_id"`
+	// LastEnd is that of the last complete pass.
+	LastEnd time.Time `json:"last_end"`
 }
 
-// runScrubs starts a pass over all fragments every scrub interval.
+// scrubSchedule has the state of each disk's scrub.
+type scrubSchedule struct {
+	interval time.Duration
+	mutex    sync.Mutex
+	states   map[uint64]scrubState // by disk ID
+}
+
+func (s *scrubSchedule) getStates() map[uint64]scrubState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.states)
+}
+
+func (s *scrubSchedule) setState(diskID uint64, state scrubState) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.states[diskID] = state
+}
+
+// getLastEnd returns the oldest end of a last pass among disks, which is zero if one has never had a pass.
+func (s *scrubSchedule) getLastEnd(disks map[uint64]*disk) time.Time {
+	states := s.getStates()
+	var ends []time.Time
+	for diskID := range disks {
+		ends = append(ends, states[diskID].LastEnd)
+	}
+	if len(ends) == 0 {
+		return time.Time{}
+	}
+	return slices.MinFunc(ends, time.Time.Compare)
+}
+
+func (s *scrubSchedule) listWarnings(disks map[uint64]*disk, now time.Time) (warnings []*pb.Warning) {
+	states := s.getStates()
+	for _, diskID := range slices.Sorted(maps.Keys(disks)) {
+		state := states[diskID]
+		if age := now.Sub(state.PassStart); !state.PassStart.IsZero() && age > s.interval+scrubGracePeriod {
+			warnings = append(warnings, &pb.Warning{Kind: "scrub_overdue", Message: fmt.Sprintf(
+				"the scrub of disk %q is overdue: the last pass started %s ago, and scrub_interval is %s",
+				disks[diskID].path, age.Round(time.Minute), s.interval)})
+		}
+	}
+	return warnings
+}
+
+// loadScrubStates returns no state for a disk whose record is lost, so that its pass starts at once.
+func (s *server) loadScrubStates() map[uint64]scrubState {
+	var loaded map[uint64]scrubState
+	encoded, err := s.state.Read(scrubStateName)
+	if err == nil {
+		err = json.Unmarshal(encoded, &loaded)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.logger.Warn("the scrub positions are unreadable; all disks are scrubbed again", "error", err)
+	}
+	if err != nil || loaded == nil {
+		return map[uint64]scrubState{}
+	}
+	return loaded
+}
+
+func (s *server) saveScrubStates(states map[uint64]scrubState) {
+	encoded, err := json.Marshal(states)
+	if err == nil {
+		err = s.state.Write(scrubStateName, encoded)
+	}
+	if err != nil {
+		s.logger.Warn("saving the scrub positions failed", "error", err)
+	}
+}
+
+// runScrubs starts a pass over each disk every scrub interval. The disks do not wait for each other.
 func (s *server) runScrubs(ctx context.Context) {
-	var state scrubState
-	if encoded, err := s.state.Read(scrubStateName); err != nil || json.Unmarshal(encoded, &state) != nil || time.Until(state.PassStart) > 0 {
-		state = scrubState{PassStart: time.Now()}
-		s.saveScrubState(state)
+	if s.waitUntilReady(ctx) != nil {
+		return
 	}
-	for s.waitUntilReady(ctx) == nil && ctx.Err() == nil {
-		if !state.IsRunning {
-			if timing.Sleep(ctx, time.Until(state.PassStart.Add(s.scrubInterval))) != nil {
-				return
+	var passes sync.WaitGroup
+	var runningDiskIDs sync.Map
+	saved, lastSave := s.scrubs.getStates(), time.Now()
+	for range timing.Repeat(ctx, scrubPollInterval, timing.Immediately) {
+		for diskID := range s.disks.listWritable() {
+			if _, isRunning := runningDiskIDs.LoadOrStore(diskID, true); !isRunning {
+				passes.Go(func() {
+					defer runningDiskIDs.Delete(diskID)
+					if s.scrubDiskIfDue(ctx, diskID) != nil {
+						_ = timing.Sleep(ctx, maintenanceRetryDelay)
+					}
+				})
 			}
-			state = scrubState{PassStart: time.Now(), IsRunning: true}
 		}
-		err := s.scrubDisks(ctx, &state)
-		state.IsRunning = err != nil
-		s.saveScrubState(state)
-		if err != nil {
-			_ = timing.Sleep(ctx, maintenanceRetryDelay)
+		states := s.scrubs.getStates()
+		isSamePass := func(a, b scrubState) bool { return a.PassStart.Equal(b.PassStart) && a.IsRunning == b.IsRunning }
+		if !maps.EqualFunc(states, saved, isSamePass) || time.Since(lastSave) > scrubSaveInterval && !maps.Equal(states, saved) {
+			saved, lastSave = states, time.Now()
+			s.saveScrubStates(states)
 		}
+	}
+	passes.Wait()
+	if states := s.scrubs.getStates(); !maps.Equal(states, saved) {
+		s.saveScrubStates(states)
 	}
 }
 
-func (s *server) scrubDisks(ctx context.Context, state *scrubState) error {
-	lastSave := time.Now()
-	for entry, err := range s.listInventory(ctx, state.LastStripeID) {
+// scrubDiskIfDue continues the disk's pass, or starts one. After an error the pass resumes where it stopped.
+func (s *server) scrubDiskIfDue(ctx context.Context, diskID uint64) error {
+	state := s.scrubs.getStates()[diskID]
+	// A start in the future was recorded with a wrong clock.
+	if age := time.Since(state.PassStart.Round(0)); age < 0 || !state.IsRunning && age >= s.scrubs.interval {
+		state = scrubState{PassStart: time.Now(), IsRunning: true, LastEnd: state.LastEnd}
+	}
+	for state.IsRunning {
+		s.scrubs.setState(diskID, state)
+		page, err := s.listGroups(ctx, state.LastStripeID)
 		if err != nil {
 			return err
 		}
-		if entry.location == nil {
-			continue
+		bytesPerSecond := s.getScrubRate(diskID)
+		for _, group := range page {
+			if err := s.scrubFragment(ctx, diskID, group, bytesPerSecond); err != nil {
+				return err
+			}
+			state.LastStripeID = group.GetStripe().GetId()
+			s.scrubs.setState(diskID, state)
 		}
-		end := time.Now().Add(time.Duration(entry.location.geometry.GetFragmentFileSize()) * time.Second / scrubBytesPerSecond)
-		if slices.ContainsFunc(s.verifyGroup(ctx, *entry.location), isDamage) {
-			_ = s.correctStripe(ctx, entry.stripeID, correctAll) // one bad stripe must not stop the pass
-		}
-		if err := timing.Sleep(ctx, time.Until(end)); err != nil {
-			return err
-		}
-		s.metrics.scrubbedBytes.Add(float64(entry.location.geometry.GetFragmentFileSize()) * float64(entry.location.geometry.GetFragmentCount()))
-		state.LastStripeID = entry.stripeID
-		if time.Since(lastSave) > scrubSaveInterval {
-			lastSave = time.Now()
-			s.saveScrubState(*state)
+		if len(page) == 0 {
+			state.IsRunning, state.LastEnd = false, time.Now()
+			s.scrubs.setState(diskID, state)
 		}
 	}
 	return nil
 }
 
-func (s *server) saveScrubState(state scrubState) {
-	encoded, err := json.Marshal(state)
+// getScrubRate returns the bytes per second at which the disk's pass ends within the scrub interval.
+func (s *server) getScrubRate(diskID uint64) float64 {
+	var usedBytes uint64
+	for _, report := range s.disks.getReports() {
+		if report.GetId() == diskID {
+			usedBytes = report.GetCapacityBytes() - min(report.GetFreeBytes(), report.GetCapacityBytes())
+		}
+	}
+	return max(minScrubBytesPerSecond, float64(usedBytes)/(scrubIntervalShare*s.scrubs.interval.Seconds()))
+}
+
+// scrubFragment verifies the group's fragment on the disk, if it has one. A fragment that cannot be verified
+// or corrected is left to the retries, so that it does not stop the pass.
+func (s *server) scrubFragment(ctx context.Context, diskID uint64, group *pb.StoreGroup, bytesPerSecond float64) error {
+	stripeID, fragmentIndex := group.GetStripe().GetId(), findFragment(group.GetGroup(), diskID)
+	if fragmentIndex < 0 {
+		return nil
+	}
+	start := time.Now()
+	location, err := newGroupLocation(group.GetStripe(), int(group.GetGroupIndex()), group.GetGroup())
 	if err == nil {
-		err = s.state.Write(scrubStateName, encoded)
+		err = s.verifyFragment(ctx, location, fragmentIndex)
 	}
-	if err != nil {
-		s.logger.Warn("saving the scrub position failed", "error", err)
+	switch {
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case errcode.Get(err) == errcode.Unavailable:
+		return err
+	case isDamage(err):
+		_ = s.correctStripe(ctx, stripeID, correctAll) // logged and retried
+	case err != nil:
+		if s.corrections.addRetry(stripeID, err) {
+			return nil
+		}
+		return err
 	}
+	size := float64(location.geometry.GetFragmentFileSize())
+	s.metrics.scrubbedBytes.Add(size)
+	return timing.Sleep(ctx, time.Duration(size/bytesPerSecond*float64(time.Second))-time.Since(start))
 }

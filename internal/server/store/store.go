@@ -62,7 +62,8 @@ type server struct {
 	// deletionsPending receives a value when the core may have fragments to delete.
 	deletionsPending chan struct{}
 	corrections      correctionQueue
-	scrubInterval    time.Duration
+	reconciliations  reconciliationSchedule
+	scrubs           scrubSchedule
 }
 
 // New opens the configured disks and registers the store's handlers.
@@ -82,8 +83,8 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 		locks: stripeLocks{holders: map[uint64]*stripeLock{}},
 		ready: make(chan struct{}), deletionsPending: make(chan struct{}, 1),
 		repair: pb.NewRepairClient(runtime.Core), limiter: bandwidth.NewLimiter(runtime.Core), state: runtime.State,
-		corrections:   correctionQueue{stripeIDs: make(chan uint64, maxQueuedCorrectionCount)},
-		scrubInterval: runtime.Config.GetScrubInterval(), configPath: runtime.Config.Path, metrics: newMetrics(runtime.Metrics),
+		corrections: correctionQueue{stripeIDs: make(chan uint64, maxQueuedCorrectionCount)},
+		configPath:  runtime.Config.Path, metrics: newMetrics(runtime.Metrics),
 	}
 	s.fetcher = rebuild.NewFetcher(runtime.Principal.Site, runtime.Dialer, runtime.Trust, s.limiter)
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })
@@ -94,6 +95,7 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 	runtime.Server.HandleBulk("GET /v1/uploads/{stripe}", s.handleUploadStatus)
 	runtime.Server.HandleBulk("POST /v1/read", s.handleRead)
 	pb.RegisterStoreMaintenanceServer(runtime.Server, s)
+	s.initializeMaintenance(runtime)
 	runtime.ServeReports(nil)
 	return s, nil
 }
@@ -104,7 +106,7 @@ func (s *server) runLoops(ctx context.Context) error {
 		// A check of a hung disk must not block shutdown, so these are not awaited.
 		go s.disks.monitorDisk(ctx, target)
 	}
-	for _, loop := range []func(context.Context){s.runReports, s.runDeletions, s.runRepairs, s.runCorrections, s.runReconciliations, s.runScrubs} {
+	for _, loop := range []func(context.Context){s.runReports, s.runDeletions, s.runRepairs, s.runMaintenance} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()

@@ -197,7 +197,7 @@ func removeDeadFiles(disks *diskSet, view *stripeView, diskID uint64, target *di
 	if !view.isReferenced(diskID) {
 		switch header, err := readHeaderPrefix(disks.files, path); {
 		case errors.Is(err, fs.ErrNotExist):
-		case err != nil && errcode.Get(err) != errcode.Corrupt:
+		case err != nil && !isDamage(err):
 			return false, errcode.New(errcode.Unavailable, "identify %q: %w", path, err)
 		case err == nil && header.Generation > view.logIndex:
 			return false, newFutureGenerationError(path, header, view)
@@ -212,7 +212,9 @@ func removeDeadFiles(disks *diskSet, view *stripeView, diskID uint64, target *di
 		if _, err := disks.files.Stat(deadPath); errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if err := disks.files.Remove(deadPath); err != nil {
+		if err := disks.files.Remove(deadPath); errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
 			return hasRemoved, disks.recordWriteError(target, err)
 		}
 		hasRemoved = true

@@ -50,6 +50,7 @@ func (s *service) addReleases(status *pb.FederationStatus) {
 		site.Release, site.SupportedVersion = release.GetRelease(), release.GetSupportedVersion()
 		if site.State != pb.SiteState_SITE_STATE_LOST {
 			status.Warnings = append(status.Warnings, release.GetWarnings()...)
+			site.Maintenance = release.GetMaintenance()
 		}
 	}
 }
@@ -89,6 +90,9 @@ func (s *service) getOwnRelease(ctx context.Context) *pb.SiteRelease {
 	}
 	for _, report := range reports {
 		release.Warnings = append(release.Warnings, report.warnings...)
+		if report.maintenance != nil {
+			release.Maintenance = append(release.Maintenance, report.maintenance)
+		}
 		if blocker := describeBlocker(report.target, report.supportedVersion); blocker != "" {
 			release.UpgradeBlockers = append(release.UpgradeBlockers, blocker)
 		}

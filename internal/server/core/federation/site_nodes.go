@@ -22,6 +22,7 @@ type nodeReport struct {
 	// supportedVersion is 0 if the node did not answer.
 	supportedVersion uint32
 	warnings         []*pb.Warning
+	maintenance      *pb.MaintenanceTimes
 }
 
 // runNodeProbes keeps s.nodeReports current.
@@ -79,6 +80,7 @@ func (s *service) probeOwnNodes(ctx context.Context) ([]nodeReport, error) {
 			report, err := pb.NewNodeReporterClient(connection).GetNodeReport(ctx, &pb.Empty{}, grpc.Peer(&remote))
 			if errcode.Get(err) != errcode.Unavailable {
 				reports[i].supportedVersion, reports[i].warnings = transport.GetSharedVersion(&remote), report.GetWarnings()
+				reports[i].maintenance = report.GetMaintenance()
 			}
 		})
 	}
