@@ -1,0 +1,7 @@
+//go:build !unix
+
+package blockdevice
+
+import "path/filepath"
+
+func getDeviceNumber(path string) (string, error) { return filepath.VolumeName(path), nil }
