@@ -16,13 +16,34 @@ const (
 	abandonedAge = time.Hour
 )
 
-// WriteFile atomically replaces path with a synced file that only its owner can read.
+// ErrLocked means that another open file holds a directory's lock.
+var ErrLocked = errors.New("the directory is locked")
+
+// WriteFile atomically replaces path with a synced file that only its owner can read. If root writes
+// it, it belongs to the owner of its directory.
 func WriteFile(path string, data []byte) error {
+	return writeFile(path, data, 0o600, filepath.Dir(path))
+}
+
+// RewriteFile is WriteFile for an existing file, which keeps its owner and its permissions.
+func RewriteFile(path string, data []byte) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return writeFile(path, data, info.Mode().Perm(), path)
+}
+
+func writeFile(path string, data []byte, mode fs.FileMode, ownerReference string) error {
 	file, err := os.CreateTemp(filepath.Dir(path), temporaryPrefix+"*")
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(data)
+	if mode != 0o600 {
+		err = errors.Join(err, file.Chmod(mode))
+	}
+	err = errors.Join(err, CopyOwner(file.Name(), ownerReference))
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
@@ -50,7 +71,7 @@ func CreateDirectory(path string) error {
 	if err != nil {
 		return err
 	}
-	return SyncDirectory(filepath.Dir(path))
+	return errors.Join(CopyOwner(path, filepath.Dir(path)), SyncDirectory(filepath.Dir(path)))
 }
 
 // SyncDirectory makes the entries of the directory at path durable.

@@ -12,3 +12,6 @@ import (
 func LockDirectory(path string) (*os.File, error) {
 	return nil, fmt.Errorf("lock %q: %w", path, errors.ErrUnsupported)
 }
+
+// TryLockDirectory returns errors.ErrUnsupported.
+func TryLockDirectory(path string) (*os.File, error) { return LockDirectory(path) }

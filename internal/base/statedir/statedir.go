@@ -45,6 +45,10 @@ type Store struct {
 	directories  []string
 	primaryCount int
 	mutex        sync.Mutex // serializes all operations
+	// spares are the configured ones, of which each operation uses those that SelectSpares returns.
+	spares []string
+	// SelectSpares, if set before the first use, returns those of spares that may be read and written now.
+	SelectSpares func(spares []string) []string
 }
 
 // record is one copy of a file. The zero value means that there is no intact copy.
@@ -61,22 +65,36 @@ func New(directories ...string) *Store { return NewWithSpares(directories, nil) 
 // NewWithSpares is New for a store that uses as many of spares, in order, as it takes to keep one
 // copy more than there are directories.
 func NewWithSpares(directories, spares []string) *Store {
-	store := &Store{primaryCount: len(directories)}
-	for _, directory := range slices.Concat(directories, spares) {
+	store := &Store{primaryCount: len(directories), spares: spares}
+	for _, directory := range directories {
 		store.directories = append(store.directories, filepath.Join(directory, subdirectory))
 	}
 	return store
 }
 
+// updateSpares begins each operation. It requires s.mutex.
+func (s *Store) updateSpares() {
+	spares := s.spares
+	if s.SelectSpares != nil {
+		spares = s.SelectSpares(spares)
+	}
+	s.directories = s.directories[:s.primaryCount]
+	for _, spare := range spares {
+		s.directories = append(s.directories, filepath.Join(spare, subdirectory))
+	}
+}
+
 // IsUsableSpare reports whether the parent of directory has any content. An empty parent is a
 // failed disk or an absent mount.
 func IsUsableSpare(directory string) bool {
-	parent, err := os.Open(filepath.Dir(directory))
-	if err != nil {
-		return false
-	}
-	defer parent.Close()
-	names, _ := parent.Readdirnames(1)
+	names, _ := CallWithTimeout(directory, func() ([]string, error) {
+		parent, err := os.Open(filepath.Dir(directory))
+		if err != nil {
+			return nil, err
+		}
+		defer parent.Close()
+		return parent.Readdirnames(1)
+	})
 	return len(names) > 0
 }
 
@@ -85,6 +103,7 @@ func IsUsableSpare(directory string) bool {
 func (s *Store) Read(name string) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.updateSpares()
 	newest, generations, err := s.findNewest(name)
 	if err != nil {
 		return nil, err
@@ -104,7 +123,7 @@ func (s *Store) Write(name string, data []byte) error {
 
 // WriteMirrored is Write, but also fails if the store has several directories and only one works.
 func (s *Store) WriteMirrored(name string, data []byte) error {
-	return s.replaceFile(name, record{data: data}, min(2, len(s.directories)))
+	return s.replaceFile(name, record{data: data}, min(2, s.primaryCount+len(s.spares)))
 }
 
 // Remove erases the content of name. The directories record the removal, so that the file does not
@@ -116,11 +135,18 @@ func (s *Store) Remove(name string) error { return s.replaceFile(name, record{re
 func (s *Store) Repair() (copyCount int, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.updateSpares()
 	var names []string
 	for _, directory := range s.directories {
-		entries, _ := os.ReadDir(directory) // An unreadable directory fails in distributeRecord.
+		// An unreadable directory fails in distributeRecord.
+		entries, _ := CallWithTimeout(filepath.Dir(directory), func() ([]fs.DirEntry, error) {
+			entries, err := os.ReadDir(directory)
+			for _, entry := range entries {
+				removeIfAbandoned(directory, entry)
+			}
+			return entries, err
+		})
 		for _, entry := range entries {
-			removeIfAbandoned(directory, entry)
 			if validateName(entry.Name()) == nil && !slices.Contains(names, entry.Name()) {
 				names = append(names, entry.Name())
 			}
@@ -148,6 +174,7 @@ func (s *Store) replaceFile(name string, next record, minCopyCount int) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.updateSpares()
 	newest, generations, err := s.findNewest(name)
 	if errors.Is(err, errNewerVersion) {
 		return err
@@ -168,7 +195,9 @@ func (s *Store) findNewest(name string) (newest record, generations []uint64, _ 
 	generations = make([]uint64, len(s.directories))
 	failure := fs.ErrNotExist
 	for i, directory := range s.directories {
-		current, err := readRecord(filepath.Join(directory, name))
+		current, err := CallWithTimeout(filepath.Dir(directory), func() (record, error) {
+			return readRecord(filepath.Join(directory, name))
+		})
 		if errors.Is(err, errNewerVersion) {
 			return record{}, nil, err
 		}
@@ -198,7 +227,7 @@ func (s *Store) distributeRecord(name string, content record, generations []uint
 	for i, directory := range s.directories {
 		if generations[i] == content.generation {
 			copyCount++
-		} else if _, err := os.Stat(directory); i < s.primaryCount || err == nil {
+		} else if i < s.primaryCount || isPresent(directory) {
 			outdated = append(outdated, directory)
 		} else {
 			unusedSpares = append(unusedSpares, directory)
@@ -213,6 +242,11 @@ func (s *Store) distributeRecord(name string, content record, generations []uint
 		}
 	}
 	return copyCount, err
+}
+
+func isPresent(directory string) bool {
+	_, err := CallWithTimeout(filepath.Dir(directory), func() (fs.FileInfo, error) { return os.Stat(directory) })
+	return err == nil
 }
 
 func validateName(name string) error {
@@ -252,16 +286,21 @@ func writeCopies(directories []string, name string, content record) (int, error)
 	var group sync.WaitGroup
 	for i, directory := range directories {
 		group.Go(func() {
-			failures[i] = CreateDirectory(filepath.Dir(directory))
-			if failures[i] == nil {
-				failures[i] = CreateDirectory(directory)
-			}
-			if failures[i] == nil {
-				failures[i] = WriteFile(filepath.Join(directory, name), encoded)
-			}
+			_, failures[i] = CallWithTimeout(filepath.Dir(directory), func() (struct{}, error) {
+				return struct{}{}, writeCopy(directory, name, encoded)
+			})
 		})
 	}
 	group.Wait()
 	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 	return len(directories) - len(failures), errors.Join(failures...)
+}
+
+func writeCopy(directory, name string, encoded []byte) error {
+	for _, path := range []string{filepath.Dir(directory), directory} {
+		if err := CreateDirectory(path); err != nil {
+			return err
+		}
+	}
+	return WriteFile(filepath.Join(directory, name), encoded)
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"strings"
 
@@ -53,11 +54,14 @@ func ReadFile(path string, destination any) error {
 }
 
 // WriteFile atomically replaces the file at path with the encoding of a struct. Only the owner can
-// read it, since a proxy URL may hold a password.
+// read a new file, since a proxy URL may hold a password.
 func WriteFile(path string, value any) error {
 	data, err := toml.Marshal(value)
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	if err := statedir.RewriteFile(path, data); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return statedir.WriteFile(path, data)
 }
