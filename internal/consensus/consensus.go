@@ -49,6 +49,8 @@ type Config struct {
 	Directories []string
 	// SpareDirectories are on the site's other disks. One holds a copy while a metadata disk is out.
 	SpareDirectories []string
+	// CanWriteSpare, if set, excludes a spare directory while another federation's disk is mounted there.
+	CanWriteSpare func(spare string) bool
 	// Machines is indexed by raftgroup.ID.
 	Machines []kv.ApplyFunc
 	// Dialer may be nil if the directory never lists another site.
@@ -78,7 +80,8 @@ func openStore(config *Config) (*raftstore.Store, error) {
 func (c *Config) getStoreOptions() raftstore.Options {
 	return raftstore.Options{
 		FS: vfs.Default, Directories: c.Directories, SpareDirectories: c.SpareDirectories,
-		SiteID: c.SiteID, CacheBytes: c.CacheBytes, Logger: cmp.Or(c.Logger, slog.Default()), Abort: exitProcess,
+		CanWriteSpare: c.CanWriteSpare,
+		SiteID:        c.SiteID, CacheBytes: c.CacheBytes, Logger: cmp.Or(c.Logger, slog.Default()), Abort: exitProcess,
 	}
 }
 

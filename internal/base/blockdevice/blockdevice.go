@@ -135,7 +135,8 @@ func (r resolver) findMount(path string) (found mount) {
 		point := mountUnescaper.Replace(fields[4])
 		// A later mount at the same point hides an earlier one.
 		if strings.HasPrefix(path+"/", strings.TrimSuffix(point, "/")+"/") && len(point) >= len(found.point) {
-			found = mount{point, sourceFields[0], mountUnescaper.Replace(sourceFields[1]), mountUnescaper.Replace(sourceFields[2])}
+			source, options := mountUnescaper.Replace(sourceFields[1]), mountUnescaper.Replace(sourceFields[2])
+			found = mount{point, sourceFields[0], source, options}
 		}
 	}
 	return found

@@ -22,7 +22,8 @@ const testMounts = `1 0 8:1 / / rw - ext4 /dev/sda1 rw
 var testNumbers = map[string]string{
 	"/sda1": "8:1", "/sda2": "8:2", "/bind": "8:1", "/sdb1": "8:17", "/sdb2": "8:18", "/sdc": "8:32", "/sdd1": "8:49",
 	"/lv-a": "253:0", "/lv-b": "253:1", "/loop": "7:0", "/nvme0n1": "259:0", "/nvme0n2": "259:1", "/nvme1n1": "259:2",
-	"/btrfs a": "0:41", "/btrfs-b": "0:42", "/btrfs-b/nested": "0:43", "/tank/a": "0:50", "/tank/b": "0:51", "/pool": "0:52",
+	"/btrfs a": "0:41", "/btrfs-b": "0:42", "/btrfs-b/nested": "0:43",
+	"/tank/a": "0:50", "/tank/b": "0:51", "/pool": "0:52",
 	"/tmpfs-a": "0:60", "/tmpfs-b": "0:61", "/overlay": "0:70",
 }
 
@@ -51,7 +52,8 @@ func newTestResolver(t testing.TB, mounts string) resolver {
 			link(directory+"/device", "sys/devices/"+parent)
 		}
 	}
-	for _, pair := range [][2]string{{"md0", "sdb1"}, {"md0", "sdc"}, {"dm-0", "md0"}, {"dm-1", "md0"}, {"dm-2", "sdd1"}} {
+	members := [][2]string{{"md0", "sdb1"}, {"md0", "sdc"}, {"dm-0", "md0"}, {"dm-1", "md0"}, {"dm-2", "sdd1"}}
+	for _, pair := range members {
 		link("sys/devices/"+pair[0]+"/slaves/"+pair[1], "sys/class/block/"+pair[1])
 	}
 	for _, member := range []string{"dm-2", "nvme1n1"} {
@@ -79,7 +81,8 @@ func TestSharedDevices(t *testing.T) {
 		return CheckIndependent(pair[0], first, pair[1], second)
 	}
 	for _, pair := range [][2]string{
-		{"/sda1", "/sda2"}, {"/sda1", "/bind"}, {"/lv-a", "/lv-b"}, {"/lv-a", "/sdb2"}, {"/lv-b", "/sdc"}, {"/loop", "/sda1"},
+		{"/sda1", "/sda2"}, {"/sda1", "/bind"}, {"/lv-a", "/lv-b"}, {"/lv-a", "/sdb2"}, {"/lv-b", "/sdc"},
+		{"/loop", "/sda1"},
 		{"/nvme0n1", "/nvme0n2"}, {"/btrfs a", "/btrfs-b"}, {"/btrfs-b", "/btrfs-b/nested"}, {"/btrfs a", "/sdd1"},
 		{"/btrfs a", "/nvme1n1"}, {"/tank/a", "/tank/b"}, {"/overlay", "/sdb2"}, {"/tmpfs-a", "/tmpfs-a"},
 	} {

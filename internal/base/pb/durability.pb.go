@@ -29,6 +29,8 @@ type DiskReport struct {
 	CapacityBytes uint64 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	FreeBytes     uint64 `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	Failed        bool   `protobuf:"varint,5,opt,name=failed,proto3" json:"failed,omitempty"`
+	// It answers far more slowly than a working disk does.
+	Slow          bool `protobuf:"varint,20,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,6 +96,13 @@ func (x *DiskReport) GetFreeBytes() uint64 {
 func (x *DiskReport) GetFailed() bool {
 	if x != nil {
 		return x.Failed
+	}
+	return false
+}
+
+func (x *DiskReport) GetSlow() bool {
+	if x != nil {
+		return x.Slow
 	}
 	return false
 }
@@ -1638,7 +1647,7 @@ var File_fedstore_v1_durability_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/manifest.proto\"\x8e\x01\n" +
+	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/manifest.proto\"\xa2\x01\n" +
 	"\n" +
 	"DiskReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1646,7 +1655,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x04 \x01(\x04R\tfreeBytes\x12\x16\n" +
-	"\x06failed\x18\x05 \x01(\bR\x06failed\"|\n" +
+	"\x06failed\x18\x05 \x01(\bR\x06failed\x12\x12\n" +
+	"\x04slow\x18\x14 \x01(\bR\x04slow\"|\n" +
 	"\x12ReportStoreRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +

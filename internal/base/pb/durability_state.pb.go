@@ -266,7 +266,9 @@ type StorageDisk struct {
 	Full          bool  `protobuf:"varint,6,opt,name=full,proto3" json:"full,omitempty"`
 	FailedSinceNs int64 `protobuf:"varint,7,opt,name=failed_since_ns,json=failedSinceNs,proto3" json:"failed_since_ns,omitempty"`
 	// An administrator is removing the disk. It takes no new fragments.
-	Evacuating    bool `protobuf:"varint,8,opt,name=evacuating,proto3" json:"evacuating,omitempty"`
+	Evacuating bool `protobuf:"varint,8,opt,name=evacuating,proto3" json:"evacuating,omitempty"`
+	// The disk is slow. full is then set too, so that it takes no new fragments.
+	Slow          bool `protobuf:"varint,20,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,13 @@ func (x *StorageDisk) GetFailedSinceNs() int64 {
 func (x *StorageDisk) GetEvacuating() bool {
 	if x != nil {
 		return x.Evacuating
+	}
+	return false
+}
+
+func (x *StorageDisk) GetSlow() bool {
+	if x != nil {
+		return x.Slow
 	}
 	return false
 }
@@ -2167,7 +2176,7 @@ var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
-	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x18fedstore/v1/repair.proto\"\xfd\x03\n" +
+	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/repair.proto\"\xfd\x03\n" +
 	"\x10DurabilityHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x19\n" +
@@ -2180,7 +2189,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x14repaired_group_count\x18\t \x01(\x04R\x12repairedGroupCount\x12%\n" +
 	"\x0erepaired_bytes\x18\n" +
 	" \x01(\x04R\rrepairedBytes\x128\n" +
-	"\brestores\x18\v \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\"\xf7\x01\n" +
+	"\brestores\x18\v \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\"\x91\x02\n" +
 	"\vStorageDisk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -2192,7 +2201,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0ffailed_since_ns\x18\a \x01(\x03R\rfailedSinceNs\x12\x1e\n" +
 	"\n" +
 	"evacuating\x18\b \x01(\bR\n" +
-	"evacuatingJ\x04\b\t\x10\n" +
+	"evacuating\x12\x18\n" +
+	"\x04slow\x18\x14 \x01(\bB\x04\x88\xb5\x18\x02R\x04slowJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\v\"\x9c\x04\n" +
 	"\fStorageStore\x12\x0e\n" +
@@ -2460,6 +2470,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_durability_proto_init()
 	file_fedstore_v1_manifest_proto_init()
+	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_repair_proto_init()
 	file_fedstore_v1_durability_state_proto_msgTypes[24].OneofWrappers = []any{
 		(*DurabilityCommand_SyncSites)(nil),

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -10,10 +11,13 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/fedstore/fedstore/internal/base/blockdevice"
+	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/server/store"
@@ -43,6 +47,8 @@ func getDiskState(site *pb.StorageSite, store *pb.StorageStore, disk *pb.Storage
 		return "failed"
 	case !placement.IsStoreOnline(site, store):
 		return "offline"
+	case disk.Slow:
+		return "slow"
 	case disk.Full:
 		return "full"
 	default:
@@ -166,7 +172,10 @@ func (s session) addDisk(ctx context.Context, path, configPath, storeName string
 			return disk, nil
 		}
 	}
-	diskID, err := store.LabelDisk(path, s.Principal.Site)
+	if node == nil {
+		storeName = disks[0].Store
+	}
+	diskID, err := s.assignDisk(ctx, path, storeName, node)
 	if err != nil {
 		return diskJSON{}, err
 	}
@@ -182,15 +191,57 @@ func (s session) addDisk(ctx context.Context, path, configPath, storeName string
 	}
 	err = s.waitUntilDone(ctx, func() (blocker, error) {
 		// A working disk is "offline" while its site is away.
-		if disk, err = s.findDisk(ctx, diskID); err != nil || slices.Contains([]string{"up", "full", "offline"}, disk.State) {
+		disk, err = s.findDisk(ctx, diskID)
+		if err != nil || slices.Contains([]string{"up", "slow", "full", "offline"}, disk.State) {
 			return blocker{}, err
 		}
 		if disk.State == "removed" {
 			return blocker{}, errcode.New(errcode.Invalid, "%q is disk %d, which was removed; erase it first", path, diskID)
 		}
-		return blocker{description: fmt.Sprintf("the store has not yet reported disk %d at %q; if this lasts, see its log", diskID, path)}, nil
+		const format = "the store has not yet reported disk %d at %q; if this lasts, 'fedstore status' says why"
+		return blocker{description: fmt.Sprintf(format, diskID, path)}, nil
 	})
 	return disk, err
+}
+
+// assignDisk labels the disk at path for storeName. Only with node, that store's configuration, does it
+// take over a disk with fragments. It first refuses a disk that the store could not use.
+func (s session) assignDisk(ctx context.Context, path, storeName string, node *config.Node) (uint64, error) {
+	owner := store.GetDiskOwner(s.Trust.GetDirectory(), &config.Node{Site: s.Principal.Site, Name: storeName})
+	if node == nil {
+		return store.AssignDisk(path, owner, nil)
+	}
+	if !node.AllowSharedDevice {
+		if _, err := os.Stat(path); err != nil {
+			return 0, errcode.New(errcode.Invalid, "%w; mount the disk first", err)
+		}
+		if err := blockdevice.CheckPath(path, listLabelledDisks(node, path)); err != nil {
+			return 0, fmt.Errorf("%w; use separate devices", err)
+		}
+	}
+	if err := statedir.CreateDirectory(path); err != nil {
+		return 0, errcode.New(errcode.Invalid, "%w", err)
+	}
+	// Root may write where the store cannot.
+	storeUserID, isKnown := statedir.GetUserID(node.StateDirectories[0])
+	diskUserID, _ := statedir.GetUserID(path)
+	if os.Geteuid() == 0 && isKnown && storeUserID != 0 && diskUserID != storeUserID {
+		return 0, errcode.New(errcode.Invalid,
+			"%q belongs to user %d, but the store runs as user %d; change that with chown", path, diskUserID, storeUserID)
+	}
+	sites, err := s.getSites(ctx, s.Principal.Site)
+	if err != nil {
+		return 0, err
+	}
+	return store.AssignDisk(path, owner, placement.ListDiskIDs(sites[0]))
+}
+
+// listLabelledDisks omits exceptPath, and empty mount points, which are on the device of their parent.
+func listLabelledDisks(node *config.Node, exceptPath string) []string {
+	return slices.DeleteFunc(slices.Clone(node.Disks), func(path string) bool {
+		_, err := disklabel.Read(path)
+		return err != nil || path == exceptPath
+	})
 }
 
 func parseDiskID(text string) (uint64, error) {

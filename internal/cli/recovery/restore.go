@@ -58,7 +58,7 @@ func newOfflineCommand(subcommand *cobra.Command, body func(context.Context, sto
 		}
 		defer runtime.Close()
 		replica := core.NewReplicaConfig(runtime.Trust.GetSite(configuration.Site), runtime.Trust.GetDirectory().GetIndexShardCount(), configuration.StateDirectories, logger)
-		replica.SpareDirectories = configuration.SpareDirectories
+		replica.SpareDirectories = configuration.ListOwnSpares(runtime.Trust.GetDirectory().GetFederationId())
 		return body(subcommand.Context(), stoppedCore{runtime, replica}, arguments)
 	}
 	return subcommand

@@ -145,7 +145,7 @@ func joinFederation(ctx context.Context, plan *installation, token *enrollment.T
 		return nil, err
 	}
 	// A refused request leaves the disks unlabelled, so that they can join under another name.
-	if err := labelDisks(plan.store); err != nil {
+	if err := labelDisks(response.Directory, plan.store, nil); err != nil {
 		return nil, err
 	}
 	if err := plan.saveAuthority(authority); err != nil { // Now also on a labelled disk.

@@ -2,6 +2,7 @@ package setup
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"net"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fedstore/fedstore/internal/base/blockdevice"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/cli/command"
@@ -111,7 +113,6 @@ func makeAbsolute(paths []string) (err error) {
 
 // prepareDisks requires existing directories, since a missing one may be an absent mount.
 func (f *siteFlags) prepareDisks(flagName string, paths []string) error {
-	devices := make(map[uint64]string)
 	for _, path := range paths {
 		if f.allowSharedDevice {
 			if err := os.MkdirAll(path, 0o700); err != nil {
@@ -119,18 +120,16 @@ func (f *siteFlags) prepareDisks(flagName string, paths []string) error {
 			}
 			continue
 		}
-		info, err := statDirectory(flagName, path)
-		if err != nil {
+		if _, err := statDirectory(flagName, path); err != nil {
 			return err
 		}
 		if err := checkWriteAccess(path); err != nil {
 			return errcode.New(errcode.Invalid, "%s %q is not writable: %w; give it to the user who runs the nodes, with chown", flagName, path, err)
 		}
-		if device, isKnown := getDeviceID(info); isKnown {
-			if other, found := devices[device]; found {
-				return errcode.New(errcode.Invalid, "%s %q and %q are on one device and would fail together; use separate devices, or --allow-shared-device for a trial", flagName, other, path)
-			}
-			devices[device] = path
+	}
+	for index, path := range paths {
+		if err := blockdevice.CheckPath(path, paths[:index]); err != nil && !f.allowSharedDevice {
+			return fmt.Errorf("%s %w; use separate devices, or --allow-shared-device for a trial", flagName, err)
 		}
 	}
 	return nil

@@ -82,7 +82,7 @@ func createFederation(plan *installation, founding *pb.Directory) error {
 	if err != nil {
 		return err
 	}
-	if err := labelDisks(plan.store); err != nil {
+	if err := labelDisks(directory, plan.store, nil); err != nil {
 		return err
 	}
 	if err := plan.saveAuthority(authority); err != nil {

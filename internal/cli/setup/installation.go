@@ -126,11 +126,12 @@ func (i *installation) eraseState() (err error) {
 	return err
 }
 
-func labelDisks(node *config.Node) error {
+// labelDisks assigns its disks to a store. Those among siteDisks may come from another store, with their fragments.
+func labelDisks(directory *pb.Directory, node *config.Node, siteDisks map[uint64]bool) error {
 	var group errgroup.Group
 	for _, disk := range node.Disks {
 		group.Go(func() error {
-			_, err := store.LabelDisk(disk, node.Site)
+			_, err := store.AssignDisk(disk, store.GetDiskOwner(directory, node), siteDisks)
 			return err
 		})
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/profile"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 func newAddNodeCommand(environment *command.Environment) *cobra.Command {
@@ -81,7 +82,12 @@ func addNode(ctx context.Context, admin *profile.Profile, configPath string, nod
 		return err
 	}
 	if node.Role == principal.RoleStore {
-		if err := labelDisks(node); err != nil {
+		table, err := pb.NewStorageMaintenanceClient(admin.Core).GetStorageSites(ctx, &pb.Empty{})
+		if err != nil {
+			return err
+		}
+		siteDisks := placement.ListDiskIDs(placement.NewTable(table.Sites).GetSite(node.Site))
+		if err := labelDisks(response.Directory, node, siteDisks); err != nil {
 			return err
 		}
 		return installNode(configPath, node, credentials, response.Directory)

@@ -68,9 +68,11 @@ type Options struct {
 	// FS is vfs.Default outside tests.
 	FS                            vfs.FS
 	Directories, SpareDirectories []string
-	SiteID                        uint32
-	CacheBytes                    int64
-	Logger                        *slog.Logger
+	// CanWriteSpare may be nil.
+	CanWriteSpare func(spare string) bool
+	SiteID        uint32
+	CacheBytes    int64
+	Logger        *slog.Logger
 	// Abort ends the process, because a write may or may not be durable. It must not return.
 	Abort func(cause error)
 }
@@ -105,7 +107,10 @@ func addSubdirectory(directories []string) (roots []string) {
 func openMirror(options Options) (*mirrorfs.FS, error) {
 	return mirrorfs.Open(mirrorfs.Options{
 		Base: options.FS, Roots: addSubdirectory(options.Directories), Spares: addSubdirectory(options.SpareDirectories), Logger: options.Logger,
-		IsSpareUsable: func(spare string) bool { return statedir.IsUsableSpare(filepath.Dir(spare)) },
+		IsSpareUsable: func(spare string) bool {
+			spare = filepath.Dir(spare)
+			return (options.CanWriteSpare == nil || options.CanWriteSpare(spare)) && statedir.IsUsableSpare(spare)
+		},
 	})
 }
 

@@ -11,9 +11,9 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/dev/sim/wan"
-	"github.com/fedstore/fedstore/internal/server/store"
 )
 
 const (
@@ -81,9 +81,9 @@ func (f *Federation) startSiteServers(site string) error {
 	_, err := f.updateState(func(current *state) (err error) {
 		for _, disk := range f.getDisks(current, site) {
 			if disk.Holds == HoldsFragments && err == nil {
-				var id uint64
-				id, err = store.LabelDisk(disk.Path, site) // Returns the ID in the existing label.
-				current.DiskIDs[disk.Path] = strconv.FormatUint(id, 10)
+				var label disklabel.Label
+				label, err = disklabel.Read(disk.Path)
+				current.DiskIDs[disk.Path] = strconv.FormatUint(label.ID, 10)
 			}
 		}
 		return err

@@ -120,7 +120,11 @@ func (n *Node) GetPrincipal() principal.Principal {
 
 // OpenState returns the node's small files.
 func (n *Node) OpenState() *statedir.Store {
-	return statedir.NewWithSpares(n.StateDirectories, n.SpareDirectories)
+	state := statedir.NewWithSpares(n.StateDirectories, n.SpareDirectories)
+	if n.Role != principal.RoleAgent && len(n.SpareDirectories) > 0 {
+		state.SelectSpares = n.selectSpares
+	}
+	return state
 }
 
 // GetScrubInterval returns ScrubInterval, or the default if that is empty.

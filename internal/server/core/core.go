@@ -50,7 +50,9 @@ func New(runtime *node.Runtime) (node.Service, error) {
 		return nil, err
 	}
 	config := NewReplicaConfig(site, runtime.Trust.GetDirectory().GetIndexShardCount(), runtime.Config.StateDirectories, runtime.Logger)
-	config.Dialer, config.SpareDirectories = runtime.Dialer, runtime.Config.SpareDirectories
+	federationID := runtime.Trust.GetDirectory().GetFederationId()
+	config.Dialer, config.SpareDirectories = runtime.Dialer, runtime.Config.ListOwnSpares(federationID)
+	config.CanWriteSpare = func(spare string) bool { return runtime.Config.CanWriteSpare(federationID, spare) }
 	replica, err := openReplica(runtime, config)
 	if err != nil {
 		return nil, err

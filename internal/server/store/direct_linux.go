@@ -12,6 +12,8 @@ import (
 const (
 	// directAlignment is the multiple of offsets and sizes, in bytes, for which direct I/O is tried.
 	directAlignment = 4096
+	// openDirect is the flag that bypasses the page cache.
+	openDirect = unix.O_DIRECT
 	// commandWriteVector is IOCB_CMD_PWRITEV.
 	commandWriteVector = 8
 )

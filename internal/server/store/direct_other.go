@@ -2,6 +2,8 @@
 
 package store
 
+const openDirect = 0
+
 func (osFile) startDirectWrite([][]byte, int64) (wait func() (cellCount int, err error)) { return nil }
 
 func (osFile) Preallocate(int64) {}

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,9 +12,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/blockdevice"
+	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/timing"
 )
 
 const (
@@ -23,20 +24,34 @@ const (
 	diskCheckInterval = 2 * time.Second
 	// diskCheckTimeout is how long a check may block before its disk is reported as failed.
 	diskCheckTimeout = 30 * time.Second
+	// startCheckTimeout is how long one disk may delay the start of the store.
+	startCheckTimeout = 5 * time.Second
 	// directoryIDBitCount puts at most 2^20 consecutive stripe IDs in one directory.
 	directoryIDBitCount = 20
 	// replacementSuffix marks a file that will be renamed over a damaged copy of the same fragment.
 	replacementSuffix = ".new"
 )
 
-var errUnchecked = errors.New("the disk has not been checked yet")
+var (
+	errUnchecked    = errors.New("the disk has not been checked yet")
+	errSharedDevice = errors.New("use separate devices, or set allow_shared_device for a test")
+)
 
-// disk is one configured path. Fields other than path require diskSet.mutex.
+// disk is one configured path. Fields other than path and hold require diskSet.mutex.
 type disk struct {
 	path string
 	// id is from the last valid label, and 0 if there never was one.
 	id    uint64
 	usage deviceUsage
+	// devices are the physical devices beneath path.
+	devices []string
+	// ownedID is the last ID that was shown to belong to the store, whether or not its label says so.
+	ownedID uint64
+	hold    diskHold
+	// sharingFailure is set while the disk is on the device of another, and probeFailure is the result
+	// of the last probe. Neither stops reads.
+	sharingFailure, probeFailure error
+	latency                      latencyMonitor
 	// checkFailure is the result of the last check.
 	checkFailure error
 	// writeFailure is the first write or sync error. The kernel may have dropped the pages, so it
@@ -50,11 +65,16 @@ type disk struct {
 	replacements directoryReplacements
 }
 
-func (d *disk) getFailure() error {
+// checkResponsive returns an error while a periodic check is overdue.
+func (d *disk) checkResponsive() error {
 	if !d.checkStart.IsZero() && time.Since(d.checkStart) > diskCheckTimeout {
 		return fmt.Errorf("disk %q has not responded for %v", d.path, diskCheckTimeout)
 	}
-	return errors.Join(d.checkFailure, d.writeFailure)
+	return nil
+}
+
+func (d *disk) getFailure() error {
+	return cmp.Or(d.checkResponsive(), errors.Join(d.checkFailure, d.writeFailure, d.sharingFailure, d.probeFailure))
 }
 
 // getFragmentPath returns the only name that a fragment of stripeID can have on the disk, so the
@@ -66,7 +86,7 @@ func (d *disk) getFragmentPath(stripeID uint64) string {
 // diskSet tracks the identity and health of a store's disks.
 type diskSet struct {
 	files             fileSystem
-	site              string
+	owner             disklabel.Owner
 	allowSharedDevice bool
 	logger            *slog.Logger
 	// changed receives a value when a disk fails, returns or is replaced.
@@ -78,17 +98,28 @@ type diskSet struct {
 	disks    []*disk
 }
 
-// openDisks checks every path. A missing or unreadable disk starts as failed; a configuration that
-// could break the placement rules is an error.
+// openDisks checks every path. A disk that is missing, damaged, hung or not the store's starts as
+// failed. Only a configuration in which no two disks are independent is an error.
 func (s *diskSet) openDisks(paths []string) error {
 	if len(paths) == 0 {
 		return errcode.New(errcode.Invalid, "the store's configuration lists no disks")
 	}
 	s.changed, s.attached = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.files = heldFileSystem{s.files, s}
+	var sharingFailures []error
 	for _, added := range s.setPaths(paths) {
-		if err := s.checkDisk(added); errcode.Get(err) == errcode.Invalid {
-			return err
+		result := make(chan error, 1)
+		go func() { result <- s.checkDisk(added) }()
+		select {
+		case err := <-result:
+			if errors.Is(err, errSharedDevice) {
+				sharingFailures = append(sharingFailures, err)
+			}
+		case <-time.After(startCheckTimeout):
 		}
+	}
+	if len(paths) > 1 && len(sharingFailures) == len(paths)-1 {
+		return sharingFailures[0]
 	}
 	return nil
 }
@@ -118,47 +149,67 @@ func (s *diskSet) listAll() []*disk {
 }
 
 // checkDisk reads the disk's label and usage, updates its state, and returns why it is unusable.
+// These reads are cached; probeDisk tests the device.
 func (s *diskSet) checkDisk(target *disk) error {
-	label, err := readLabel(s.files, target.path, s.site)
+	s.mutex.Lock()
+	ownedID, err := target.ownedID, target.checkResponsive()
+	s.mutex.Unlock()
+	if err != nil {
+		return err // This call would block too.
+	}
+	label, devices, err := s.claimDisk(target, ownedID)
 	var usage deviceUsage
 	if err == nil {
 		usage, err = s.files.GetUsage(filepath.Join(target.path, fragmentDirectoryName))
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	target.checkStart = time.Time{}
 	if isResourceError(err) && target.id != 0 {
 		s.problems.addIfResourceError(err)
 		return err // says nothing about the disk
 	}
-	if err == nil {
-		err = s.validateIndependence(target, label.ID, usage.deviceID)
+	if errors.Is(err, errUnbound) && errors.Is(target.checkFailure, errForeignFragments) {
+		err = target.checkFailure
 	}
 	previousID, wasUsable, isFirstCheck := target.id, target.getFailure() == nil, errors.Is(target.checkFailure, errUnchecked)
-	target.checkFailure = err
+	if err == nil {
+		err = s.checkUniqueID(target, label.ID)
+	}
+	target.checkFailure, target.sharingFailure = err, nil
 	if err == nil {
 		if target.id != label.ID {
 			target.writeFailure, target.syncedDirectory = nil, ""
+			target.probeFailure, target.latency = nil, latencyMonitor{}
 		}
-		target.id, target.usage = label.ID, usage
+		target.id, target.ownedID, target.usage, target.devices = label.ID, label.ID, usage, devices
+		target.sharingFailure = s.checkIndependence(target)
 	}
 	failure := target.getFailure()
-	if isFirstCheck || wasUsable != (failure == nil) || previousID != target.id {
+	if isFirstCheck && !errors.Is(err, errUnbound) || wasUsable != (failure == nil) || previousID != target.id {
 		s.announceChange(target)
 	}
 	return failure
 }
 
-// validateIndependence refuses a disk that duplicates a usable one. It requires s.mutex.
-func (s *diskSet) validateIndependence(target *disk, id, deviceID uint64) error {
+// checkUniqueID requires s.mutex.
+func (s *diskSet) checkUniqueID(target *disk, id uint64) error {
 	for _, other := range s.disks {
-		switch {
-		case other == target || other.id == 0 || other.checkFailure != nil:
-		case other.id == id:
-			return errcode.New(errcode.Invalid, "disks %q and %q have the same ID %d: one is a copy or an alias of the other", other.path, target.path, id)
-		case other.usage.deviceID == deviceID && !s.allowSharedDevice:
-			return errcode.New(errcode.Invalid, "disks %q and %q are on one device and would fail together: use separate devices, or set allow_shared_device for a test",
-				other.path, target.path)
+		if other != target && other.checkFailure == nil && other.id == id {
+			return errcode.New(errcode.Invalid, "disks %q and %q have the same ID %d: one is a copy of the other",
+				other.path, target.path, id)
+		}
+	}
+	return nil
+}
+
+// checkIndependence refuses a disk on the device of one that was accepted earlier. It requires s.mutex.
+func (s *diskSet) checkIndependence(target *disk) error {
+	for _, other := range s.disks {
+		if s.allowSharedDevice || other == target || other.checkFailure != nil || other.sharingFailure != nil {
+			continue
+		}
+		if err := blockdevice.CheckIndependent(target.path, target.devices, other.path, other.devices); err != nil {
+			return fmt.Errorf("%w: %w", err, errSharedDevice)
 		}
 	}
 	return nil
@@ -180,20 +231,6 @@ func notifyChannel(channel chan<- struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:
-	}
-}
-
-// monitorDisk checks target until ctx ends or the disk leaves the set. Each disk has its own goroutine,
-// since a check can block.
-func (s *diskSet) monitorDisk(ctx context.Context, target *disk) {
-	for range timing.Repeat(ctx, diskCheckInterval, timing.Immediately) {
-		if !slices.Contains(s.listAll(), target) {
-			return
-		}
-		s.mutex.Lock()
-		target.checkStart = time.Now()
-		s.mutex.Unlock()
-		_ = s.checkDisk(target) // recorded in target
 	}
 }
 
@@ -230,8 +267,7 @@ func (s *diskSet) getReadable(id uint64) (*disk, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, candidate := range s.disks {
-		isResponsive := candidate.checkStart.IsZero() || time.Since(candidate.checkStart) <= diskCheckTimeout
-		if candidate.id == id && candidate.checkFailure == nil && isResponsive {
+		if candidate.id == id && candidate.checkFailure == nil && candidate.checkResponsive() == nil {
 			return candidate, nil
 		}
 	}
@@ -309,6 +345,7 @@ func (s *diskSet) getReports() []*pb.DiskReport {
 			CapacityBytes: reported.usage.capacityBytes,
 			FreeBytes:     reported.usage.freeBytes,
 			Failed:        reported.getFailure() != nil,
+			Slow:          reported.latency.isSlow,
 		}
 		if attached[reported.id] == reported {
 			reports[index].Id = reported.id

@@ -30,6 +30,8 @@ type fileSystem interface {
 	MakeDirectory(path string) error
 	SyncDirectory(path string) error
 	GetUsage(path string) (deviceUsage, error)
+	// ProbeDevice reads and writes the disk at path without the page cache.
+	ProbeDevice(path string) error
 }
 
 type file interface {
@@ -46,7 +48,6 @@ type file interface {
 
 // deviceUsage describes the file system that holds a path.
 type deviceUsage struct {
-	deviceID      uint64
 	capacityBytes uint64
 	freeBytes     uint64
 }

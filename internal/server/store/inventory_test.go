@@ -39,7 +39,7 @@ func TestInventoryJoinsManifestsAndFiles(t *testing.T) {
 	drawID := rapid.Custom(func(t *rapid.T) uint64 {
 		return rapid.Uint64Range(0, 17).Draw(t, "directory")<<directoryIDBitCount + rapid.Uint64Range(1, 2).Draw(t, "offset")
 	})
-	disks := &diskSet{files: osFileSystem{}, site: testSite, allowSharedDevice: true, logger: slog.New(slog.DiscardHandler)}
+	disks := &diskSet{files: osFileSystem{}, owner: testOwner, allowSharedDevice: true, logger: slog.New(slog.DiscardHandler)}
 	paths := []string{filepath.Join(root, "first"), filepath.Join(root, "second")}
 	for _, path := range paths {
 		_, err := LabelDisk(path, testSite)

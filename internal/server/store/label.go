@@ -3,93 +3,101 @@ package store
 import (
 	"crypto/rand"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 
+	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/network/config"
 )
 
 const (
-	labelFileName         = "fedstore-disk.json"
-	fragmentDirectoryName = "fragments"
-	labelFormatVersion    = 1
-	maxLabelSize          = 4096
+	fragmentDirectoryName = disklabel.FragmentDirectoryName
 	// diskIDBitCount keeps a disk ID exact in the JSON numbers of every language.
 	diskIDBitCount = 53
 )
 
-// diskLabel identifies a disk, wherever it is mounted.
-type diskLabel struct {
-	FormatVersion int    `json:"format_version"`
-	ID            uint64 `json:"id"`
-	Site          string `json:"site"`
+// GetDiskOwner returns what the labels of a store's disks name.
+func GetDiskOwner(directory *pb.Directory, node *config.Node) disklabel.Owner {
+	return disklabel.Owner{Federation: directory.GetFederationId(), Site: node.Site, Node: node.Name}
 }
 
-// LabelDisk makes the directory at path, which it creates if necessary, a fragment disk of site,
-// and returns the disk's ID. An empty disk that site has already labelled keeps its ID. A disk of
-// another site is refused. So is a disk with fragments, since a new federation would delete them.
+// LabelDisk is AssignDisk for an empty disk, which the first store of site to find it binds to itself.
 func LabelDisk(path, site string) (uint64, error) {
-	files := osFileSystem{}
-	fragmentDirectory := filepath.Join(path, fragmentDirectoryName)
-	directories, _ := files.ListNames(fragmentDirectory)
-	for _, directory := range directories {
-		if names, err := files.ListNames(filepath.Join(fragmentDirectory, directory)); err != nil || len(names) > 0 {
-			return 0, errcode.New(errcode.Invalid, "disk %q already holds fragments: erase it, or list it in the configuration of its own store", path)
+	return AssignDisk(path, disklabel.Owner{Site: site}, nil)
+}
+
+// AssignDisk makes the directory at path, which it creates if necessary, a fragment disk of owner,
+// and returns the disk's ID. A labelled disk keeps its ID and its fragments. It refuses a disk of another
+// federation or site, and one that another store is using. A disk with fragments that is not yet bound
+// to owner must be one of siteDisks, since owner deletes the fragments that no manifest names.
+func AssignDisk(path string, owner disklabel.Owner, siteDisks map[uint64]bool) (uint64, error) {
+	hasFragments, err := disklabel.HasFragments(path)
+	if err != nil {
+		return 0, fmt.Errorf("list disk %q: %w", path, err)
+	}
+	label, err := disklabel.Read(path)
+	if errors.Is(err, fs.ErrNotExist) && !hasFragments {
+		label, err = createLabel(path, owner.Site)
+	}
+	if err == nil {
+		err = label.CheckSite(path, owner)
+	}
+	isAssigned := label.IsBound() && label.Owner == owner
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return 0, err
+	case hasFragments && !isAssigned && !siteDisks[label.ID]:
+		return 0, errcode.New(errcode.Invalid,
+			"disk %q already holds fragments: erase it, or if it is from a store of this site, "+
+				"run 'fedstore disk add' with --config", path)
+	case label.Owner != owner:
+		err = rebindDisk(path, label, owner)
+	}
+	// An earlier run as root may have preceded the chown of the mount point.
+	for _, name := range []string{disklabel.FileName, disklabel.BindingFileName, fragmentDirectoryName} {
+		if ownerError := statedir.CopyOwner(filepath.Join(path, name), path); !errors.Is(ownerError, fs.ErrNotExist) {
+			err = errors.Join(err, ownerError)
 		}
 	}
-	label, err := readLabel(files, path, site)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return label.ID, err
+	return label.ID, err
+}
+
+func createLabel(path, site string) (disklabel.Label, error) {
+	if err := os.MkdirAll(path, directoryMode); err != nil {
+		return disklabel.Label{}, err
 	}
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // never fails
-	label = diskLabel{labelFormatVersion, max(1, binary.BigEndian.Uint64(random[:])>>(64-diskIDBitCount)), site}
-	if err := writeLabel(path, label); err != nil {
-		return 0, fmt.Errorf("label disk %q: %w", path, err)
+	label, err := disklabel.Create(path, max(1, binary.BigEndian.Uint64(random[:])>>(64-diskIDBitCount)), site)
+	if err != nil {
+		return label, err
 	}
-	return label.ID, nil
+	return label, statedir.SyncDirectory(filepath.Dir(filepath.Clean(path)))
 }
 
-func writeLabel(path string, label diskLabel) error {
-	encoded, err := json.Marshal(label)
-	if err == nil {
-		err = os.MkdirAll(filepath.Join(path, fragmentDirectoryName), directoryMode)
+func rebindDisk(path string, label disklabel.Label, owner disklabel.Owner) error {
+	if label.IsBound() {
+		lock, err := lockDisk(path)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
 	}
-	if err == nil {
-		err = statedir.WriteFile(filepath.Join(path, labelFileName), append(encoded, '\n'))
-	}
-	if err != nil {
-		return err
-	}
-	return statedir.SyncDirectory(filepath.Dir(filepath.Clean(path)))
+	return disklabel.Bind(path, label, owner)
 }
 
-// readLabel returns the label of the disk at path. The error wraps fs.ErrNotExist if it has none.
-func readLabel(files fileSystem, path, site string) (diskLabel, error) {
-	file, err := files.Open(filepath.Join(path, labelFileName))
-	if err != nil {
-		return diskLabel{}, fmt.Errorf("read label of disk %q: %w", path, err)
+// lockDisk excludes every other store from the disk at path, until the returned file is closed.
+func lockDisk(path string) (*os.File, error) {
+	lock, err := statedir.TryLockDirectory(filepath.Join(path, fragmentDirectoryName))
+	if errors.Is(err, statedir.ErrLocked) {
+		return nil, errcode.New(errcode.Conflict,
+			"disk %q is in use by a running store: stop that store, or delete the path from its configuration", path)
 	}
-	defer file.Close()
-	encoded, err := io.ReadAll(io.NewSectionReader(file, 0, maxLabelSize))
-	if err != nil {
-		return diskLabel{}, fmt.Errorf("read label of disk %q: %w", path, err)
-	}
-	var label diskLabel
-	switch err := json.Unmarshal(encoded, &label); {
-	case label.FormatVersion > labelFormatVersion:
-		return diskLabel{}, errcode.New(errcode.Invalid, "disk %q has format version %d, but this program supports up to %d: upgrade it",
-			path, label.FormatVersion, labelFormatVersion)
-	case err != nil || label.ID == 0 || label.FormatVersion < 1:
-		return diskLabel{}, errcode.New(errcode.Corrupt, "label %q of disk %q is malformed", labelFileName, path)
-	case label.Site != site:
-		return diskLabel{}, errcode.New(errcode.Invalid, "disk %q belongs to site %q, not to %q", path, label.Site, site)
-	}
-	return label, nil
+	return lock, err
 }

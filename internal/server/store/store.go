@@ -40,6 +40,7 @@ type server struct {
 	principal   principal.Principal
 	credentials *identity.Credentials
 	address     string
+	trust       *identity.Trust
 	durability  pb.DurabilityClient
 	catalog     pb.CatalogClient
 	repair      pb.RepairClient
@@ -76,10 +77,13 @@ func New(runtime *node.Runtime) (node.Service, error) {
 }
 
 func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
+	owner := GetDiskOwner(runtime.Trust.GetDirectory(), runtime.Config)
 	s := &server{
 		principal: runtime.Principal, credentials: runtime.Credentials, address: runtime.Config.AdvertiseAddress,
 		durability: pb.NewDurabilityClient(runtime.Core), catalog: pb.NewCatalogClient(runtime.Core), logger: runtime.Logger,
-		disks: &diskSet{files: files, site: runtime.Principal.Site, allowSharedDevice: runtime.Config.AllowSharedDevice, logger: runtime.Logger},
+		disks: &diskSet{
+			files: files, owner: owner, allowSharedDevice: runtime.Config.AllowSharedDevice, logger: runtime.Logger,
+		},
 		locks: stripeLocks{holders: map[uint64]*stripeLock{}},
 		ready: make(chan struct{}), deletionsPending: make(chan struct{}, 1),
 		repair: pb.NewRepairClient(runtime.Core), limiter: bandwidth.NewLimiter(runtime.Core), state: runtime.State,
@@ -87,6 +91,7 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 		configPath:  runtime.Config.Path, metrics: newMetrics(runtime.Metrics),
 	}
 	s.fetcher = rebuild.NewFetcher(runtime.Principal.Site, runtime.Dialer, runtime.Trust, s.limiter)
+	s.trust = runtime.Trust
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })
 	if err := s.disks.openDisks(runtime.Config.Disks); err != nil {
 		return nil, err
@@ -97,6 +102,7 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 	pb.RegisterStoreMaintenanceServer(runtime.Server, s)
 	s.initializeMaintenance(runtime)
 	runtime.ServeReports(nil)
+	runtime.AddWarnings(s.disks.listWarnings)
 	return s, nil
 }
 
@@ -104,7 +110,7 @@ func (s *server) runLoops(ctx context.Context) error {
 	var loops sync.WaitGroup
 	for _, target := range s.disks.listAll() {
 		// A check of a hung disk must not block shutdown, so these are not awaited.
-		go s.disks.monitorDisk(ctx, target)
+		go s.monitorDisk(ctx, target)
 	}
 	for _, loop := range []func(context.Context){s.runReports, s.runDeletions, s.runRepairs, s.runMaintenance} {
 		loops.Go(func() { loop(ctx) })
@@ -115,6 +121,7 @@ func (s *server) runLoops(ctx context.Context) error {
 
 // runReports sends the heartbeat, and sends it early when a disk changes.
 func (s *server) runReports(ctx context.Context) {
+	s.disks.waitForBindings(ctx)
 	ticker := time.NewTicker(reportInterval)
 	defer ticker.Stop()
 	for wasFailing := false; ; {
@@ -148,7 +155,7 @@ func (s *server) reloadDisks(ctx context.Context) {
 	}
 	if configuration.GetPrincipal() == s.principal {
 		for _, added := range s.disks.setPaths(configuration.Disks) {
-			go s.disks.monitorDisk(ctx, added)
+			go s.monitorDisk(ctx, added)
 		}
 	}
 }

@@ -3,11 +3,8 @@ package store
 import (
 	"bytes"
 	"crypto/ed25519"
-	"fmt"
 	"io"
-	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -343,40 +340,4 @@ func TestOnlyTrueOrphansAreRemoved(t *testing.T) {
 		require.NoError(t, f.server.correctStripe(t.Context(), stripe.Id, correctAll))
 		require.Len(t, f.listFragments(stripe), expectedCount)
 	}
-}
-
-func TestDiskConfiguration(t *testing.T) {
-	root := t.TempDir()
-	getPath := func(name string) string { return filepath.Join(root, name) }
-	firstID, err := LabelDisk(getPath("first"), testSite)
-	require.NoError(t, err)
-	repeatedID, err := LabelDisk(getPath("first"), testSite)
-	require.NoError(t, err)
-	require.Equal(t, firstID, repeatedID)
-	_, err = LabelDisk(getPath("first"), "site02")
-	require.ErrorContains(t, err, `belongs to site "site01"`)
-	_, err = LabelDisk(getPath("second"), testSite)
-	require.NoError(t, err)
-	require.NoError(t, os.CopyFS(getPath("copy"), os.DirFS(getPath("first"))))
-	require.NoError(t, os.MkdirAll(getPath("newer/fragments/0/7"), directoryMode))
-	_, err = LabelDisk(getPath("newer"), testSite)
-	require.ErrorContains(t, err, "already holds fragments")
-	require.NoError(t, os.WriteFile(getPath("newer/"+labelFileName), fmt.Appendf(nil, `{"format_version":%d}`, labelFormatVersion+1), fileMode))
-
-	openDisks := func(disks *diskSet, names ...string) error {
-		disks.files, disks.site, disks.logger = osFileSystem{}, testSite, slog.New(slog.DiscardHandler)
-		for index := range names {
-			names[index] = getPath(names[index])
-		}
-		return disks.openDisks(names)
-	}
-	require.ErrorContains(t, openDisks(&diskSet{}, "first", "second"), "on one device")
-	require.ErrorContains(t, openDisks(&diskSet{allowSharedDevice: true}, "first", "copy"), "same ID")
-	require.ErrorContains(t, openDisks(&diskSet{}, "newer"), "upgrade")
-	disks := &diskSet{}
-	require.NoError(t, openDisks(disks, "first", "absent"))
-	reports := disks.getReports()
-	require.True(t, reports[0].Id == firstID && !reports[0].Failed && reports[0].FreeBytes > 0)
-	require.True(t, reports[1].Id == 0 && reports[1].Failed)
-	require.NoDirExists(t, getPath("absent"))
 }

@@ -106,6 +106,7 @@ func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 			store.Disks = append(store.Disks, disk)
 		}
 		disk.Path, disk.CapacityBytes, disk.Failed, disk.Full = diskUpdate.Path, diskUpdate.CapacityBytes, diskUpdate.Failed, diskUpdate.Full
+		disk.Slow = diskUpdate.Slow
 		if !disk.Failed {
 			disk.FailedSinceNs = 0
 		}

@@ -53,6 +53,17 @@ func GetDisk(store *pb.StorageStore, diskID uint64) *pb.StorageDisk {
 	return nil
 }
 
+// ListDiskIDs returns the IDs of the disks of all stores of site, which may be nil.
+func ListDiskIDs(site *pb.StorageSite) map[uint64]bool {
+	diskIDs := map[uint64]bool{}
+	for _, store := range site.GetStores() {
+		for _, disk := range store.Disks {
+			diskIDs[disk.Id] = true
+		}
+	}
+	return diskIDs
+}
+
 // IsDiskRemoved reports whether an administrator has removed the disk with diskID from store.
 func IsDiskRemoved(store *pb.StorageStore, diskID uint64) bool {
 	return slices.ContainsFunc(store.GetRemovedDisks(), func(disk *pb.StorageDisk) bool { return disk.Id == diskID })

@@ -11,6 +11,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
@@ -67,7 +69,11 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 	if err != nil {
 		return nil, err
 	}
-	if update := newStoreUpdate(caller.Name, known, request); isStoreChanged(known, update) {
+	update := newStoreUpdate(caller.Name, known, request)
+	for _, disk := range update.Disks {
+		disk.Slow = disk.Slow && s.replica.GetVersion(raftgroup.Durability) >= version.Hashed
+	}
+	if isStoreChanged(known, update) {
 		if state.table.GetSite(caller.Site) == nil {
 			if err := s.catchUp(ctx); err != nil {
 				return nil, err
@@ -126,7 +132,10 @@ func newStoreUpdate(name string, known *pb.StorageStore, request *pb.ReportStore
 		if max(capacityBytes, report.CapacityBytes)-min(capacityBytes, report.CapacityBytes) > capacityBytes/20 {
 			capacityBytes = report.CapacityBytes
 		}
-		update.Disks = append(update.Disks, &pb.StorageDisk{Id: report.Id, Path: report.Path, CapacityBytes: capacityBytes, Full: report.FreeBytes < reserveBytes})
+		update.Disks = append(update.Disks, &pb.StorageDisk{
+			Id: report.Id, Path: report.Path, CapacityBytes: capacityBytes,
+			Full: report.FreeBytes < reserveBytes || report.Slow, Slow: report.Slow,
+		})
 	}
 	return update
 }
@@ -137,7 +146,8 @@ func isStoreChanged(known, update *pb.StorageStore) bool {
 	}
 	for _, disk := range update.Disks {
 		knownDisk := placement.GetDisk(known, disk.Id)
-		if knownDisk == nil || knownDisk.Failed || knownDisk.Path != disk.Path || knownDisk.CapacityBytes != disk.CapacityBytes || knownDisk.Full != disk.Full {
+		if knownDisk == nil || knownDisk.Failed || knownDisk.Path != disk.Path ||
+			knownDisk.CapacityBytes != disk.CapacityBytes || knownDisk.Full != disk.Full || knownDisk.Slow != disk.Slow {
 			return true
 		}
 	}

@@ -1,0 +1,95 @@
+package config
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/disklabel"
+	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/network/identity"
+)
+
+// A spare directory is on a fragment disk, and a disk of another federation can be mounted at that
+// path. The keys on it must be neither loaded nor replaced, and the node's own must not be copied to it.
+
+// spareOwner is what the disk of a directory says about its owner.
+type spareOwner struct {
+	// federation is empty if neither the label nor a node's state names one.
+	federation string
+	// isExcluded is set for a disk of another site or of two federations, and for one that does not respond.
+	isExcluded bool
+	// isUnverified is set for a disk with fragments that no store has bound yet.
+	isUnverified bool
+}
+
+func readFederationID(directory string) string {
+	trust, err := identity.LoadTrust(statedir.New(directory))
+	if err != nil {
+		return ""
+	}
+	return trust.GetDirectory().GetFederationId()
+}
+
+func (n *Node) readSpareOwner(spare string) spareOwner {
+	owner, err := statedir.CallWithTimeout(spare, func() (spareOwner, error) {
+		diskPath := filepath.Dir(spare)
+		label, err := disklabel.Read(diskPath)
+		owner := spareOwner{federation: readFederationID(spare), isExcluded: err == nil && label.Site != n.Site}
+		switch {
+		case label.IsBound():
+			owner.isExcluded = owner.isExcluded || owner.federation != "" && owner.federation != label.Federation
+			owner.federation = label.Federation
+		case owner.federation == "" && !errors.Is(err, fs.ErrNotExist):
+			owner.isUnverified, _ = disklabel.HasFragments(diskPath) // A write would fail too.
+		}
+		return owner, nil
+	})
+	owner.isExcluded = owner.isExcluded || err != nil
+	return owner
+}
+
+// findFederationID returns the federation that the state directories name, or else most spares.
+func (n *Node) findFederationID() (federation string) {
+	for _, directory := range n.StateDirectories {
+		if federation = readFederationID(directory); federation != "" {
+			return federation
+		}
+	}
+	counts := map[string]int{}
+	for _, spare := range n.SpareDirectories {
+		if candidate := n.readSpareOwner(spare).federation; candidate != "" {
+			counts[candidate]++
+			if counts[candidate] > counts[federation] {
+				federation = candidate
+			}
+		}
+	}
+	return federation
+}
+
+func (o spareOwner) isForeign(federation string) bool {
+	return o.isExcluded || o.federation != "" && o.federation != federation
+}
+
+// ListOwnSpares returns the spare directories whose disks are not known to belong to another
+// federation or site.
+func (n *Node) ListOwnSpares(federation string) []string {
+	return slices.DeleteFunc(slices.Clone(n.SpareDirectories), func(spare string) bool {
+		return n.readSpareOwner(spare).isForeign(federation)
+	})
+}
+
+// CanWriteSpare reports whether the disk of spare is known to be the site's, or holds nothing.
+func (n *Node) CanWriteSpare(federation, spare string) bool {
+	owner := n.readSpareOwner(spare)
+	return !owner.isForeign(federation) && !owner.isUnverified
+}
+
+func (n *Node) selectSpares(spares []string) []string {
+	federation := n.findFederationID()
+	return slices.DeleteFunc(slices.Clone(spares), func(spare string) bool {
+		return !n.CanWriteSpare(federation, spare)
+	})
+}

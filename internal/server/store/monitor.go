@@ -1,0 +1,205 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/bufferpool"
+	"github.com/fedstore/fedstore/internal/base/disklabel"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/timing"
+)
+
+const (
+	// probeInterval bounds how long an idle disk can be dead unnoticed. A disk whose last probe failed
+	// or was slow is probed at every check.
+	probeInterval = 10 * time.Second
+	probeFileName = "fedstore-probe"
+	// probeSize is one cell, in bytes.
+	probeSize = 64 << 10
+
+	// A probe is slow if it takes over maxProbeLatency, or both over minSlowLatency and slowLatencyFactor
+	// times the median of the store's other disks, which carry the same load.
+	maxProbeLatency   = 10 * time.Second
+	minSlowLatency    = 500 * time.Millisecond
+	slowLatencyFactor = 8
+	// slowProbeCount consecutive probes make a disk slow, and as many end that.
+	slowProbeCount = 3
+)
+
+// latencyMonitor decides from the durations of its probes whether a disk is slow.
+type latencyMonitor struct {
+	last   time.Duration
+	isSlow bool
+	// contraryCount is the number of consecutive probes that contradict isSlow.
+	contraryCount int
+}
+
+// addProbe takes the duration of a probe, and those of the last probes of the other disks.
+func (m *latencyMonitor) addProbe(latency time.Duration, others []time.Duration) {
+	limit := maxProbeLatency
+	if len(others) > 0 {
+		slices.Sort(others)
+		limit = min(limit, max(minSlowLatency, slowLatencyFactor*others[len(others)/2]))
+	}
+	m.last = latency
+	m.contraryCount++
+	if isSlow := latency > limit; isSlow == m.isSlow || m.contraryCount == slowProbeCount {
+		m.isSlow, m.contraryCount = isSlow, 0
+	}
+}
+
+// monitorDisk checks, binds and probes target until ctx ends or the disk leaves the set. Each disk has
+// one such goroutine, so a hung disk blocks one operation and no other disk.
+func (s *server) monitorDisk(ctx context.Context, target *disk) {
+	defer target.hold.Close()
+	var nextBinding, nextProbe time.Time
+	checkDisk := func() (err error) {
+		s.disks.runTimed(target, func() { err = s.disks.checkDisk(target) })
+		return err
+	}
+	for range timing.Repeat(ctx, diskCheckInterval, timing.Immediately) {
+		if !slices.Contains(s.disks.listAll(), target) {
+			return
+		}
+		err := checkDisk()
+		isBindingDue := errors.Is(err, errUnbound) ||
+			errors.Is(err, errForeignFragments) && time.Now().After(nextBinding)
+		if isBindingDue && s.bindByFragments(ctx, target) {
+			nextBinding = time.Now().Add(bindingRetryInterval)
+			_ = checkDisk() // recorded in target
+		}
+		s.disks.mutex.Lock()
+		id, isAccepted := target.id, target.checkFailure == nil
+		isSuspect := target.probeFailure != nil || target.latency.isSlow || target.latency.contraryCount > 0
+		s.disks.mutex.Unlock()
+		if !isAccepted {
+			nextProbe = time.Time{}
+		} else if isSuspect || time.Now().After(nextProbe) {
+			nextProbe = time.Now().Add(probeInterval)
+			s.disks.runTimed(target, func() { s.disks.probeDisk(target, s.updateLabel(target, id)) })
+		}
+	}
+}
+
+// runTimed runs an operation of the disk's monitor. The disk has failed while that is overdue.
+func (s *diskSet) runTimed(target *disk, operation func()) {
+	s.mutex.Lock()
+	target.checkStart = time.Now()
+	s.mutex.Unlock()
+	operation()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	wasHung := target.checkResponsive() != nil
+	target.checkStart = time.Time{}
+	if wasHung {
+		s.announceChange(target)
+	}
+}
+
+// probeDisk tests the device and records the result. labelError is that of a preceding write of the label.
+func (s *diskSet) probeDisk(target *disk, labelError error) {
+	start := time.Now()
+	err := s.files.ProbeDevice(target.path)
+	latency := time.Since(start)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if labelError != nil && !isResourceError(labelError) && err == nil {
+		err = labelError
+	}
+	if isResourceError(err) {
+		err = nil // A full disk has still answered the read.
+	}
+	var others []time.Duration
+	for _, other := range s.disks {
+		if other != target && other.getFailure() == nil {
+			others = append(others, other.latency.last)
+		}
+	}
+	wasUsable, wasSlow := target.getFailure() == nil, target.latency.isSlow
+	target.probeFailure = err
+	target.latency.addProbe(latency, others)
+	if wasUsable != (target.getFailure() == nil) {
+		s.announceChange(target)
+	}
+	if wasSlow != target.latency.isSlow {
+		s.logger.Warn("the latency of a disk has changed", "path", target.path, "is_slow", !wasSlow, "latency", latency)
+		notifyChannel(s.changed)
+	}
+}
+
+// ProbeDevice reads the label and overwrites a file of its own. Only a write notices a frozen or
+// read-only file system.
+func (osFileSystem) ProbeDevice(path string) error {
+	// Both files are in one directory even if the disk is unmounted in between.
+	root, err := os.OpenRoot(path)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	buffer := bufferpool.Get(probeSize) // page-aligned
+	defer bufferpool.Put(buffer)
+	clear(buffer)
+	probe := func(directFlag int) error {
+		label, err := root.OpenFile(disklabel.FileName, os.O_RDONLY|directFlag, 0)
+		if err != nil {
+			return err
+		}
+		defer label.Close()
+		if _, err := label.Read(buffer); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		scratch, err := root.OpenFile(probeFileName, os.O_WRONLY|os.O_CREATE|directFlag, fileMode)
+		if err != nil {
+			return err
+		}
+		_, err = scratch.Write(buffer)
+		if directFlag == 0 && err == nil {
+			err = scratch.Sync()
+		}
+		return errors.Join(err, scratch.Close())
+	}
+	if err = probe(openDirect); errors.Is(err, syscall.EINVAL) {
+		err = probe(0) // The file system has no direct I/O.
+	}
+	return err
+}
+
+// listWarnings names each disk that is refused, hung, failed or slow.
+func (s *diskSet) listWarnings() (warnings []*pb.Warning) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, target := range s.disks {
+		name, failure := fmt.Sprintf("disk %q", target.path), target.getFailure()
+		if target.id != 0 {
+			name = fmt.Sprintf("disk %d at %q", target.id, target.path)
+		}
+		addWarning := func(kind, format string, arguments ...any) {
+			warnings = append(warnings, &pb.Warning{Kind: kind, Message: fmt.Sprintf(format, arguments...)})
+		}
+		switch code := errcode.Get(failure); {
+		case errors.Is(failure, errUnchecked) || errors.Is(failure, errUnbound):
+		case target.checkResponsive() != nil:
+			duration := time.Since(target.checkStart).Round(time.Second)
+			addWarning("disk_hung", "%s has not responded for %v", name, duration)
+		case code == errcode.Invalid || code == errcode.Conflict:
+			addWarning("disk_refused", "%v", failure)
+		case errors.Is(target.checkFailure, fs.ErrNotExist):
+			addWarning("disk_failed", "%s is absent: mount or replace it, or delete it from the configuration", name)
+		case failure != nil:
+			addWarning("disk_failed", "%s has failed: %v", name, failure)
+		case target.latency.isSlow:
+			addWarning("disk_slow", "%s took %v for a probe, and gets no new fragments: check or replace it",
+				name, target.latency.last.Round(time.Millisecond))
+		}
+	}
+	return warnings
+}
