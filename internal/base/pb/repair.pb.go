@@ -834,15 +834,73 @@ func (x *AcquireBandwidthResponse) GetDelayNs() int64 {
 	return 0
 }
 
+type CheckOptions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Check each fragment's name, size and header, and read no cell.
+	NamesOnly bool `protobuf:"varint,1,opt,name=names_only,json=namesOnly,proto3" json:"names_only,omitempty"`
+	// Limit of the reads from each disk; 0 for none.
+	DiskBytesPerSecond uint64 `protobuf:"varint,2,opt,name=disk_bytes_per_second,json=diskBytesPerSecond,proto3" json:"disk_bytes_per_second,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CheckOptions) Reset() {
+	*x = CheckOptions{}
+	mi := &file_fedstore_v1_repair_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckOptions) ProtoMessage() {}
+
+func (x *CheckOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_repair_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckOptions.ProtoReflect.Descriptor instead.
+func (*CheckOptions) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CheckOptions) GetNamesOnly() bool {
+	if x != nil {
+		return x.NamesOnly
+	}
+	return false
+}
+
+func (x *CheckOptions) GetDiskBytesPerSecond() uint64 {
+	if x != nil {
+		return x.DiskBytesPerSecond
+	}
+	return 0
+}
+
+// A store without CheckStripes ignores both fields.
 type CheckStoreRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Skip the stripes up to this ID.
+	StartAfter    uint64        `protobuf:"varint,1,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	Options       *CheckOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckStoreRequest) Reset() {
 	*x = CheckStoreRequest{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[15]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +912,7 @@ func (x *CheckStoreRequest) String() string {
 func (*CheckStoreRequest) ProtoMessage() {}
 
 func (x *CheckStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[15]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,20 +925,35 @@ func (x *CheckStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoreRequest.ProtoReflect.Descriptor instead.
 func (*CheckStoreRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CheckStoreRequest) GetStartAfter() uint64 {
+	if x != nil {
+		return x.StartAfter
+	}
+	return 0
+}
+
+func (x *CheckStoreRequest) GetOptions() *CheckOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
 }
 
 type CheckStripesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1024.
-	StripeIds     []uint64 `protobuf:"varint,1,rep,packed,name=stripe_ids,json=stripeIds,proto3" json:"stripe_ids,omitempty"`
+	StripeIds     []uint64      `protobuf:"varint,1,rep,packed,name=stripe_ids,json=stripeIds,proto3" json:"stripe_ids,omitempty"`
+	Options       *CheckOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckStripesRequest) Reset() {
 	*x = CheckStripesRequest{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +965,7 @@ func (x *CheckStripesRequest) String() string {
 func (*CheckStripesRequest) ProtoMessage() {}
 
 func (x *CheckStripesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,12 +978,19 @@ func (x *CheckStripesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStripesRequest.ProtoReflect.Descriptor instead.
 func (*CheckStripesRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckStripesRequest) GetStripeIds() []uint64 {
 	if x != nil {
 		return x.StripeIds
+	}
+	return nil
+}
+
+func (x *CheckStripesRequest) GetOptions() *CheckOptions {
+	if x != nil {
+		return x.Options
 	}
 	return nil
 }
@@ -939,7 +1019,7 @@ type CheckStoreProgress struct {
 
 func (x *CheckStoreProgress) Reset() {
 	*x = CheckStoreProgress{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1031,7 @@ func (x *CheckStoreProgress) String() string {
 func (*CheckStoreProgress) ProtoMessage() {}
 
 func (x *CheckStoreProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1044,7 @@ func (x *CheckStoreProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoreProgress.ProtoReflect.Descriptor instead.
 func (*CheckStoreProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckStoreProgress) GetCheckedCount() uint64 {
@@ -1085,11 +1165,19 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"send_bytes\x18\x01 \x01(\x04R\tsendBytes\x12#\n" +
 	"\rreceive_bytes\x18\x02 \x01(\x04R\freceiveBytes\"5\n" +
 	"\x18AcquireBandwidthResponse\x12\x19\n" +
-	"\bdelay_ns\x18\x01 \x01(\x03R\adelayNs\"\x13\n" +
-	"\x11CheckStoreRequest\"4\n" +
+	"\bdelay_ns\x18\x01 \x01(\x03R\adelayNs\"`\n" +
+	"\fCheckOptions\x12\x1d\n" +
+	"\n" +
+	"names_only\x18\x01 \x01(\bR\tnamesOnly\x121\n" +
+	"\x15disk_bytes_per_second\x18\x02 \x01(\x04R\x12diskBytesPerSecond\"i\n" +
+	"\x11CheckStoreRequest\x12\x1f\n" +
+	"\vstart_after\x18\x01 \x01(\x04R\n" +
+	"startAfter\x123\n" +
+	"\aoptions\x18\x02 \x01(\v2\x19.fedstore.v1.CheckOptionsR\aoptions\"i\n" +
 	"\x13CheckStripesRequest\x12\x1d\n" +
 	"\n" +
-	"stripe_ids\x18\x01 \x03(\x04R\tstripeIds\"\xc5\x02\n" +
+	"stripe_ids\x18\x01 \x03(\x04R\tstripeIds\x123\n" +
+	"\aoptions\x18\x02 \x01(\v2\x19.fedstore.v1.CheckOptionsR\aoptions\"\xc5\x02\n" +
 	"\x12CheckStoreProgress\x12#\n" +
 	"\rchecked_count\x18\x01 \x01(\x04R\fcheckedCount\x12#\n" +
 	"\rmissing_count\x18\x02 \x01(\x04R\fmissingCount\x12#\n" +
@@ -1122,7 +1210,7 @@ func file_fedstore_v1_repair_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_repair_proto_rawDescData
 }
 
-var file_fedstore_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_fedstore_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_fedstore_v1_repair_proto_goTypes = []any{
 	(*ListRepairsRequest)(nil),           // 0: fedstore.v1.ListRepairsRequest
 	(*RepairTask)(nil),                   // 1: fedstore.v1.RepairTask
@@ -1139,48 +1227,51 @@ var file_fedstore_v1_repair_proto_goTypes = []any{
 	(*PrepareRegenerationsResponse)(nil), // 12: fedstore.v1.PrepareRegenerationsResponse
 	(*AcquireBandwidthRequest)(nil),      // 13: fedstore.v1.AcquireBandwidthRequest
 	(*AcquireBandwidthResponse)(nil),     // 14: fedstore.v1.AcquireBandwidthResponse
-	(*CheckStoreRequest)(nil),            // 15: fedstore.v1.CheckStoreRequest
-	(*CheckStripesRequest)(nil),          // 16: fedstore.v1.CheckStripesRequest
-	(*CheckStoreProgress)(nil),           // 17: fedstore.v1.CheckStoreProgress
-	(*Stripe)(nil),                       // 18: fedstore.v1.Stripe
-	(*GroupPlacement)(nil),               // 19: fedstore.v1.GroupPlacement
-	(*Subject)(nil),                      // 20: fedstore.v1.Subject
-	(*GroupAcknowledgement)(nil),         // 21: fedstore.v1.GroupAcknowledgement
-	(*Group)(nil),                        // 22: fedstore.v1.Group
-	(*Empty)(nil),                        // 23: fedstore.v1.Empty
+	(*CheckOptions)(nil),                 // 15: fedstore.v1.CheckOptions
+	(*CheckStoreRequest)(nil),            // 16: fedstore.v1.CheckStoreRequest
+	(*CheckStripesRequest)(nil),          // 17: fedstore.v1.CheckStripesRequest
+	(*CheckStoreProgress)(nil),           // 18: fedstore.v1.CheckStoreProgress
+	(*Stripe)(nil),                       // 19: fedstore.v1.Stripe
+	(*GroupPlacement)(nil),               // 20: fedstore.v1.GroupPlacement
+	(*Subject)(nil),                      // 21: fedstore.v1.Subject
+	(*GroupAcknowledgement)(nil),         // 22: fedstore.v1.GroupAcknowledgement
+	(*Group)(nil),                        // 23: fedstore.v1.Group
+	(*Empty)(nil),                        // 24: fedstore.v1.Empty
 }
 var file_fedstore_v1_repair_proto_depIdxs = []int32{
-	18, // 0: fedstore.v1.RepairTask.stripe:type_name -> fedstore.v1.Stripe
-	19, // 1: fedstore.v1.RepairTask.placements:type_name -> fedstore.v1.GroupPlacement
-	20, // 2: fedstore.v1.RepairTask.owner:type_name -> fedstore.v1.Subject
+	19, // 0: fedstore.v1.RepairTask.stripe:type_name -> fedstore.v1.Stripe
+	20, // 1: fedstore.v1.RepairTask.placements:type_name -> fedstore.v1.GroupPlacement
+	21, // 2: fedstore.v1.RepairTask.owner:type_name -> fedstore.v1.Subject
 	1,  // 3: fedstore.v1.ListRepairsResponse.tasks:type_name -> fedstore.v1.RepairTask
-	21, // 4: fedstore.v1.RepairOutcome.acknowledgement:type_name -> fedstore.v1.GroupAcknowledgement
+	22, // 4: fedstore.v1.RepairOutcome.acknowledgement:type_name -> fedstore.v1.GroupAcknowledgement
 	3,  // 5: fedstore.v1.FinishRepairsRequest.outcomes:type_name -> fedstore.v1.RepairOutcome
 	5,  // 6: fedstore.v1.ReportDamageRequest.groups:type_name -> fedstore.v1.DamagedGroup
-	18, // 7: fedstore.v1.StoreGroup.stripe:type_name -> fedstore.v1.Stripe
-	22, // 8: fedstore.v1.StoreGroup.group:type_name -> fedstore.v1.Group
+	19, // 7: fedstore.v1.StoreGroup.stripe:type_name -> fedstore.v1.Stripe
+	23, // 8: fedstore.v1.StoreGroup.group:type_name -> fedstore.v1.Group
 	8,  // 9: fedstore.v1.ListStoreGroupsResponse.groups:type_name -> fedstore.v1.StoreGroup
 	10, // 10: fedstore.v1.PrepareRegenerationsRequest.regenerations:type_name -> fedstore.v1.Regeneration
-	8,  // 11: fedstore.v1.CheckStoreProgress.groups:type_name -> fedstore.v1.StoreGroup
-	0,  // 12: fedstore.v1.Repair.ListRepairs:input_type -> fedstore.v1.ListRepairsRequest
-	4,  // 13: fedstore.v1.Repair.FinishRepairs:input_type -> fedstore.v1.FinishRepairsRequest
-	6,  // 14: fedstore.v1.Repair.ReportDamage:input_type -> fedstore.v1.ReportDamageRequest
-	7,  // 15: fedstore.v1.Repair.ListStoreGroups:input_type -> fedstore.v1.ListStoreGroupsRequest
-	13, // 16: fedstore.v1.Repair.AcquireBandwidth:input_type -> fedstore.v1.AcquireBandwidthRequest
-	15, // 17: fedstore.v1.StoreMaintenance.CheckStore:input_type -> fedstore.v1.CheckStoreRequest
-	16, // 18: fedstore.v1.StoreMaintenance.CheckStripes:input_type -> fedstore.v1.CheckStripesRequest
-	2,  // 19: fedstore.v1.Repair.ListRepairs:output_type -> fedstore.v1.ListRepairsResponse
-	23, // 20: fedstore.v1.Repair.FinishRepairs:output_type -> fedstore.v1.Empty
-	23, // 21: fedstore.v1.Repair.ReportDamage:output_type -> fedstore.v1.Empty
-	9,  // 22: fedstore.v1.Repair.ListStoreGroups:output_type -> fedstore.v1.ListStoreGroupsResponse
-	14, // 23: fedstore.v1.Repair.AcquireBandwidth:output_type -> fedstore.v1.AcquireBandwidthResponse
-	17, // 24: fedstore.v1.StoreMaintenance.CheckStore:output_type -> fedstore.v1.CheckStoreProgress
-	17, // 25: fedstore.v1.StoreMaintenance.CheckStripes:output_type -> fedstore.v1.CheckStoreProgress
-	19, // [19:26] is the sub-list for method output_type
-	12, // [12:19] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	15, // 11: fedstore.v1.CheckStoreRequest.options:type_name -> fedstore.v1.CheckOptions
+	15, // 12: fedstore.v1.CheckStripesRequest.options:type_name -> fedstore.v1.CheckOptions
+	8,  // 13: fedstore.v1.CheckStoreProgress.groups:type_name -> fedstore.v1.StoreGroup
+	0,  // 14: fedstore.v1.Repair.ListRepairs:input_type -> fedstore.v1.ListRepairsRequest
+	4,  // 15: fedstore.v1.Repair.FinishRepairs:input_type -> fedstore.v1.FinishRepairsRequest
+	6,  // 16: fedstore.v1.Repair.ReportDamage:input_type -> fedstore.v1.ReportDamageRequest
+	7,  // 17: fedstore.v1.Repair.ListStoreGroups:input_type -> fedstore.v1.ListStoreGroupsRequest
+	13, // 18: fedstore.v1.Repair.AcquireBandwidth:input_type -> fedstore.v1.AcquireBandwidthRequest
+	16, // 19: fedstore.v1.StoreMaintenance.CheckStore:input_type -> fedstore.v1.CheckStoreRequest
+	17, // 20: fedstore.v1.StoreMaintenance.CheckStripes:input_type -> fedstore.v1.CheckStripesRequest
+	2,  // 21: fedstore.v1.Repair.ListRepairs:output_type -> fedstore.v1.ListRepairsResponse
+	24, // 22: fedstore.v1.Repair.FinishRepairs:output_type -> fedstore.v1.Empty
+	24, // 23: fedstore.v1.Repair.ReportDamage:output_type -> fedstore.v1.Empty
+	9,  // 24: fedstore.v1.Repair.ListStoreGroups:output_type -> fedstore.v1.ListStoreGroupsResponse
+	14, // 25: fedstore.v1.Repair.AcquireBandwidth:output_type -> fedstore.v1.AcquireBandwidthResponse
+	18, // 26: fedstore.v1.StoreMaintenance.CheckStore:output_type -> fedstore.v1.CheckStoreProgress
+	18, // 27: fedstore.v1.StoreMaintenance.CheckStripes:output_type -> fedstore.v1.CheckStoreProgress
+	21, // [21:28] is the sub-list for method output_type
+	14, // [14:21] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_repair_proto_init() }
@@ -1197,7 +1288,7 @@ func file_fedstore_v1_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_repair_proto_rawDesc), len(file_fedstore_v1_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

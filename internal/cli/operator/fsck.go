@@ -36,14 +36,32 @@ type fsckJSON struct {
 	UncheckedStores []string `json:"unchecked_stores"`
 	// CountOnlyStores run a release that does not list the fragments that it checks.
 	CountOnlyStores []string `json:"count_only_stores"`
+	// ResumeAfter is the --start-after that completes an unfinished check, and null after a finished one.
+	ResumeAfter *uint64 `json:"resume_after"`
+}
+
+// defaultFsckRate leaves two thirds of a hard disk to readers and repairs.
+const defaultFsckRate = 64 << 20
+
+// fsckOptions has the flags of fsck.
+type fsckOptions struct {
+	siteName    string
+	startAfter  uint64
+	isNamesOnly bool
+	diskRate    command.ByteSize
+}
+
+func (o fsckOptions) toCheckOptions() *pb.CheckOptions {
+	return &pb.CheckOptions{NamesOnly: o.isNamesOnly, DiskBytesPerSecond: uint64(o.diskRate)}
 }
 
 // fsckRun collects the results of the core and the stores, which check concurrently.
 type fsckRun struct {
 	session
-	// siteName is --site.
-	siteName  string
+	fsckOptions
 	lostSites map[string]bool
+	// lastStripeID is that of the last manifest that was compared.
+	lastStripeID uint64
 	// mutex guards result.StripeCount, result.ViolationCount, errs and the standard error.
 	mutex  sync.Mutex
 	result fsckJSON
@@ -51,14 +69,20 @@ type fsckRun struct {
 }
 
 func newFsckCommand(environment *command.Environment) *cobra.Command {
-	var siteName string
+	options := fsckOptions{diskRate: defaultFsckRate}
 	fsckCommand := newCommand(environment, "fsck", "Check the fragment disks against the manifests and the placement rules", cobra.NoArgs,
-		func(ctx context.Context, s session, _ []string) error { return runFsck(ctx, s, siteName) })
-	fsckCommand.Flags().StringVar(&siteName, "site", "", "check only the disks of this site")
+		func(ctx context.Context, s session, _ []string) error { return runFsck(ctx, s, options) })
+	flags := fsckCommand.Flags()
+	flags.StringVar(&options.siteName, "site", "", "check only the disks of this site")
+	flags.BoolVar(&options.isNamesOnly, "names-only", false,
+		"check the names, sizes and headers of the fragments, and read none of their data")
+	flags.Var(&options.diskRate, "disk-rate", "bytes to read from each disk per second; 0 for no limit")
+	flags.Uint64Var(&options.startAfter, "start-after", 0, "resume a check after the stripe with this `ID`")
 	return fsckCommand
 }
 
-func runFsck(ctx context.Context, s session, siteName string) error {
+func runFsck(ctx context.Context, s session, options fsckOptions) error {
+	siteName := options.siteName
 	sites, err := s.getSites(ctx, siteName)
 	if err != nil {
 		return err
@@ -67,20 +91,23 @@ func runFsck(ctx context.Context, s session, siteName string) error {
 		return errcode.New(errcode.Unavailable, "site %s is lost, so its disks cannot be checked", siteName)
 	}
 	run := &fsckRun{
-		session: s, siteName: siteName, lostSites: map[string]bool{},
+		session: s, fsckOptions: options, lastStripeID: options.startAfter, lostSites: map[string]bool{},
 		result: fsckJSON{UncheckedStores: []string{}, CountOnlyStores: []string{}},
 	}
 	stores := run.probeStores(ctx, sites)
 	var checks sync.WaitGroup
 	checks.Go(func() { run.checkManifests(ctx) })
 	countOnly := slices.DeleteFunc(slices.Collect(maps.Values(stores)), func(store *storeCheck) bool {
-		return !store.isCountOnly
+		return !store.isCountOnly || store.err != nil
 	})
 	checks.Go(func() { run.addError("compare fragment counts with manifests", run.compareCounts(ctx, countOnly)) })
 	run.addError("compare fragments with manifests", run.compareFragments(ctx, stores))
 	checks.Wait()
 	for _, name := range slices.Sorted(maps.Keys(stores)) {
 		run.addStoreResult(stores[name])
+	}
+	if len(run.errs) > 0 {
+		run.result.ResumeAfter = new(run.getResumePosition(stores))
 	}
 	for _, site := range sites {
 		if run.lostSites[site.Name] && site.UsedBytes > 0 {
@@ -89,6 +116,18 @@ func runFsck(ctx context.Context, s session, siteName string) error {
 		}
 	}
 	return run.printResult()
+}
+
+// getResumePosition returns the stripe ID up to which every store has been checked. A store that reports only
+// counts does not matter, because it always checks all stripes.
+func (r *fsckRun) getResumePosition(stores map[string]*storeCheck) uint64 {
+	position := r.lastStripeID
+	for _, store := range stores {
+		if !store.isCountOnly {
+			position = min(position, store.finishedStripeID)
+		}
+	}
+	return position
 }
 
 // probeStores records the lost sites, and returns by name the stores with disks at the other sites.
@@ -193,6 +232,15 @@ func (r *fsckRun) printResult() error {
 	}
 	for _, err := range r.errs {
 		r.PrintMessage("%v", err)
+	}
+	if r.isNamesOnly {
+		r.PrintMessage("--names-only does not find damage inside a fragment")
+	}
+	if r.startAfter > 0 {
+		r.PrintMessage("the fragments of stripes up to %d were left out", r.startAfter)
+	}
+	if result.ResumeAfter != nil && *result.ResumeAfter > 0 {
+		r.PrintMessage("to continue, repeat the command with --start-after %d", *result.ResumeAfter)
 	}
 	switch {
 	case result.UnverifiedCount+result.UnexpectedCount > 0:

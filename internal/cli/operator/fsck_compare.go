@@ -3,10 +3,12 @@ package operator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -19,6 +21,8 @@ const (
 	maxRecheckCount = 8
 	// maxSkippedStripeCount manifests are cheaper to skip than a new listing is to start.
 	maxSkippedStripeCount = 1000
+	// fsckProgressInterval spaces the messages from which a killed check can be resumed.
+	fsckProgressInterval = time.Minute
 )
 
 // difference is a stripe for which a store checked other fragments than its manifest requires. The two
@@ -33,8 +37,9 @@ type difference struct {
 // fragmentComparison joins the manifests with the listings of the stores, all in the order of stripe IDs.
 type fragmentComparison struct {
 	*fsckRun
-	stores      map[string]*storeCheck
-	differences []*difference
+	stores       map[string]*storeCheck
+	differences  []*difference
+	lastProgress time.Time
 }
 
 // compareFragments checks the stores that list their groups. It adds to stores those that only a manifest names.
@@ -44,10 +49,13 @@ func (r *fsckRun) compareFragments(ctx context.Context, stores map[string]*store
 			store.startCheck(ctx)
 		}
 	}
-	c := &fragmentComparison{fsckRun: r, stores: stores}
+	c := &fragmentComparison{fsckRun: r, stores: stores, lastProgress: time.Now()}
 	var comparisonError error
-	err := r.scanStripes(ctx, 0, func(stripe *pb.Stripe) error {
-		if comparisonError = c.compareStripe(ctx, stripe); comparisonError != nil {
+	err := r.scanStripes(ctx, r.startAfter, func(stripe *pb.Stripe) error {
+		if comparisonError = c.compareStripe(ctx, stripe); comparisonError == nil {
+			comparisonError = c.recordProgress(ctx, stripe.Id)
+		}
+		if comparisonError != nil {
 			return errScanStopped
 		}
 		return nil
@@ -68,6 +76,31 @@ func (r *fsckRun) compareFragments(ctx context.Context, stores map[string]*store
 		}
 	}
 	return err
+}
+
+// recordProgress advances the position from which the check can be resumed, unless a difference is unresolved.
+func (c *fragmentComparison) recordProgress(ctx context.Context, stripeID uint64) error {
+	isMessageDue := time.Since(c.lastProgress) >= fsckProgressInterval
+	if isMessageDue {
+		if err := c.resolveDifferences(ctx); err != nil {
+			return err
+		}
+	}
+	if len(c.differences) > 0 {
+		return nil
+	}
+	c.lastStripeID = stripeID
+	for _, store := range c.stores {
+		if !store.isCountOnly && !store.hasFailed() {
+			store.finishedStripeID = stripeID
+		}
+	}
+	if isMessageDue {
+		c.lastProgress = time.Now()
+		c.printProblems("progress", []string{fmt.Sprintf("at stripe %d; --start-after %d resumes this check",
+			stripeID, c.getResumePosition(c.stores))})
+	}
+	return nil
 }
 
 // errScanStopped ends scanStripes, which would resume after an error with code Unavailable.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
@@ -79,6 +80,8 @@ type storeCheck struct {
 	groups    chan *pb.StoreGroup
 	nextGroup *pb.StoreGroup
 
+	// finishedStripeID is the stripe up to which the comparison is final.
+	finishedStripeID            uint64
 	recheckError                error
 	requiredCount, checkedCount uint64
 	unverified, unexpected      diskCounts
@@ -89,6 +92,7 @@ func getStoreName(group *pb.Group) string { return group.Store + "@" + group.Sit
 func newStoreCheck(run *fsckRun, target *pb.Group) *storeCheck {
 	return &storeCheck{
 		run: run, name: getStoreName(target), target: target, unverified: diskCounts{}, unexpected: diskCounts{},
+		finishedStripeID: run.startAfter,
 	}
 }
 
@@ -125,6 +129,8 @@ func (c *storeCheck) probeRelease(ctx context.Context) {
 	}, func(*pb.CheckStoreProgress) {})
 	if !c.isCountOnly {
 		c.err = err
+	} else if c.run.isNamesOnly {
+		c.err = errcode.New(errcode.Unavailable, "its release would read all data: upgrade it, or omit --names-only")
 	}
 }
 
@@ -132,7 +138,7 @@ func (c *storeCheck) probeRelease(ctx context.Context) {
 func (c *storeCheck) receiveCheck(ctx context.Context, visit func(*pb.StoreGroup)) {
 	c.progress = nil
 	c.err = c.receiveProgress(ctx, func(ctx context.Context, client pb.StoreMaintenanceClient) (progressStream, error) {
-		return client.CheckStore(ctx, &pb.CheckStoreRequest{})
+		return client.CheckStore(ctx, &pb.CheckStoreRequest{StartAfter: c.run.startAfter, Options: c.run.toCheckOptions()})
 	}, func(progress *pb.CheckStoreProgress) {
 		c.progress = progress
 		c.run.printProblems(c.name, progress.Problems)
@@ -176,7 +182,7 @@ func (c *storeCheck) recheckStripes(ctx context.Context, stripeIDs []uint64) map
 	if !c.hasFailed() {
 		c.recheckError = c.receiveProgress(ctx,
 			func(ctx context.Context, client pb.StoreMaintenanceClient) (progressStream, error) {
-				return client.CheckStripes(ctx, &pb.CheckStripesRequest{StripeIds: stripeIDs})
+				return client.CheckStripes(ctx, &pb.CheckStripesRequest{StripeIds: stripeIDs, Options: c.run.toCheckOptions()})
 			}, func(progress *pb.CheckStoreProgress) {
 				for _, group := range progress.Groups {
 					verified[group.GetStripe().GetId()] = listCheckedFragments(group)

@@ -83,6 +83,7 @@ type fsckFixture struct {
 	storeCore  *storetest.Core
 	storeNode  *transporttest.Server
 	diskPaths  []string
+	options    fsckOptions
 }
 
 func newFsckFixture(t *testing.T) *fsckFixture {
@@ -166,7 +167,7 @@ func (f *fsckFixture) requireResult(expectedExitCode int, expected fsckJSON, lis
 	var stdout, stderr bytes.Buffer
 	environment := &command.Environment{JSON: true, Timeout: time.Minute, Stdout: &stdout, Stderr: &stderr}
 	admin := f.federation.NewProfile(principal.Principal{Site: adminSite, Role: principal.RoleAdmin, Name: "admin"})
-	err := runFsck(f.Context(), session{environment, admin}, "")
+	err := runFsck(f.Context(), session{environment, admin}, f.options)
 	require.Equal(f, expectedExitCode, errcode.GetExitCode(err), "%v: %s%s", err, &stdout, &stderr)
 	var actual fsckJSON
 	require.NoError(f, json.Unmarshal(stdout.Bytes(), &actual))
@@ -256,7 +257,69 @@ func TestFsckChecksAStoreThatOnlyAManifestNames(t *testing.T) {
 	}
 	f.requireResult(1, fsckJSON{RequiredCount: 6, CheckedCount: 3, UnverifiedCount: 3}, stripes)
 	f.storeNode.Stop()
-	f.requireResult(4, fsckJSON{RequiredCount: 6, UncheckedStores: []string{"store@site02"}}, stripes)
+	expected := fsckJSON{RequiredCount: 6, UncheckedStores: []string{"store@site02"}, ResumeAfter: new(uint64(0))}
+	f.requireResult(4, expected, stripes)
+}
+
+func TestFsckWithNamesOnlyReadsNoData(t *testing.T) {
+	f := newFsckFixture(t)
+	stripes := f.startStore(2)
+	path := f.listFiles(stripes[0])[0]
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	data[len(data)-1]++
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	// At this rate, a check that reads data would not end.
+	f.options = fsckOptions{isNamesOnly: true, diskRate: 1}
+	require.Contains(t, f.requireResult(0, fsckJSON{RequiredCount: 6, CheckedCount: 6}, stripes), "does not find damage")
+
+	// Without a second fragment the group cannot be corrected, so the result does not depend on timing.
+	require.NoError(t, os.Remove(f.listFiles(stripes[1])[0]))
+	require.NoError(t, os.Remove(f.listFiles(stripes[1])[0]))
+	f.requireResult(1, fsckJSON{RequiredCount: 6, CheckedCount: 6, MissingCount: 2}, stripes)
+}
+
+func TestFsckStartsAfterAStripe(t *testing.T) {
+	f := newFsckFixture(t)
+	stripes := f.startStore(3)
+	for _, path := range f.listFiles(stripes[1]) {
+		require.NoError(t, os.Remove(path))
+	}
+	f.options.startAfter = stripes[1].Id
+	f.requireResult(0, fsckJSON{RequiredCount: 3, CheckedCount: 3}, stripes)
+	f.options.startAfter = stripes[0].Id
+	f.requireResult(1, fsckJSON{RequiredCount: 6, CheckedCount: 6, MissingCount: 3}, stripes)
+}
+
+// failingStore lists groups, and then fails.
+type failingStore struct {
+	pb.UnimplementedStoreMaintenanceServer
+	groups []*pb.StoreGroup
+}
+
+func (failingStore) CheckStripes(*pb.CheckStripesRequest, grpc.ServerStreamingServer[pb.CheckStoreProgress]) error {
+	return nil
+}
+
+func (s failingStore) CheckStore(_ *pb.CheckStoreRequest, stream grpc.ServerStreamingServer[pb.CheckStoreProgress]) error {
+	return cmp.Or(stream.Send(&pb.CheckStoreProgress{Groups: s.groups}), errcode.New(errcode.Unavailable, "stopping"))
+}
+
+func TestUnfinishedFsckNamesWhereToResume(t *testing.T) {
+	f := newFsckFixture(t)
+	var stripes []*pb.Stripe
+	var groups []*pb.StoreGroup
+	for _, id := range []uint64{10, 20, 30, 40} {
+		group := &pb.Group{Site: storeSite, Store: "store", Fragments: []*pb.Fragment{{}}}
+		stripes = append(stripes, &pb.Stripe{Id: id, State: pb.StripeState_STRIPE_STATE_COMMITTED, Groups: []*pb.Group{group}})
+		groups = append(groups, &pb.StoreGroup{Stripe: &pb.Stripe{Id: id}, Group: group})
+	}
+	pb.RegisterStoreMaintenanceServer(f.storeNode, failingStore{groups: groups[:2]})
+	f.storeNode.Start()
+	expected := fsckJSON{
+		RequiredCount: 4, CheckedCount: 2, UncheckedStores: []string{"store@site02"}, ResumeAfter: new(uint64(20)),
+	}
+	require.Contains(t, f.requireResult(4, expected, stripes), "--start-after 20")
 }
 
 // countOnlyStore answers like a store of federation version 1. Each check calls the next of checks for its count.
@@ -307,4 +370,9 @@ func TestFsckComparesTheCountsOfAnOldStore(t *testing.T) {
 		test.expected.RequiredCount, test.expected.CountOnlyStores = 6, []string{"store@site02"}
 		require.Contains(t, f.requireResult(test.exitCode, test.expected, unchanged), "only counts were compared")
 	}
+
+	f.options.isNamesOnly = true
+	names := []string{"store@site02"}
+	expected := fsckJSON{CountOnlyStores: names, UncheckedStores: names, ResumeAfter: new(uint64(2))}
+	require.Contains(t, f.requireResult(4, expected, unchanged), "omit --names-only")
 }

@@ -27,8 +27,8 @@ import (
 const (
 	checkReportInterval = 500 * time.Millisecond
 	maxProblemCount     = 100
-	// maxConcurrentCheckCount stripes at a time hide the seeks and the calls to the core.
-	maxConcurrentCheckCount = 4
+	// minConcurrentCheckCount stripes at a time, or one for each disk, hide the seeks and the calls to the core.
+	minConcurrentCheckCount = 4
 	// checkBatchSize stripes are reported together, in about 100 KiB.
 	checkBatchSize        = 128
 	maxCheckedStripeCount = 1024
@@ -69,23 +69,26 @@ func (c *stripeCheck) addGroup(location groupLocation, failures []error) {
 type stripeChecker func(context.Context, *inventoryEntry) (*stripeCheck, error)
 
 // CheckStore implements pb.StoreMaintenanceServer. It queues what it finds for correction.
-func (s *server) CheckStore(_ *pb.CheckStoreRequest, stream grpc.ServerStreamingServer[pb.CheckStoreProgress]) error {
+func (s *server) CheckStore(
+	request *pb.CheckStoreRequest, stream grpc.ServerStreamingServer[pb.CheckStoreProgress],
+) error {
 	if _, err := transport.RequirePeer(stream.Context(), principal.RoleAdmin); err != nil {
 		return err
 	}
 	var deletionMutex sync.Mutex
 	var skipError error
-	entries := s.listInventory(stream.Context(), 0, func(err error) { skipError = err })
-	err := streamChecks(stream, entries, func(ctx context.Context, entry *inventoryEntry) (*stripeCheck, error) {
+	reader := s.newCheckReader(request.GetOptions())
+	entries := s.listInventory(stream.Context(), request.GetStartAfter(), func(err error) { skipError = err })
+	err := s.streamChecks(stream, entries, func(ctx context.Context, entry *inventoryEntry) (*stripeCheck, error) {
 		if entry.location != nil && !entry.hasUnreferencedFiles() {
-			if failures := s.verifyGroup(ctx, *entry.location); errors.Join(failures...) == nil {
+			if failures := reader.checkFragments(ctx, *entry.location); errors.Join(failures...) == nil {
 				result := &stripeCheck{stripeID: entry.stripeID}
 				result.addGroup(*entry.location, failures)
 				return result, nil
 			}
 		}
 		defer s.corrections.addStripe(entry.stripeID)
-		return s.checkSuspectStripe(ctx, entry, &deletionMutex)
+		return s.checkSuspectStripe(ctx, reader, entry, &deletionMutex)
 	})
 	if err != nil {
 		return err
@@ -116,13 +119,14 @@ func (s *server) CheckStripes(
 			}
 		}
 	}
-	return streamChecks(stream, entries, func(ctx context.Context, entry *inventoryEntry) (*stripeCheck, error) {
+	reader := s.newCheckReader(request.GetOptions())
+	return s.streamChecks(stream, entries, func(ctx context.Context, entry *inventoryEntry) (*stripeCheck, error) {
 		view, err := s.getView(ctx, entry.stripeID, 0)
 		if err != nil {
 			return nil, err
 		}
 		result := &stripeCheck{stripeID: entry.stripeID}
-		if err := s.checkGroup(ctx, view, result); err != nil || len(result.Problems) > 0 {
+		if err := reader.checkGroup(ctx, view, result); err != nil || len(result.Problems) > 0 {
 			return &stripeCheck{}, err
 		}
 		return &stripeCheck{CheckStoreProgress: pb.CheckStoreProgress{Groups: result.Groups}}, nil
@@ -130,14 +134,14 @@ func (s *server) CheckStripes(
 }
 
 // streamChecks checks entries and sends the results in their order. A slow receiver pauses it.
-func streamChecks(
+func (s *server) streamChecks(
 	stream grpc.ServerStreamingServer[pb.CheckStoreProgress], entries iter.Seq2[*inventoryEntry, error],
 	check stripeChecker,
 ) error {
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
 	batches, done := make(chan []*stripeCheck), make(chan error, 1)
-	go func() { done <- checkInBatches(ctx, entries, check, batches) }()
+	go func() { done <- s.checkInBatches(ctx, entries, check, batches) }()
 	ticker := time.NewTicker(checkReportInterval)
 	defer ticker.Stop()
 	totals, problemCount := &pb.CheckStoreProgress{}, 0
@@ -169,14 +173,14 @@ func streamChecks(
 	}
 }
 
-func checkInBatches(
+func (s *server) checkInBatches(
 	ctx context.Context, entries iter.Seq2[*inventoryEntry, error], check stripeChecker, batches chan<- []*stripeCheck,
 ) error {
 	nextEntry, stop := iter.Pull2(entries)
 	defer stop()
 	for {
 		checking, batchContext := errgroup.WithContext(ctx)
-		checking.SetLimit(maxConcurrentCheckCount)
+		checking.SetLimit(max(minConcurrentCheckCount, len(s.disks.listAll())))
 		batch, count := make([]*stripeCheck, checkBatchSize), 0
 		for ; count < checkBatchSize && batchContext.Err() == nil; count++ {
 			entry, err, hasEntry := nextEntry()
@@ -205,7 +209,7 @@ func checkInBatches(
 // checkSuspectStripe checks a stripe against a view that is newer than its entry. A problem counts only
 // if the store's placements are the same after the check, because a repair or a deletion also causes one.
 func (s *server) checkSuspectStripe(
-	ctx context.Context, entry *inventoryEntry, deletionMutex *sync.Mutex,
+	ctx context.Context, reader *checkReader, entry *inventoryEntry, deletionMutex *sync.Mutex,
 ) (*stripeCheck, error) {
 	view, err := s.getView(ctx, entry.stripeID, 0)
 	for err == nil {
@@ -216,7 +220,7 @@ func (s *server) checkSuspectStripe(
 			result = &stripeCheck{stripeID: entry.stripeID}
 			s.checkFileNames(entry, view, result)
 		}
-		if err := s.checkGroup(ctx, view, result); err != nil || len(result.Problems) == 0 {
+		if err := reader.checkGroup(ctx, view, result); err != nil || len(result.Problems) == 0 {
 			return result, err
 		}
 		previous := view
@@ -249,7 +253,7 @@ func (s *server) finishQueuedDeletions(ctx context.Context, mutex *sync.Mutex) {
 }
 
 // checkGroup reads the store's committed group of view, if it has one.
-func (s *server) checkGroup(ctx context.Context, view *stripeView, result *stripeCheck) error {
+func (r *checkReader) checkGroup(ctx context.Context, view *stripeView, result *stripeCheck) error {
 	if view.getCommitted() == nil {
 		return nil
 	}
@@ -257,7 +261,7 @@ func (s *server) checkGroup(ctx context.Context, view *stripeView, result *strip
 	if err != nil {
 		return err
 	}
-	failures := s.verifyGroup(ctx, location)
+	failures := r.checkFragments(ctx, location)
 	if index := slices.IndexFunc(failures, isInconclusive); index >= 0 {
 		return failures[index]
 	}

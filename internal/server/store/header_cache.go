@@ -58,24 +58,26 @@ func loadHeaderCache(files fileSystem, source *disk) *headerCache {
 }
 
 // checkFragment is openFragment with a check of the file's size, and reads nothing of an unchanged file.
-func (c *headerCache) checkFragment(files fileSystem, source *disk, location groupLocation, fragmentIndex int) error {
+// It returns the file's fingerprint, and may be called concurrently.
+func (c *headerCache) checkFragment(
+	files fileSystem, source *disk, location groupLocation, fragmentIndex int,
+) (fingerprint uint64, err error) {
 	info, err := statFragment(files, source, location)
 	if errors.Is(err, fs.ErrNotExist) && recoverFile(files, source.getFragmentPath(location.stripeID)) {
 		info, err = statFragment(files, source, location)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
-	fingerprint := getFingerprint(info, location, fragmentIndex)
+	fingerprint = getFingerprint(info, location, fragmentIndex)
 	if _, isCached := slices.BinarySearch(c.previous, fingerprint); !isCached {
 		reader, err := openFragment(files, source, location, fragmentIndex)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		_ = reader.file.Close()
 	}
-	c.current = append(c.current, fingerprint)
-	return nil
+	return fingerprint, nil
 }
 
 // saveChanges replaces the cache on the disk with c.current.

@@ -158,10 +158,15 @@ func (s *server) listNames(
 
 // verifyGroup reads the fragments of location concurrently, and returns each one's error.
 func (s *server) verifyGroup(ctx context.Context, location groupLocation) []error {
+	return collectFragmentErrors(location, func(fragmentIndex int) error { return s.verifyFragment(ctx, location, fragmentIndex) })
+}
+
+// collectFragmentErrors calls check concurrently for each fragment of location.
+func collectFragmentErrors(location groupLocation, check func(fragmentIndex int) error) []error {
 	failures := make([]error, len(location.group.GetFragments()))
 	var verifying sync.WaitGroup
 	for fragmentIndex := range failures {
-		verifying.Go(func() { failures[fragmentIndex] = s.verifyFragment(ctx, location, fragmentIndex) })
+		verifying.Go(func() { failures[fragmentIndex] = check(fragmentIndex) })
 	}
 	verifying.Wait()
 	return failures

@@ -386,3 +386,14 @@ func TestDamagedDirectoryCostsOnlyItsOwnFragments(t *testing.T) {
 		require.Contains(t, f.listWarningKinds(time.Now()), "directory_damaged")
 	}
 }
+
+func TestCheckIsPacedForEachDisk(t *testing.T) {
+	reader, now := (&server{}).newCheckReader(&pb.CheckOptions{DiskBytesPerSecond: 1000}), time.Now()
+	require.Zero(t, reader.reserveRead(1, 2000, now))
+	require.Zero(t, reader.reserveRead(2, 500, now))
+	require.Equal(t, 2*time.Second, reader.reserveRead(1, 1000, now))
+	require.Equal(t, 2*time.Second, reader.reserveRead(1, 1000, now.Add(time.Second)))
+	// An idle period earns no burst.
+	require.Zero(t, reader.reserveRead(2, 1000, now.Add(time.Hour)))
+	require.Equal(t, time.Second, reader.reserveRead(2, 1000, now.Add(time.Hour)))
+}

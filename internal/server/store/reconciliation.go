@@ -195,7 +195,10 @@ func (r *reconciliation) checkHeaders(
 			continue
 		}
 		if fragmentIndex := findFragment(entry.location.group, diskID); fragmentIndex >= 0 {
-			if err := cache.checkFragment(r.disks.files, r.targets[diskID], *entry.location, fragmentIndex); err != nil {
+			fingerprint, err := cache.checkFragment(r.disks.files, r.targets[diskID], *entry.location, fragmentIndex)
+			if err == nil {
+				cache.current = append(cache.current, fingerprint)
+			} else {
 				failures[entry.stripeID] = err
 			}
 		}

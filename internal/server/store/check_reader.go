@@ -1,0 +1,72 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/timing"
+)
+
+// checkReader reads fragments for one call of CheckStore or CheckStripes, as its options say.
+type checkReader struct {
+	server  *server
+	options *pb.CheckOptions
+	mutex   sync.Mutex
+	// nextReads has, by disk ID, the time at which the rate allows another fragment.
+	nextReads map[uint64]time.Time
+	// caches has, by disk ID, a function that loads the header cache once.
+	caches map[uint64]func() *headerCache
+}
+
+func (s *server) newCheckReader(options *pb.CheckOptions) *checkReader {
+	return &checkReader{
+		server: s, options: options, nextReads: map[uint64]time.Time{}, caches: map[uint64]func() *headerCache{},
+	}
+}
+
+// checkFragments returns the error of each fragment of location.
+func (r *checkReader) checkFragments(ctx context.Context, location groupLocation) []error {
+	return collectFragmentErrors(location, func(fragmentIndex int) error {
+		diskID, disks := location.group.GetFragments()[fragmentIndex].GetDiskId(), r.server.disks
+		if !r.options.GetNamesOnly() {
+			delay := r.reserveRead(diskID, location.geometry.GetFragmentFileSize(), time.Now())
+			if err := timing.Sleep(ctx, delay); err != nil {
+				return err
+			}
+			return r.server.verifyFragment(ctx, location, fragmentIndex)
+		}
+		source, err := disks.getReadable(diskID)
+		if err == nil {
+			_, err = callDisk(ctx, disks, diskID, func() (uint64, error) {
+				return r.getCache(diskID, source).checkFragment(disks.files, source, location, fragmentIndex)
+			})
+		}
+		return err
+	})
+}
+
+// reserveRead returns how long after now a read of size bytes from the disk may start.
+func (r *checkReader) reserveRead(diskID, size uint64, now time.Time) time.Duration {
+	bytesPerSecond := r.options.GetDiskBytesPerSecond()
+	if bytesPerSecond == 0 {
+		return 0
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delay := max(0, r.nextReads[diskID].Sub(now))
+	r.nextReads[diskID] = now.Add(delay).Add(time.Duration(size * uint64(time.Second) / bytesPerSecond))
+	return delay
+}
+
+func (r *checkReader) getCache(diskID uint64, source *disk) *headerCache {
+	r.mutex.Lock()
+	load := r.caches[diskID]
+	if load == nil {
+		load = sync.OnceValue(func() *headerCache { return loadHeaderCache(r.server.disks.files, source) })
+		r.caches[diskID] = load
+	}
+	r.mutex.Unlock()
+	return load()
+}
