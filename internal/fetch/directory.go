@@ -132,7 +132,7 @@ func (d *directoryFetch) addPage(ctx context.Context, page *pb.FetchPage) error 
 		d.nextWeight += int64(1 + len(entry.GetPath())/512 + len(entry.GetExtents())/8 + len(f.received)/128)
 		for _, extent := range entry.GetExtents() {
 			if id := extent.GetStripeId(); d.next.manifests[id] == nil {
-				d.next.manifests[id], d.next.keyEpoch = stripes[id], page.GetKeyEpoch()
+				d.next.manifests[id], d.next.keyEpochs = stripes[id], d.next.keyEpochs.addPage(page)
 				d.nextWeight += 8
 			}
 		}

@@ -30,7 +30,7 @@ type job struct {
 	// isLast is set if no later job will share the origin's streams.
 	isLast    bool
 	manifests map[uint64]*pb.Stripe
-	keyEpoch  *pb.KeyEpoch
+	keyEpochs keyEpochs
 	// reportFailure is called once for each file that fails.
 	reportFailure func(f *file, err error)
 	// reportAdmission, if set, is called whenever a window has admitted all requests to an agent or a stripe.
@@ -135,9 +135,7 @@ func (j *job) refreshListing() {
 			manifests[stripe.GetId()] = stripe
 		}
 		j.manifests = manifests
-		if page.GetKeyEpoch() != nil {
-			j.keyEpoch = page.GetKeyEpoch()
-		}
+		j.keyEpochs = j.keyEpochs.addPage(page)
 		for _, entry := range page.GetEntries() {
 			for ; len(remaining) > 0 && bytes.Compare(remaining[0].entry.GetPath(), entry.GetPath()) <= 0; remaining = remaining[1:] {
 				known := remaining[0].entry

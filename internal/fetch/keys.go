@@ -3,11 +3,13 @@ package fetch
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/fetch/stripereader"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/network/keyclient"
@@ -19,6 +21,26 @@ const (
 	// maxAnnouncedRangeCount bounds the reads for which a round trip is worth an announcement.
 	maxAnnouncedRangeCount = 4
 )
+
+// keyEpochs maps a key ID to the epoch in which to ask for that key. Jobs share it, so it is immutable.
+type keyEpochs map[uint64]*pb.KeyEpoch
+
+// addPage returns a copy that has the epochs of page.
+func (k keyEpochs) addPage(page *pb.FetchPage) keyEpochs {
+	merged := keyEpochs{}
+	maps.Copy(merged, k)
+	if epoch := page.GetKeyEpoch(); epoch != nil {
+		merged[epoch.GetKeyId()] = epoch
+	}
+	for _, epoch := range page.GetOtherKeyEpochs() {
+		merged[epoch.GetKeyId()] = epoch
+	}
+	return merged
+}
+
+func (t *stripeTask) getKeyEpoch() *pb.KeyEpoch {
+	return t.keyEpochs[t.manifests[t.stripeID].GetKeyId()]
+}
 
 // loadFileKey reports whether an earlier job has obtained the key of t's only record, and sets it.
 func (t *stripeTask) loadFileKey() bool {
@@ -42,7 +64,7 @@ type announcedKey struct {
 // announceKeyRequest has the holders authorize the key of t's only record while its capsule is read,
 // unless the pack seed is likely to be granted. The request is abandoned when ctx ends.
 func (t *stripeTask) announceKeyRequest(ctx context.Context) {
-	name, epoch, only := t.query.GetName(), t.keyEpoch, t.records[0]
+	name, epoch, only := t.query.GetName(), t.getKeyEpoch(), t.records[0]
 	if granted := t.seedGrantedName.Load(); granted != nil && *granted == name {
 		return
 	}
@@ -63,7 +85,7 @@ func (t *stripeTask) getFileKeys(capsules []keyclient.FileCapsule) ([]keyclient.
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, keyRequestTimeout)
 	defer cancel()
-	return t.federation.GetFileKeys(ctx, t.keyEpoch, t.query.GetName(), capsules)
+	return t.federation.GetFileKeys(ctx, t.getKeyEpoch(), t.query.GetName(), capsules)
 }
 
 // unwrapKeys obtains the key of each record in batch. A record whose key is refused fails. A capsule

@@ -28,7 +28,7 @@ type Version struct {
 	query      *pb.ResolveFetchRequest
 	collection *pb.Collection
 	manifests  map[uint64]*pb.Stripe
-	keyEpoch   *pb.KeyEpoch
+	keyEpochs  keyEpochs
 }
 
 // Resolve returns the version of the one file that query names.
@@ -39,7 +39,7 @@ func (e *Engine) Resolve(ctx context.Context, query *pb.ResolveFetchRequest) (*V
 			return nil
 		}
 		collections, stripes := indexPage(page)
-		version.Entry, version.manifests, version.keyEpoch = page.GetEntries()[0], stripes, page.GetKeyEpoch()
+		version.Entry, version.manifests, version.keyEpochs = page.GetEntries()[0], stripes, keyEpochs{}.addPage(page)
 		version.collection = collections[version.Entry.GetFile().GetCollectionId()]
 		return errEndOfRange
 	})

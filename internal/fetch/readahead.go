@@ -194,7 +194,7 @@ func (r *readAhead) startPart(ctx context.Context, endBlock uint64) {
 	f := newFile(r.version.Entry, r.version.collection, r.source, next.firstBlock, endBlock)
 	f.sink = next
 	partJob := &job{
-		transfer: r.transfer, files: []*file{f}, manifests: r.version.manifests, keyEpoch: r.version.keyEpoch,
+		transfer: r.transfer, files: []*file{f}, manifests: r.version.manifests, keyEpochs: r.version.keyEpochs,
 		reportFailure:   func(_ *file, err error) { next.failure <- err },
 		reportAdmission: sync.OnceFunc(func() { close(next.admitted) }),
 	}

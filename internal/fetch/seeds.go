@@ -1,8 +1,10 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/cache"
@@ -36,8 +38,8 @@ func (c *seedCache) putSeed(stripeID uint64, seed *pack.Seed) {
 	c.seeds.Set(stripeID, seed)
 }
 
-// planSeedRequests sets getSeed of each task. Tasks share a request up to the number of records in
-// one full stripe, since a holder checks the entitlement to each record.
+// planSeedRequests sets getSeed of each task. Tasks of one key share a request up to the number of
+// records in one full stripe, since a holder checks the entitlement to each record.
 func (j *job) planSeedRequests(tasks []*stripeTask) {
 	var unknown []*stripeTask
 	for _, task := range tasks {
@@ -47,8 +49,11 @@ func (j *job) planSeedRequests(tasks []*stripeTask) {
 			unknown = append(unknown, task)
 		}
 	}
-	epoch := j.keyEpoch
+	slices.SortStableFunc(unknown, func(a, b *stripeTask) int {
+		return cmp.Compare(a.getKeyEpoch().GetKeyId(), b.getKeyEpoch().GetKeyId())
+	})
 	for len(unknown) > 0 {
+		epoch := unknown[0].getKeyEpoch()
 		var stripeIDs []uint64
 		getSeeds := sync.OnceValues(func() (map[uint64]pack.Seed, error) {
 			ctx, cancel := context.WithTimeout(j.ctx, keyRequestTimeout)
@@ -57,6 +62,9 @@ func (j *job) planSeedRequests(tasks []*stripeTask) {
 		})
 		for recordCount := 0; len(unknown) > 0 && len(stripeIDs) < maxConcurrentStripeCount && recordCount < pack.MaxItemCount/2; unknown = unknown[1:] {
 			task := unknown[0]
+			if task.getKeyEpoch() != epoch {
+				break
+			}
 			stripeIDs, recordCount = append(stripeIDs, task.stripeID), recordCount+len(task.records)
 			task.getSeed = func() (*pack.Seed, error) {
 				seeds, err := getSeeds()

@@ -56,14 +56,14 @@ func (f *federation) requireRestore() {
 	}
 }
 
-// waitForEpoch returns an epoch after previous that is held by exactly sites, once each of them has
-// the share of that epoch and no other on disk.
+// waitForEpoch returns an epoch of the first key after previous that is held by exactly sites, once each
+// of them has the share of that epoch, and no other of that key, on disk.
 func (f *federation) waitForEpoch(previous *pb.KeyEpoch, sites ...string) (epoch *pb.KeyEpoch) {
 	f.t.Helper()
 	simtest.WaitUntil(f.t, func() (err error) {
 		ctx, cancel := context.WithTimeout(f.t.Context(), simtest.Timeout)
 		defer cancel()
-		if epoch, err = pb.NewKeysClient(f.owner.Core).GetKeyEpoch(ctx, new(pb.Empty)); err != nil {
+		if epoch, err = pb.NewKeysClient(f.owner.Core).GetKeyEpoch(ctx, new(pb.KeyEpochRequest)); err != nil {
 			return err
 		}
 		if epoch.GetEpoch() <= previous.GetEpoch() ||
@@ -85,7 +85,7 @@ func (f *federation) waitForEpoch(previous *pb.KeyEpoch, sites ...string) (epoch
 }
 
 // checkStoredEpochs returns an error unless site has at least two copies of its share file, and
-// each holds exactly the shares of the expected epochs.
+// each holds exactly the expected epochs of the first key.
 func (f *federation) checkStoredEpochs(site string, expected ...uint64) error {
 	paths := f.getSharePaths(site)
 	if len(paths) < 2 {
@@ -96,6 +96,8 @@ func (f *federation) checkStoredEpochs(site string, expected ...uint64) error {
 		if err != nil {
 			return err
 		}
+		shares = slices.DeleteFunc(shares,
+			func(share *pb.StoredKeyShare) bool { return share.GetEpoch().GetKeyId() != 0 })
 		if !slices.EqualFunc(shares, expected, func(share *pb.StoredKeyShare, epoch uint64) bool { return share.GetEpoch().GetEpoch() == epoch }) {
 			return fmt.Errorf("%s has %d shares, expected those of epochs %v", path, len(shares), expected)
 		}

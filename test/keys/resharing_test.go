@@ -12,19 +12,44 @@ import (
 
 func TestKeyFollowsJoinAndLeave(t *testing.T) {
 	t.Parallel()
-	f := startFederation(t, sim.NewTopology(6))
+	topology := sim.NewTopology(6)
+	topology.RepairGracePeriod = "15s"
+	f := startFederation(t, topology)
 	epoch := f.waitForEpoch(nil, getSites(1, 2, 3, 4, 5, 6)...)
+	firstKey := f.getStatus().Keys
 
 	require.NoError(t, f.AddSite(t.Context(), sim.SiteTopology{Name: "site07"}))
 	epoch = f.waitForEpoch(epoch, getSites(1, 2, 3, 4, 5, 6, 7)...)
 	require.EqualValues(t, 3, epoch.GetThreshold())
 	f.requireRestore()
 
-	// The new site holds a share and no fragment, so it can leave at once.
+	// Two old shares open the first key, so what is saved at a threshold of 3 needs another.
+	require.Zero(t, f.protectFile("later").ExitCode)
+	require.False(t, f.isSealedUnder(epoch, "later"),
+		"two shares of the founders open a copy saved at a threshold of 3")
+	require.True(t, f.isSealedUnder(epoch, "small"))
+	keys := f.getStatus().Keys
+	require.Len(t, keys, 2)
+	require.Equal(t, []int{2, 3}, []int{keys[0].LowestThreshold, keys[1].LowestThreshold})
+	require.Equal(t, firstKey[0].StoredBytes, keys[0].StoredBytes)
+	require.Greater(t, keys[1].StoredBytes, len(f.files["later"]))
+	f.requireFetch()
+
+	// A holder that is silent for the grace period is named, and left out of both keys.
+	f.killGateways(getSites(6))
+	f.waitForWarning("key_holder_silent", "site06")
 	f.RunAsAdmin(t, "site07", "site", "leave", "site07")
 	require.NoError(t, f.DestroyTarget(t.Context(), "site07"))
+	epoch = f.waitForEpoch(epoch, getSites(1, 2, 3, 4, 5)...)
+	f.requireFetch()
+
+	// With a threshold of 3, its new shares are required.
+	require.NoError(t, f.StartTarget(t.Context(), "site06-gateway"))
 	f.waitForEpoch(epoch, getSites(1, 2, 3, 4, 5, 6)...)
-	f.requireRestore()
+	f.waitForStatus(func(s status) bool { return len(s.KeyHolders) == 6 })
+	f.RunAsAdmin(t, origin, "fsck")
+	f.killGateways(getSites(2, 3, 4))
+	f.requireFetch()
 }
 
 func TestKeyFollowsLossAndReturn(t *testing.T) {

@@ -31,6 +31,8 @@ type rollingUpgrade struct {
 	traffic           *traffic
 	// archive was saved by the released binary. revokedArchive was too, for the user of lostSite.
 	archive, revokedArchive job
+	// twoKeyArchive is extended after the activation.
+	twoKeyArchive job
 	// lostSite and rollbackSite start as voters, and lostSite holds a fragment of archive.
 	lostSite, rollbackSite string
 	// releasedSites are the sites, other than lostSite, whose servers run the released binary.
@@ -45,6 +47,7 @@ func TestRollingUpgrade(t *testing.T) {
 	runPhase(t, "save data with the released binary", u.saveArchives)
 	runPhase(t, "upgrade all sites but one", u.upgradeSites)
 	runPhase(t, "activate version 2", u.activateVersion)
+	runPhase(t, "read copies under two keys", u.readTwoKeys)
 	runPhase(t, "bring the lost site back", u.returnLostSite)
 	runPhase(t, "run the main job, and restore after the promised failure", u.restoreAfterFailure)
 }
@@ -59,6 +62,7 @@ func (u *rollingUpgrade) saveArchives(t *testing.T) {
 	u.lostSite = u.findFragment(t, readerSite, voters).Site
 	u.rollbackSite = subtractNames(voters, u.lostSite)[0]
 	u.revokedArchive = u.saveJob(t, u.released, "revoked-archive", originSite, u.lostSite, smallFiles)
+	u.twoKeyArchive = u.saveJob(t, u.released, "two-keys", originSite, readerSite, smallFiles)
 	u.releasedSites = u.listSites(u.lostSite)
 	u.traffic = newTraffic(t, u.federation, u.listSites(u.lostSite), [2]string{u.released, u.current})
 	t.Logf("%s will be lost, and %s will go back to the released binary", u.lostSite, u.rollbackSite)

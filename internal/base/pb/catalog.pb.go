@@ -792,13 +792,16 @@ func (x *ResolveFetchRequest) GetAtNs() int64 {
 // FetchPage is self-contained: it holds every collection and stripe that its entries name.
 // Stripes omit fragment hashes.
 type FetchPage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	Collections   []*Collection          `protobuf:"bytes,2,rep,name=collections,proto3" json:"collections,omitempty"`
-	Stripes       []*Stripe              `protobuf:"bytes,3,rep,name=stripes,proto3" json:"stripes,omitempty"`
-	KeyEpoch      *KeyEpoch              `protobuf:"bytes,4,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Entries     []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Collections []*Collection          `protobuf:"bytes,2,rep,name=collections,proto3" json:"collections,omitempty"`
+	Stripes     []*Stripe              `protobuf:"bytes,3,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	// Of the lowest key in this and the earlier pages. Clients of version 1 use it for every stripe.
+	KeyEpoch *KeyEpoch `protobuf:"bytes,4,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	// Of the other keys of stripes.
+	OtherKeyEpochs []*KeyEpoch `protobuf:"bytes,5,rep,name=other_key_epochs,json=otherKeyEpochs,proto3" json:"other_key_epochs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FetchPage) Reset() {
@@ -855,6 +858,13 @@ func (x *FetchPage) GetStripes() []*Stripe {
 func (x *FetchPage) GetKeyEpoch() *KeyEpoch {
 	if x != nil {
 		return x.KeyEpoch
+	}
+	return nil
+}
+
+func (x *FetchPage) GetOtherKeyEpochs() []*KeyEpoch {
+	if x != nil {
+		return x.OtherKeyEpochs
 	}
 	return nil
 }
@@ -946,9 +956,11 @@ type AuthorizeResponse struct {
 	// Refused files, by index in files.
 	RefusedFiles map[uint32]*Failure `protobuf:"bytes,1,rep,name=refused_files,json=refusedFiles,proto3" json:"refused_files,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The permitted members of stripe_ids, without fragment hashes.
-	Stripes       []*Stripe `protobuf:"bytes,2,rep,name=stripes,proto3" json:"stripes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stripes []*Stripe `protobuf:"bytes,2,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	// For READ_PURPOSE_KEYS: the permitted files, by ascending index in files. Cores of version 1 omit it.
+	PermittedFiles []uint32 `protobuf:"varint,3,rep,packed,name=permitted_files,json=permittedFiles,proto3" json:"permitted_files,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AuthorizeResponse) Reset() {
@@ -991,6 +1003,13 @@ func (x *AuthorizeResponse) GetRefusedFiles() map[uint32]*Failure {
 func (x *AuthorizeResponse) GetStripes() []*Stripe {
 	if x != nil {
 		return x.Stripes
+	}
+	return nil
+}
+
+func (x *AuthorizeResponse) GetPermittedFiles() []uint32 {
+	if x != nil {
+		return x.PermittedFiles
 	}
 	return nil
 }
@@ -1319,22 +1338,24 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1f\n" +
 	"\vstart_after\x18\x03 \x01(\fR\n" +
 	"startAfter\x12\x13\n" +
-	"\x05at_ns\x18\x04 \x01(\x03R\x04atNs\"\xd7\x01\n" +
+	"\x05at_ns\x18\x04 \x01(\x03R\x04atNs\"\x98\x02\n" +
 	"\tFetchPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x129\n" +
 	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x12-\n" +
 	"\astripes\x18\x03 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x122\n" +
-	"\tkey_epoch\x18\x04 \x01(\v2\x15.fedstore.v1.KeyEpochR\bkeyEpoch\"\xd9\x01\n" +
+	"\tkey_epoch\x18\x04 \x01(\v2\x15.fedstore.v1.KeyEpochR\bkeyEpoch\x12?\n" +
+	"\x10other_key_epochs\x18\x05 \x03(\v2\x15.fedstore.v1.KeyEpochR\x0eotherKeyEpochs\"\xd9\x01\n" +
 	"\x10AuthorizeRequest\x12.\n" +
 	"\asubject\x18\x01 \x01(\v2\x14.fedstore.v1.SubjectR\asubject\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x18.fedstore.v1.ReadPurposeR\apurpose\x12.\n" +
 	"\x05files\x18\x04 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12\x1d\n" +
 	"\n" +
-	"stripe_ids\x18\x05 \x03(\x04R\tstripeIds\"\xf0\x01\n" +
+	"stripe_ids\x18\x05 \x03(\x04R\tstripeIds\"\x99\x02\n" +
 	"\x11AuthorizeResponse\x12U\n" +
 	"\rrefused_files\x18\x01 \x03(\v20.fedstore.v1.AuthorizeResponse.RefusedFilesEntryR\frefusedFiles\x12-\n" +
-	"\astripes\x18\x02 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x1aU\n" +
+	"\astripes\x18\x02 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12'\n" +
+	"\x0fpermitted_files\x18\x03 \x03(\rR\x0epermittedFiles\x1aU\n" +
 	"\x11RefusedFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\x05value:\x028\x01\"\xdb\x01\n" +
@@ -1451,57 +1472,58 @@ var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	24, // 15: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
 	26, // 16: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
 	27, // 17: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
-	28, // 18: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
-	0,  // 19: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
-	21, // 20: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
-	19, // 21: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	26, // 22: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
-	29, // 23: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
-	30, // 24: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	23, // 25: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	20, // 26: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	31, // 27: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	20, // 28: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	25, // 29: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 30: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 31: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	6,  // 32: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	9,  // 33: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	11, // 34: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	13, // 35: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	15, // 36: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	15, // 37: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	15, // 38: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	15, // 39: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	15, // 40: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	15, // 41: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	15, // 42: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	17, // 43: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	17, // 44: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	32, // 45: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	32, // 46: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 47: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 48: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	7,  // 49: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	10, // 50: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	12, // 51: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	14, // 52: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	16, // 53: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	16, // 54: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	16, // 55: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	16, // 56: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	16, // 57: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	16, // 58: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	16, // 59: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	18, // 60: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	18, // 61: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	33, // 62: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	33, // 63: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	47, // [47:64] is the sub-list for method output_type
-	30, // [30:47] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	27, // 18: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
+	28, // 19: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
+	0,  // 20: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
+	21, // 21: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
+	19, // 22: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	26, // 23: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
+	29, // 24: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
+	30, // 25: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
+	23, // 26: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	20, // 27: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	31, // 28: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	20, // 29: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	25, // 30: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	3,  // 31: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	1,  // 32: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	6,  // 33: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	9,  // 34: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	11, // 35: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	13, // 36: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	15, // 37: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	15, // 38: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	15, // 39: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	15, // 40: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	15, // 41: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	15, // 42: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	15, // 43: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	17, // 44: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	17, // 45: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	32, // 46: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	32, // 47: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 48: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 49: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	7,  // 50: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	10, // 51: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	12, // 52: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	14, // 53: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	16, // 54: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	16, // 55: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	16, // 56: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	16, // 57: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	16, // 58: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	16, // 59: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	16, // 60: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	18, // 61: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	18, // 62: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	33, // 63: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	33, // 64: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	48, // [48:65] is the sub-list for method output_type
+	31, // [31:48] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }

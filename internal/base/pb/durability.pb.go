@@ -1412,10 +1412,13 @@ type FederationStatus struct {
 	// Sites that vote in every group.
 	Voters []string `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Number of groups that each site leads.
-	Leaders      map[string]uint32 `protobuf:"bytes,6,rep,name=leaders,proto3" json:"leaders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	KeyEpoch     uint64            `protobuf:"varint,7,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
-	KeyThreshold uint32            `protobuf:"varint,8,opt,name=key_threshold,json=keyThreshold,proto3" json:"key_threshold,omitempty"`
-	KeyHolders   []string          `protobuf:"bytes,9,rep,name=key_holders,json=keyHolders,proto3" json:"key_holders,omitempty"`
+	Leaders map[string]uint32 `protobuf:"bytes,6,rep,name=leaders,proto3" json:"leaders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The highest epoch among keys, the threshold of the last key, and the sites that hold all of them.
+	KeyEpoch     uint64   `protobuf:"varint,7,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	KeyThreshold uint32   `protobuf:"varint,8,opt,name=key_threshold,json=keyThreshold,proto3" json:"key_threshold,omitempty"`
+	KeyHolders   []string `protobuf:"bytes,9,rep,name=key_holders,json=keyHolders,proto3" json:"key_holders,omitempty"`
+	// In order of key_id. New stripes use the last.
+	Keys []*KeyStatus `protobuf:"bytes,30,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Why a durable write in the default region of the caller's site would be refused; empty if it would not.
 	DurableWriteRefusal string        `protobuf:"bytes,10,opt,name=durable_write_refusal,json=durableWriteRefusal,proto3" json:"durable_write_refusal,omitempty"`
 	Repair              *RepairStatus `protobuf:"bytes,11,opt,name=repair,proto3" json:"repair,omitempty"`
@@ -1518,6 +1521,13 @@ func (x *FederationStatus) GetKeyThreshold() uint32 {
 func (x *FederationStatus) GetKeyHolders() []string {
 	if x != nil {
 		return x.KeyHolders
+	}
+	return nil
+}
+
+func (x *FederationStatus) GetKeys() []*KeyStatus {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -1647,7 +1657,7 @@ var File_fedstore_v1_durability_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/manifest.proto\"\xa2\x01\n" +
+	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\"\xa2\x01\n" +
 	"\n" +
 	"DiskReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1768,7 +1778,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\arelease\x18\n" +
 	" \x01(\tR\arelease\x12+\n" +
 	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\x12?\n" +
-	"\vmaintenance\x18\f \x03(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\"\xd2\x05\n" +
+	"\vmaintenance\x18\f \x03(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\"\xfe\x05\n" +
 	"\x10FederationStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x123\n" +
@@ -1779,7 +1789,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\tkey_epoch\x18\a \x01(\x04R\bkeyEpoch\x12#\n" +
 	"\rkey_threshold\x18\b \x01(\rR\fkeyThreshold\x12\x1f\n" +
 	"\vkey_holders\x18\t \x03(\tR\n" +
-	"keyHolders\x122\n" +
+	"keyHolders\x12*\n" +
+	"\x04keys\x18\x1e \x03(\v2\x16.fedstore.v1.KeyStatusR\x04keys\x122\n" +
 	"\x15durable_write_refusal\x18\n" +
 	" \x01(\tR\x13durableWriteRefusal\x121\n" +
 	"\x06repair\x18\v \x01(\v2\x19.fedstore.v1.RepairStatusR\x06repair\x12-\n" +
@@ -1859,10 +1870,11 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*Subject)(nil),                // 27: fedstore.v1.Subject
 	(SiteState)(0),                 // 28: fedstore.v1.SiteState
 	(*MaintenanceTimes)(nil),       // 29: fedstore.v1.MaintenanceTimes
-	(*ReplicaMismatch)(nil),        // 30: fedstore.v1.ReplicaMismatch
-	(*Warning)(nil),                // 31: fedstore.v1.Warning
-	(*Empty)(nil),                  // 32: fedstore.v1.Empty
-	(*Position)(nil),               // 33: fedstore.v1.Position
+	(*KeyStatus)(nil),              // 30: fedstore.v1.KeyStatus
+	(*ReplicaMismatch)(nil),        // 31: fedstore.v1.ReplicaMismatch
+	(*Warning)(nil),                // 32: fedstore.v1.Warning
+	(*Empty)(nil),                  // 33: fedstore.v1.Empty
+	(*Position)(nil),               // 34: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
@@ -1881,40 +1893,41 @@ var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	18, // 13: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
 	19, // 14: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
 	22, // 15: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	21, // 16: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	30, // 17: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	31, // 18: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
-	1,  // 19: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	32, // 20: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 21: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 22: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 23: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 24: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 25: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 26: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 27: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 28: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	13, // 29: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	16, // 30: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	32, // 31: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 32: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 33: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	32, // 34: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 35: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	14, // 36: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 37: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	32, // 38: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	32, // 39: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	33, // 40: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	32, // 41: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
-	14, // 42: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	17, // 43: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	20, // 44: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	32, // [32:45] is the sub-list for method output_type
-	19, // [19:32] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	30, // 16: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
+	21, // 17: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	31, // 18: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	32, // 19: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	1,  // 20: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	33, // 21: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 22: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 23: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 24: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 25: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 26: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 27: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 28: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 29: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	13, // 30: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	16, // 31: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	33, // 32: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 33: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 34: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	33, // 35: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 36: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	14, // 37: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 38: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	33, // 39: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	33, // 40: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	34, // 41: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	33, // 42: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
+	14, // 43: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	17, // 44: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	20, // 45: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	33, // [33:46] is the sub-list for method output_type
+	20, // [20:33] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }
@@ -1926,6 +1939,7 @@ func file_fedstore_v1_durability_proto_init() {
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_consensus_proto_init()
 	file_fedstore_v1_directory_proto_init()
+	file_fedstore_v1_keys_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -142,7 +142,9 @@ type DurabilityHeader struct {
 	RepairedGroupCount uint64 `protobuf:"varint,9,opt,name=repaired_group_count,json=repairedGroupCount,proto3" json:"repaired_group_count,omitempty"`
 	RepairedBytes      uint64 `protobuf:"varint,10,opt,name=repaired_bytes,json=repairedBytes,proto3" json:"repaired_bytes,omitempty"`
 	// Oldest first.
-	Restores      []*MetadataRestore `protobuf:"bytes,11,rep,name=restores,proto3" json:"restores,omitempty"`
+	Restores []*MetadataRestore `protobuf:"bytes,11,rep,name=restores,proto3" json:"restores,omitempty"`
+	// One for each key but the first that a stripe has named. The first has the remainder.
+	KeyUsages     []*KeyUsage `protobuf:"bytes,20,rep,name=key_usages,json=keyUsages,proto3" json:"key_usages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +256,74 @@ func (x *DurabilityHeader) GetRestores() []*MetadataRestore {
 	return nil
 }
 
+func (x *DurabilityHeader) GetKeyUsages() []*KeyUsage {
+	if x != nil {
+		return x.KeyUsages
+	}
+	return nil
+}
+
+// KeyUsage counts the committed and reserved stripes of one key, and the size of their fragments.
+type KeyUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyId         uint64                 `protobuf:"varint,1,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	StripeCount   uint64                 `protobuf:"varint,2,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
+	StoredBytes   uint64                 `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyUsage) Reset() {
+	*x = KeyUsage{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyUsage) ProtoMessage() {}
+
+func (x *KeyUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyUsage.ProtoReflect.Descriptor instead.
+func (*KeyUsage) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeyUsage) GetKeyId() uint64 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
+func (x *KeyUsage) GetStripeCount() uint64 {
+	if x != nil {
+		return x.StripeCount
+	}
+	return 0
+}
+
+func (x *KeyUsage) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
 type StorageDisk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -275,7 +345,7 @@ type StorageDisk struct {
 
 func (x *StorageDisk) Reset() {
 	*x = StorageDisk{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[1]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +357,7 @@ func (x *StorageDisk) String() string {
 func (*StorageDisk) ProtoMessage() {}
 
 func (x *StorageDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[1]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +370,7 @@ func (x *StorageDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageDisk.ProtoReflect.Descriptor instead.
 func (*StorageDisk) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StorageDisk) GetId() uint64 {
@@ -394,7 +464,7 @@ type StorageStore struct {
 
 func (x *StorageStore) Reset() {
 	*x = StorageStore{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[2]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +476,7 @@ func (x *StorageStore) String() string {
 func (*StorageStore) ProtoMessage() {}
 
 func (x *StorageStore) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[2]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +489,7 @@ func (x *StorageStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageStore.ProtoReflect.Descriptor instead.
 func (*StorageStore) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StorageStore) GetId() uint32 {
@@ -524,7 +594,7 @@ type RepairLoad struct {
 
 func (x *RepairLoad) Reset() {
 	*x = RepairLoad{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[3]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +606,7 @@ func (x *RepairLoad) String() string {
 func (*RepairLoad) ProtoMessage() {}
 
 func (x *RepairLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[3]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +619,7 @@ func (x *RepairLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairLoad.ProtoReflect.Descriptor instead.
 func (*RepairLoad) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RepairLoad) GetGroupCount() uint64 {
@@ -589,7 +659,7 @@ type StorageSite struct {
 
 func (x *StorageSite) Reset() {
 	*x = StorageSite{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[4]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +671,7 @@ func (x *StorageSite) String() string {
 func (*StorageSite) ProtoMessage() {}
 
 func (x *StorageSite) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[4]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +684,7 @@ func (x *StorageSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageSite.ProtoReflect.Descriptor instead.
 func (*StorageSite) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StorageSite) GetId() uint32 {
@@ -714,7 +784,7 @@ type StoredStripe struct {
 
 func (x *StoredStripe) Reset() {
 	*x = StoredStripe{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +796,7 @@ func (x *StoredStripe) String() string {
 func (*StoredStripe) ProtoMessage() {}
 
 func (x *StoredStripe) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[5]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +809,7 @@ func (x *StoredStripe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredStripe.ProtoReflect.Descriptor instead.
 func (*StoredStripe) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredStripe) GetStripe() *Stripe {
@@ -769,7 +839,7 @@ type ProtectSession struct {
 
 func (x *ProtectSession) Reset() {
 	*x = ProtectSession{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +851,7 @@ func (x *ProtectSession) String() string {
 func (*ProtectSession) ProtoMessage() {}
 
 func (x *ProtectSession) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[6]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +864,7 @@ func (x *ProtectSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProtectSession.ProtoReflect.Descriptor instead.
 func (*ProtectSession) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProtectSession) GetPublisherId() uint64 {
@@ -838,7 +908,7 @@ type SyncSitesCommand struct {
 
 func (x *SyncSitesCommand) Reset() {
 	*x = SyncSitesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +920,7 @@ func (x *SyncSitesCommand) String() string {
 func (*SyncSitesCommand) ProtoMessage() {}
 
 func (x *SyncSitesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[7]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +933,7 @@ func (x *SyncSitesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncSitesCommand.ProtoReflect.Descriptor instead.
 func (*SyncSitesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SyncSitesCommand) GetDirectoryVersion() uint64 {
@@ -899,7 +969,7 @@ type UpdateStoreCommand struct {
 
 func (x *UpdateStoreCommand) Reset() {
 	*x = UpdateStoreCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +981,7 @@ func (x *UpdateStoreCommand) String() string {
 func (*UpdateStoreCommand) ProtoMessage() {}
 
 func (x *UpdateStoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[8]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +994,7 @@ func (x *UpdateStoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateStoreCommand.ProtoReflect.Descriptor instead.
 func (*UpdateStoreCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UpdateStoreCommand) GetSite() string {
@@ -952,7 +1022,7 @@ type ConfirmDeletionsCommand struct {
 
 func (x *ConfirmDeletionsCommand) Reset() {
 	*x = ConfirmDeletionsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1034,7 @@ func (x *ConfirmDeletionsCommand) String() string {
 func (*ConfirmDeletionsCommand) ProtoMessage() {}
 
 func (x *ConfirmDeletionsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[9]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1047,7 @@ func (x *ConfirmDeletionsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDeletionsCommand.ProtoReflect.Descriptor instead.
 func (*ConfirmDeletionsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ConfirmDeletionsCommand) GetSite() string {
@@ -1015,7 +1085,7 @@ type ReserveStripesCommand struct {
 
 func (x *ReserveStripesCommand) Reset() {
 	*x = ReserveStripesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1097,7 @@ func (x *ReserveStripesCommand) String() string {
 func (*ReserveStripesCommand) ProtoMessage() {}
 
 func (x *ReserveStripesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[10]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1110,7 @@ func (x *ReserveStripesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveStripesCommand.ProtoReflect.Descriptor instead.
 func (*ReserveStripesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReserveStripesCommand) GetRequestId() []byte {
@@ -1081,7 +1151,7 @@ type GroupAlternatives struct {
 
 func (x *GroupAlternatives) Reset() {
 	*x = GroupAlternatives{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1163,7 @@ func (x *GroupAlternatives) String() string {
 func (*GroupAlternatives) ProtoMessage() {}
 
 func (x *GroupAlternatives) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[11]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1176,7 @@ func (x *GroupAlternatives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAlternatives.ProtoReflect.Descriptor instead.
 func (*GroupAlternatives) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupAlternatives) GetGroups() []*Group {
@@ -1128,7 +1198,7 @@ type ReassignGroupsCommand struct {
 
 func (x *ReassignGroupsCommand) Reset() {
 	*x = ReassignGroupsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1210,7 @@ func (x *ReassignGroupsCommand) String() string {
 func (*ReassignGroupsCommand) ProtoMessage() {}
 
 func (x *ReassignGroupsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[12]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1223,7 @@ func (x *ReassignGroupsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassignGroupsCommand.ProtoReflect.Descriptor instead.
 func (*ReassignGroupsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReassignGroupsCommand) GetRequestId() []byte {
@@ -1192,7 +1262,7 @@ type CommitStripeCommand struct {
 
 func (x *CommitStripeCommand) Reset() {
 	*x = CommitStripeCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1274,7 @@ func (x *CommitStripeCommand) String() string {
 func (*CommitStripeCommand) ProtoMessage() {}
 
 func (x *CommitStripeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[13]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1287,7 @@ func (x *CommitStripeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitStripeCommand.ProtoReflect.Descriptor instead.
 func (*CommitStripeCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitStripeCommand) GetStripeId() uint64 {
@@ -1264,7 +1334,7 @@ type AbortStripeCommand struct {
 
 func (x *AbortStripeCommand) Reset() {
 	*x = AbortStripeCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1346,7 @@ func (x *AbortStripeCommand) String() string {
 func (*AbortStripeCommand) ProtoMessage() {}
 
 func (x *AbortStripeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[14]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1359,7 @@ func (x *AbortStripeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortStripeCommand.ProtoReflect.Descriptor instead.
 func (*AbortStripeCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AbortStripeCommand) GetStripeId() uint64 {
@@ -1307,7 +1377,7 @@ type RenewSessionCommand struct {
 
 func (x *RenewSessionCommand) Reset() {
 	*x = RenewSessionCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1389,7 @@ func (x *RenewSessionCommand) String() string {
 func (*RenewSessionCommand) ProtoMessage() {}
 
 func (x *RenewSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[15]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1402,7 @@ func (x *RenewSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessionCommand.ProtoReflect.Descriptor instead.
 func (*RenewSessionCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{16}
 }
 
 type EndSessionCommand struct {
@@ -1345,7 +1415,7 @@ type EndSessionCommand struct {
 
 func (x *EndSessionCommand) Reset() {
 	*x = EndSessionCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1427,7 @@ func (x *EndSessionCommand) String() string {
 func (*EndSessionCommand) ProtoMessage() {}
 
 func (x *EndSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[16]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1440,7 @@ func (x *EndSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionCommand.ProtoReflect.Descriptor instead.
 func (*EndSessionCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EndSessionCommand) GetExpiredRenewalIndex() uint64 {
@@ -1392,7 +1462,7 @@ type RepairProposal struct {
 
 func (x *RepairProposal) Reset() {
 	*x = RepairProposal{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1474,7 @@ func (x *RepairProposal) String() string {
 func (*RepairProposal) ProtoMessage() {}
 
 func (x *RepairProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[17]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1487,7 @@ func (x *RepairProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairProposal.ProtoReflect.Descriptor instead.
 func (*RepairProposal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RepairProposal) GetStripeId() uint64 {
@@ -1444,7 +1514,7 @@ type ReserveRepairsCommand struct {
 
 func (x *ReserveRepairsCommand) Reset() {
 	*x = ReserveRepairsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1526,7 @@ func (x *ReserveRepairsCommand) String() string {
 func (*ReserveRepairsCommand) ProtoMessage() {}
 
 func (x *ReserveRepairsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[18]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1539,7 @@ func (x *ReserveRepairsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRepairsCommand.ProtoReflect.Descriptor instead.
 func (*ReserveRepairsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReserveRepairsCommand) GetProposals() []*RepairProposal {
@@ -1494,7 +1564,7 @@ type RepairResult struct {
 
 func (x *RepairResult) Reset() {
 	*x = RepairResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1576,7 @@ func (x *RepairResult) String() string {
 func (*RepairResult) ProtoMessage() {}
 
 func (x *RepairResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[19]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1589,7 @@ func (x *RepairResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairResult.ProtoReflect.Descriptor instead.
 func (*RepairResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RepairResult) GetStripeId() uint64 {
@@ -1567,7 +1637,7 @@ type FinishRepairsCommand struct {
 
 func (x *FinishRepairsCommand) Reset() {
 	*x = FinishRepairsCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1649,7 @@ func (x *FinishRepairsCommand) String() string {
 func (*FinishRepairsCommand) ProtoMessage() {}
 
 func (x *FinishRepairsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[20]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1662,7 @@ func (x *FinishRepairsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRepairsCommand.ProtoReflect.Descriptor instead.
 func (*FinishRepairsCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FinishRepairsCommand) GetOutcomes() []*RepairResult {
@@ -1613,7 +1683,7 @@ type ReportDamageCommand struct {
 
 func (x *ReportDamageCommand) Reset() {
 	*x = ReportDamageCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1695,7 @@ func (x *ReportDamageCommand) String() string {
 func (*ReportDamageCommand) ProtoMessage() {}
 
 func (x *ReportDamageCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1708,7 @@ func (x *ReportDamageCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageCommand.ProtoReflect.Descriptor instead.
 func (*ReportDamageCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReportDamageCommand) GetSite() string {
@@ -1673,7 +1743,7 @@ type ChangeDiskCommand struct {
 
 func (x *ChangeDiskCommand) Reset() {
 	*x = ChangeDiskCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1755,7 @@ func (x *ChangeDiskCommand) String() string {
 func (*ChangeDiskCommand) ProtoMessage() {}
 
 func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1768,7 @@ func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDiskCommand.ProtoReflect.Descriptor instead.
 func (*ChangeDiskCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeDiskCommand) GetSite() string {
@@ -1735,7 +1805,7 @@ type UpdateCopiesCommand struct {
 
 func (x *UpdateCopiesCommand) Reset() {
 	*x = UpdateCopiesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1817,7 @@ func (x *UpdateCopiesCommand) String() string {
 func (*UpdateCopiesCommand) ProtoMessage() {}
 
 func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1830,7 @@ func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopiesCommand.ProtoReflect.Descriptor instead.
 func (*UpdateCopiesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{23}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UpdateCopiesCommand) GetAction() CopyAction {
@@ -1821,7 +1891,7 @@ type DurabilityCommand struct {
 
 func (x *DurabilityCommand) Reset() {
 	*x = DurabilityCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1903,7 @@ func (x *DurabilityCommand) String() string {
 func (*DurabilityCommand) ProtoMessage() {}
 
 func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1916,7 @@ func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityCommand.ProtoReflect.Descriptor instead.
 func (*DurabilityCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{24}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DurabilityCommand) GetFormatVersion() uint32 {
@@ -2109,7 +2179,7 @@ type DurabilityResult struct {
 
 func (x *DurabilityResult) Reset() {
 	*x = DurabilityResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2191,7 @@ func (x *DurabilityResult) String() string {
 func (*DurabilityResult) ProtoMessage() {}
 
 func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2204,7 @@ func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityResult.ProtoReflect.Descriptor instead.
 func (*DurabilityResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{25}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DurabilityResult) GetStripes() []*Stripe {
@@ -2176,7 +2246,7 @@ var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
-	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/repair.proto\"\xfd\x03\n" +
+	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/repair.proto\"\xb3\x04\n" +
 	"\x10DurabilityHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x19\n" +
@@ -2189,7 +2259,13 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x14repaired_group_count\x18\t \x01(\x04R\x12repairedGroupCount\x12%\n" +
 	"\x0erepaired_bytes\x18\n" +
 	" \x01(\x04R\rrepairedBytes\x128\n" +
-	"\brestores\x18\v \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\"\x91\x02\n" +
+	"\brestores\x18\v \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\x124\n" +
+	"\n" +
+	"key_usages\x18\x14 \x03(\v2\x15.fedstore.v1.KeyUsageR\tkeyUsages\"g\n" +
+	"\bKeyUsage\x12\x15\n" +
+	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12!\n" +
+	"\fstripe_count\x18\x02 \x01(\x04R\vstripeCount\x12!\n" +
+	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\"\x91\x02\n" +
 	"\vStorageDisk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -2373,92 +2449,94 @@ func file_fedstore_v1_durability_state_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(DiskAction)(0),                 // 0: fedstore.v1.DiskAction
 	(CopyAction)(0),                 // 1: fedstore.v1.CopyAction
 	(*DurabilityHeader)(nil),        // 2: fedstore.v1.DurabilityHeader
-	(*StorageDisk)(nil),             // 3: fedstore.v1.StorageDisk
-	(*StorageStore)(nil),            // 4: fedstore.v1.StorageStore
-	(*RepairLoad)(nil),              // 5: fedstore.v1.RepairLoad
-	(*StorageSite)(nil),             // 6: fedstore.v1.StorageSite
-	(*StoredStripe)(nil),            // 7: fedstore.v1.StoredStripe
-	(*ProtectSession)(nil),          // 8: fedstore.v1.ProtectSession
-	(*SyncSitesCommand)(nil),        // 9: fedstore.v1.SyncSitesCommand
-	(*UpdateStoreCommand)(nil),      // 10: fedstore.v1.UpdateStoreCommand
-	(*ConfirmDeletionsCommand)(nil), // 11: fedstore.v1.ConfirmDeletionsCommand
-	(*ReserveStripesCommand)(nil),   // 12: fedstore.v1.ReserveStripesCommand
-	(*GroupAlternatives)(nil),       // 13: fedstore.v1.GroupAlternatives
-	(*ReassignGroupsCommand)(nil),   // 14: fedstore.v1.ReassignGroupsCommand
-	(*CommitStripeCommand)(nil),     // 15: fedstore.v1.CommitStripeCommand
-	(*AbortStripeCommand)(nil),      // 16: fedstore.v1.AbortStripeCommand
-	(*RenewSessionCommand)(nil),     // 17: fedstore.v1.RenewSessionCommand
-	(*EndSessionCommand)(nil),       // 18: fedstore.v1.EndSessionCommand
-	(*RepairProposal)(nil),          // 19: fedstore.v1.RepairProposal
-	(*ReserveRepairsCommand)(nil),   // 20: fedstore.v1.ReserveRepairsCommand
-	(*RepairResult)(nil),            // 21: fedstore.v1.RepairResult
-	(*FinishRepairsCommand)(nil),    // 22: fedstore.v1.FinishRepairsCommand
-	(*ReportDamageCommand)(nil),     // 23: fedstore.v1.ReportDamageCommand
-	(*ChangeDiskCommand)(nil),       // 24: fedstore.v1.ChangeDiskCommand
-	(*UpdateCopiesCommand)(nil),     // 25: fedstore.v1.UpdateCopiesCommand
-	(*DurabilityCommand)(nil),       // 26: fedstore.v1.DurabilityCommand
-	(*DurabilityResult)(nil),        // 27: fedstore.v1.DurabilityResult
-	nil,                             // 28: fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	(*MetadataRestore)(nil),         // 29: fedstore.v1.MetadataRestore
-	(SiteState)(0),                  // 30: fedstore.v1.SiteState
-	(*Stripe)(nil),                  // 31: fedstore.v1.Stripe
-	(*FragmentDeletion)(nil),        // 32: fedstore.v1.FragmentDeletion
-	(*Group)(nil),                   // 33: fedstore.v1.Group
-	(*GroupPlacement)(nil),          // 34: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),    // 35: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),            // 36: fedstore.v1.DamagedGroup
-	(*FileVersion)(nil),             // 37: fedstore.v1.FileVersion
+	(*KeyUsage)(nil),                // 3: fedstore.v1.KeyUsage
+	(*StorageDisk)(nil),             // 4: fedstore.v1.StorageDisk
+	(*StorageStore)(nil),            // 5: fedstore.v1.StorageStore
+	(*RepairLoad)(nil),              // 6: fedstore.v1.RepairLoad
+	(*StorageSite)(nil),             // 7: fedstore.v1.StorageSite
+	(*StoredStripe)(nil),            // 8: fedstore.v1.StoredStripe
+	(*ProtectSession)(nil),          // 9: fedstore.v1.ProtectSession
+	(*SyncSitesCommand)(nil),        // 10: fedstore.v1.SyncSitesCommand
+	(*UpdateStoreCommand)(nil),      // 11: fedstore.v1.UpdateStoreCommand
+	(*ConfirmDeletionsCommand)(nil), // 12: fedstore.v1.ConfirmDeletionsCommand
+	(*ReserveStripesCommand)(nil),   // 13: fedstore.v1.ReserveStripesCommand
+	(*GroupAlternatives)(nil),       // 14: fedstore.v1.GroupAlternatives
+	(*ReassignGroupsCommand)(nil),   // 15: fedstore.v1.ReassignGroupsCommand
+	(*CommitStripeCommand)(nil),     // 16: fedstore.v1.CommitStripeCommand
+	(*AbortStripeCommand)(nil),      // 17: fedstore.v1.AbortStripeCommand
+	(*RenewSessionCommand)(nil),     // 18: fedstore.v1.RenewSessionCommand
+	(*EndSessionCommand)(nil),       // 19: fedstore.v1.EndSessionCommand
+	(*RepairProposal)(nil),          // 20: fedstore.v1.RepairProposal
+	(*ReserveRepairsCommand)(nil),   // 21: fedstore.v1.ReserveRepairsCommand
+	(*RepairResult)(nil),            // 22: fedstore.v1.RepairResult
+	(*FinishRepairsCommand)(nil),    // 23: fedstore.v1.FinishRepairsCommand
+	(*ReportDamageCommand)(nil),     // 24: fedstore.v1.ReportDamageCommand
+	(*ChangeDiskCommand)(nil),       // 25: fedstore.v1.ChangeDiskCommand
+	(*UpdateCopiesCommand)(nil),     // 26: fedstore.v1.UpdateCopiesCommand
+	(*DurabilityCommand)(nil),       // 27: fedstore.v1.DurabilityCommand
+	(*DurabilityResult)(nil),        // 28: fedstore.v1.DurabilityResult
+	nil,                             // 29: fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	(*MetadataRestore)(nil),         // 30: fedstore.v1.MetadataRestore
+	(SiteState)(0),                  // 31: fedstore.v1.SiteState
+	(*Stripe)(nil),                  // 32: fedstore.v1.Stripe
+	(*FragmentDeletion)(nil),        // 33: fedstore.v1.FragmentDeletion
+	(*Group)(nil),                   // 34: fedstore.v1.Group
+	(*GroupPlacement)(nil),          // 35: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),    // 36: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),            // 37: fedstore.v1.DamagedGroup
+	(*FileVersion)(nil),             // 38: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
-	29, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
-	3,  // 1: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
-	3,  // 2: fedstore.v1.StorageStore.removed_disks:type_name -> fedstore.v1.StorageDisk
-	5,  // 3: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
-	5,  // 4: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	30, // 5: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
-	4,  // 6: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
-	31, // 7: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
-	6,  // 8: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
-	4,  // 9: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	32, // 10: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	31, // 11: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
-	13, // 12: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
-	33, // 13: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
-	34, // 14: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	35, // 15: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	34, // 16: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
-	19, // 17: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
-	21, // 18: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	36, // 19: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	0,  // 20: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	1,  // 21: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	37, // 22: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	9,  // 23: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	10, // 24: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	11, // 25: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	12, // 26: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	14, // 27: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	15, // 28: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	16, // 29: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	17, // 30: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	18, // 31: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	20, // 32: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	22, // 33: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	23, // 34: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	24, // 35: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	25, // 36: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	31, // 37: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	28, // 38: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	30, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
+	3,  // 1: fedstore.v1.DurabilityHeader.key_usages:type_name -> fedstore.v1.KeyUsage
+	4,  // 2: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
+	4,  // 3: fedstore.v1.StorageStore.removed_disks:type_name -> fedstore.v1.StorageDisk
+	6,  // 4: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
+	6,  // 5: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
+	31, // 6: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	5,  // 7: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
+	32, // 8: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
+	7,  // 9: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
+	5,  // 10: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
+	33, // 11: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	32, // 12: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	14, // 13: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
+	34, // 14: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
+	35, // 15: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	36, // 16: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	35, // 17: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	20, // 18: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
+	22, // 19: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
+	37, // 20: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	0,  // 21: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	1,  // 22: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	38, // 23: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	10, // 24: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	11, // 25: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	12, // 26: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	13, // 27: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	15, // 28: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	16, // 29: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	17, // 30: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	18, // 31: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	19, // 32: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	21, // 33: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	23, // 34: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	24, // 35: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	25, // 36: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	26, // 37: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	32, // 38: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	29, // 39: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -2472,7 +2550,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_repair_proto_init()
-	file_fedstore_v1_durability_state_proto_msgTypes[24].OneofWrappers = []any{
+	file_fedstore_v1_durability_state_proto_msgTypes[25].OneofWrappers = []any{
 		(*DurabilityCommand_SyncSites)(nil),
 		(*DurabilityCommand_UpdateStore)(nil),
 		(*DurabilityCommand_ConfirmDeletions)(nil),
@@ -2494,7 +2572,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_state_proto_rawDesc), len(file_fedstore_v1_durability_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

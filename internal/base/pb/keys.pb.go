@@ -135,20 +135,24 @@ func (x *KeyHolderInfo) GetShareMissing() bool {
 	return false
 }
 
-// KeyEpoch is the public state of one sharing of the federation key.
+// KeyEpoch is the public state of one sharing of a federation key.
 type KeyEpoch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 until the key has been generated. Abandoned attempts leave gaps.
+	// 0 until the key has been generated. All keys use one sequence of numbers.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The same in every epoch.
+	// The same in every epoch of one key.
 	PublicKey []byte           `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	Threshold uint32           `protobuf:"varint,3,opt,name=threshold,proto3" json:"threshold,omitempty"`
 	Holders   []*KeyHolderInfo `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
 	// Feldman commitments to the sharing polynomial. The first is public_key.
-	Commitments   [][]byte `protobuf:"bytes,5,rep,name=commitments,proto3" json:"commitments,omitempty"`
-	ActivatedNs   int64    `protobuf:"varint,6,opt,name=activated_ns,json=activatedNs,proto3" json:"activated_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Commitments [][]byte `protobuf:"bytes,5,rep,name=commitments,proto3" json:"commitments,omitempty"`
+	ActivatedNs int64    `protobuf:"varint,6,opt,name=activated_ns,json=activatedNs,proto3" json:"activated_ns,omitempty"`
+	// 0 for the first key. A later one has the number of its first epoch.
+	KeyId uint64 `protobuf:"varint,7,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// The lowest threshold of any epoch of this key; 0 if version 1 did not record it.
+	LowestThreshold uint32 `protobuf:"varint,8,opt,name=lowest_threshold,json=lowestThreshold,proto3" json:"lowest_threshold,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *KeyEpoch) Reset() {
@@ -219,6 +223,20 @@ func (x *KeyEpoch) GetCommitments() [][]byte {
 func (x *KeyEpoch) GetActivatedNs() int64 {
 	if x != nil {
 		return x.ActivatedNs
+	}
+	return 0
+}
+
+func (x *KeyEpoch) GetKeyId() uint64 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
+func (x *KeyEpoch) GetLowestThreshold() uint32 {
+	if x != nil {
+		return x.LowestThreshold
 	}
 	return 0
 }
@@ -374,7 +392,12 @@ type KeyAttempt struct {
 	// Set from KEY_PHASE_DEAL on.
 	Threshold uint32 `protobuf:"varint,4,opt,name=threshold,proto3" json:"threshold,omitempty"`
 	// Set by the first confirmation.
-	Commitments   [][]byte `protobuf:"bytes,5,rep,name=commitments,proto3" json:"commitments,omitempty"`
+	Commitments [][]byte `protobuf:"bytes,5,rep,name=commitments,proto3" json:"commitments,omitempty"`
+	KeyId       uint64   `protobuf:"varint,6,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// Set from KEY_PHASE_DEAL on.
+	LowestThreshold uint32 `protobuf:"varint,7,opt,name=lowest_threshold,json=lowestThreshold,proto3" json:"lowest_threshold,omitempty"`
+	// The epoch whose shares are dealt, if that is not the key's current one.
+	Source        *KeyEpoch `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,11 +467,33 @@ func (x *KeyAttempt) GetCommitments() [][]byte {
 	return nil
 }
 
-// KeyState is everything that the access group holds about the federation key.
+func (x *KeyAttempt) GetKeyId() uint64 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
+func (x *KeyAttempt) GetLowestThreshold() uint32 {
+	if x != nil {
+		return x.LowestThreshold
+	}
+	return 0
+}
+
+func (x *KeyAttempt) GetSource() *KeyEpoch {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+// KeyState is everything that the access group holds about the federation keys.
 type KeyState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Index of the access entry that last changed it.
-	Version uint64      `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The current epoch of the first key.
 	Current *KeyEpoch   `protobuf:"bytes,2,opt,name=current,proto3" json:"current,omitempty"`
 	Attempt *KeyAttempt `protobuf:"bytes,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Epoch of the last attempt that was opened.
@@ -456,6 +501,8 @@ type KeyState struct {
 	// Set by a restore from a backup, above every epoch of the lost history. An epoch between the
 	// current one and this may have been activated in that history.
 	RestoredEpoch uint64 `protobuf:"varint,5,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
+	// The current epoch of each later key, in order of key_id.
+	LaterKeys     []*KeyEpoch `protobuf:"bytes,6,rep,name=later_keys,json=laterKeys,proto3" json:"later_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +570,13 @@ func (x *KeyState) GetRestoredEpoch() uint64 {
 		return x.RestoredEpoch
 	}
 	return 0
+}
+
+func (x *KeyState) GetLaterKeys() []*KeyEpoch {
+	if x != nil {
+		return x.LaterKeys
+	}
+	return nil
 }
 
 type KeyJoin struct {
@@ -625,7 +679,7 @@ func (x *KeyConfirmation) GetCommitments() [][]byte {
 // KeyCommand advances key generation or resharing. Every step is idempotent.
 type KeyCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Epoch of the attempt; for report_missing_share, the current epoch.
+	// Epoch of the attempt; for report_missing_share, the current epoch of a key.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Set by the core that authenticated the key holder; empty in the coordinator's commands.
 	Site string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
@@ -639,7 +693,13 @@ type KeyCommand struct {
 	//	*KeyCommand_Abandon
 	//	*KeyCommand_ReportMissingShare
 	//	*KeyCommand_Adopt
-	Step          isKeyCommand_Step `protobuf_oneof:"step"`
+	Step isKeyCommand_Step `protobuf_oneof:"step"`
+	// For open: the key to reshare or, if equal to epoch, to generate.
+	KeyId uint64 `protobuf:"varint,11,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// For open: see KeyAttempt.source.
+	Source *KeyEpoch `protobuf:"bytes,12,opt,name=source,proto3" json:"source,omitempty"`
+	// For start_dealing: the sites that are neither awaited nor given a share.
+	ExcludedSites []string `protobuf:"bytes,13,rep,name=excluded_sites,json=excludedSites,proto3" json:"excluded_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,6 +827,27 @@ func (x *KeyCommand) GetAdopt() *KeyEpoch {
 	return nil
 }
 
+func (x *KeyCommand) GetKeyId() uint64 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
+func (x *KeyCommand) GetSource() *KeyEpoch {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *KeyCommand) GetExcludedSites() []string {
+	if x != nil {
+		return x.ExcludedSites
+	}
+	return nil
+}
+
 type isKeyCommand_Step interface {
 	isKeyCommand_Step()
 }
@@ -820,6 +901,50 @@ func (*KeyCommand_ReportMissingShare) isKeyCommand_Step() {}
 
 func (*KeyCommand_Adopt) isKeyCommand_Step() {}
 
+type KeyEpochRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyId         uint64                 `protobuf:"varint,1,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyEpochRequest) Reset() {
+	*x = KeyEpochRequest{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyEpochRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyEpochRequest) ProtoMessage() {}
+
+func (x *KeyEpochRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyEpochRequest.ProtoReflect.Descriptor instead.
+func (*KeyEpochRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *KeyEpochRequest) GetKeyId() uint64 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
 // StoredKeyShare is one site's secret share of one epoch.
 type StoredKeyShare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -833,7 +958,7 @@ type StoredKeyShare struct {
 
 func (x *StoredKeyShare) Reset() {
 	*x = StoredKeyShare{}
-	mi := &file_fedstore_v1_keys_proto_msgTypes[9]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +970,7 @@ func (x *StoredKeyShare) String() string {
 func (*StoredKeyShare) ProtoMessage() {}
 
 func (x *StoredKeyShare) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_keys_proto_msgTypes[9]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +983,7 @@ func (x *StoredKeyShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredKeyShare.ProtoReflect.Descriptor instead.
 func (*StoredKeyShare) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredKeyShare) GetEpoch() *KeyEpoch {
@@ -893,7 +1018,7 @@ type StoredKeyShares struct {
 
 func (x *StoredKeyShares) Reset() {
 	*x = StoredKeyShares{}
-	mi := &file_fedstore_v1_keys_proto_msgTypes[10]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1030,7 @@ func (x *StoredKeyShares) String() string {
 func (*StoredKeyShares) ProtoMessage() {}
 
 func (x *StoredKeyShares) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_keys_proto_msgTypes[10]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1043,7 @@ func (x *StoredKeyShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredKeyShares.ProtoReflect.Descriptor instead.
 func (*StoredKeyShares) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredKeyShares) GetFormatVersion() uint32 {
@@ -950,7 +1075,7 @@ type FileCapsuleRequest struct {
 
 func (x *FileCapsuleRequest) Reset() {
 	*x = FileCapsuleRequest{}
-	mi := &file_fedstore_v1_keys_proto_msgTypes[11]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1087,7 @@ func (x *FileCapsuleRequest) String() string {
 func (*FileCapsuleRequest) ProtoMessage() {}
 
 func (x *FileCapsuleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_keys_proto_msgTypes[11]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1100,7 @@ func (x *FileCapsuleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileCapsuleRequest.ProtoReflect.Descriptor instead.
 func (*FileCapsuleRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FileCapsuleRequest) GetCollectionId() uint64 {
@@ -1030,14 +1155,16 @@ type PartialsRequest struct {
 	// Stripes whose pack seed is requested.
 	StripeIds []uint64 `protobuf:"varint,4,rep,packed,name=stripe_ids,json=stripeIds,proto3" json:"stripe_ids,omitempty"`
 	// Adds a proof of correctness to each partial.
-	Prove         bool `protobuf:"varint,5,opt,name=prove,proto3" json:"prove,omitempty"`
+	Prove bool `protobuf:"varint,5,opt,name=prove,proto3" json:"prove,omitempty"`
+	// The key of epoch.
+	KeyId         uint64 `protobuf:"varint,6,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartialsRequest) Reset() {
 	*x = PartialsRequest{}
-	mi := &file_fedstore_v1_keys_proto_msgTypes[12]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1176,7 @@ func (x *PartialsRequest) String() string {
 func (*PartialsRequest) ProtoMessage() {}
 
 func (x *PartialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_keys_proto_msgTypes[12]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1189,7 @@ func (x *PartialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialsRequest.ProtoReflect.Descriptor instead.
 func (*PartialsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PartialsRequest) GetEpoch() uint64 {
@@ -1100,6 +1227,13 @@ func (x *PartialsRequest) GetProve() bool {
 	return false
 }
 
+func (x *PartialsRequest) GetKeyId() uint64 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
 // PartialResult is a failure, or one holder's partial decryption of one capsule.
 type PartialResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1114,7 +1248,7 @@ type PartialResult struct {
 
 func (x *PartialResult) Reset() {
 	*x = PartialResult{}
-	mi := &file_fedstore_v1_keys_proto_msgTypes[13]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1260,7 @@ func (x *PartialResult) String() string {
 func (*PartialResult) ProtoMessage() {}
 
 func (x *PartialResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_keys_proto_msgTypes[13]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1273,7 @@ func (x *PartialResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialResult.ProtoReflect.Descriptor instead.
 func (*PartialResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PartialResult) GetFailure() *Failure {
@@ -1182,7 +1316,7 @@ type PartialsResponse struct {
 
 func (x *PartialsResponse) Reset() {
 	*x = PartialsResponse{}
-	mi := &file_fedstore_v1_keys_proto_msgTypes[14]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1328,7 @@ func (x *PartialsResponse) String() string {
 func (*PartialsResponse) ProtoMessage() {}
 
 func (x *PartialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_keys_proto_msgTypes[14]
+	mi := &file_fedstore_v1_keys_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1341,7 @@ func (x *PartialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialsResponse.ProtoReflect.Descriptor instead.
 func (*PartialsResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PartialsResponse) GetResults() []*PartialResult {
@@ -1224,16 +1358,281 @@ func (x *PartialsResponse) GetNewerEpoch() *KeyEpoch {
 	return nil
 }
 
+type ProveSharesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 32 random bytes, from which both ends derive the test capsule of each key.
+	Challenge []byte `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// A change_count of an earlier response. The holder delays its response while it is still that.
+	KnownChangeCount uint64 `protobuf:"varint,2,opt,name=known_change_count,json=knownChangeCount,proto3" json:"known_change_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ProveSharesRequest) Reset() {
+	*x = ProveSharesRequest{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveSharesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveSharesRequest) ProtoMessage() {}
+
+func (x *ProveSharesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveSharesRequest.ProtoReflect.Descriptor instead.
+func (*ProveSharesRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ProveSharesRequest) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+func (x *ProveSharesRequest) GetKnownChangeCount() uint64 {
+	if x != nil {
+		return x.KnownChangeCount
+	}
+	return 0
+}
+
+// ShareProof is a holder's partial for the test capsule, with its proof of correctness.
+type ShareProof struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         *KeyEpoch              `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Partial       []byte                 `protobuf:"bytes,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	Proof         []byte                 `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareProof) Reset() {
+	*x = ShareProof{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareProof) ProtoMessage() {}
+
+func (x *ShareProof) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareProof.ProtoReflect.Descriptor instead.
+func (*ShareProof) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ShareProof) GetEpoch() *KeyEpoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return nil
+}
+
+func (x *ShareProof) GetPartial() []byte {
+	if x != nil {
+		return x.Partial
+	}
+	return nil
+}
+
+func (x *ShareProof) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+type ProveSharesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each share that the holder has just read from its disks.
+	Proofs []*ShareProof `protobuf:"bytes,1,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	// Positive. It rises whenever the holder adds or erases a share.
+	ChangeCount   uint64 `protobuf:"varint,2,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveSharesResponse) Reset() {
+	*x = ProveSharesResponse{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveSharesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveSharesResponse) ProtoMessage() {}
+
+func (x *ProveSharesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveSharesResponse.ProtoReflect.Descriptor instead.
+func (*ProveSharesResponse) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ProveSharesResponse) GetProofs() []*ShareProof {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
+func (x *ProveSharesResponse) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
+// KeyStatus is what a core has seen of one key.
+type KeyStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	KeyId uint64                 `protobuf:"varint,1,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// The epoch in which readers ask, and its threshold.
+	Epoch           uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Threshold       uint32 `protobuf:"varint,3,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	LowestThreshold uint32 `protobuf:"varint,4,opt,name=lowest_threshold,json=lowestThreshold,proto3" json:"lowest_threshold,omitempty"`
+	// The sites that have proved their shares of epoch.
+	Holders []string `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
+	// Committed and reserved stripes, and the size of their fragments.
+	StripeCount   uint64 `protobuf:"varint,6,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
+	StoredBytes   uint64 `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyStatus) Reset() {
+	*x = KeyStatus{}
+	mi := &file_fedstore_v1_keys_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyStatus) ProtoMessage() {}
+
+func (x *KeyStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_keys_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
+func (*KeyStatus) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_keys_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *KeyStatus) GetKeyId() uint64 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
+func (x *KeyStatus) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *KeyStatus) GetThreshold() uint32 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
+}
+
+func (x *KeyStatus) GetLowestThreshold() uint32 {
+	if x != nil {
+		return x.LowestThreshold
+	}
+	return 0
+}
+
+func (x *KeyStatus) GetHolders() []string {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *KeyStatus) GetStripeCount() uint64 {
+	if x != nil {
+		return x.StripeCount
+	}
+	return 0
+}
+
+func (x *KeyStatus) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
 var File_fedstore_v1_keys_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\n" +
-	"\x16fedstore/v1/keys.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"i\n" +
+	"\x16fedstore/v1/keys.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x19fedstore/v1/options.proto\"i\n" +
 	"\rKeyHolderInfo\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
 	"\vshare_index\x18\x02 \x01(\rR\n" +
 	"shareIndex\x12#\n" +
-	"\rshare_missing\x18\x03 \x01(\bR\fshareMissing\"\xd8\x01\n" +
+	"\rshare_missing\x18\x03 \x01(\bR\fshareMissing\"\xa6\x02\n" +
 	"\bKeyEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -1241,7 +1640,9 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\tthreshold\x18\x03 \x01(\rR\tthreshold\x124\n" +
 	"\aholders\x18\x04 \x03(\v2\x1a.fedstore.v1.KeyHolderInfoR\aholders\x12 \n" +
 	"\vcommitments\x18\x05 \x03(\fR\vcommitments\x12!\n" +
-	"\factivated_ns\x18\x06 \x01(\x03R\vactivatedNs\"z\n" +
+	"\factivated_ns\x18\x06 \x01(\x03R\vactivatedNs\x12\x1b\n" +
+	"\x06key_id\x18\a \x01(\x04B\x04\x88\xb5\x18\x02R\x05keyId\x12/\n" +
+	"\x10lowest_threshold\x18\b \x01(\rB\x04\x88\xb5\x18\x02R\x0flowestThreshold\"z\n" +
 	"\rKeyDealBundle\x12 \n" +
 	"\vcommitments\x18\x01 \x03(\fR\vcommitments\x12)\n" +
 	"\x10encrypted_shares\x18\x02 \x03(\fR\x0fencryptedShares\x12\x1c\n" +
@@ -1252,28 +1653,33 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"sessionKey\x12\x16\n" +
 	"\x06dealer\x18\x03 \x01(\bR\x06dealer\x122\n" +
 	"\x06bundle\x18\x04 \x01(\v2\x1a.fedstore.v1.KeyDealBundleR\x06bundle\x12\x1c\n" +
-	"\tconfirmed\x18\x05 \x01(\bR\tconfirmed\"\xd0\x01\n" +
+	"\tconfirmed\x18\x05 \x01(\bR\tconfirmed\"\xc1\x02\n" +
 	"\n" +
 	"KeyAttempt\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x15.fedstore.v1.KeyPhaseR\x05phase\x12?\n" +
 	"\fparticipants\x18\x03 \x03(\v2\x1b.fedstore.v1.KeyParticipantR\fparticipants\x12\x1c\n" +
 	"\tthreshold\x18\x04 \x01(\rR\tthreshold\x12 \n" +
-	"\vcommitments\x18\x05 \x03(\fR\vcommitments\"\xce\x01\n" +
+	"\vcommitments\x18\x05 \x03(\fR\vcommitments\x12\x15\n" +
+	"\x06key_id\x18\x06 \x01(\x04R\x05keyId\x12)\n" +
+	"\x10lowest_threshold\x18\a \x01(\rR\x0flowestThreshold\x12-\n" +
+	"\x06source\x18\b \x01(\v2\x15.fedstore.v1.KeyEpochR\x06source\"\x84\x02\n" +
 	"\bKeyState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\acurrent\x18\x02 \x01(\v2\x15.fedstore.v1.KeyEpochR\acurrent\x121\n" +
 	"\aattempt\x18\x03 \x01(\v2\x17.fedstore.v1.KeyAttemptR\aattempt\x12\x1d\n" +
 	"\n" +
 	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x12%\n" +
-	"\x0erestored_epoch\x18\x05 \x01(\x04R\rrestoredEpoch\"K\n" +
+	"\x0erestored_epoch\x18\x05 \x01(\x04R\rrestoredEpoch\x124\n" +
+	"\n" +
+	"later_keys\x18\x06 \x03(\v2\x15.fedstore.v1.KeyEpochR\tlaterKeys\"K\n" +
 	"\aKeyJoin\x12\x1f\n" +
 	"\vsession_key\x18\x01 \x01(\fR\n" +
 	"sessionKey\x12\x1f\n" +
 	"\vshare_epoch\x18\x02 \x01(\x04R\n" +
 	"shareEpoch\"3\n" +
 	"\x0fKeyConfirmation\x12 \n" +
-	"\vcommitments\x18\x01 \x03(\fR\vcommitments\"\xe2\x03\n" +
+	"\vcommitments\x18\x01 \x03(\fR\vcommitments\"\xe1\x04\n" +
 	"\n" +
 	"KeyCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -1286,8 +1692,13 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\aabandon\x18\b \x01(\v2\x12.fedstore.v1.EmptyH\x00R\aabandon\x12F\n" +
 	"\x14report_missing_share\x18\t \x01(\v2\x12.fedstore.v1.EmptyH\x00R\x12reportMissingShare\x12-\n" +
 	"\x05adopt\x18\n" +
-	" \x01(\v2\x15.fedstore.v1.KeyEpochH\x00R\x05adoptB\x06\n" +
-	"\x04step\"v\n" +
+	" \x01(\v2\x15.fedstore.v1.KeyEpochH\x00R\x05adopt\x12\x1b\n" +
+	"\x06key_id\x18\v \x01(\x04B\x04\x88\xb5\x18\x02R\x05keyId\x123\n" +
+	"\x06source\x18\f \x01(\v2\x15.fedstore.v1.KeyEpochB\x04\x88\xb5\x18\x02R\x06source\x12+\n" +
+	"\x0eexcluded_sites\x18\r \x03(\tB\x04\x88\xb5\x18\x02R\rexcludedSitesB\x06\n" +
+	"\x04step\"(\n" +
+	"\x0fKeyEpochRequest\x12\x15\n" +
+	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\"v\n" +
 	"\x0eStoredKeyShare\x12+\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x15.fedstore.v1.KeyEpochR\x05epoch\x12\x1f\n" +
 	"\vshare_index\x18\x02 \x01(\rR\n" +
@@ -1303,14 +1714,15 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\tstripe_id\x18\x04 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vfirst_block\x18\x05 \x01(\x04R\n" +
 	"firstBlock\x12\x18\n" +
-	"\acapsule\x18\x06 \x01(\fR\acapsule\"\xa7\x01\n" +
+	"\acapsule\x18\x06 \x01(\fR\acapsule\"\xbe\x01\n" +
 	"\x0fPartialsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x125\n" +
 	"\x05files\x18\x03 \x03(\v2\x1f.fedstore.v1.FileCapsuleRequestR\x05files\x12\x1d\n" +
 	"\n" +
 	"stripe_ids\x18\x04 \x03(\x04R\tstripeIds\x12\x14\n" +
-	"\x05prove\x18\x05 \x01(\bR\x05prove\"\x92\x01\n" +
+	"\x05prove\x18\x05 \x01(\bR\x05prove\x12\x15\n" +
+	"\x06key_id\x18\x06 \x01(\x04R\x05keyId\"\x92\x01\n" +
 	"\rPartialResult\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.fedstore.v1.FailureR\afailure\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\fR\apartial\x12\x14\n" +
@@ -1319,16 +1731,36 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\x10PartialsResponse\x124\n" +
 	"\aresults\x18\x01 \x03(\v2\x1a.fedstore.v1.PartialResultR\aresults\x126\n" +
 	"\vnewer_epoch\x18\x02 \x01(\v2\x15.fedstore.v1.KeyEpochR\n" +
-	"newerEpoch*I\n" +
+	"newerEpoch\"`\n" +
+	"\x12ProveSharesRequest\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12,\n" +
+	"\x12known_change_count\x18\x02 \x01(\x04R\x10knownChangeCount\"i\n" +
+	"\n" +
+	"ShareProof\x12+\n" +
+	"\x05epoch\x18\x01 \x01(\v2\x15.fedstore.v1.KeyEpochR\x05epoch\x12\x18\n" +
+	"\apartial\x18\x02 \x01(\fR\apartial\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"i\n" +
+	"\x13ProveSharesResponse\x12/\n" +
+	"\x06proofs\x18\x01 \x03(\v2\x17.fedstore.v1.ShareProofR\x06proofs\x12!\n" +
+	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\"\xe1\x01\n" +
+	"\tKeyStatus\x12\x15\n" +
+	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
+	"\tthreshold\x18\x03 \x01(\rR\tthreshold\x12)\n" +
+	"\x10lowest_threshold\x18\x04 \x01(\rR\x0flowestThreshold\x12\x18\n" +
+	"\aholders\x18\x05 \x03(\tR\aholders\x12!\n" +
+	"\fstripe_count\x18\x06 \x01(\x04R\vstripeCount\x12!\n" +
+	"\fstored_bytes\x18\a \x01(\x04R\vstoredBytes*I\n" +
 	"\bKeyPhase\x12\x12\n" +
 	"\x0eKEY_PHASE_JOIN\x10\x00\x12\x12\n" +
 	"\x0eKEY_PHASE_DEAL\x10\x01\x12\x15\n" +
-	"\x11KEY_PHASE_CONFIRM\x10\x022\xbf\x01\n" +
-	"\x04Keys\x128\n" +
-	"\vGetKeyEpoch\x12\x12.fedstore.v1.Empty\x1a\x15.fedstore.v1.KeyEpoch\x12<\n" +
+	"\x11KEY_PHASE_CONFIRM\x10\x022\xc9\x01\n" +
+	"\x04Keys\x12B\n" +
+	"\vGetKeyEpoch\x12\x1c.fedstore.v1.KeyEpochRequest\x1a\x15.fedstore.v1.KeyEpoch\x12<\n" +
 	"\rWatchKeyState\x12\x12.fedstore.v1.Empty\x1a\x15.fedstore.v1.KeyState0\x01\x12?\n" +
-	"\x10SubmitKeyCommand\x12\x17.fedstore.v1.KeyCommand\x1a\x12.fedstore.v1.Empty2\xae\x01\n" +
-	"\tKeyHolder\x12J\n" +
+	"\x10SubmitKeyCommand\x12\x17.fedstore.v1.KeyCommand\x1a\x12.fedstore.v1.Empty2\x80\x02\n" +
+	"\tKeyHolder\x12P\n" +
+	"\vProveShares\x12\x1f.fedstore.v1.ProveSharesRequest\x1a .fedstore.v1.ProveSharesResponse\x12J\n" +
 	"\vGetPartials\x12\x1c.fedstore.v1.PartialsRequest\x1a\x1d.fedstore.v1.PartialsResponse\x12U\n" +
 	"\x14GetAnnouncedPartials\x12\x1c.fedstore.v1.PartialsRequest\x1a\x1d.fedstore.v1.PartialsResponse(\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
@@ -1345,63 +1777,75 @@ func file_fedstore_v1_keys_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_keys_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_fedstore_v1_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_fedstore_v1_keys_proto_goTypes = []any{
-	(KeyPhase)(0),              // 0: fedstore.v1.KeyPhase
-	(*KeyHolderInfo)(nil),      // 1: fedstore.v1.KeyHolderInfo
-	(*KeyEpoch)(nil),           // 2: fedstore.v1.KeyEpoch
-	(*KeyDealBundle)(nil),      // 3: fedstore.v1.KeyDealBundle
-	(*KeyParticipant)(nil),     // 4: fedstore.v1.KeyParticipant
-	(*KeyAttempt)(nil),         // 5: fedstore.v1.KeyAttempt
-	(*KeyState)(nil),           // 6: fedstore.v1.KeyState
-	(*KeyJoin)(nil),            // 7: fedstore.v1.KeyJoin
-	(*KeyConfirmation)(nil),    // 8: fedstore.v1.KeyConfirmation
-	(*KeyCommand)(nil),         // 9: fedstore.v1.KeyCommand
-	(*StoredKeyShare)(nil),     // 10: fedstore.v1.StoredKeyShare
-	(*StoredKeyShares)(nil),    // 11: fedstore.v1.StoredKeyShares
-	(*FileCapsuleRequest)(nil), // 12: fedstore.v1.FileCapsuleRequest
-	(*PartialsRequest)(nil),    // 13: fedstore.v1.PartialsRequest
-	(*PartialResult)(nil),      // 14: fedstore.v1.PartialResult
-	(*PartialsResponse)(nil),   // 15: fedstore.v1.PartialsResponse
-	(*Empty)(nil),              // 16: fedstore.v1.Empty
-	(*Failure)(nil),            // 17: fedstore.v1.Failure
+	(KeyPhase)(0),               // 0: fedstore.v1.KeyPhase
+	(*KeyHolderInfo)(nil),       // 1: fedstore.v1.KeyHolderInfo
+	(*KeyEpoch)(nil),            // 2: fedstore.v1.KeyEpoch
+	(*KeyDealBundle)(nil),       // 3: fedstore.v1.KeyDealBundle
+	(*KeyParticipant)(nil),      // 4: fedstore.v1.KeyParticipant
+	(*KeyAttempt)(nil),          // 5: fedstore.v1.KeyAttempt
+	(*KeyState)(nil),            // 6: fedstore.v1.KeyState
+	(*KeyJoin)(nil),             // 7: fedstore.v1.KeyJoin
+	(*KeyConfirmation)(nil),     // 8: fedstore.v1.KeyConfirmation
+	(*KeyCommand)(nil),          // 9: fedstore.v1.KeyCommand
+	(*KeyEpochRequest)(nil),     // 10: fedstore.v1.KeyEpochRequest
+	(*StoredKeyShare)(nil),      // 11: fedstore.v1.StoredKeyShare
+	(*StoredKeyShares)(nil),     // 12: fedstore.v1.StoredKeyShares
+	(*FileCapsuleRequest)(nil),  // 13: fedstore.v1.FileCapsuleRequest
+	(*PartialsRequest)(nil),     // 14: fedstore.v1.PartialsRequest
+	(*PartialResult)(nil),       // 15: fedstore.v1.PartialResult
+	(*PartialsResponse)(nil),    // 16: fedstore.v1.PartialsResponse
+	(*ProveSharesRequest)(nil),  // 17: fedstore.v1.ProveSharesRequest
+	(*ShareProof)(nil),          // 18: fedstore.v1.ShareProof
+	(*ProveSharesResponse)(nil), // 19: fedstore.v1.ProveSharesResponse
+	(*KeyStatus)(nil),           // 20: fedstore.v1.KeyStatus
+	(*Empty)(nil),               // 21: fedstore.v1.Empty
+	(*Failure)(nil),             // 22: fedstore.v1.Failure
 }
 var file_fedstore_v1_keys_proto_depIdxs = []int32{
 	1,  // 0: fedstore.v1.KeyEpoch.holders:type_name -> fedstore.v1.KeyHolderInfo
 	3,  // 1: fedstore.v1.KeyParticipant.bundle:type_name -> fedstore.v1.KeyDealBundle
 	0,  // 2: fedstore.v1.KeyAttempt.phase:type_name -> fedstore.v1.KeyPhase
 	4,  // 3: fedstore.v1.KeyAttempt.participants:type_name -> fedstore.v1.KeyParticipant
-	2,  // 4: fedstore.v1.KeyState.current:type_name -> fedstore.v1.KeyEpoch
-	5,  // 5: fedstore.v1.KeyState.attempt:type_name -> fedstore.v1.KeyAttempt
-	16, // 6: fedstore.v1.KeyCommand.open:type_name -> fedstore.v1.Empty
-	7,  // 7: fedstore.v1.KeyCommand.join:type_name -> fedstore.v1.KeyJoin
-	16, // 8: fedstore.v1.KeyCommand.start_dealing:type_name -> fedstore.v1.Empty
-	3,  // 9: fedstore.v1.KeyCommand.deal:type_name -> fedstore.v1.KeyDealBundle
-	8,  // 10: fedstore.v1.KeyCommand.confirm:type_name -> fedstore.v1.KeyConfirmation
-	16, // 11: fedstore.v1.KeyCommand.abandon:type_name -> fedstore.v1.Empty
-	16, // 12: fedstore.v1.KeyCommand.report_missing_share:type_name -> fedstore.v1.Empty
-	2,  // 13: fedstore.v1.KeyCommand.adopt:type_name -> fedstore.v1.KeyEpoch
-	2,  // 14: fedstore.v1.StoredKeyShare.epoch:type_name -> fedstore.v1.KeyEpoch
-	10, // 15: fedstore.v1.StoredKeyShares.shares:type_name -> fedstore.v1.StoredKeyShare
-	12, // 16: fedstore.v1.PartialsRequest.files:type_name -> fedstore.v1.FileCapsuleRequest
-	17, // 17: fedstore.v1.PartialResult.failure:type_name -> fedstore.v1.Failure
-	14, // 18: fedstore.v1.PartialsResponse.results:type_name -> fedstore.v1.PartialResult
-	2,  // 19: fedstore.v1.PartialsResponse.newer_epoch:type_name -> fedstore.v1.KeyEpoch
-	16, // 20: fedstore.v1.Keys.GetKeyEpoch:input_type -> fedstore.v1.Empty
-	16, // 21: fedstore.v1.Keys.WatchKeyState:input_type -> fedstore.v1.Empty
-	9,  // 22: fedstore.v1.Keys.SubmitKeyCommand:input_type -> fedstore.v1.KeyCommand
-	13, // 23: fedstore.v1.KeyHolder.GetPartials:input_type -> fedstore.v1.PartialsRequest
-	13, // 24: fedstore.v1.KeyHolder.GetAnnouncedPartials:input_type -> fedstore.v1.PartialsRequest
-	2,  // 25: fedstore.v1.Keys.GetKeyEpoch:output_type -> fedstore.v1.KeyEpoch
-	6,  // 26: fedstore.v1.Keys.WatchKeyState:output_type -> fedstore.v1.KeyState
-	16, // 27: fedstore.v1.Keys.SubmitKeyCommand:output_type -> fedstore.v1.Empty
-	15, // 28: fedstore.v1.KeyHolder.GetPartials:output_type -> fedstore.v1.PartialsResponse
-	15, // 29: fedstore.v1.KeyHolder.GetAnnouncedPartials:output_type -> fedstore.v1.PartialsResponse
-	25, // [25:30] is the sub-list for method output_type
-	20, // [20:25] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	2,  // 4: fedstore.v1.KeyAttempt.source:type_name -> fedstore.v1.KeyEpoch
+	2,  // 5: fedstore.v1.KeyState.current:type_name -> fedstore.v1.KeyEpoch
+	5,  // 6: fedstore.v1.KeyState.attempt:type_name -> fedstore.v1.KeyAttempt
+	2,  // 7: fedstore.v1.KeyState.later_keys:type_name -> fedstore.v1.KeyEpoch
+	21, // 8: fedstore.v1.KeyCommand.open:type_name -> fedstore.v1.Empty
+	7,  // 9: fedstore.v1.KeyCommand.join:type_name -> fedstore.v1.KeyJoin
+	21, // 10: fedstore.v1.KeyCommand.start_dealing:type_name -> fedstore.v1.Empty
+	3,  // 11: fedstore.v1.KeyCommand.deal:type_name -> fedstore.v1.KeyDealBundle
+	8,  // 12: fedstore.v1.KeyCommand.confirm:type_name -> fedstore.v1.KeyConfirmation
+	21, // 13: fedstore.v1.KeyCommand.abandon:type_name -> fedstore.v1.Empty
+	21, // 14: fedstore.v1.KeyCommand.report_missing_share:type_name -> fedstore.v1.Empty
+	2,  // 15: fedstore.v1.KeyCommand.adopt:type_name -> fedstore.v1.KeyEpoch
+	2,  // 16: fedstore.v1.KeyCommand.source:type_name -> fedstore.v1.KeyEpoch
+	2,  // 17: fedstore.v1.StoredKeyShare.epoch:type_name -> fedstore.v1.KeyEpoch
+	11, // 18: fedstore.v1.StoredKeyShares.shares:type_name -> fedstore.v1.StoredKeyShare
+	13, // 19: fedstore.v1.PartialsRequest.files:type_name -> fedstore.v1.FileCapsuleRequest
+	22, // 20: fedstore.v1.PartialResult.failure:type_name -> fedstore.v1.Failure
+	15, // 21: fedstore.v1.PartialsResponse.results:type_name -> fedstore.v1.PartialResult
+	2,  // 22: fedstore.v1.PartialsResponse.newer_epoch:type_name -> fedstore.v1.KeyEpoch
+	2,  // 23: fedstore.v1.ShareProof.epoch:type_name -> fedstore.v1.KeyEpoch
+	18, // 24: fedstore.v1.ProveSharesResponse.proofs:type_name -> fedstore.v1.ShareProof
+	10, // 25: fedstore.v1.Keys.GetKeyEpoch:input_type -> fedstore.v1.KeyEpochRequest
+	21, // 26: fedstore.v1.Keys.WatchKeyState:input_type -> fedstore.v1.Empty
+	9,  // 27: fedstore.v1.Keys.SubmitKeyCommand:input_type -> fedstore.v1.KeyCommand
+	17, // 28: fedstore.v1.KeyHolder.ProveShares:input_type -> fedstore.v1.ProveSharesRequest
+	14, // 29: fedstore.v1.KeyHolder.GetPartials:input_type -> fedstore.v1.PartialsRequest
+	14, // 30: fedstore.v1.KeyHolder.GetAnnouncedPartials:input_type -> fedstore.v1.PartialsRequest
+	2,  // 31: fedstore.v1.Keys.GetKeyEpoch:output_type -> fedstore.v1.KeyEpoch
+	6,  // 32: fedstore.v1.Keys.WatchKeyState:output_type -> fedstore.v1.KeyState
+	21, // 33: fedstore.v1.Keys.SubmitKeyCommand:output_type -> fedstore.v1.Empty
+	19, // 34: fedstore.v1.KeyHolder.ProveShares:output_type -> fedstore.v1.ProveSharesResponse
+	16, // 35: fedstore.v1.KeyHolder.GetPartials:output_type -> fedstore.v1.PartialsResponse
+	16, // 36: fedstore.v1.KeyHolder.GetAnnouncedPartials:output_type -> fedstore.v1.PartialsResponse
+	31, // [31:37] is the sub-list for method output_type
+	25, // [25:31] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_keys_proto_init() }
@@ -1410,6 +1854,7 @@ func file_fedstore_v1_keys_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_keys_proto_msgTypes[8].OneofWrappers = []any{
 		(*KeyCommand_Open)(nil),
 		(*KeyCommand_Join)(nil),
@@ -1426,7 +1871,7 @@ func file_fedstore_v1_keys_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_keys_proto_rawDesc), len(file_fedstore_v1_keys_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

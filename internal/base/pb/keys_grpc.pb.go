@@ -30,7 +30,8 @@ const (
 //
 // Keys is served by every core.
 type KeysClient interface {
-	GetKeyEpoch(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*KeyEpoch, error)
+	// GetKeyEpoch returns the epoch in which readers ask for a key.
+	GetKeyEpoch(ctx context.Context, in *KeyEpochRequest, opts ...grpc.CallOption) (*KeyEpoch, error)
 	// WatchKeyState sends a gateway the state, and then each change.
 	WatchKeyState(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[KeyState], error)
 	// SubmitKeyCommand commits a step of the calling gateway's site.
@@ -45,7 +46,7 @@ func NewKeysClient(cc grpc.ClientConnInterface) KeysClient {
 	return &keysClient{cc}
 }
 
-func (c *keysClient) GetKeyEpoch(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*KeyEpoch, error) {
+func (c *keysClient) GetKeyEpoch(ctx context.Context, in *KeyEpochRequest, opts ...grpc.CallOption) (*KeyEpoch, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(KeyEpoch)
 	err := c.cc.Invoke(ctx, Keys_GetKeyEpoch_FullMethodName, in, out, cOpts...)
@@ -90,7 +91,8 @@ func (c *keysClient) SubmitKeyCommand(ctx context.Context, in *KeyCommand, opts 
 //
 // Keys is served by every core.
 type KeysServer interface {
-	GetKeyEpoch(context.Context, *Empty) (*KeyEpoch, error)
+	// GetKeyEpoch returns the epoch in which readers ask for a key.
+	GetKeyEpoch(context.Context, *KeyEpochRequest) (*KeyEpoch, error)
 	// WatchKeyState sends a gateway the state, and then each change.
 	WatchKeyState(*Empty, grpc.ServerStreamingServer[KeyState]) error
 	// SubmitKeyCommand commits a step of the calling gateway's site.
@@ -105,7 +107,7 @@ type KeysServer interface {
 // pointer dereference when methods are called.
 type UnimplementedKeysServer struct{}
 
-func (UnimplementedKeysServer) GetKeyEpoch(context.Context, *Empty) (*KeyEpoch, error) {
+func (UnimplementedKeysServer) GetKeyEpoch(context.Context, *KeyEpochRequest) (*KeyEpoch, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetKeyEpoch not implemented")
 }
 func (UnimplementedKeysServer) WatchKeyState(*Empty, grpc.ServerStreamingServer[KeyState]) error {
@@ -136,7 +138,7 @@ func RegisterKeysServer(s grpc.ServiceRegistrar, srv KeysServer) {
 }
 
 func _Keys_GetKeyEpoch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(KeyEpochRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -148,7 +150,7 @@ func _Keys_GetKeyEpoch_Handler(srv interface{}, ctx context.Context, dec func(in
 		FullMethod: Keys_GetKeyEpoch_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(KeysServer).GetKeyEpoch(ctx, req.(*Empty))
+		return srv.(KeysServer).GetKeyEpoch(ctx, req.(*KeyEpochRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -209,6 +211,7 @@ var Keys_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	KeyHolder_ProveShares_FullMethodName          = "/fedstore.v1.KeyHolder/ProveShares"
 	KeyHolder_GetPartials_FullMethodName          = "/fedstore.v1.KeyHolder/GetPartials"
 	KeyHolder_GetAnnouncedPartials_FullMethodName = "/fedstore.v1.KeyHolder/GetAnnouncedPartials"
 )
@@ -217,8 +220,10 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// KeyHolder is served by a site's first gateway, to users and agents.
+// KeyHolder is served by a site's first gateway.
 type KeyHolderClient interface {
+	// ProveShares is for cores and gateways. The other calls are for users and agents.
+	ProveShares(ctx context.Context, in *ProveSharesRequest, opts ...grpc.CallOption) (*ProveSharesResponse, error)
 	GetPartials(ctx context.Context, in *PartialsRequest, opts ...grpc.CallOption) (*PartialsResponse, error)
 	// GetAnnouncedPartials takes a request for files twice: without capsules, which the holder
 	// authorizes while the caller reads them, and then complete.
@@ -231,6 +236,16 @@ type keyHolderClient struct {
 
 func NewKeyHolderClient(cc grpc.ClientConnInterface) KeyHolderClient {
 	return &keyHolderClient{cc}
+}
+
+func (c *keyHolderClient) ProveShares(ctx context.Context, in *ProveSharesRequest, opts ...grpc.CallOption) (*ProveSharesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProveSharesResponse)
+	err := c.cc.Invoke(ctx, KeyHolder_ProveShares_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *keyHolderClient) GetPartials(ctx context.Context, in *PartialsRequest, opts ...grpc.CallOption) (*PartialsResponse, error) {
@@ -260,8 +275,10 @@ type KeyHolder_GetAnnouncedPartialsClient = grpc.ClientStreamingClient[PartialsR
 // All implementations must embed UnimplementedKeyHolderServer
 // for forward compatibility.
 //
-// KeyHolder is served by a site's first gateway, to users and agents.
+// KeyHolder is served by a site's first gateway.
 type KeyHolderServer interface {
+	// ProveShares is for cores and gateways. The other calls are for users and agents.
+	ProveShares(context.Context, *ProveSharesRequest) (*ProveSharesResponse, error)
 	GetPartials(context.Context, *PartialsRequest) (*PartialsResponse, error)
 	// GetAnnouncedPartials takes a request for files twice: without capsules, which the holder
 	// authorizes while the caller reads them, and then complete.
@@ -276,6 +293,9 @@ type KeyHolderServer interface {
 // pointer dereference when methods are called.
 type UnimplementedKeyHolderServer struct{}
 
+func (UnimplementedKeyHolderServer) ProveShares(context.Context, *ProveSharesRequest) (*ProveSharesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ProveShares not implemented")
+}
 func (UnimplementedKeyHolderServer) GetPartials(context.Context, *PartialsRequest) (*PartialsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetPartials not implemented")
 }
@@ -301,6 +321,24 @@ func RegisterKeyHolderServer(s grpc.ServiceRegistrar, srv KeyHolderServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&KeyHolder_ServiceDesc, srv)
+}
+
+func _KeyHolder_ProveShares_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProveSharesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyHolderServer).ProveShares(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyHolder_ProveShares_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyHolderServer).ProveShares(ctx, req.(*ProveSharesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _KeyHolder_GetPartials_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -335,6 +373,10 @@ var KeyHolder_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "fedstore.v1.KeyHolder",
 	HandlerType: (*KeyHolderServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ProveShares",
+			Handler:    _KeyHolder_ProveShares_Handler,
+		},
 		{
 			MethodName: "GetPartials",
 			Handler:    _KeyHolder_GetPartials_Handler,

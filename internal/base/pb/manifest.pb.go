@@ -358,6 +358,8 @@ type Stripe struct {
 	RetiredGroups []*GroupPlacement `protobuf:"bytes,14,rep,name=retired_groups,json=retiredGroups,proto3" json:"retired_groups,omitempty"`
 	// Reserved targets of repairs, at most one per group.
 	PendingGroups []*GroupPlacement `protobuf:"bytes,15,rep,name=pending_groups,json=pendingGroups,proto3" json:"pending_groups,omitempty"`
+	// The federation key of every capsule in the stripe.
+	KeyId         uint64 `protobuf:"varint,20,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +497,13 @@ func (x *Stripe) GetPendingGroups() []*GroupPlacement {
 		return x.PendingGroups
 	}
 	return nil
+}
+
+func (x *Stripe) GetKeyId() uint64 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
 }
 
 // GroupPlacement is a former or future placement of one group of a stripe.
@@ -898,7 +907,7 @@ var File_fedstore_v1_manifest_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\n" +
-	"\x1afedstore/v1/manifest.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"b\n" +
+	"\x1afedstore/v1/manifest.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x19fedstore/v1/options.proto\"b\n" +
 	"\x06Layout\x12(\n" +
 	"\x10data_group_count\x18\x01 \x01(\rR\x0edataGroupCount\x12.\n" +
 	"\x13data_fragment_count\x18\x02 \x01(\rR\x11dataFragmentCount\"7\n" +
@@ -914,7 +923,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\tfragments\x18\x04 \x03(\v2\x15.fedstore.v1.FragmentR\tfragments\x12#\n" +
 	"\rstore_address\x18\x05 \x01(\tR\fstoreAddress\x12 \n" +
 	"\vunavailable\x18\x06 \x01(\bR\vunavailable\x12\x18\n" +
-	"\adamaged\x18\a \x01(\bR\adamaged\"\xeb\x04\n" +
+	"\adamaged\x18\a \x01(\bR\adamaged\"\x88\x05\n" +
 	"\x06Stripe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x12.\n" +
@@ -932,7 +941,8 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x11collection_region\x18\f \x01(\tR\x10collectionRegion\x12'\n" +
 	"\x0freference_count\x18\r \x01(\x04R\x0ereferenceCount\x12B\n" +
 	"\x0eretired_groups\x18\x0e \x03(\v2\x1b.fedstore.v1.GroupPlacementR\rretiredGroups\x12B\n" +
-	"\x0epending_groups\x18\x0f \x03(\v2\x1b.fedstore.v1.GroupPlacementR\rpendingGroups\"\xfc\x01\n" +
+	"\x0epending_groups\x18\x0f \x03(\v2\x1b.fedstore.v1.GroupPlacementR\rpendingGroups\x12\x1b\n" +
+	"\x06key_id\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x02R\x05keyId\"\xfc\x01\n" +
 	"\x0eGroupPlacement\x12\x1f\n" +
 	"\vgroup_index\x18\x01 \x01(\rR\n" +
 	"groupIndex\x12(\n" +
@@ -1035,6 +1045,7 @@ func file_fedstore_v1_manifest_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_options_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

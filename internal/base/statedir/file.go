@@ -53,11 +53,38 @@ func writeFile(path string, data []byte, mode fs.FileMode, ownerReference string
 	return SyncDirectory(filepath.Dir(path))
 }
 
+// replaceSecretFile is WriteFile, and then overwrites the blocks of the previous file with zeros.
+func replaceSecretFile(path string, data []byte) error {
+	previous, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil || runtime.GOOS == "windows" { // Windows cannot replace an open file.
+		_ = previous.Close()
+		return WriteFile(path, data)
+	}
+	defer previous.Close()
+	if err := WriteFile(path, data); err != nil {
+		return err
+	}
+	return overwriteFile(previous)
+}
+
+func overwriteFile(file *os.File) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(make([]byte, info.Size()), 0)
+	return errors.Join(err, file.Sync())
+}
+
 // removeIfAbandoned removes a temporary file that a crash left, since it may hold a superseded key.
 func removeIfAbandoned(directory string, entry fs.DirEntry) {
-	if strings.HasPrefix(entry.Name(), temporaryPrefix) {
+	if strings.HasPrefix(entry.Name(), temporaryPrefix) && entry.Type().IsRegular() {
 		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAge {
-			_ = os.Remove(filepath.Join(directory, entry.Name())) // The next repair tries again.
+			path := filepath.Join(directory, entry.Name())
+			if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
+				_, _ = overwriteFile(file), file.Close()
+			}
+			_ = os.Remove(path) // The next repair tries again.
 		}
 	}
 }

@@ -25,7 +25,10 @@ import (
 
 const (
 	// subdirectory separates these files from a node's other state.
-	subdirectory  = "state"
+	subdirectory = "state"
+	// KeySharesName is the file whose replaced copies are overwritten. Only its node reads it, so no
+	// other process sees the zeros.
+	KeySharesName = "key-shares"
 	magic         = "FSST"
 	formatVersion = 1
 	// headerSize is magic, version, removal flag and generation, in bytes.
@@ -301,6 +304,9 @@ func writeCopy(directory, name string, encoded []byte) error {
 		if err := CreateDirectory(path); err != nil {
 			return err
 		}
+	}
+	if name == KeySharesName {
+		return replaceSecretFile(filepath.Join(directory, name), encoded)
 	}
 	return WriteFile(filepath.Join(directory, name), encoded)
 }

@@ -73,7 +73,8 @@ func getLeaveBlocker(status *pb.FederationStatus, site *pb.SiteStatus) (blocker,
 	case slices.Contains(status.Voters, site.Name):
 		return blocker{description: site.Name + " is handing over its vote"}, nil
 	case slices.Contains(status.KeyHolders, site.Name):
-		return blocker{description: fmt.Sprintf("%s is handing over its key share, which needs all other holders, and at least %d of them", site.Name, status.KeyThreshold+2)}, nil
+		return blocker{description: fmt.Sprintf("%s is handing over its key share, which needs %d other holders, "+
+			"and waits for each until its grace period ends", site.Name, status.KeyThreshold+2)}, nil
 	case site.State != pb.SiteState_SITE_STATE_LOST:
 		return blocker{description: site.Name + " is " + membership.FormatState(site.State)}, nil
 	default:

@@ -81,6 +81,7 @@ type statusJSON struct {
 	KeyEpoch            uint64            `json:"key_epoch"`
 	KeyThreshold        uint32            `json:"key_threshold"`
 	KeyHolders          []string          `json:"key_holders"`
+	Keys                []keyJSON         `json:"keys"`
 	DurableWritesReady  bool              `json:"durable_writes_ready"`
 	DurableWriteRefusal string            `json:"durable_write_refusal,omitempty"`
 	FederationVersion   uint32            `json:"federation_version"`
@@ -131,6 +132,7 @@ func toStatusJSON(status *pb.FederationStatus) statusJSON {
 		},
 		Voters: append([]string{}, status.Voters...), Leaders: map[string]uint32{}, Sites: []siteJSON{},
 		KeyEpoch: status.KeyEpoch, KeyThreshold: status.KeyThreshold, KeyHolders: append([]string{}, status.KeyHolders...),
+		Keys:               toKeysJSON(status.Keys),
 		DurableWritesReady: status.DurableWriteRefusal == "", DurableWriteRefusal: status.DurableWriteRefusal,
 		FederationVersion: version.Decode(status.FederationVersion), UpgradeBlockers: append([]string{}, status.UpgradeBlockers...),
 		Mismatches: []mismatchJSON{}, Warnings: []warningJSON{},
@@ -187,6 +189,7 @@ func formatStatus(status *pb.FederationStatus) string {
 		text.WriteString("Federation key: not generated\n")
 	} else {
 		fmt.Fprintf(&text, "Federation key: epoch %d, any %d of %d sites\n", status.KeyEpoch, status.KeyThreshold, len(status.KeyHolders))
+		text.WriteString(formatKeys(status.Keys))
 	}
 	if status.DurableWriteRefusal == "" {
 		text.WriteString("Durable writes: ready\n\n")

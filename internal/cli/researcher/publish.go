@@ -26,7 +26,8 @@ func (c commands) newPublishCommand() *cobra.Command {
 			if options.DryRun {
 				verb = "Would publish"
 			} else if result.Created {
-				c.PrintMessage("The file names of %s are replicated to every site. Their content stays in place.", name)
+				c.PrintMessage("The file names, sizes and hashes of %s are replicated to every site. "+
+					"The content stays in place, but a hash reveals a short or guessable file.", name)
 			}
 			return c.printOutcome(err, result.FailedCount > 0, map[string]any{
 				"name": name, "file_count": result.FileCount, "total_bytes": result.TotalBytes,

@@ -16,6 +16,7 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"github.com/fedstore/fedstore/internal/base/cache"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 )
 
@@ -92,25 +93,28 @@ type PublicKey struct {
 	table    *baseTable
 }
 
-// lastPublicKey caches the table of the last key parsed; a process serves one federation.
-var lastPublicKey struct {
-	sync.Mutex
-	key *PublicKey
-}
+// maxCachedKeyCount exceeds the 16 keys that rising thresholds give a federation of 50 sites.
+const maxCachedKeyCount = 64
 
-// ParsePublicKey decodes the federation key and precomputes its multiples.
+var (
+	publicKeyMutex sync.Mutex
+	publicKeys     = cache.New[string, *PublicKey](maxCachedKeyCount)
+)
+
+// ParsePublicKey decodes a federation key and precomputes its multiples.
 func ParsePublicKey(encoding []byte) (*PublicKey, error) {
-	lastPublicKey.Lock()
-	defer lastPublicKey.Unlock()
-	if key := lastPublicKey.key; key != nil && string(key.encoding[:]) == string(encoding) {
+	publicKeyMutex.Lock()
+	defer publicKeyMutex.Unlock()
+	if key, isCached := publicKeys.Get(string(encoding)); isCached {
 		return key, nil
 	}
 	point, err := new(edwards25519.Point).SetBytes(encoding)
 	if err != nil || !hasPrimeOrder(point) {
 		return nil, errcode.New(errcode.Invalid, "public key %x is not a point of prime order", encoding)
 	}
-	lastPublicKey.key = &PublicKey{encoding: [pointSize]byte(encoding), table: newBaseTable(point)}
-	return lastPublicKey.key, nil
+	key := &PublicKey{encoding: [pointSize]byte(encoding), table: newBaseTable(point)}
+	publicKeys.Set(string(encoding), key)
+	return key, nil
 }
 
 // AppendCapsule appends the capsule of secret under label to dst. Its randomness is derived from

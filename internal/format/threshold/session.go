@@ -171,7 +171,10 @@ func (s *Session) decodeBundle(dealer *pb.KeyParticipant) (*dkg.DealBundle, erro
 
 // NewEpoch returns the epoch that attempt creates, given its commitments, which must not be empty.
 func NewEpoch(attempt *pb.KeyAttempt, commitments [][]byte) *pb.KeyEpoch {
-	epoch := &pb.KeyEpoch{Epoch: attempt.GetEpoch(), PublicKey: commitments[0], Threshold: attempt.GetThreshold(), Commitments: commitments}
+	epoch := &pb.KeyEpoch{
+		Epoch: attempt.GetEpoch(), PublicKey: commitments[0], Threshold: attempt.GetThreshold(),
+		Commitments: commitments, KeyId: attempt.GetKeyId(), LowestThreshold: attempt.GetLowestThreshold(),
+	}
 	for i, participant := range attempt.GetParticipants() {
 		epoch.Holders = append(epoch.Holders, &pb.KeyHolderInfo{Site: participant.GetSite(), ShareIndex: uint32(i)})
 	}

@@ -7,7 +7,7 @@ package keyclient
 import (
 	"context"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
@@ -37,8 +37,8 @@ type Client struct {
 	dialer  *transport.Dialer
 	trust   *identity.Trust
 	holders peerhealth.Table
-	// newerEpoch is set once holders have named an epoch that replaced the caller's.
-	newerEpoch atomic.Pointer[pb.KeyEpoch]
+	// newerEpochs maps a key ID to the *pb.KeyEpoch that, as holders have said, replaced the caller's.
+	newerEpochs sync.Map
 }
 
 // New returns a client that finds the holders in trust's directory.
@@ -153,8 +153,9 @@ func (c *Client) openItems(ctx context.Context, epoch *pb.KeyEpoch, name string,
 
 // openBatch finishes items. It asks for proofs of the partials only after a combination has failed.
 func (c *Client) openBatch(ctx context.Context, epoch *pb.KeyEpoch, name string, items []*item) error {
-	if newer := c.newerEpoch.Load(); isSuccessor(newer, epoch) {
-		epoch = newer
+	requested := epoch
+	if newer, isKnown := c.newerEpochs.Load(epoch.GetKeyId()); isKnown && isSuccessor(newer.(*pb.KeyEpoch), epoch) {
+		epoch = newer.(*pb.KeyEpoch)
 	}
 	for prove := false; len(items) > 0; {
 		round, err := newRound(c, epoch, name, items, prove)
@@ -162,6 +163,9 @@ func (c *Client) openBatch(ctx context.Context, epoch *pb.KeyEpoch, name string,
 			return err
 		}
 		newer, err := round.collectAnswers(ctx)
+		if errcode.Get(err) == errcode.Unavailable {
+			c.newerEpochs.Delete(epoch.GetKeyId()) // The caller's epoch may be the one that has a threshold.
+		}
 		if err != nil {
 			return err
 		}
@@ -174,28 +178,35 @@ func (c *Client) openBatch(ctx context.Context, epoch *pb.KeyEpoch, name string,
 		}
 		prove = true
 	}
-	if isSuccessor(epoch, c.newerEpoch.Load()) {
-		c.newerEpoch.Store(epoch)
+	if epoch != requested {
+		c.newerEpochs.Store(epoch.GetKeyId(), epoch)
 	}
 	return nil
 }
 
-// isSuccessor reports whether epoch is a later sharing of the key of previous, which may be nil.
+// isSuccessor reports whether epoch is a later sharing of the key of previous.
 func isSuccessor(epoch, previous *pb.KeyEpoch) bool {
-	return epoch.GetEpoch() > previous.GetEpoch() && (previous == nil || slices.Equal(epoch.GetPublicKey(), previous.GetPublicKey()))
+	return epoch.GetEpoch() > previous.GetEpoch() && slices.Equal(epoch.GetPublicKey(), previous.GetPublicKey())
 }
 
-// callHolder sends request to the first gateway of site, after announced unless that is nil.
-func (c *Client) callHolder(ctx context.Context, site *pb.Site, announced *announcement, request *pb.PartialsRequest) (*pb.PartialsResponse, error) {
+// connectToHolder returns a client of the first gateway of site.
+func (c *Client) connectToHolder(site *pb.Site) (pb.KeyHolderClient, error) {
 	targets := transport.GetGatewayTargets(site)
 	if len(targets) == 0 {
 		return nil, errcode.New(errcode.Unavailable, "the directory lists no gateway for the site")
 	}
 	connection, err := c.dialer.GetConnection(targets[0], "")
+	return pb.NewKeyHolderClient(connection), err
+}
+
+// callHolder sends request to the holder of site, after announced unless that is nil.
+func (c *Client) callHolder(
+	ctx context.Context, site *pb.Site, announced *announcement, request *pb.PartialsRequest,
+) (*pb.PartialsResponse, error) {
+	holder, err := c.connectToHolder(site)
 	if err != nil {
 		return nil, err
 	}
-	holder := pb.NewKeyHolderClient(connection)
 	if announced != nil {
 		// A holder of an earlier version lacks the method.
 		if response, err := announced.callHolder(ctx, holder, request); status.Code(err) != codes.Unimplemented {

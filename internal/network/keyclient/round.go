@@ -1,6 +1,7 @@
 package keyclient
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -58,7 +59,7 @@ func newRound(client *Client, epoch *pb.KeyEpoch, name string, items []*item, pr
 	if err != nil {
 		return nil, err
 	}
-	request := &pb.PartialsRequest{Epoch: epoch.GetEpoch(), Name: name, Prove: prove}
+	request := &pb.PartialsRequest{Epoch: epoch.GetEpoch(), KeyId: epoch.GetKeyId(), Name: name, Prove: prove}
 	for _, item := range items {
 		if item.file != nil {
 			request.Files = append(request.Files, item.file)
@@ -177,10 +178,18 @@ func (r *round) getMissingCount() (count int) {
 	return count
 }
 
-// getConfirmedNewerEpoch returns an epoch that two holders named, so that one cannot mislead.
+// getConfirmedNewerEpoch returns an epoch that a threshold of holders named, and at least two, so that
+// one cannot mislead and the reader does not leave a usable epoch for one that lacks shares.
 func (r *round) getConfirmedNewerEpoch() *pb.KeyEpoch {
-	for i, epoch := range r.newerEpochs {
-		if slices.ContainsFunc(r.newerEpochs[:i], func(other *pb.KeyEpoch) bool { return proto.Equal(epoch, other) }) {
+	for _, epoch := range r.newerEpochs {
+		count := uint32(0)
+		for _, other := range r.newerEpochs {
+			if other.GetEpoch() == epoch.GetEpoch() &&
+				slices.EqualFunc(other.GetCommitments(), epoch.GetCommitments(), bytes.Equal) {
+				count++
+			}
+		}
+		if count >= max(2, epoch.GetThreshold()) {
 			return epoch
 		}
 	}

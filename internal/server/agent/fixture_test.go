@@ -30,6 +30,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/origin"
 	"github.com/fedstore/fedstore/internal/network/profile"
 	"github.com/fedstore/fedstore/internal/server/core/catalog"
+	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/state/access"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/membership/membershiptest"
@@ -74,7 +75,7 @@ func newFixture(t testing.TB) *fixture {
 
 	f.federation = transporttest.NewFederation(t, site)
 	core := f.federation.NewServer(principal.Principal{Site: site, Role: principal.RoleCore, Name: "core"})
-	service, err := catalog.New(core.Runtime, replica)
+	service, err := catalog.New(core.Runtime, replica, keyservice.NewMonitor(core.Runtime, replica))
 	require.NoError(t, err)
 	core.Start(service)
 	f.startAgent()

@@ -71,12 +71,16 @@ func New(runtime *node.Runtime) (node.Service, error) {
 		return nil
 	})
 	runFederation, addReleases := federation.New(runtime, replica)
-	newDurabilityService := func(*node.Runtime, *consensus.Node) (node.Service, error) {
-		return durabilityservice.New(runtime, replica, addReleases)
+	keyMonitor := keyservice.NewMonitor(runtime, replica)
+	newCatalog := func(*node.Runtime, *consensus.Node) (node.Service, error) {
+		return catalog.New(runtime, replica, keyMonitor)
 	}
-	services := []node.Service{replica.Run, runFederation}
+	newDurabilityService := func(*node.Runtime, *consensus.Node) (node.Service, error) {
+		return durabilityservice.New(runtime, replica, keyMonitor, addReleases)
+	}
+	services := []node.Service{replica.Run, runFederation, keyservice.New(runtime, replica, keyMonitor)}
 	for _, newService := range []func(*node.Runtime, *consensus.Node) (node.Service, error){
-		catalog.New, newDurabilityService, keyservice.New, administration.New,
+		newCatalog, newDurabilityService, administration.New,
 	} {
 		service, err := newService(runtime, replica)
 		if err != nil {

@@ -62,6 +62,7 @@ func (c *Checker) Run() error {
 		c.reportViolation("there are %d committed and %d reserved stripes, but the counters are %d and %d",
 			counted.CommittedStripeCount, counted.ReservedStripeCount, header.CommittedStripeCount, header.ReservedStripeCount)
 	}
+	c.checkKeyUsages(header)
 	for i, site := range actual.Sites {
 		if err := c.checkSite(c.expected.table.Sites[i], site); err != nil {
 			return err
@@ -103,6 +104,9 @@ func (c *Checker) checkStripe(stripe *pb.Stripe) error {
 	if err != nil {
 		c.ReportViolation(err.Error())
 		return c.reportProgress()
+	}
+	if err := addKeyUsage(c.expected.header, stripe, 1); err != nil {
+		return err
 	}
 	c.referenceBalance -= stripe.ReferenceCount * hashStripeID(stripe.Id)
 	for _, group := range stripe.Groups {

@@ -55,6 +55,9 @@ func (t *transaction) deleteStripe(stripe *pb.Stripe) error {
 	if err := t.abortRepairs(stripe, fragmentBytes); err != nil {
 		return err
 	}
+	if err := addKeyUsage(t.header, stripe, -1); err != nil {
+		return err
+	}
 	if stripe.State == pb.StripeState_STRIPE_STATE_RESERVED {
 		t.header.ReservedStripeCount--
 	} else {

@@ -82,6 +82,10 @@ func (t *transaction) reserveStripes(caller sessionCaller, command *pb.ReserveSt
 			Id: t.header.LastStripeId, FormatVersion: proposal.FormatVersion, State: pb.StripeState_STRIPE_STATE_RESERVED,
 			CollectionId: proposal.CollectionId, Region: proposal.Region, CollectionRegion: proposal.CollectionRegion,
 			Layout: proposal.Layout, PayloadSize: proposal.PayloadSize, PublisherId: caller.publisherID, SessionId: caller.sessionID,
+			KeyId: proposal.KeyId,
+		}
+		if err := addKeyUsage(t.header, stripes[i], 1); err != nil {
+			return err
 		}
 		groups := proposal.Groups
 		if i < len(command.Alternatives) {

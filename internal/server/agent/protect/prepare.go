@@ -36,19 +36,19 @@ func (r *regenerator) handlePreparation(writer http.ResponseWriter, httpRequest 
 	if err := r.preparations.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	stripeIDsByCollection := map[string][]uint64{}
+	stripeIDsByScope := map[seedScope][]uint64{}
 	for index, regeneration := range request.Regenerations {
-		collectionName, isRefused := r.checkOriginal(ctx, peer, regeneration)
+		scope, isRefused := r.checkOriginal(ctx, peer, regeneration)
 		if isRefused {
 			response.RefusedIndexes = append(response.RefusedIndexes, uint32(index))
-		} else if collectionName != "" {
-			stripeIDsByCollection[collectionName] = append(stripeIDsByCollection[collectionName], regeneration.GetStripeId())
+		} else if scope.collectionName != "" {
+			stripeIDsByScope[scope] = append(stripeIDsByScope[scope], regeneration.GetStripeId())
 		}
 	}
 	r.preparations.Release(1)
 	var batches []*seedBatch
-	for collectionName, stripeIDs := range stripeIDsByCollection {
-		batches = append(batches, r.seeds.requestSeeds(collectionName, stripeIDs...)...)
+	for scope, stripeIDs := range stripeIDsByScope {
+		batches = append(batches, r.seeds.requestSeeds(scope, stripeIDs...)...)
 	}
 	for _, batch := range batches {
 		_, _ = batch.waitForSeeds(ctx) // the request for the group tries again, and reports the error
@@ -56,18 +56,20 @@ func (r *regenerator) handlePreparation(writer http.ResponseWriter, httpRequest 
 	return storeclient.WriteResponse(writer, response)
 }
 
-// checkOriginal returns no name after an error, which the request for the group will report.
-func (r *regenerator) checkOriginal(ctx context.Context, peer principal.Principal, regeneration *pb.Regeneration) (collectionName string, isRefused bool) {
+// checkOriginal returns the zero scope after an error, which the request for the group will report.
+func (r *regenerator) checkOriginal(
+	ctx context.Context, peer principal.Principal, regeneration *pb.Regeneration,
+) (_ seedScope, isRefused bool) {
 	opened, err := r.openStripe(ctx, peer, regeneration)
 	if err != nil {
-		return "", false
+		return seedScope{}, false
 	}
 	defer opened.closeSource()
 	if err := verifyFirstBlock(ctx, opened.source, opened.items, opened.geometry, int(regeneration.GetGroupIndex())); err != nil {
 		r.logRefusal(regeneration.GetStripeId(), err)
-		return "", true
+		return seedScope{}, true
 	}
-	return opened.collectionName, false
+	return opened.scope, false
 }
 
 // verifyFirstBlock reads the first block of an original on which a group depends, which needs no seed.

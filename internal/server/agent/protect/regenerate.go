@@ -103,12 +103,12 @@ func (r *regenerator) handleRequest(writer http.ResponseWriter, request *http.Re
 
 // openedStripe is a manifest with the source of its originals.
 type openedStripe struct {
-	stripe         *pb.Stripe
-	items          []*pb.PackItem
-	geometry       erasure.Geometry
-	collectionName string
-	source         content.Source
-	closeSource    func()
+	stripe      *pb.Stripe
+	items       []*pb.PackItem
+	geometry    erasure.Geometry
+	scope       seedScope
+	source      content.Source
+	closeSource func()
 }
 
 // openStripe returns errcode.Denied unless peer is the target of regeneration.
@@ -130,7 +130,8 @@ func (r *regenerator) openStripe(ctx context.Context, peer principal.Principal, 
 	if err != nil {
 		return nil, err
 	}
-	return &openedStripe{stripe, manifest.GetItems(), geometry, collection.GetName(), source, closeSource}, nil
+	scope := seedScope{collection.GetName(), stripe.GetKeyId()}
+	return &openedStripe{stripe, manifest.GetItems(), geometry, scope, source, closeSource}, nil
 }
 
 // logRefusal keeps the cause at the agent. The store is no reader of the collection, so it learns
@@ -139,12 +140,12 @@ func (r *regenerator) logRefusal(stripeID uint64, err error) {
 	r.runtime.Logger.Info("cannot regenerate a group", "stripe_id", stripeID, "error", err)
 }
 
-func (r *regenerator) unwrapSeeds(ctx context.Context, collectionName string, stripeIDs []uint64) (unwrappedSeeds, error) {
-	epoch, err := pb.NewKeysClient(r.runtime.Core).GetKeyEpoch(ctx, &pb.Empty{})
+func (r *regenerator) unwrapSeeds(ctx context.Context, scope seedScope, stripeIDs []uint64) (unwrappedSeeds, error) {
+	epoch, err := pb.NewKeysClient(r.runtime.Core).GetKeyEpoch(ctx, &pb.KeyEpochRequest{KeyId: scope.keyID})
 	if err != nil {
 		return unwrappedSeeds{}, err
 	}
-	seeds, err := r.keys.GetPackSeeds(ctx, epoch, collectionName, stripeIDs)
+	seeds, err := r.keys.GetPackSeeds(ctx, epoch, scope.collectionName, stripeIDs)
 	if err != nil {
 		return unwrappedSeeds{}, errcode.New(errcode.Unavailable, "unwrap the seeds of %d stripes: %w", len(stripeIDs), err)
 	}
@@ -154,7 +155,7 @@ func (r *regenerator) unwrapSeeds(ctx context.Context, collectionName string, st
 // openPayload obtains the stripe's seed, and lays out its items as its writer did.
 func (r *regenerator) openPayload(ctx context.Context, opened *openedStripe, reportFailure func(*pb.FileVersion, error)) (*payload, error) {
 	stripeID := opened.stripe.GetId()
-	unwrapped, err := r.seeds.getSeeds(ctx, opened.collectionName, stripeID)
+	unwrapped, err := r.seeds.getSeeds(ctx, opened.scope, stripeID)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,12 @@ const (
 	seedLifetime = 30 * time.Second
 )
 
+// seedScope is what the stripes of one call to the key holders have in common.
+type seedScope struct {
+	collectionName string
+	keyID          uint64
+}
+
 // unwrappedSeeds omits the stripes that the key holders refused.
 type unwrappedSeeds struct {
 	publicKey []byte
@@ -25,14 +31,14 @@ type unwrappedSeeds struct {
 // key holders costs about 10 KB between sites and seven linearizable reads, whatever its number of
 // stripes. So a batch waits while it is smaller than the number of unused seeds, which keep the link busy.
 type seedCache struct {
-	unwrapSeeds func(ctx context.Context, collectionName string, stripeIDs []uint64) (unwrappedSeeds, error)
+	unwrapSeeds func(ctx context.Context, scope seedScope, stripeIDs []uint64) (unwrappedSeeds, error)
 
 	mutex         sync.Mutex
 	batchByStripe map[uint64]*seedBatch
 	// unusedStripes are in a started batch, and have not been passed to getSeeds.
 	unusedStripes map[uint64]bool
-	// nextBatches has the batch of each collection that has not started.
-	nextBatches map[string]*seedBatch
+	// nextBatches has the batch of each scope that has not started.
+	nextBatches map[seedScope]*seedBatch
 }
 
 type seedBatch struct {
@@ -44,17 +50,18 @@ type seedBatch struct {
 	err    error
 }
 
-func newSeedCache(unwrapSeeds func(context.Context, string, []uint64) (unwrappedSeeds, error)) *seedCache {
-	return &seedCache{unwrapSeeds: unwrapSeeds, batchByStripe: map[uint64]*seedBatch{}, unusedStripes: map[uint64]bool{}, nextBatches: map[string]*seedBatch{}}
+func newSeedCache(unwrapSeeds func(context.Context, seedScope, []uint64) (unwrappedSeeds, error)) *seedCache {
+	return &seedCache{unwrapSeeds: unwrapSeeds, batchByStripe: map[uint64]*seedBatch{},
+		unusedStripes: map[uint64]bool{}, nextBatches: map[seedScope]*seedBatch{}}
 }
 
 // requestSeeds returns the batch that unwraps, or has unwrapped, the seed of each of stripeIDs.
-func (c *seedCache) requestSeeds(collectionName string, stripeIDs ...uint64) (batches []*seedBatch) {
+func (c *seedCache) requestSeeds(scope seedScope, stripeIDs ...uint64) (batches []*seedBatch) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, stripeID := range stripeIDs {
 		if c.batchByStripe[stripeID] == nil {
-			batch := c.getNextBatch(collectionName)
+			batch := c.getNextBatch(scope)
 			batch.stripeIDs, c.batchByStripe[stripeID] = append(batch.stripeIDs, stripeID), batch
 		}
 		batches = append(batches, c.batchByStripe[stripeID])
@@ -64,49 +71,49 @@ func (c *seedCache) requestSeeds(collectionName string, stripeIDs ...uint64) (ba
 }
 
 // getSeeds returns a result that covers stripeID, for immediate use.
-func (c *seedCache) getSeeds(ctx context.Context, collectionName string, stripeID uint64) (unwrappedSeeds, error) {
+func (c *seedCache) getSeeds(ctx context.Context, scope seedScope, stripeID uint64) (unwrappedSeeds, error) {
 	defer func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		delete(c.unusedStripes, stripeID)
 		c.startDueBatches()
 	}()
-	return c.requestSeeds(collectionName, stripeID)[0].waitForSeeds(ctx)
+	return c.requestSeeds(scope, stripeID)[0].waitForSeeds(ctx)
 }
 
 // getNextBatch requires c.mutex.
-func (c *seedCache) getNextBatch(collectionName string) *seedBatch {
-	if c.nextBatches[collectionName] == nil {
-		c.nextBatches[collectionName] = &seedBatch{createdAt: time.Now(), done: make(chan struct{})}
+func (c *seedCache) getNextBatch(scope seedScope) *seedBatch {
+	if c.nextBatches[scope] == nil {
+		c.nextBatches[scope] = &seedBatch{createdAt: time.Now(), done: make(chan struct{})}
 		time.AfterFunc(maxSeedBatchDelay, func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.startDueBatches()
 		})
 	}
-	return c.nextBatches[collectionName]
+	return c.nextBatches[scope]
 }
 
 // startDueBatches requires c.mutex.
 func (c *seedCache) startDueBatches() {
-	for collectionName, batch := range c.nextBatches {
+	for scope, batch := range c.nextBatches {
 		if len(batch.stripeIDs) < len(c.unusedStripes) && time.Since(batch.createdAt) < maxSeedBatchDelay {
 			continue
 		}
-		delete(c.nextBatches, collectionName)
+		delete(c.nextBatches, scope)
 		for _, stripeID := range batch.stripeIDs {
 			c.unusedStripes[stripeID] = true
 		}
-		go c.runBatch(collectionName, batch)
+		go c.runBatch(scope, batch)
 	}
 }
 
-func (c *seedCache) runBatch(collectionName string, batch *seedBatch) {
+func (c *seedCache) runBatch(scope seedScope, batch *seedBatch) {
 	defer close(batch.done)
 	// The call belongs to no single request, so none may cancel it.
 	ctx, cancel := context.WithTimeout(context.Background(), coreTimeout)
 	defer cancel()
-	batch.result, batch.err = c.unwrapSeeds(ctx, collectionName, batch.stripeIDs)
+	batch.result, batch.err = c.unwrapSeeds(ctx, scope, batch.stripeIDs)
 	evictBatch := func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -16,9 +16,9 @@ import (
 // stripes of each call to the key holders since its last use.
 func newRecordingSeedCache() (cache *seedCache, takeCalls func() [][]uint64) {
 	calls := make(chan []uint64, 10)
-	cache = newSeedCache(func(_ context.Context, collectionName string, stripeIDs []uint64) (unwrappedSeeds, error) {
+	cache = newSeedCache(func(_ context.Context, scope seedScope, stripeIDs []uint64) (unwrappedSeeds, error) {
 		calls <- stripeIDs
-		switch collectionName {
+		switch scope.collectionName {
 		case "unavailable":
 			return unwrappedSeeds{}, errors.New("no key holder answered")
 		case "denied":
@@ -41,18 +41,18 @@ func newRecordingSeedCache() (cache *seedCache, takeCalls func() [][]uint64) {
 func TestSeedBatchWaitsOnlyWhileMoreSeedsAreUnused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cache, takeCalls := newRecordingSeedCache()
-		cache.requestSeeds("a", 1, 2, 3)
+		cache.requestSeeds(seedScope{collectionName: "a"}, 1, 2, 3)
 		require.Equal(t, [][]uint64{{1, 2, 3}}, takeCalls())
-		cache.requestSeeds("a", 3, 4)
-		cache.requestSeeds("a", 5)
+		cache.requestSeeds(seedScope{collectionName: "a"}, 3, 4)
+		cache.requestSeeds(seedScope{collectionName: "a"}, 5)
 		require.Empty(t, takeCalls())
 
-		result, err := cache.getSeeds(t.Context(), "a", 1)
+		result, err := cache.getSeeds(t.Context(), seedScope{collectionName: "a"}, 1)
 		require.NoError(t, err)
 		require.Contains(t, result.seeds, uint64(1))
 		require.Equal(t, [][]uint64{{4, 5}}, takeCalls())
 
-		cache.requestSeeds("a", 6)
+		cache.requestSeeds(seedScope{collectionName: "a"}, 6)
 		require.Empty(t, takeCalls())
 		time.Sleep(maxSeedBatchDelay)
 		require.Equal(t, [][]uint64{{6}}, takeCalls())
@@ -67,10 +67,10 @@ func TestSeedBatchWaitsOnlyWhileMoreSeedsAreUnused(t *testing.T) {
 func TestSeedFailuresAndRefusalsAreNotCached(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cache, takeCalls := newRecordingSeedCache()
-		_, err := cache.getSeeds(t.Context(), "unavailable", 1)
+		_, err := cache.getSeeds(t.Context(), seedScope{collectionName: "unavailable"}, 1)
 		require.Error(t, err)
 		for range 2 {
-			result, err := cache.getSeeds(t.Context(), "denied", 1)
+			result, err := cache.getSeeds(t.Context(), seedScope{collectionName: "denied"}, 1)
 			require.NoError(t, err)
 			require.Empty(t, result.seeds)
 		}

@@ -86,7 +86,21 @@ func (r *request) authorizeRead(ctx context.Context, message *pb.AuthorizeReques
 }
 
 func (r *request) isServedByCaller(collection *pb.Collection) bool {
-	return collection.AgentSite == r.caller.Site && collection.AgentName == r.caller.Name
+	return isServedBy(collection, r.caller)
+}
+
+func isServedBy(collection *pb.Collection, agent principal.Principal) bool {
+	return collection.AgentSite == agent.Site && collection.AgentName == agent.Name
+}
+
+// findCollection returns nil unless the subject may read the collection with id through the name. An
+// agent reads only the collections that it serves, whatever else its owner may read.
+func (e *evaluation) findCollection(id uint64) *pb.Collection {
+	collection := e.resolved.findCollection(id)
+	if collection == nil || e.subject.Role == principal.RoleAgent && !isServedBy(collection, e.subject) {
+		return nil
+	}
+	return collection
 }
 
 // hashCursor finds the hash that a name has at a path. Ascending paths make it a merge join.
@@ -99,6 +113,7 @@ type hashCursor interface {
 type evaluation struct {
 	*request
 	resolved *resolution
+	subject  principal.Principal
 	purpose  pb.ReadPurpose
 	// cursors holds a project's items, or a collection's entries, by collection ID.
 	cursors map[uint64]hashCursor
@@ -112,6 +127,7 @@ type evaluation struct {
 func (r *request) evaluateRead(ctx context.Context, resolved *resolution, message *pb.AuthorizeRequest) (_ *evaluation, err error) {
 	e := &evaluation{
 		request: r, resolved: resolved, purpose: message.Purpose, cursors: map[uint64]hashCursor{},
+		subject:  principal.FromSubject(message.Subject),
 		response: &pb.AuthorizeResponse{RefusedFiles: map[uint32]*pb.Failure{}},
 		record:   &pb.AuditRecord{Action: purposes[message.Purpose].action},
 	}
@@ -123,7 +139,7 @@ func (r *request) evaluateRead(ctx context.Context, resolved *resolution, messag
 	var collection *pb.Collection
 	for i, file := range message.Files {
 		if collection.GetId() != file.CollectionId {
-			collection = resolved.findCollection(file.CollectionId)
+			collection = e.findCollection(file.CollectionId)
 		}
 		refusal, err := e.checkFile(ctx, collection, file)
 		if err == nil && refusal == nil && e.purpose == pb.ReadPurpose_READ_PURPOSE_FRAGMENTS {
@@ -139,6 +155,11 @@ func (r *request) evaluateRead(ctx context.Context, resolved *resolution, messag
 		}
 	}
 	if e.purpose == pb.ReadPurpose_READ_PURPOSE_KEYS {
+		for i := range uint32(len(message.Files)) {
+			if e.response.RefusedFiles[i] == nil {
+				e.response.PermittedFiles = append(e.response.PermittedFiles, i)
+			}
+		}
 		for _, stripeID := range message.StripeIds {
 			if err := e.checkPackSeed(ctx, stripeID); err != nil {
 				return nil, err
@@ -244,7 +265,7 @@ func (e *evaluation) checkPackSeed(ctx context.Context, stripeID uint64) error {
 	if stripe == nil {
 		return err
 	}
-	collection := e.resolved.findCollection(stripe.CollectionId)
+	collection := e.findCollection(stripe.CollectionId)
 	if collection == nil {
 		return nil
 	}

@@ -31,6 +31,7 @@ func (f *fixture) getFileCode(subject principal.Principal, name string, purpose 
 	if err == nil {
 		err = errcode.FromFailure(response.RefusedFiles[0])
 	}
+	require.Equal(f.t, purpose == keys && err == nil, len(response.GetPermittedFiles()) == 1)
 	require.Equal(f.t, purpose == fragments && err == nil, len(response.GetStripes()) == 1)
 	return errcode.Get(err)
 }
@@ -119,6 +120,26 @@ func TestPackSeedNeedsEveryRecord(t *testing.T) {
 	f.publishFiles(newFile(id, "e", 5))
 	f.shareFiles("study", "data/e")
 	require.Empty(t, f.getPackSeeds(bob, "study", all...))
+}
+
+func TestAgentReadsOnlyTheCollectionsThatItServes(t *testing.T) {
+	f := newFixture(t)
+	file := newFile(f.registerCollection("data"), "a", 1)
+	f.publishFiles(file)
+	stripeID := f.saveFiles(file)
+	f.shareFiles("study", "data/a")
+	f.members.AddPublisher(alice.Site, "second-agent", alice.Name)
+	f.members.AddPublisher(bob.Site, "reader-agent", bob.Name)
+
+	require.Equal(t, []uint64{stripeID}, f.getPackSeeds(aliceAgent, "data", stripeID))
+	for agentName, name := range map[string]string{"second-agent": "data", "reader-agent": "study"} {
+		agent := newPrincipal(principal.RoleAgent, agentName)
+		require.Empty(t, f.getPackSeeds(agent, name, stripeID))
+		for _, purpose := range []pb.ReadPurpose{origin, fragments, keys} {
+			require.Equal(t, errcode.Denied, f.getFileCode(agent, name, purpose, file, stripeID), "%s, %v", agentName,
+				purpose)
+		}
+	}
 }
 
 func (f *fixture) readAudit(user principal.Principal, name string) (lines []string, err error) {

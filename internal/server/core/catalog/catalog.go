@@ -18,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/server/core/audit"
+	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/server/node"
 )
 
@@ -27,6 +28,7 @@ type server struct {
 
 	runtime     *node.Runtime
 	replica     *consensus.Node
+	keyMonitor  *keyservice.Monitor
 	auditLog    *audit.Log
 	resolutions *resolutionCache
 	coverages   coverageCache
@@ -36,14 +38,15 @@ type server struct {
 
 // New registers the services on runtime.Server. The returned service expires grants and prunes
 // project items.
-func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
-	return registerServer(runtime, replica).runMaintenance, nil
+func New(runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyservice.Monitor) (node.Service, error) {
+	return registerServer(runtime, replica, keyMonitor).runMaintenance, nil
 }
 
-func registerServer(runtime *node.Runtime, replica *consensus.Node) *server {
+func registerServer(runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyservice.Monitor) *server {
 	s := &server{
 		runtime:     runtime,
 		replica:     replica,
+		keyMonitor:  keyMonitor,
 		auditLog:    audit.Open(runtime.Config.StateDirectories, runtime.Logger),
 		resolutions: newResolutionCache(replica),
 		lagStates:   make([]lagState, replica.GetGroupCount()),

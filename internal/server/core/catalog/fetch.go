@@ -2,13 +2,14 @@ package catalog
 
 import (
 	"context"
+	"math"
+	"slices"
 
 	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
@@ -18,7 +19,7 @@ func (s *server) ResolveFetch(message *pb.ResolveFetchRequest, stream grpc.Serve
 
 func (r *request) resolveFetch(ctx context.Context, message *pb.ResolveFetchRequest, send func(*pb.FetchPage) error) error {
 	listing := &query{path: message.Path, startAfter: message.StartAfter, recursive: true, includeExtents: true, atNanos: message.AtNs}
-	isAudited := false
+	isAudited, lowestKeyID := false, uint64(math.MaxUint64)
 	return r.scanPages(ctx, message.Name, &pb.Consistency{Linearizable: true}, listing, func(resolved *resolution, _ []raftgroup.ID, result *page) error {
 		if !isAudited {
 			if err := r.recordRead(resolved, &pb.AuditRecord{Action: "fetch", Paths: getFetchedPaths(resolved, message.Path)}); err != nil {
@@ -28,6 +29,12 @@ func (r *request) resolveFetch(ctx context.Context, message *pb.ResolveFetchRequ
 		}
 		fetchPage, err := r.buildFetchPage(resolved, result.entries)
 		if err != nil {
+			return err
+		}
+		for _, stripe := range fetchPage.Stripes {
+			lowestKeyID = min(lowestKeyID, stripe.KeyId)
+		}
+		if err := r.addKeyEpochs(fetchPage, lowestKeyID); err != nil {
 			return err
 		}
 		message.StartAfter = result.resumeAfter
@@ -44,12 +51,23 @@ func getFetchedPaths(resolved *resolution, path []byte) [][]byte {
 	return paths
 }
 
-// buildFetchPage adds the collections, stripes and key epoch that entries need.
-func (s *server) buildFetchPage(resolved *resolution, entries []*pb.Entry) (_ *pb.FetchPage, err error) {
-	fetchPage := &pb.FetchPage{Entries: entries}
-	if fetchPage.KeyEpoch, err = keyepoch.GetCurrent(s.replica.GetReader(raftgroup.Access)); err != nil {
-		return nil, err
+// addKeyEpochs adds the epochs of the keys of page. A client of version 1 uses that of lowestKeyID for
+// all stripes, so it reads a fetch that has one key and, in any other, the stripes of the oldest.
+func (s *server) addKeyEpochs(page *pb.FetchPage, lowestKeyID uint64) error {
+	keys, evidence, err := s.keyMonitor.GetKeys()
+	for _, key := range keys {
+		if key.KeyId == lowestKeyID {
+			page.KeyEpoch = evidence.SelectEpoch(key)
+		} else if slices.ContainsFunc(page.Stripes, func(stripe *pb.Stripe) bool { return stripe.KeyId == key.KeyId }) {
+			page.OtherKeyEpochs = append(page.OtherKeyEpochs, evidence.SelectEpoch(key))
+		}
 	}
+	return err
+}
+
+// buildFetchPage adds the collections and stripes that entries need.
+func (s *server) buildFetchPage(resolved *resolution, entries []*pb.Entry) (*pb.FetchPage, error) {
+	fetchPage := &pb.FetchPage{Entries: entries}
 	reader := s.replica.GetReader(raftgroup.Durability)
 	hasStripe := map[uint64]bool{}
 	for i, entry := range entries {

@@ -22,6 +22,7 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus/consensustest"
 	"github.com/fedstore/fedstore/internal/dev/transporttest"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/state/access"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/membership/membershiptest"
@@ -66,7 +67,8 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	federation := transporttest.NewFederation(t, consensustest.Site, "site02")
 	core := federation.NewServer(newPrincipal(principal.RoleCore, "core"))
-	s := registerServer(core.Runtime, consensustest.StartSingleNode(t, newMachines()))
+	replica := consensustest.StartSingleNode(t, newMachines())
+	s := registerServer(core.Runtime, replica, keyservice.NewMonitor(core.Runtime, replica))
 	core.Start(s.runMaintenance)
 	return populateFixture(t, federation, core.Target, s)
 }

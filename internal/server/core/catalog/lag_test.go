@@ -22,6 +22,7 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/transporttest"
 	"github.com/fedstore/fedstore/internal/network/coreclient"
 	"github.com/fedstore/fedstore/internal/network/statclient"
+	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 )
 
 // learnerFixture is the only voter, and a learner whose state machines can be paused. The embedded
@@ -65,7 +66,7 @@ func newLearnerFixture(t *testing.T) *learnerFixture {
 		require.NoError(t, err)
 		replica.Register(core.Server)
 		replica.SetDirectory(directory)
-		servers = append(servers, registerServer(core.Runtime, replica))
+		servers = append(servers, registerServer(core.Runtime, replica, keyservice.NewMonitor(core.Runtime, replica)))
 		core.Start(replica.Run, servers[i].runMaintenance)
 		t.Cleanup(func() {
 			core.Stop()

@@ -137,12 +137,16 @@ func (c *controller) removeEmptyDisks(ctx context.Context, state snapshot) error
 // completeLeaves retires each draining site that holds no fragment, vote or key share. The table
 // shows it as draining, so no later entry places a group there.
 func (c *controller) completeLeaves(ctx context.Context, table *durability.SiteTable) error {
-	epoch, err := keyepoch.GetCurrent(c.replica.GetReader(raftgroup.Access))
+	keys, evidence, err := c.keyMonitor.GetKeys()
 	if err != nil {
 		return err
 	}
 	for _, site := range table.Sites {
-		if site.State != pb.SiteState_SITE_STATE_DRAINING || site.UsedBytes > 0 || keyepoch.GetHolder(epoch, site.Name) != nil ||
+		needsShare := func(key *pb.KeyEpoch) bool {
+			return keyepoch.GetHolder(key, site.Name) != nil || !evidence.PermitsErasure(key, c.trust.GetDirectory())
+		}
+		if site.State != pb.SiteState_SITE_STATE_DRAINING || site.UsedBytes > 0 ||
+			slices.ContainsFunc(keys, needsShare) ||
 			slices.ContainsFunc(c.getGroupStatuses(), func(group consensus.GroupStatus) bool {
 				return group.IsChanging || slices.Contains(group.Voters, site.Name)
 			}) {

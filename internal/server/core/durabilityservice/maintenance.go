@@ -87,6 +87,10 @@ func (s *service) CheckManifests(_ *pb.Empty, stream grpc.ServerStreamingServer[
 	if err := checker.Run(); err != nil {
 		return err
 	}
+	err = s.waitUntilReady(stream.Context(), func() error { return s.checkStoredKeys(state) })
+	if err != nil {
+		checker.ReportViolation(err.Error())
+	}
 	err = s.replica.WaitFullAgreement(stream.Context(), raftgroup.Durability, state.AppliedIndex)
 	if mismatches := s.replica.GetMismatches(); len(mismatches) > 0 {
 		checker.ReportViolation("replicas differ from that of site " + s.site + ": " + consensus.FormatMismatches(mismatches))

@@ -26,9 +26,10 @@ func (s *service) collectMetrics(ctx context.Context, samples node.Samples) erro
 	samples.AddCounter("repaired_bytes_total", "Fragment bytes that repair has written in the whole federation.", repair.GetRepairedBytes())
 	samples.AddFlag("durable_writes_ready", "1 if a durable write in the site's default region would be accepted.", status.DurableWriteRefusal == "")
 	samples.AddGauge("voters", "Sites that vote in every group.", float64(len(status.Voters)))
-	samples.AddGauge("key_epoch", "Current epoch of the federation key.", float64(status.KeyEpoch))
+	samples.AddGauge("key_epoch", "Highest current epoch of the federation keys.", float64(status.KeyEpoch))
 	samples.AddGauge("key_threshold", "Number of shares that decrypt.", float64(status.KeyThreshold))
-	samples.AddGauge("key_holders", "Sites that hold a share of the current epoch.", float64(len(status.KeyHolders)))
+	samples.AddGauge("key_holders", "Sites that have proved their shares of every key.",
+		float64(len(status.KeyHolders)))
 	for _, site := range status.Sites {
 		samples.AddGauge("site_pledged_bytes", "Capacity that a site has pledged.", float64(site.PledgedBytes), "peer", site.Name)
 		samples.AddGauge("site_used_bytes", "Part of a site's pledge that is used or reserved.", float64(site.UsedBytes), "peer", site.Name)

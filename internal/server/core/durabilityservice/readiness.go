@@ -10,7 +10,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/consensus"
-	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
@@ -36,30 +35,9 @@ func (s *service) waitUntilReady(ctx context.Context, check func() error) error 
 	}
 }
 
-func (s *service) getKeyEpoch() (*pb.KeyEpoch, error) {
-	epoch, err := keyepoch.GetCurrent(s.replica.GetReader(raftgroup.Access))
-	if err == nil && epoch.GetEpoch() == 0 {
-		err = errcode.New(errcode.Unavailable, "the federation key has not been generated yet")
-	}
-	return epoch, err
-}
-
-func (s *service) waitForPublicKey(ctx context.Context) ([]byte, error) {
-	var epoch *pb.KeyEpoch
-	err := s.waitUntilReady(ctx, func() (err error) {
-		epoch, err = s.getKeyEpoch()
-		return err
-	})
-	return epoch.GetPublicKey(), err
-}
-
-// checkLossTolerance returns errcode.Unavailable unless the metadata and the federation key would
+// checkLossTolerance returns errcode.Unavailable unless the metadata and the key with keyID would
 // survive the loss of any two more sites. One site whose replica differs counts as down.
-func (s *service) checkLossTolerance() error {
-	epoch, err := s.getKeyEpoch()
-	if err != nil {
-		return err
-	}
+func (s *service) checkLossTolerance(keyID uint64) error {
 	directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
 	if err != nil {
 		return err
@@ -81,7 +59,10 @@ func (s *service) checkLossTolerance() error {
 			}
 		}
 	}
-	return checkQuorums(onlineSites, mirroredSites, s.getGroupStatuses(), epoch)
+	if err := checkQuorums(mirroredSites, s.getGroupStatuses()); err != nil {
+		return err
+	}
+	return s.checkKeyMargin(keyID, onlineSites)
 }
 
 // checkMismatches returns errcode.Unavailable if mismatches, which are sorted by site, name several sites.
@@ -101,9 +82,8 @@ func (s *service) getGroupStatuses() []consensus.GroupStatus {
 	return statuses
 }
 
-// checkQuorums requires that, less any two sites, mirroredSites hold a majority of every group and
-// onlineSites the key threshold.
-func checkQuorums(onlineSites, mirroredSites []string, groups []consensus.GroupStatus, epoch *pb.KeyEpoch) error {
+// checkQuorums requires that, less any two sites, mirroredSites hold a majority of every group.
+func checkQuorums(mirroredSites []string, groups []consensus.GroupStatus) error {
 	intersect := func(sites, others []string) []string {
 		return slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return !slices.Contains(others, site) })
 	}
@@ -114,21 +94,5 @@ func checkQuorums(onlineSites, mirroredSites []string, groups []consensus.GroupS
 				groupID, requiredCount, len(group.Voters), len(online), online)
 		}
 	}
-	requiredCount := int(epoch.Threshold) + placement.ParityGroupCount
-	if online := intersect(getHolderSites(epoch), onlineSites); len(online) < requiredCount {
-		return errcode.New(errcode.Unavailable, "the federation key would not survive two more site losses: it needs %d of its %d holders online, and has %d: %q",
-			requiredCount, len(epoch.Holders), len(online), online)
-	}
 	return nil
-}
-
-// getHolderSites returns the sites that have a share of epoch.
-func getHolderSites(epoch *pb.KeyEpoch) []string {
-	var sites []string
-	for _, holder := range epoch.GetHolders() {
-		if !holder.ShareMissing {
-			sites = append(sites, holder.Site)
-		}
-	}
-	return sites
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/server/node"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
@@ -33,6 +34,7 @@ type service struct {
 	pb.UnimplementedStorageMaintenanceServer
 	site       string
 	replica    *consensus.Node
+	keyMonitor *keyservice.Monitor
 	logger     *slog.Logger
 	heartbeats heartbeatTable
 	counts     countCache
@@ -44,11 +46,14 @@ type service struct {
 }
 
 // New registers the services on runtime.Server and returns their loops.
-func New(runtime *node.Runtime, replica *consensus.Node, addReleases func(*pb.FederationStatus)) (node.Service, error) {
+func New(
+	runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyservice.Monitor,
+	addReleases func(*pb.FederationStatus),
+) (node.Service, error) {
 	if _, err := durability.GetHeader(replica.GetReader(raftgroup.Durability)); err != nil {
 		return nil, err
 	}
-	s := registerService(runtime, replica)
+	s := registerService(runtime, replica, keyMonitor)
 	s.addReleases = addReleases
 	return func(ctx context.Context) error {
 		var loops sync.WaitGroup
@@ -60,8 +65,9 @@ func New(runtime *node.Runtime, replica *consensus.Node, addReleases func(*pb.Fe
 	}, nil
 }
 
-func registerService(runtime *node.Runtime, replica *consensus.Node) *service {
-	s := &service{site: runtime.Principal.Site, replica: replica, logger: runtime.Logger, trust: runtime.Trust}
+func registerService(runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyservice.Monitor) *service {
+	s := &service{site: runtime.Principal.Site, replica: replica, keyMonitor: keyMonitor, logger: runtime.Logger,
+		trust: runtime.Trust}
 	runtime.AddCollector(s.collectMetrics)
 	pb.RegisterDurabilityServer(runtime.Server, s)
 	pb.RegisterRepairServer(runtime.Server, s)

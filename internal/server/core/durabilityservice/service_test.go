@@ -20,7 +20,10 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus/consensustest"
 	"github.com/fedstore/fedstore/internal/dev/transporttest"
 	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/format/pack"
+	"github.com/fedstore/fedstore/internal/format/threshold/thresholdtest"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/state/access"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/membership/membershiptest"
@@ -38,11 +41,12 @@ type fixture struct {
 	members      *membershiptest.Builder
 	storeKeys    map[string]*identity.Credentials
 	collectionID uint64
+	keyEpoch     *pb.KeyEpoch
 }
 
-func applyAccess(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
+func (f *fixture) applyAccess(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 	if string(entry.Command) == setKeyEpochCommand {
-		return nil, kv.SetMessage(tx, []byte("kc"), &pb.KeyEpoch{Epoch: 1, PublicKey: []byte("key"), Threshold: 2})
+		return nil, kv.SetMessage(tx, []byte("kc"), f.keyEpoch)
 	}
 	return access.Apply(tx, entry)
 }
@@ -56,7 +60,9 @@ func newFixture(t *testing.T) *fixture {
 	}
 	f := &fixture{t: t, federation: transporttest.NewFederation(t, names...), storeKeys: map[string]*identity.Credentials{}}
 	server := f.federation.NewServer(principal.Principal{Site: "site01", Role: principal.RoleCore, Name: "core"})
-	f.service = registerService(server.Runtime, consensustest.StartSingleNode(t, []kv.ApplyFunc{applyAccess, durability.Apply}))
+	f.keyEpoch = thresholdtest.Generate(t, 2, names...).Epoch
+	replica := consensustest.StartSingleNode(t, []kv.ApplyFunc{f.applyAccess, durability.Apply})
+	f.service = registerService(server.Runtime, replica, keyservice.NewMonitor(server.Runtime, replica))
 	server.Start()
 	proposeAccess := func(command []byte, err error) consensus.Result {
 		require.NoError(t, err)
@@ -172,7 +178,7 @@ func TestOnlyThePublisherOfAnEnabledOwnerWrites(t *testing.T) {
 	}
 }
 
-func TestCommitChecksSignaturesAndLossTolerance(t *testing.T) {
+func TestCommitChecksSignaturesCapsuleAndLossTolerance(t *testing.T) {
 	f := newFixture(t)
 	alice := f.newClient("site01", principal.RoleAgent, "alice-agent")
 	reservation, err := f.reserveStripe(alice)
@@ -183,27 +189,39 @@ func TestCommitChecksSignaturesAndLossTolerance(t *testing.T) {
 		acknowledgement.Signature = f.storeKeys[group.Site].Sign(erasure.EncodeAcknowledgement(acknowledgement))
 		request.Acknowledgements = append(request.Acknowledgements, acknowledgement)
 	}
+	sealCapsule := func(epoch *pb.KeyEpoch, stripeID uint64) []byte {
+		sealer, err := pack.NewSealer(epoch.PublicKey, stripeID, pack.NewSeed())
+		require.NoError(t, err)
+		return sealer.GetPackCapsule()
+	}
+	damaged := sealCapsule(f.keyEpoch, stripe.Id)
+	require.NoError(t, f.verifyPackCapsule(t.Context(), stripe, damaged))
+	damaged[0] ^= 1
+	otherKey := thresholdtest.Generate(t, 2, "a", "b").Epoch
+	invalid := [][]byte{damaged, sealCapsule(f.keyEpoch, stripe.Id+1), sealCapsule(otherKey, stripe.Id)}
+	for _, request.PackCapsule = range invalid {
+		_, err = alice.CommitStripe(f.getContext(), request)
+		require.Equal(t, errcode.Invalid, errcode.Get(err))
+		require.ErrorContains(t, err, "pack_capsule is damaged")
+	}
+
 	request.Acknowledgements[1].Fragments[0].Hash[0]++
 	request.Acknowledgements[2].Signature = f.storeKeys[stripe.Groups[0].Site].Sign(erasure.EncodeAcknowledgement(request.Acknowledgements[2]))
 	response, err := alice.CommitStripe(f.getContext(), request)
 	require.NoError(t, err)
 	require.Equal(t, []uint32{1, 2}, response.StaleGroupIndexes)
 
-	require.ErrorContains(t, f.checkLossTolerance(), "would not survive two more site losses", "the fixture has one voter")
+	require.ErrorContains(t, f.checkLossTolerance(0), "would not survive two more site losses",
+		"the fixture has one voter")
 }
 
 func TestQuorumsSurviveTwoMoreLosses(t *testing.T) {
 	sites := strings.Split("a b c d e f g h", " ")
-	epoch := &pb.KeyEpoch{Threshold: 5}
-	for _, site := range sites {
-		epoch.Holders = append(epoch.Holders, &pb.KeyHolderInfo{Site: site})
-	}
 	sevenVoters := []consensus.GroupStatus{{Voters: sites[:7]}}
-	require.NoError(t, checkQuorums(sites[1:], sites[1:], sevenVoters, epoch))
-	require.ErrorContains(t, checkQuorums(sites, sites[2:], sevenVoters, epoch), "group 0 needs 6 of its 7 voters")
-	require.ErrorContains(t, checkQuorums(sites, sites[1:], append(sevenVoters, consensus.GroupStatus{Voters: sites[:5]}), epoch), "group 1 needs 5 of its 5")
-	epoch.Holders[7].ShareMissing = true
-	require.ErrorContains(t, checkQuorums(sites[1:], sites[1:], sevenVoters, epoch), "it needs 7 of its 8 holders")
+	require.NoError(t, checkQuorums(sites[1:], sevenVoters))
+	require.ErrorContains(t, checkQuorums(sites[2:], sevenVoters), "group 0 needs 6 of its 7 voters")
+	require.ErrorContains(t, checkQuorums(sites[1:], append(sevenVoters, consensus.GroupStatus{Voters: sites[:5]})),
+		"group 1 needs 5 of its 5")
 }
 
 func TestHeartbeatReachesTheLogOnlyWithAChange(t *testing.T) {

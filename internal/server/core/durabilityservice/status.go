@@ -8,9 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
-	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/network/transport"
-	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
 	"github.com/fedstore/fedstore/internal/state/repair"
@@ -62,6 +60,7 @@ func (s *service) GetFederationStatus(ctx context.Context, _ *pb.Empty) (*pb.Fed
 func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.FederationStatus, error) {
 	readContext, cancel := context.WithTimeout(ctx, statusReadTimeout)
 	status := &pb.FederationStatus{Site: s.site, Current: s.catchUp(readContext) == nil, Leaders: map[string]uint32{}}
+	s.keyMonitor.WaitForProbes(readContext)
 	cancel()
 	status.Mismatches = s.replica.GetMismatches()
 	state, err := s.openSnapshot()
@@ -87,11 +86,9 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 			status.Leaders[group.Leader]++
 		}
 	}
-	epoch, err := keyepoch.GetCurrent(s.replica.GetReader(raftgroup.Access))
-	if err != nil {
+	if err := s.addKeyStatus(status, state); err != nil {
 		return nil, err
 	}
-	status.KeyEpoch, status.KeyThreshold, status.KeyHolders = epoch.GetEpoch(), epoch.GetThreshold(), getHolderSites(epoch)
 
 	// Last, because the trial plan charges the table.
 	planner := placement.Planner{Table: state.table, Random: newRandom()}
@@ -99,7 +96,7 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 		status.DurableWriteRefusal = "the core of site " + s.site + " cannot reach a majority of the voters"
 	} else if err := planner.PlanStripe(&pb.Stripe{Region: getDefaultRegion(state.table, writerSite), PayloadSize: 1}); err != nil {
 		status.DurableWriteRefusal = err.Error()
-	} else if err := s.checkLossTolerance(); err != nil {
+	} else if err := s.checkWriteKey(); err != nil {
 		status.DurableWriteRefusal = err.Error()
 	}
 	return status, nil

@@ -63,20 +63,29 @@ func (s *service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 	if err := s.checkMismatches(s.replica.GetMismatches()); err != nil {
 		return nil, err
 	}
-	var publicKey []byte
 	stripes, logIndex, err := s.proposePlan(ctx, func(state snapshot) (*pb.DurabilityCommand, error) {
 		command, err := planReservation(state, publisher, collection, request)
 		if err != nil {
 			return nil, err
 		}
 		// After planning, so that a federation too small for a key is refused with that reason.
-		publicKey, err = s.waitForPublicKey(ctx)
-		return command, err
+		return command, s.waitUntilReady(ctx, func() error {
+			key, err := s.getWriteKey()
+			for _, stripe := range command.GetReserveStripes().Stripes {
+				stripe.KeyId = key.GetKeyId()
+			}
+			return err
+		})
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ReserveStripesResponse{Stripes: stripes, LogIndex: logIndex, FederationPublicKey: publicKey}, nil
+	// A retry has the key of its first attempt.
+	key, err := s.getKey(ctx, stripes[0].KeyId)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ReserveStripesResponse{Stripes: stripes, LogIndex: logIndex, FederationPublicKey: key.PublicKey}, nil
 }
 
 func planReservation(state snapshot, publisher *pb.Publisher, collection *pb.Collection, request *pb.ReserveStripesRequest) (*pb.DurabilityCommand, error) {
@@ -184,7 +193,10 @@ func (s *service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 	for _, acknowledgement := range request.Acknowledgements {
 		acknowledgement.Signature = nil
 	}
-	if err := s.waitUntilReady(ctx, s.checkLossTolerance); err != nil {
+	if err := s.verifyPackCapsule(ctx, stripe, request.PackCapsule); err != nil {
+		return nil, err
+	}
+	if err := s.waitUntilReady(ctx, func() error { return s.checkLossTolerance(stripe.KeyId) }); err != nil {
 		return nil, err
 	}
 	result, logIndex, err := s.proposeCommand(ctx, &pb.DurabilityCommand{

@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
@@ -37,6 +38,7 @@ var attemptBackoff = retry.Backoff{MinDelay: 250 * time.Millisecond, MaxDelay: t
 // new leader continues the open attempt.
 type coordinator struct {
 	replica *consensus.Node
+	monitor *Monitor
 	logger  *slog.Logger
 
 	// stateVersion was first seen at stateSince.
@@ -73,7 +75,11 @@ func (c *coordinator) runPass(ctx context.Context) error {
 	if c.stateSince.IsZero() || state.GetVersion() != c.stateVersion {
 		c.stateVersion, c.stateSince = state.GetVersion(), now
 	}
-	command := chooseCommand(state, keyepoch.GetEligibleSites(directory), now, now.Sub(c.stateSince))
+	command := chooseCommand(observation{
+		state: state, directory: directory, now: now, idleTime: now.Sub(c.stateSince),
+		evidence:    c.monitor.getEvidence(keyepoch.ListKeys(state)),
+		silentSites: c.monitor.listSilentSites(time.Duration(directory.GetRepairGracePeriodNs())),
+	})
 	if command == nil {
 		return nil
 	}
@@ -85,34 +91,119 @@ func (c *coordinator) runPass(ctx context.Context) error {
 	return proposeCommand(ctx, c.replica, command)
 }
 
-// chooseCommand returns the coordinator's next step, or nil. state has not changed for idleTime.
-//
-// The join phase has no timeout: while a holder is away, one attempt stays open and costs nothing.
-func chooseCommand(state *pb.KeyState, eligibleSites []string, now time.Time, idleTime time.Duration) *pb.KeyCommand {
-	attempt := state.GetAttempt()
-	isNeeded := keyepoch.IsAttemptNeeded(state.GetCurrent(), eligibleSites, now.UnixNano())
-	abandon := &pb.KeyCommand{Epoch: attempt.GetEpoch(), Step: &pb.KeyCommand_Abandon{Abandon: new(pb.Empty)}}
-	switch {
-	case attempt == nil:
-		if isNeeded && idleTime >= getRetryDelay(state.GetLastEpoch()-state.GetCurrent().GetEpoch()) {
-			return &pb.KeyCommand{Epoch: state.GetLastEpoch() + 1, Step: &pb.KeyCommand_Open{Open: new(pb.Empty)}}
+// observation is what the coordinator knows in one pass.
+type observation struct {
+	state     *pb.KeyState
+	directory *pb.Directory
+	evidence  keyepoch.Evidence
+	// silentSites have not answered for the grace period.
+	silentSites []string
+	now         time.Time
+	// idleTime is how long state has not changed.
+	idleTime time.Duration
+}
+
+// task is an attempt that is needed and can finish now.
+type task struct {
+	// keyID is that of the next epoch if isNewKey is set.
+	keyID    uint64
+	isNewKey bool
+	source   *pb.KeyEpoch
+	// excludedSites do not answer, and need not be awaited.
+	excludedSites []string
+}
+
+// planTask returns the task of the key with keyID, or false. It waits for a holder that does not
+// answer, until that holder is silent; a version 1 log cannot express that, or another source.
+func (o observation) planTask(keyID uint64) (task, bool) {
+	keys, sites := keyepoch.ListKeys(o.state), keyepoch.GetEligibleSites(o.directory)
+	current, isHashed := keys.Find(keyID), version.Decode(o.directory.GetFederationVersion()) >= version.Hashed
+	planned := task{keyID: keyID, isNewKey: current == nil}
+	var absentSites []string
+	for _, site := range sites {
+		if _, hasAnswered := o.evidence[site]; hasAnswered {
+			continue
 		}
-	case attempt.GetPhase() != pb.KeyPhase_KEY_PHASE_JOIN:
+		if keyepoch.HasShare(current, site) && (!isHashed || !slices.Contains(o.silentSites, site)) {
+			return task{}, false
+		}
+		absentSites = append(absentSites, site)
+	}
+	source := current
+	if isHashed {
+		planned.excludedSites, source = absentSites, o.evidence.SelectEpoch(current)
+	}
+	if source != current {
+		planned.source = source
+	}
+	sites = keyepoch.RemoveSites(sites, absentSites)
+	holders := o.evidence.ListHolders(source)
+	dealerCount := len(holders) - len(keyepoch.RemoveSites(holders, sites))
+	isNeeded := keyepoch.IsAttemptNeeded(keys, keyID, sites, o.now.UnixNano())
+	return planned, isNeeded && dealerCount >= int(source.GetThreshold())
+}
+
+// listTasks returns the tasks in order of priority. Writes wait for a new key, so that comes first.
+func (o observation) listTasks(nextEpoch uint64) (tasks []task) {
+	keys := keyepoch.ListKeys(o.state)
+	var keyIDs []uint64
+	if len(keys) == 0 {
+		keyIDs = []uint64{0}
+	} else if keyepoch.GetNewKeyReason(keys, o.directory) != "" {
+		keyIDs = []uint64{nextEpoch}
+	}
+	for _, key := range slices.Backward(keys) {
+		keyIDs = append(keyIDs, key.GetKeyId())
+	}
+	for _, keyID := range keyIDs {
+		if planned, isReady := o.planTask(keyID); isReady {
+			tasks = append(tasks, planned)
+		}
+	}
+	return tasks
+}
+
+// chooseCommand returns the coordinator's next step, or nil.
+func chooseCommand(o observation) *pb.KeyCommand {
+	attempt, eligibleSites := o.state.GetAttempt(), keyepoch.GetEligibleSites(o.directory)
+	if attempt == nil {
+		lastEpoch := o.state.GetLastEpoch()
+		failureCount := lastEpoch - max(keyepoch.ListKeys(o.state).GetNewestEpoch(), o.state.GetRestoredEpoch())
+		tasks := o.listTasks(lastEpoch + 1)
+		if len(tasks) == 0 || o.idleTime < getRetryDelay(failureCount) {
+			return nil
+		}
+		return &pb.KeyCommand{
+			Epoch: lastEpoch + 1, KeyId: tasks[0].keyID, Source: tasks[0].source,
+			Step: &pb.KeyCommand_Open{Open: new(pb.Empty)},
+		}
+	}
+	abandon := &pb.KeyCommand{Epoch: attempt.GetEpoch(), Step: &pb.KeyCommand_Abandon{Abandon: new(pb.Empty)}}
+	if attempt.GetPhase() != pb.KeyPhase_KEY_PHASE_JOIN {
 		isLost := func(participant *pb.KeyParticipant) bool {
 			return !slices.Contains(eligibleSites, participant.GetSite())
 		}
-		if idleTime >= phaseTimeout || slices.ContainsFunc(attempt.GetParticipants(), isLost) {
+		if o.idleTime >= phaseTimeout || slices.ContainsFunc(attempt.GetParticipants(), isLost) {
 			return abandon
 		}
-	case !isNeeded:
-		return abandon
-	default:
-		plan, err := keyepoch.PlanDealing(state, eligibleSites, now.UnixNano())
-		if err == nil && (len(plan.GetParticipants()) == len(eligibleSites) || idleTime >= joinGracePeriod) {
-			return &pb.KeyCommand{Epoch: attempt.GetEpoch(), Step: &pb.KeyCommand_StartDealing{StartDealing: new(pb.Empty)}}
-		}
+		return nil
 	}
-	return nil
+	tasks := o.listTasks(attempt.GetEpoch())
+	index := slices.IndexFunc(tasks, func(planned task) bool {
+		return planned.keyID == attempt.GetKeyId() && planned.source.GetEpoch() == attempt.GetSource().GetEpoch()
+	})
+	if index < 0 || index > 0 && tasks[0].isNewKey {
+		return abandon
+	}
+	excludedSites := tasks[index].excludedSites
+	plan, err := keyepoch.PlanDealing(o.state, keyepoch.RemoveSites(eligibleSites, excludedSites), o.now.UnixNano())
+	if err != nil || len(plan.GetParticipants()) < len(eligibleSites) && o.idleTime < joinGracePeriod {
+		return nil
+	}
+	return &pb.KeyCommand{
+		Epoch: attempt.GetEpoch(), ExcludedSites: excludedSites,
+		Step: &pb.KeyCommand_StartDealing{StartDealing: new(pb.Empty)},
+	}
 }
 
 func getRetryDelay(failureCount uint64) time.Duration {

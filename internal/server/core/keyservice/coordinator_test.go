@@ -1,57 +1,131 @@
 package keyservice
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 )
 
-func TestChooseCommand(t *testing.T) {
-	now := time.Unix(1e9, 0)
-	sites := []string{"a", "b", "c", "d", "e", "f", "g"}
-	current := &pb.KeyEpoch{Epoch: 1, Threshold: 2, ActivatedNs: now.UnixNano()}
-	var joined []*pb.KeyParticipant
-	for i, site := range sites {
-		joined = append(joined, &pb.KeyParticipant{Site: site, Dealer: i < 5})
-		if i < 5 {
-			current.Holders = append(current.Holders, &pb.KeyHolderInfo{Site: site})
-		}
+var testTime = time.Unix(1e9, 0)
+
+// newEpoch returns an epoch of the first key. Each letter of sites is a site.
+func newEpoch(number uint64, threshold uint32, sites string) *pb.KeyEpoch {
+	epoch := &pb.KeyEpoch{Epoch: number, Threshold: threshold, ActivatedNs: testTime.UnixNano()}
+	for _, site := range sites {
+		epoch.Holders = append(epoch.Holders, &pb.KeyHolderInfo{Site: string(site)})
 	}
-	newState := func(phase pb.KeyPhase, participants []*pb.KeyParticipant) *pb.KeyState {
-		return &pb.KeyState{Current: current, LastEpoch: 2, Attempt: &pb.KeyAttempt{Epoch: 2, Phase: phase, Participants: participants}}
+	return epoch
+}
+
+func describeCommand(command *pb.KeyCommand) string {
+	if command == nil {
+		return ""
+	}
+	message := command.ProtoReflect()
+	description := string(message.WhichOneof(message.Descriptor().Oneofs().Get(0)).Name())
+	if command.KeyId != 0 {
+		description += fmt.Sprint(" key ", command.KeyId)
+	}
+	if command.Source != nil {
+		description += fmt.Sprint(" from ", command.Source.Epoch)
+	}
+	if command.ExcludedSites != nil {
+		description += " without " + strings.Join(command.ExcludedSites, "")
+	}
+	return description
+}
+
+func TestChooseCommand(t *testing.T) {
+	const all = "abcdefg"
+	previous, current, risen := newEpoch(1, 2, "abcde"), newEpoch(2, 2, "abcde"), newEpoch(2, 3, all)
+	settled, failed := &pb.KeyState{Current: current, LastEpoch: 2}, &pb.KeyState{Current: current, LastEpoch: 99}
+	newState := func(phase pb.KeyPhase, joined string) *pb.KeyState {
+		attempt := &pb.KeyAttempt{Epoch: 3, Phase: phase}
+		for _, site := range joined {
+			attempt.Participants = append(attempt.Participants,
+				&pb.KeyParticipant{Site: string(site), Dealer: site < 'f'})
+		}
+		return &pb.KeyState{Current: current, LastEpoch: 3, Attempt: attempt}
 	}
 	const join, deal = pb.KeyPhase_KEY_PHASE_JOIN, pb.KeyPhase_KEY_PHASE_DEAL
 	for name, scenario := range map[string]struct {
-		state    *pb.KeyState
-		sites    []string
-		idleTime time.Duration
-		expected string
+		state *pb.KeyState
+		// The down and silent sites do not answer, and the rolledBack ones have only the previous epoch.
+		sites, down, silent, rolledBack string
+		idleTime                        time.Duration
+		isInitialVersion                bool
+		expected                        string
 	}{
-		"four sites":                  {new(pb.KeyState), sites[:4], time.Hour, ""},
-		"fifth site":                  {new(pb.KeyState), sites[:5], 0, "open"},
-		"holders unchanged":           {&pb.KeyState{Current: current, LastEpoch: 1}, sites[:5], time.Hour, ""},
-		"new site":                    {&pb.KeyState{Current: current, LastEpoch: 1}, sites, 0, "open"},
-		"lost site":                   {&pb.KeyState{Current: current, LastEpoch: 1}, sites[:4], 0, "open"},
-		"within the retry delay":      {&pb.KeyState{Current: current, LastEpoch: 99}, sites, attemptBackoff.MaxDelay / 2, ""},
-		"after the retry delay":       {&pb.KeyState{Current: current, LastEpoch: 99}, sites, attemptBackoff.MaxDelay, "open"},
-		"all joined":                  {newState(join, joined), sites, 0, "start_dealing"},
-		"new site is late":            {newState(join, joined[:6]), sites, 0, ""},
-		"new site is absent":          {newState(join, joined[:6]), sites, joinGracePeriod, "start_dealing"},
-		"every new site is absent":    {newState(join, joined[:5]), sites, time.Hour, ""},
-		"holder is absent":            {newState(join, joined[1:]), sites, time.Hour, ""},
-		"attempt is no longer needed": {newState(join, nil), sites[:5], 0, "abandon"},
-		"dealing":                     {newState(deal, joined), sites, phaseTimeout / 2, ""},
-		"dealing timed out":           {newState(deal, joined), sites, phaseTimeout, "abandon"},
-		"participant is lost":         {newState(deal, joined), sites[1:], 0, "abandon"},
+		"four sites":             {state: new(pb.KeyState), sites: "abcd", idleTime: time.Hour},
+		"fifth site":             {state: new(pb.KeyState), sites: "abcde", expected: "open"},
+		"holders unchanged":      {state: settled, sites: "abcde", idleTime: time.Hour},
+		"new site":               {state: settled, sites: all, expected: "open"},
+		"new sites are down":     {state: settled, sites: all, down: "fg"},
+		"lost site":              {state: settled, sites: "abcd", expected: "open"},
+		"holder is down":         {state: settled, sites: all, down: "a", idleTime: time.Hour},
+		"holder is silent":       {state: settled, sites: "abcde", silent: "a", expected: "open"},
+		"silent under version 1": {state: settled, sites: all, silent: "a", isInitialVersion: true},
+		"too many are silent":    {state: settled, sites: "abcde", silent: "ab"},
+		"rolled back":            {state: settled, sites: all, rolledBack: "abcd", expected: "open from 1"},
+		"rolled back, version 1": {state: settled, sites: all, rolledBack: "abcd", isInitialVersion: true},
+		"threshold has risen": {state: &pb.KeyState{Current: risen, LastEpoch: 2}, sites: all, down: "a",
+			expected: "open key 3"},
+		"risen under version 1": {state: &pb.KeyState{Current: risen, LastEpoch: 2}, sites: all,
+			isInitialVersion: true},
+		"within the retry delay": {state: failed, sites: all, idleTime: attemptBackoff.MaxDelay / 2},
+		"after the retry delay":  {state: failed, sites: all, idleTime: attemptBackoff.MaxDelay, expected: "open"},
+		"all joined":             {state: newState(join, all), sites: all, expected: "start_dealing"},
+		"new site is late":       {state: newState(join, "abcdef"), sites: all},
+		"new site is absent": {state: newState(join, "abcdef"), sites: all, idleTime: joinGracePeriod,
+			expected: "start_dealing"},
+		"no new site has joined": {state: newState(join, "abcde"), sites: all, idleTime: time.Hour},
+		"holder has not joined":  {state: newState(join, "bcdefg"), sites: all, idleTime: time.Hour},
+		"silent holder is left out": {
+			state: newState(join, "bcdefg"), sites: all, silent: "a", idleTime: joinGracePeriod,
+			expected: "start_dealing without a",
+		},
+		"no longer needed":    {state: newState(join, ""), sites: "abcde", expected: "abandon"},
+		"dealing":             {state: newState(deal, all), sites: all, idleTime: phaseTimeout / 2},
+		"dealing timed out":   {state: newState(deal, all), sites: all, idleTime: phaseTimeout, expected: "abandon"},
+		"participant is lost": {state: newState(deal, all), sites: "bcdefg", expected: "abandon"},
 	} {
-		actual := ""
-		if command := chooseCommand(scenario.state, scenario.sites, now, scenario.idleTime); command != nil {
-			message := command.ProtoReflect()
-			actual = string(message.WhichOneof(message.Descriptor().Oneofs().Get(0)).Name())
+		o := observation{
+			state: scenario.state, directory: &pb.Directory{FederationVersion: version.Hashed},
+			evidence:    keyepoch.Evidence{},
+			silentSites: strings.Split(scenario.silent, ""), now: testTime, idleTime: scenario.idleTime,
 		}
-		require.Equal(t, scenario.expected, actual, name)
+		if scenario.isInitialVersion {
+			o.directory.FederationVersion = version.Initial
+		}
+		for site := range strings.SplitSeq(scenario.sites, "") {
+			o.directory.Sites = append(o.directory.Sites, &pb.Site{Name: site})
+			if strings.Contains(scenario.rolledBack, site) {
+				o.evidence[site] = []*pb.KeyEpoch{previous}
+			} else if !strings.Contains(scenario.down+scenario.silent, site) {
+				o.evidence[site] = keyepoch.ListKeys(scenario.state)
+			}
+		}
+		require.Equal(t, scenario.expected, describeCommand(chooseCommand(o)), name)
 	}
+}
+
+func TestMarginCountsOnlyProvedShares(t *testing.T) {
+	key, evidence := newEpoch(1, 5, "abcdefgh"), keyepoch.Evidence{}
+	for _, holder := range slices.Delete(slices.Clone(key.Holders), 0, 1) {
+		evidence[holder.Site] = []*pb.KeyEpoch{key}
+	}
+	require.NoError(t, CheckMargin(key, evidence, 2))
+	evidence["b"] = nil
+	err := CheckMargin(key, evidence, 2)
+	require.Equal(t, errcode.Unavailable, errcode.Get(err))
+	require.ErrorContains(t, err, "needs 7 of its 8 holders")
 }

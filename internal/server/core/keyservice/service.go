@@ -1,10 +1,12 @@
 // Package keyservice is the core's side of key management. It publishes the key state, commits the
-// key holders' steps, and on the leader of the access group starts and ends attempts. It never sees
-// a share.
+// key holders' steps, verifies that the holders have their shares, and on the leader of the access
+// group starts and ends attempts. It never sees a share.
 package keyservice
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -29,28 +31,34 @@ const (
 type service struct {
 	pb.UnimplementedKeysServer
 	replica *consensus.Node
+	monitor *Monitor
 }
 
-// New registers the Keys service and returns the coordinator's loop.
-func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
-	pb.RegisterKeysServer(runtime.Server, &service{replica: replica})
-	return (&coordinator{replica: replica, logger: runtime.Logger}).runLoop, nil
+// New registers the Keys service and returns the loops of monitor and of the coordinator.
+func New(runtime *node.Runtime, replica *consensus.Node, monitor *Monitor) node.Service {
+	pb.RegisterKeysServer(runtime.Server, &service{replica: replica, monitor: monitor})
+	runtime.AddWarnings(monitor.listWarnings)
+	return func(ctx context.Context) error {
+		var probes sync.WaitGroup
+		defer probes.Wait()
+		probes.Go(func() { monitor.runLoop(ctx) })
+		return (&coordinator{replica: replica, monitor: monitor, logger: runtime.Logger}).runLoop(ctx)
+	}
 }
 
-// GetKeyEpoch answers from the local replica, since the public key never changes. Only the answer
-// that there is no key yet is linearizable.
-func (s *service) GetKeyEpoch(ctx context.Context, _ *pb.Empty) (*pb.KeyEpoch, error) {
+// GetKeyEpoch answers from the local replica, since a public key never changes. Only the answer
+// that there is no such key yet is linearizable.
+func (s *service) GetKeyEpoch(ctx context.Context, request *pb.KeyEpochRequest) (*pb.KeyEpoch, error) {
 	if _, err := transport.RequirePeer(ctx, principal.RoleUser, principal.RoleAdmin, principal.RoleAgent, principal.RoleGateway); err != nil {
 		return nil, err
 	}
-	current, err := keyepoch.GetCurrent(s.replica.GetReader(raftgroup.Access))
-	if err != nil || current.GetEpoch() != 0 {
-		return current, err
+	keys, evidence, err := s.monitor.GetKeys()
+	if err == nil && keys.Find(request.GetKeyId()) == nil {
+		if err = s.replica.WaitLinearizable(ctx, raftgroup.Access); err == nil {
+			keys, evidence, err = s.monitor.GetKeys()
+		}
 	}
-	if err := s.replica.WaitLinearizable(ctx, raftgroup.Access); err != nil {
-		return nil, err
-	}
-	return keyepoch.GetCurrent(s.replica.GetReader(raftgroup.Access))
+	return cmp.Or(evidence.SelectEpoch(keys.Find(request.GetKeyId())), new(pb.KeyEpoch)), err
 }
 
 func (s *service) WatchKeyState(_ *pb.Empty, stream grpc.ServerStreamingServer[pb.KeyState]) error {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -18,6 +19,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/consensus/consensustest"
 	"github.com/fedstore/fedstore/internal/dev/transporttest"
@@ -26,7 +28,6 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/server/gateway/keyholder"
 	"github.com/fedstore/fedstore/internal/state/access"
-	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/membership/membershiptest"
 )
@@ -41,6 +42,8 @@ type catalog struct {
 	// packCapsules maps the ID of each stripe that reader may read wholly to its capsule.
 	packCapsules sync.Map
 	isRevoked    atomic.Bool
+	// omitsPermits makes a reply say nothing about the files that it does not refuse.
+	omitsPermits atomic.Bool
 	// answerCount is the number of calls that have been decided.
 	answerCount atomic.Int64
 }
@@ -54,6 +57,8 @@ func (c *catalog) Authorize(_ context.Context, request *pb.AuthorizeRequest) (*p
 	for i, file := range request.GetFiles() {
 		if bytes.HasPrefix(file.GetPath(), []byte("private")) {
 			response.RefusedFiles[uint32(i)] = errcode.ToFailure(errcode.New(errcode.Denied, "not in the project"))
+		} else if !c.omitsPermits.Load() {
+			response.PermittedFiles = append(response.PermittedFiles, uint32(i))
 		}
 	}
 	for _, stripeID := range request.GetStripeIds() {
@@ -93,9 +98,7 @@ func newFederation(t testing.TB, siteCount int) *federation {
 	f.builder.CreateFederation(1, &pb.Site{Name: f.sites[0]})
 	core := f.NewServer(principal.Principal{Site: f.sites[0], Role: principal.RoleCore, Name: "core"})
 	pb.RegisterCatalogServer(core, &f.catalog)
-	coordinator, err := keyservice.New(core.Runtime, f.replica)
-	require.NoError(t, err)
-	core.Start(coordinator)
+	core.Start(keyservice.New(core.Runtime, f.replica, keyservice.NewMonitor(core.Runtime, f.replica)))
 	f.startGateway(f.sites[0], nil)
 	return f
 }
@@ -142,7 +145,7 @@ func (f *federation) loseSite(name string) {
 func (f *federation) waitForEpoch(previous *pb.KeyEpoch, sites []string) (epoch *pb.KeyEpoch) {
 	keys := pb.NewKeysClient(f.NewProfile(reader).Core)
 	require.Eventually(f, func() bool {
-		epoch, _ = keys.GetKeyEpoch(f.Context(), new(pb.Empty))
+		epoch, _ = keys.GetKeyEpoch(f.Context(), new(pb.KeyEpochRequest))
 		return epoch.GetEpoch() > previous.GetEpoch() &&
 			slices.EqualFunc(epoch.GetHolders(), sites, func(holder *pb.KeyHolderInfo, site string) bool { return holder.GetSite() == site })
 	}, 3*time.Minute, 10*time.Millisecond)
@@ -192,15 +195,9 @@ func TestKeyFollowsMembership(t *testing.T) {
 	f.startGateway("site04", nil)
 	reshared := f.waitForEpoch(full, f.sites)
 
-	// While a holder is down but not lost, the attempt waits and the epoch serves.
+	// While a holder is down but not lost, the epoch serves.
 	f.gateways["site13"].Stop()
 	f.loseSite("site14")
-	require.Eventually(t, func() bool {
-		view := f.replica.OpenView(raftgroup.Access)
-		defer view.Close()
-		state, err := keyepoch.GetState(view)
-		return err == nil && len(state.GetAttempt().GetParticipants()) == 12 && state.GetCurrent().GetEpoch() == reshared.GetEpoch()
-	}, time.Minute, 10*time.Millisecond)
 	f.requireKeys(reshared, capsule)
 	f.loseSite("site13")
 	reduced := f.waitForEpoch(reshared, f.sites[:12])
@@ -233,6 +230,15 @@ func TestHoldersReleaseOnlyWhatIsGranted(t *testing.T) {
 		require.Equal(t, expected == errcode.OK, results[i].Key != pack.Key{}, "capsule %d", i)
 	}
 	require.Equal(t, pack.DeriveKey(f.seed, granted.File, granted.Extent), results[1].Key)
+
+	// Only a core of version 1 may omit its permits.
+	f.catalog.omitsPermits.Store(true)
+	f.requireKeys(epoch, granted)
+	directory := proto.CloneOf(f.Trust.GetDirectory())
+	directory.Version, directory.FederationVersion = directory.Version+1, version.Hashed
+	f.Trust.Update(directory)
+	_, err = client.GetFileKeys(t.Context(), epoch, projectName, []keyclient.FileCapsule{granted})
+	require.ErrorContains(t, err, "neither permitted nor refused")
 
 	// The manifest of stripe 3 has a copy of the capsule of stripe 1, which reader may not read.
 	f.catalog.packCapsules.Store(uint64(2), f.newSealer(epoch, 2).GetPackCapsule())

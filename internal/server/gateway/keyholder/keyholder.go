@@ -1,13 +1,15 @@
-// Package keyholder holds a site's shares of the federation key, inside the site's first gateway.
+// Package keyholder holds a site's shares of the federation keys, inside the site's first gateway.
 //
 // It gives a reader a partial decryption only of a capsule that was made for the presented label,
 // and only after a core has authorized that reader for that label, in a check begun after the
 // request arrived. It confirms a new share only once that is on disk, and erases a share only once
-// the access log shows its epoch replaced or abandoned.
+// its attempt is abandoned, or the holders of a later epoch of its key have just proved their shares.
 package keyholder
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -15,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/coreclient"
 	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 )
 
 // retryDelay separates two attempts to watch the key state or to act on it.
@@ -27,15 +30,23 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	pb.RegisterKeyHolderServer(runtime.Server, &service{shares: shares, catalog: pb.NewCatalogClient(runtime.Core)})
+	pb.RegisterKeyHolderServer(runtime.Server,
+		&service{shares: shares, trust: runtime.Trust, catalog: pb.NewCatalogClient(runtime.Core)})
 	runtime.AddCollector(func(_ context.Context, samples node.Samples) error {
-		samples.AddFlag("key_share_held", "1 if the gateway has a share of the current key epoch.", shares.getShare(shares.current.Load().GetEpoch()) != nil)
+		keys := keyepoch.ListKeys(shares.keyState.Load())
+		isMissing := func(key *pb.KeyEpoch) bool { return shares.getStoredShare(key) == nil }
+		samples.AddFlag("key_share_held", "1 if the gateway has a share of the current epoch of every key.",
+			len(keys) > 0 && !slices.ContainsFunc(keys, isMissing))
 		return nil
 	})
 	holder := &participant{site: runtime.Principal.Site, shares: shares, keys: pb.NewKeysClient(runtime.Core), logger: runtime.Logger}
 	return func(ctx context.Context) error {
 		states := make(chan *pb.KeyState, 1)
 		go watchKeyState(ctx, runtime, states)
+		stateChanged := make(chan struct{}, 1)
+		var erasure sync.WaitGroup
+		defer erasure.Wait()
+		erasure.Go(func() { runErasure(ctx, runtime, shares, stateChanged) })
 		var state *pb.KeyState
 		var retry <-chan time.Time
 		directoryChanged, wasFirst := runtime.Trust.GetChangeSignal(), true
@@ -54,11 +65,17 @@ func New(runtime *node.Runtime) (node.Service, error) {
 				runtime.Logger.Warn("only the site's first gateway takes part in key sharing", "is_first", isFirst, "advertise_address", runtime.Config.AdvertiseAddress,
 					"gateway_addresses", runtime.Trust.GetSite(runtime.Principal.Site).GetGatewayAddresses())
 			}
-			if state == nil || !wasFirst {
+			if state == nil {
 				continue
 			}
+			holder.isStandby = !wasFirst
+			err := holder.reconcileState(ctx, state)
+			select {
+			case stateChanged <- struct{}{}:
+			default:
+			}
 			// After a conflict, the state that caused it is on its way.
-			if err := holder.reconcileState(ctx, state); err != nil && errcode.Get(err) != errcode.Conflict && ctx.Err() == nil {
+			if err != nil && errcode.Get(err) != errcode.Conflict && ctx.Err() == nil {
 				runtime.Logger.Warn("key holder step failed", "error", err)
 				retry = time.After(retryDelay)
 			}

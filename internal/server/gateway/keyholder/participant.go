@@ -23,6 +23,8 @@ type participant struct {
 	shares *shareStore
 	keys   pb.KeysClient
 	logger *slog.Logger
+	// isStandby is set while the gateway is not its site's first. It then submits nothing.
+	isStandby bool
 
 	// session is nil, or belongs to the open attempt.
 	session *session
@@ -40,19 +42,22 @@ type session struct {
 	failure error
 }
 
-// reconcileState erases the shares that state makes obsolete and submits the site's next step.
+// reconcileState records the outcomes of earlier attempts and submits the site's next step.
 func (p *participant) reconcileState(ctx context.Context, state *pb.KeyState) error {
 	if state.GetLastEpoch() < p.shares.getNewestEpoch() {
 		return nil // the state predates a stored share, and says nothing about it
 	}
-	current, attempt := state.GetCurrent(), state.GetAttempt()
-	if previous := p.shares.current.Swap(current); previous.GetEpoch() != current.GetEpoch() {
-		p.logger.Info("key epoch is current", "epoch", current.GetEpoch(), "threshold", current.GetThreshold(), "holder_count", len(current.GetHolders()))
+	previousKeys := keyepoch.ListKeys(p.shares.keyState.Swap(state))
+	for _, key := range keyepoch.ListKeys(state) {
+		if previousKeys.Find(key.GetKeyId()).GetEpoch() != key.GetEpoch() {
+			p.logger.Info("key epoch is current", "key_id", key.GetKeyId(), "epoch", key.GetEpoch(),
+				"threshold", key.GetThreshold(), "holder_count", len(key.GetHolders()))
+		}
 	}
-	if p.session != nil && p.session.epoch != attempt.GetEpoch() {
+	if p.session != nil && p.session.epoch != state.GetAttempt().GetEpoch() {
 		p.session = nil
 	}
-	if err := p.shares.retainShares(state); err != nil {
+	if err := p.shares.recordOutcomes(state); err != nil || p.isStandby {
 		return err
 	}
 	command := p.chooseCommand(state)
@@ -72,29 +77,28 @@ func (p *participant) chooseCommand(state *pb.KeyState) *pb.KeyCommand {
 	if lost := p.shares.findLostEpoch(state); lost != nil {
 		return &pb.KeyCommand{Epoch: lost.GetEpoch(), Step: &pb.KeyCommand_Adopt{Adopt: lost}}
 	}
-	current, attempt := state.GetCurrent(), state.GetAttempt()
-	var currentShare *pb.StoredKeyShare
-	if held := p.shares.getShare(current.GetEpoch()); held != nil {
-		currentShare = held.stored
+	for _, key := range keyepoch.ListKeys(state) {
+		if keyepoch.HasShare(key, p.site) && p.shares.getStoredShare(key) == nil {
+			return &pb.KeyCommand{Epoch: key.GetEpoch(),
+				Step: &pb.KeyCommand_ReportMissingShare{ReportMissingShare: new(pb.Empty)}}
+		}
 	}
-	holder, own := keyepoch.GetHolder(current, p.site), keyepoch.GetParticipant(attempt, p.site)
-	switch {
+	attempt, sourceShare := state.GetAttempt(), p.shares.getStoredShare(keyepoch.GetSource(state))
+	switch own := keyepoch.GetParticipant(attempt, p.site); {
 	case attempt != nil && attempt.GetPhase() == pb.KeyPhase_KEY_PHASE_JOIN:
 		if p.session == nil {
 			p.session = &session{Session: threshold.NewSession(), epoch: attempt.GetEpoch()}
 		}
 		return &pb.KeyCommand{Epoch: attempt.GetEpoch(), Step: &pb.KeyCommand_Join{
-			Join: &pb.KeyJoin{SessionKey: p.session.GetPublicKey(), ShareEpoch: currentShare.GetEpoch().GetEpoch()},
+			Join: &pb.KeyJoin{SessionKey: p.session.GetPublicKey(), ShareEpoch: sourceShare.GetEpoch().GetEpoch()},
 		}}
 	case own != nil && !own.GetConfirmed():
-		command, err := p.advanceAttempt(state, own, currentShare)
+		command, err := p.advanceAttempt(state, own, sourceShare)
 		if err != nil {
 			p.logger.Warn("abandoning key attempt", "epoch", attempt.GetEpoch(), "error", err)
 			return &pb.KeyCommand{Epoch: attempt.GetEpoch(), Step: &pb.KeyCommand_Abandon{Abandon: new(pb.Empty)}}
 		}
 		return command
-	case holder != nil && !holder.GetShareMissing() && currentShare == nil:
-		return &pb.KeyCommand{Epoch: current.GetEpoch(), Step: &pb.KeyCommand_ReportMissingShare{ReportMissingShare: new(pb.Empty)}}
 	default:
 		return nil
 	}
@@ -102,7 +106,9 @@ func (p *participant) chooseCommand(state *pb.KeyState) *pb.KeyCommand {
 
 // advanceAttempt returns the site's deal or confirmation, or nil while it waits for other dealers.
 // An error means that the attempt cannot finish.
-func (p *participant) advanceAttempt(state *pb.KeyState, own *pb.KeyParticipant, currentShare *pb.StoredKeyShare) (*pb.KeyCommand, error) {
+func (p *participant) advanceAttempt(
+	state *pb.KeyState, own *pb.KeyParticipant, sourceShare *pb.StoredKeyShare,
+) (*pb.KeyCommand, error) {
 	attempt, session := state.GetAttempt(), p.session
 	if held := p.shares.getShare(attempt.GetEpoch()); held != nil {
 		return newConfirmation(held.stored), nil
@@ -112,7 +118,7 @@ func (p *participant) advanceAttempt(state *pb.KeyState, own *pb.KeyParticipant,
 	}
 	if !session.started {
 		session.started = true
-		session.bundle, session.failure = session.Start(state.GetCurrent(), attempt, currentShare)
+		session.bundle, session.failure = session.Start(keyepoch.GetSource(state), attempt, sourceShare)
 	}
 	if session.failure != nil {
 		return nil, session.failure

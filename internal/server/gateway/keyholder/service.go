@@ -10,9 +10,13 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/format/threshold"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/keyclient"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 )
 
 // Limits of one request, four times what keyclient sends.
@@ -32,6 +36,7 @@ const (
 type service struct {
 	pb.UnimplementedKeyHolderServer
 	shares  *shareStore
+	trust   *identity.Trust
 	catalog pb.CatalogClient
 }
 
@@ -48,7 +53,45 @@ type authorizeFunc func(context.Context, *pb.AuthorizeRequest) (*pb.AuthorizeRes
 func (s *service) authorizeRead(ctx context.Context, check *pb.AuthorizeRequest) (*pb.AuthorizeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, authorizeTimeout)
 	defer cancel()
-	return s.catalog.Authorize(ctx, check)
+	response, err := s.catalog.Authorize(ctx, check)
+	// A core of version 1 lists only its refusals.
+	if err == nil && version.Decode(s.trust.GetDirectory().GetFederationVersion()) < version.Hashed &&
+		len(response.PermittedFiles) == 0 {
+		for i := range uint32(len(check.GetFiles())) {
+			response.PermittedFiles = append(response.PermittedFiles, i)
+		}
+	}
+	return response, err
+}
+
+func (s *service) ProveShares(ctx context.Context, request *pb.ProveSharesRequest) (*pb.ProveSharesResponse, error) {
+	if _, err := transport.RequirePeer(ctx, principal.RoleCore, principal.RoleGateway); err != nil {
+		return nil, err
+	}
+	if size := len(request.GetChallenge()); size != threshold.SecretSize {
+		return nil, errcode.New(errcode.Invalid, "challenge has %d bytes, expected %d", size, threshold.SecretSize)
+	}
+	if held := s.shares.held.Load(); held.changeCount == request.GetKnownChangeCount() {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-held.replaced:
+		case <-time.After(keyclient.ProofInterval):
+		}
+	}
+	held, err := s.shares.verifyFile()
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ProveSharesResponse{ChangeCount: held.changeCount}
+	for _, share := range held.shares {
+		proof, err := share.share.ProveShare(share.stored.GetEpoch(), (*threshold.Secret)(request.GetChallenge()))
+		if err != nil {
+			return nil, err
+		}
+		response.Proofs = append(response.Proofs, proof)
+	}
+	return response, nil
 }
 
 func (s *service) GetPartials(ctx context.Context, request *pb.PartialsRequest) (*pb.PartialsResponse, error) {
@@ -114,14 +157,15 @@ func (s *service) answerRequest(ctx context.Context, request *pb.PartialsRequest
 	}
 	held := s.shares.getShare(request.GetEpoch())
 	if held == nil {
-		if current := s.shares.current.Load(); current.GetEpoch() > request.GetEpoch() {
+		current := keyepoch.ListKeys(s.shares.keyState.Load()).Find(request.GetKeyId())
+		if current.GetEpoch() > request.GetEpoch() && s.shares.getStoredShare(current) != nil {
 			return &pb.PartialsResponse{NewerEpoch: current}, nil
 		}
 		return nil, errcode.New(errcode.Unavailable, "the gateway has no share of key epoch %d", request.GetEpoch())
 	}
 	var decisions []decision
 	if len(request.GetFiles()) > 0 {
-		decisions, err = decideFiles(ctx, authorize, held.share.Sharing, check, request.GetFiles())
+		decisions, err = s.decideFiles(ctx, authorize, held, check, request.GetFiles())
 	} else {
 		decisions, err = decideStripes(ctx, authorize, held.share.Sharing, check, request.GetStripeIds())
 	}
@@ -132,7 +176,10 @@ func (s *service) answerRequest(ctx context.Context, request *pb.PartialsRequest
 }
 
 // decideFiles verifies each capsule against the label of the named file, then authorizes that file.
-func decideFiles(ctx context.Context, authorize authorizeFunc, sharing *threshold.Sharing, check *pb.AuthorizeRequest, requests []*pb.FileCapsuleRequest) ([]decision, error) {
+func (s *service) decideFiles(
+	ctx context.Context, authorize authorizeFunc, held *heldShare, check *pb.AuthorizeRequest,
+	requests []*pb.FileCapsuleRequest,
+) ([]decision, error) {
 	files, capsules := make([]*pb.FileVersion, len(requests)), make([]threshold.LabelledCapsule, len(requests))
 	for i, request := range requests {
 		files[i] = toFileVersion(request)
@@ -141,10 +188,9 @@ func decideFiles(ctx context.Context, authorize authorizeFunc, sharing *threshol
 	}
 	decisions := make([]decision, len(requests))
 	var checked []*decision // by index in check.Files
-	for i, capsule := range sharing.VerifyCapsules(capsules) {
+	for i, capsule := range held.share.VerifyCapsules(capsules) {
 		if capsule == nil {
-			decisions[i].failure = errcode.ToFailure(errcode.New(errcode.Corrupt, "key capsule is damaged or was not made for block %d of %q in stripe %d",
-				requests[i].GetFirstBlock(), requests[i].GetPath(), requests[i].GetStripeId()))
+			decisions[i].failure = errcode.ToFailure(s.explainInvalidCapsule(held, requests[i], capsules[i]))
 			continue
 		}
 		decisions[i].capsule = capsule
@@ -160,9 +206,31 @@ func decideFiles(ctx context.Context, authorize authorizeFunc, sharing *threshol
 	for i, checkedDecision := range checked {
 		if failure, refused := response.GetRefusedFiles()[uint32(i)]; refused {
 			*checkedDecision = decision{failure: failure}
+		} else if _, isPermitted := slices.BinarySearch(response.GetPermittedFiles(), uint32(i)); !isPermitted {
+			return nil, errcode.New(errcode.Unavailable, "the core neither permitted nor refused %q",
+				check.Files[i].GetPath())
 		}
 	}
 	return decisions, nil
+}
+
+// explainInvalidCapsule tells damage from a request in an epoch of the wrong key, which is what a
+// client of version 1 sends when a fetch needs several keys.
+func (s *service) explainInvalidCapsule(
+	requested *heldShare, request *pb.FileCapsuleRequest, capsule threshold.LabelledCapsule,
+) error {
+	for _, other := range s.shares.listShares() {
+		epoch := other.stored.GetEpoch()
+		if !keyepoch.IsSameKey(epoch, requested.stored.GetEpoch()) &&
+			other.share.VerifyCapsules([]threshold.LabelledCapsule{capsule})[0] != nil {
+			return errcode.New(errcode.Invalid,
+				"%q is encrypted under federation key %d, but the request is for key %d; "+
+					"upgrade fedstore to read files under several keys", request.GetPath(), epoch.GetKeyId(),
+				requested.stored.GetEpoch().GetKeyId())
+		}
+	}
+	return errcode.New(errcode.Corrupt, "key capsule is damaged or was not made for block %d of %q in stripe %d",
+		request.GetFirstBlock(), request.GetPath(), request.GetStripeId())
 }
 
 // decideStripes takes each capsule from the manifest in the core's reply, never from the reader. It

@@ -1,11 +1,13 @@
 package keyholder
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -18,7 +20,7 @@ import (
 )
 
 const (
-	sharesFileName      = "key-shares"
+	sharesFileName      = statedir.KeySharesName
 	sharesFormatVersion = 1
 )
 
@@ -30,24 +32,53 @@ type heldShare struct {
 
 func (h *heldShare) getEpoch() uint64 { return h.stored.GetEpoch().GetEpoch() }
 
-// shareStore holds the share of the current epoch and of the open attempt. One goroutine changes
-// it, and any number read it.
+// shareSet is an immutable list of shares.
+type shareSet struct {
+	shares      []*heldShare
+	changeCount uint64
+	// replaced is closed when another set replaces this one.
+	replaced chan struct{}
+}
+
+// shareStore holds the site's shares of all keys. It is safe for concurrent use.
 type shareStore struct {
-	state *statedir.Store
-	held  atomic.Pointer[[]*heldShare]
-	// current is the newest epoch known to have been activated, or nil.
-	current atomic.Pointer[pb.KeyEpoch]
+	state  *statedir.Store
+	logger *slog.Logger
+	held   atomic.Pointer[shareSet]
+	// keyState is the newest state that the holder has acted on, or nil.
+	keyState atomic.Pointer[pb.KeyState]
+
+	// mutex serializes changes, and guards the fields below.
+	mutex sync.Mutex
+	// fileData is the content of the file that has the shares of held.
+	fileData []byte
+	// hasWriteFailed makes the holder prove nothing until it can write to two disks again.
+	hasWriteFailed bool
 }
 
 // loadShares drops a corrupt share, which a resharing then replaces. Any other failure is an error,
 // so that a share that may still be readable is never overwritten.
-func loadShares(state *statedir.Store, logger *slog.Logger) (*shareStore, error) {
-	data, err := state.Read(sharesFileName)
+func loadShares(state *statedir.Store, logger *slog.Logger) (_ *shareStore, err error) {
+	s := &shareStore{state: state, logger: logger}
+	if s.fileData, err = s.readFile(); err != nil {
+		return nil, err
+	}
+	shares, err := s.parseFile(s.fileData)
+	s.held.Store(&shareSet{shares: shares, changeCount: 1, replaced: make(chan struct{})})
+	return s, err
+}
+
+func (s *shareStore) readFile() ([]byte, error) {
+	data, err := s.state.Read(sharesFileName)
 	if errcode.Get(err) == errcode.Corrupt {
-		logger.Error("key shares are corrupt on every metadata disk", "error", err)
+		s.logger.Error("key shares are corrupt on every metadata disk", "error", err)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read key shares: %w", err)
 	}
+	return data, nil
+}
+
+func (s *shareStore) parseFile(data []byte) (shares []*heldShare, _ error) {
 	file := new(pb.StoredKeyShares)
 	if err := proto.Unmarshal(data, file); err != nil {
 		return nil, fmt.Errorf("decode state file %q: %w", sharesFileName, err)
@@ -55,23 +86,42 @@ func loadShares(state *statedir.Store, logger *slog.Logger) (*shareStore, error)
 	if file.GetFormatVersion() > sharesFormatVersion {
 		return nil, fmt.Errorf("state file %q has format version %d, expected at most %d", sharesFileName, file.GetFormatVersion(), sharesFormatVersion)
 	}
-	var held []*heldShare
 	for _, stored := range file.GetShares() {
 		share, err := threshold.ParseShare(stored)
 		if err != nil {
-			logger.Error("ignoring an invalid key share", "error", err)
+			s.logger.Error("ignoring an invalid key share", "error", err)
 			continue
 		}
-		held = append(held, &heldShare{stored, share})
+		shares = append(shares, &heldShare{stored, share})
 	}
-	store := &shareStore{state: state}
-	store.held.Store(&held)
-	return store, nil
+	return shares, nil
 }
+
+// verifyFile returns the shares once the disks are known to have them. If the file has changed under
+// the process, it is written again with the shares of both.
+func (s *shareStore) verifyFile() (*shareSet, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	data, err := s.readFile()
+	if err != nil || bytes.Equal(data, s.fileData) && !s.hasWriteFailed {
+		return s.held.Load(), err
+	}
+	shares, err := s.parseFile(data)
+	if err != nil {
+		return nil, err
+	}
+	shares = slices.DeleteFunc(shares, func(share *heldShare) bool { return s.getShare(share.getEpoch()) != nil })
+	err = s.writeShares(append(shares, s.listShares()...), s.state.WriteMirrored)
+	s.hasWriteFailed = err != nil
+	return s.held.Load(), err
+}
+
+// listShares returns a slice that the caller must not modify.
+func (s *shareStore) listShares() []*heldShare { return s.held.Load().shares }
 
 // getShare returns the share of epoch, or nil.
 func (s *shareStore) getShare(epoch uint64) *heldShare {
-	for _, held := range *s.held.Load() {
+	for _, held := range s.listShares() {
 		if held.getEpoch() == epoch {
 			return held
 		}
@@ -79,8 +129,16 @@ func (s *shareStore) getShare(epoch uint64) *heldShare {
 	return nil
 }
 
+// getStoredShare returns the share of epoch, or nil.
+func (s *shareStore) getStoredShare(epoch *pb.KeyEpoch) *pb.StoredKeyShare {
+	if held := s.getShare(epoch.GetEpoch()); held != nil {
+		return held.stored
+	}
+	return nil
+}
+
 func (s *shareStore) getNewestEpoch() (epoch uint64) {
-	for _, held := range *s.held.Load() {
+	for _, held := range s.listShares() {
 		epoch = max(epoch, held.getEpoch())
 	}
 	return epoch
@@ -92,43 +150,63 @@ func (s *shareStore) addShare(stored *pb.StoredKeyShare) error {
 	if err != nil {
 		return err
 	}
-	return s.writeShares(append(slices.Clone(*s.held.Load()), &heldShare{stored, share}), s.state.WriteMirrored)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err = s.writeShares(append(slices.Clone(s.listShares()), &heldShare{stored, share}), s.state.WriteMirrored)
+	s.hasWriteFailed = err != nil
+	return err
 }
 
-// retainShares erases the shares that state makes obsolete, and records the activation of the
-// current one.
-func (s *shareStore) retainShares(state *pb.KeyState) error {
-	current, previous := state.GetCurrent(), *s.held.Load()
+// updateShares replaces each share with the result of update, and erases it if that is nil.
+func (s *shareStore) updateShares(update func(*heldShare) *heldShare) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	var retained []*heldShare
-	for _, held := range previous {
-		switch epoch := held.getEpoch(); {
-		case epoch == current.GetEpoch() && held.stored.GetEpoch().GetActivatedNs() != current.GetActivatedNs():
-			activated := proto.CloneOf(held.stored)
-			activated.Epoch.ActivatedNs = current.GetActivatedNs()
-			retained = append(retained, &heldShare{activated, held.share})
-		case epoch == current.GetEpoch(), epoch == state.GetAttempt().GetEpoch(), keyepoch.IsAdoptable(state, epoch):
-			retained = append(retained, held)
+	for _, held := range s.listShares() {
+		if updated := update(held); updated != nil {
+			retained = append(retained, updated)
 		}
 	}
-	if slices.Equal(retained, previous) {
+	if slices.Equal(retained, s.listShares()) {
 		return nil
 	}
 	return s.writeShares(retained, s.state.Write)
 }
 
+// recordOutcomes records the activation of current shares, and erases those of abandoned attempts.
+func (s *shareStore) recordOutcomes(state *pb.KeyState) error {
+	keys := keyepoch.ListKeys(state)
+	return s.updateShares(func(held *heldShare) *heldShare {
+		epoch := held.stored.GetEpoch()
+		switch current := keys.Find(epoch.GetKeyId()); {
+		case epoch.GetEpoch() == current.GetEpoch() && epoch.GetActivatedNs() != current.GetActivatedNs():
+			activated := proto.CloneOf(held.stored)
+			activated.Epoch.ActivatedNs = current.GetActivatedNs()
+			return &heldShare{activated, held.share}
+		case epoch.GetEpoch() > max(current.GetEpoch(), state.GetRestoredEpoch()) &&
+			epoch.GetEpoch() <= state.GetLastEpoch() &&
+			epoch.GetEpoch() != state.GetAttempt().GetEpoch() && epoch.GetActivatedNs() == 0:
+			return nil
+		default:
+			return held
+		}
+	})
+}
+
 // findLostEpoch returns an epoch whose activation the site has seen and a restore has lost, or nil.
 func (s *shareStore) findLostEpoch(state *pb.KeyState) *pb.KeyEpoch {
-	for _, held := range *s.held.Load() {
-		if epoch := held.stored.GetEpoch(); epoch.GetActivatedNs() != 0 && keyepoch.IsAdoptable(state, epoch.GetEpoch()) {
+	for _, held := range s.listShares() {
+		if epoch := held.stored.GetEpoch(); epoch.GetActivatedNs() != 0 && keyepoch.IsAdoptable(state, epoch) {
 			return epoch
 		}
 	}
 	return nil
 }
 
-func (s *shareStore) writeShares(held []*heldShare, write func(name string, data []byte) error) error {
+// writeShares requires s.mutex.
+func (s *shareStore) writeShares(shares []*heldShare, write func(name string, data []byte) error) error {
 	file := &pb.StoredKeyShares{FormatVersion: sharesFormatVersion}
-	for _, share := range held {
+	for _, share := range shares {
 		file.Shares = append(file.Shares, share.stored)
 	}
 	data, err := proto.Marshal(file)
@@ -138,6 +216,9 @@ func (s *shareStore) writeShares(held []*heldShare, write func(name string, data
 	if err := write(sharesFileName, data); err != nil {
 		return fmt.Errorf("write key shares: %w", err)
 	}
-	s.held.Store(&held)
+	previous := s.held.Load()
+	s.fileData = data
+	s.held.Store(&shareSet{shares: shares, changeCount: previous.changeCount + 1, replaced: make(chan struct{})})
+	close(previous.replaced)
 	return nil
 }

@@ -128,7 +128,23 @@ func (s *simulation) runStep() {
 		if err := holder.reconcileState(s.Context(), state); err != nil {
 			require.Contains(s, []errcode.Code{errcode.Conflict, errcode.Unavailable}, errcode.Get(err), "%v", err)
 		}
+		s.eraseSupersededShares(holder)
 	}
+}
+
+func (s *simulation) eraseSupersededShares(holder *participant) {
+	_, err := holder.shares.eraseSupersededShares(s.getDirectory(), func(sites []string) keyepoch.Evidence {
+		evidence := keyepoch.Evidence{}
+		for _, other := range s.participants {
+			if slices.Contains(sites, other.site) && !s.drawFault(20) {
+				for _, held := range other.shares.listShares() {
+					evidence[other.site] = append(evidence[other.site], held.stored.GetEpoch())
+				}
+			}
+		}
+		return evidence
+	})
+	require.NoError(s, err)
 }
 
 // checkShares requires every holder of the current epoch to have its share, and returns them.
@@ -211,6 +227,7 @@ func TestKeySurvivesRestoreOfOlderState(t *testing.T) {
 		lostEpoch := s.getState().GetCurrent().GetEpoch()
 		for _, holder := range s.participants[:1+seed] {
 			require.NoError(t, holder.reconcileState(t.Context(), s.getState()))
+			s.eraseSupersededShares(holder)
 			require.Nil(t, holder.shares.getShare(backupEpoch))
 		}
 
@@ -232,6 +249,53 @@ func TestKeySurvivesRestoreOfOlderState(t *testing.T) {
 	}
 }
 
+func TestKeyThatARestoredStateLacksIsKeptAndAdopted(t *testing.T) {
+	s := &simulation{T: t, random: rand.New(rand.NewPCG(1, 0)), tx: kv.NewMemory(), history: []*pb.KeyState{{}}}
+	s.createFederation(5)
+	runAttempt := func(keyID uint64) {
+		epoch := s.getState().GetLastEpoch() + 1
+		require.NoError(t, s.applyCommand(&pb.KeyCommand{Epoch: epoch, KeyId: keyID,
+			Step: &pb.KeyCommand_Open{Open: new(pb.Empty)}}))
+		for range 4 { // join, deal, confirm, and record the activation
+			for _, holder := range s.participants {
+				require.NoError(t, holder.reconcileState(t.Context(), s.getState()))
+			}
+			_ = s.applyCommand(&pb.KeyCommand{Epoch: epoch,
+				Step: &pb.KeyCommand_StartDealing{StartDealing: new(pb.Empty)}})
+		}
+		require.Equal(t, epoch, keyepoch.ListKeys(s.getState()).Find(keyID).GetEpoch())
+	}
+	runAttempt(0)
+	backup := s.tx.Clone()
+	runAttempt(2)
+	lostKey := keyepoch.ListKeys(s.getState()).GetWriteKey()
+
+	*s.tx = *backup
+	require.NoError(t, keyepoch.PrepareRestore(s.tx, kv.LogEntry{Index: 1 << 47}))
+	restored, err := keyepoch.GetState(s.tx)
+	require.NoError(t, err)
+	s.history = append(s.history, restored)
+	for _, holder := range s.participants {
+		_ = holder.reconcileState(t.Context(), restored) // All but the first adoption are conflicts.
+		s.eraseSupersededShares(holder)
+		require.NotNil(t, holder.shares.getStoredShare(lostKey))
+	}
+	require.True(t, proto.Equal(lostKey, keyepoch.ListKeys(s.getState()).GetWriteKey()))
+}
+
+func TestShareFileIsRewrittenBeforeAProof(t *testing.T) {
+	state, logger := statedir.New(t.TempDir()), slog.New(slog.DiscardHandler)
+	shares, err := loadShares(state, logger)
+	require.NoError(t, err)
+	require.NoError(t, shares.addShare(thresholdtest.Generate(t, 2, "a", "b").Shares[0]))
+	require.NoError(t, state.Remove(sharesFileName))
+	_, err = shares.verifyFile()
+	require.NoError(t, err)
+	shares, err = loadShares(state, logger)
+	require.NoError(t, err)
+	require.NotNil(t, shares.getShare(1))
+}
+
 func (s *simulation) createFederation(siteCount int) (sites []*pb.Site) {
 	for i := range siteCount {
 		sites = append(sites, &pb.Site{Name: fmt.Sprint("site", i)})
@@ -245,9 +309,11 @@ func (s *simulation) createFederation(siteCount int) (sites []*pb.Site) {
 // isSettled reports whether the holders are the eligible sites, and nobody has any other share.
 func (s *simulation) isSettled() bool {
 	current := s.getState().GetCurrent()
-	return !keyepoch.IsAttemptNeeded(current, keyepoch.GetEligibleSites(s.getDirectory()), 0) &&
+	sites := keyepoch.GetEligibleSites(s.getDirectory())
+	return !keyepoch.IsAttemptNeeded(keyepoch.ListKeys(s.getState()), 0, sites, 0) &&
 		!slices.ContainsFunc(s.participants, func(holder *participant) bool {
-			return slices.ContainsFunc(*holder.shares.held.Load(), func(held *heldShare) bool { return held.getEpoch() != current.GetEpoch() })
+			return slices.ContainsFunc(holder.shares.listShares(),
+				func(held *heldShare) bool { return held.getEpoch() != current.GetEpoch() })
 		})
 }
 

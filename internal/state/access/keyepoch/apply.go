@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/threshold"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
@@ -28,7 +29,7 @@ func Apply(tx kv.Writer, entry kv.LogEntry, command *pb.KeyCommand) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	if err := applyStep(state, directory, entry.TimeNanos, command); err != nil {
+	if err := applyStep(state, directory, entry, command); err != nil {
 		return nil, err
 	}
 	state.Version = entry.Index
@@ -36,22 +37,25 @@ func Apply(tx kv.Writer, entry kv.LogEntry, command *pb.KeyCommand) ([]byte, err
 }
 
 // applyStep changes state, which the caller discards after an error.
-func applyStep(state *pb.KeyState, directory *pb.Directory, nowNanos int64, command *pb.KeyCommand) error {
+func applyStep(state *pb.KeyState, directory *pb.Directory, entry kv.LogEntry, command *pb.KeyCommand) error {
 	epoch, site := command.GetEpoch(), command.GetSite()
 	switch command.GetStep().(type) {
 	case nil:
 		return errcode.New(errcode.Invalid, "key command for epoch %d has no step", epoch)
 	case *pb.KeyCommand_Open:
-		return openAttempt(state, epoch)
+		return openAttempt(state, command)
 	case *pb.KeyCommand_Adopt:
 		return adoptEpoch(state, site, command.GetAdopt())
 	case *pb.KeyCommand_ReportMissingShare:
-		holder := GetHolder(state.GetCurrent(), site)
-		if holder == nil || epoch != state.GetCurrent().GetEpoch() {
-			return errcode.New(errcode.Conflict, "site %q is not a holder of key epoch %d, or the current epoch %d differs", site, epoch, state.GetCurrent().GetEpoch())
+		for _, key := range ListKeys(state) {
+			if holder := GetHolder(key, site); holder != nil && key.GetEpoch() == epoch {
+				holder.ShareMissing = true
+				return nil
+			}
 		}
-		holder.ShareMissing = true
-		return nil
+		return errcode.New(errcode.Conflict,
+			"site %q is not a holder of key epoch %d, or the current epoch %d differs", site, epoch,
+			ListKeys(state).GetNewestEpoch())
 	}
 
 	attempt := state.GetAttempt()
@@ -68,13 +72,11 @@ func applyStep(state *pb.KeyState, directory *pb.Directory, nowNanos int64, comm
 		if attempt.GetPhase() != pb.KeyPhase_KEY_PHASE_JOIN {
 			return nil
 		}
-		var err error
-		state.Attempt, err = PlanDealing(state, GetEligibleSites(directory), nowNanos)
-		return err
+		return startDealing(state, RemoveSites(GetEligibleSites(directory), command.GetExcludedSites()), entry)
 	case *pb.KeyCommand_Deal:
 		return addBundle(attempt, site, step.Deal)
 	case *pb.KeyCommand_Confirm:
-		return confirmAttempt(state, site, step.Confirm.GetCommitments(), nowNanos)
+		return confirmAttempt(state, site, step.Confirm.GetCommitments(), entry.TimeNanos)
 	default: // abandon
 		if site != "" && GetParticipant(attempt, site) == nil {
 			return errcode.New(errcode.Conflict, "site %q is not a participant in the attempt for key epoch %d", site, epoch)
@@ -84,14 +86,41 @@ func applyStep(state *pb.KeyState, directory *pb.Directory, nowNanos int64, comm
 	}
 }
 
-func openAttempt(state *pb.KeyState, epoch uint64) error {
+func openAttempt(state *pb.KeyState, command *pb.KeyCommand) error {
+	epoch, keyID, source := command.GetEpoch(), command.GetKeyId(), command.GetSource()
 	if state.GetAttempt() != nil && state.GetAttempt().GetEpoch() == epoch {
 		return nil
 	}
 	if state.GetAttempt() != nil || epoch != state.GetLastEpoch()+1 {
 		return errcode.New(errcode.Conflict, "cannot open key epoch %d: the last attempt is for epoch %d", epoch, state.GetLastEpoch())
 	}
-	state.Attempt, state.LastEpoch = &pb.KeyAttempt{Epoch: epoch}, epoch
+	keys := ListKeys(state)
+	current := keys.Find(keyID)
+	if current == nil && keyID != 0 && (keyID != epoch || len(keys) == 0) {
+		return errcode.New(errcode.Conflict, "cannot open key epoch %d: key %d does not exist", epoch, keyID)
+	}
+	if source != nil {
+		if _, err := threshold.ParseSharing(source); err != nil || !IsSameKey(source, current) {
+			return errcode.New(errcode.Invalid, "source epoch %d is malformed or not of key %d", source.GetEpoch(),
+				keyID)
+		}
+	}
+	state.Attempt, state.LastEpoch = &pb.KeyAttempt{Epoch: epoch, KeyId: keyID, Source: source}, epoch
+	return nil
+}
+
+func startDealing(state *pb.KeyState, sites []string, entry kv.LogEntry) error {
+	plan, err := PlanDealing(state, sites, entry.TimeNanos)
+	if err != nil {
+		return err
+	}
+	if entry.Version >= version.Hashed {
+		plan.LowestThreshold = plan.GetThreshold()
+		if current := getAttemptKey(state); current != nil {
+			plan.LowestThreshold = GetLowestThreshold(current)
+		}
+	}
+	state.Attempt = plan
 	return nil
 }
 
@@ -104,7 +133,7 @@ func checkPhase(attempt *pb.KeyAttempt, expected pb.KeyPhase) error {
 
 // joinAttempt replaces an earlier entry of site, whose gateway may have restarted since.
 func joinAttempt(state *pb.KeyState, site string, join *pb.KeyJoin) error {
-	attempt, current := state.GetAttempt(), state.GetCurrent()
+	attempt, source := state.GetAttempt(), GetSource(state)
 	if err := checkPhase(attempt, pb.KeyPhase_KEY_PHASE_JOIN); err != nil {
 		return err
 	}
@@ -113,9 +142,9 @@ func joinAttempt(state *pb.KeyState, site string, join *pb.KeyJoin) error {
 		slices.ContainsFunc(participants, func(other *pb.KeyParticipant) bool { return bytes.Equal(other.GetSessionKey(), join.GetSessionKey()) }) {
 		return errcode.New(errcode.Invalid, "session key of site %q has %d bytes or is in use, expected %d new bytes", site, len(join.GetSessionKey()), pointSize)
 	}
-	isDealer := current.GetEpoch() == 0
-	if holder := GetHolder(current, site); holder != nil {
-		isDealer = join.GetShareEpoch() == current.GetEpoch()
+	isDealer := source == nil
+	if holder := GetHolder(source, site); holder != nil {
+		isDealer = join.GetShareEpoch() == source.GetEpoch()
 		holder.ShareMissing = !isDealer
 	}
 	attempt.Participants = append(participants, &pb.KeyParticipant{Site: site, SessionKey: join.GetSessionKey(), Dealer: isDealer})
@@ -158,7 +187,7 @@ func addBundle(attempt *pb.KeyAttempt, site string, bundle *pb.KeyDealBundle) er
 
 // confirmAttempt records that site has stored its share. The last confirmation activates the epoch.
 func confirmAttempt(state *pb.KeyState, site string, commitments [][]byte, nowNanos int64) error {
-	attempt, current := state.GetAttempt(), state.GetCurrent()
+	attempt, current := state.GetAttempt(), getAttemptKey(state)
 	if err := checkPhase(attempt, pb.KeyPhase_KEY_PHASE_CONFIRM); err != nil {
 		return err
 	}
@@ -177,8 +206,9 @@ func confirmAttempt(state *pb.KeyState, site string, commitments [][]byte, nowNa
 	}
 	attempt.Commitments, participant.Confirmed = commitments, true
 	if !slices.ContainsFunc(attempt.GetParticipants(), func(other *pb.KeyParticipant) bool { return !other.GetConfirmed() }) {
-		state.Current, state.Attempt = threshold.NewEpoch(attempt, commitments), nil
-		state.Current.ActivatedNs = nowNanos
+		epoch := threshold.NewEpoch(attempt, commitments)
+		epoch.ActivatedNs = nowNanos
+		activateEpoch(state, epoch)
 	}
 	return nil
 }

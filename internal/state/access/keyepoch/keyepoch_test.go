@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership/membershiptest"
 )
@@ -19,8 +20,9 @@ import (
 // machine drives the state machine with placeholder points, which it does not interpret.
 type machine struct {
 	*testing.T
-	tx    *kv.Memory
-	index uint64
+	tx      *kv.Memory
+	index   uint64
+	version uint32
 }
 
 func getSites(first, last int) (sites []string) {
@@ -58,7 +60,7 @@ func (m *machine) applyCommand(expected errcode.Code, site string, command *pb.K
 		command.Epoch = before.GetLastEpoch()
 	}
 	m.index++
-	_, err := keyepoch.Apply(m.tx, kv.LogEntry{Index: m.index}, command)
+	_, err := keyepoch.Apply(m.tx, kv.LogEntry{Index: m.index, Version: m.version}, command)
 	require.Equal(m, expected, errcode.Get(err), "%v: %v", command, err)
 	require.Equal(m, err != nil, proto.Equal(before, m.getState()), "only an accepted command writes")
 }
@@ -142,8 +144,7 @@ func TestOldEpochServesUntilEveryParticipantConfirms(t *testing.T) {
 	require.EqualValues(t, 1, m.getState().GetCurrent().GetEpoch())
 
 	m.applyCommand(errcode.OK, "site07", newConfirm("key", "a", "b"))
-	current, err := keyepoch.GetCurrent(m.tx)
-	require.NoError(t, err)
+	current := m.getState().GetCurrent()
 	require.Equal(t, []any{uint64(2), uint32(3), getPoint("key"), 7}, []any{current.GetEpoch(), current.GetThreshold(), current.GetPublicKey(), len(current.GetHolders())})
 	m.applyCommand(errcode.Conflict, "", abandon)
 }
@@ -176,9 +177,9 @@ func TestMissingSharesAreReplacedOnlyByAThresholdOfDealers(t *testing.T) {
 	m := newMachine(t, 5)
 	m.generateKey()
 	report := &pb.KeyCommand{Epoch: 1, Step: &pb.KeyCommand_ReportMissingShare{ReportMissingShare: new(pb.Empty)}}
-	require.False(t, keyepoch.IsAttemptNeeded(m.getState().GetCurrent(), getSites(1, 5), 0))
+	require.False(t, keyepoch.IsAttemptNeeded(keyepoch.ListKeys(m.getState()), 0, getSites(1, 5), 0))
 	m.applyCommand(errcode.OK, "site05", report)
-	require.True(t, keyepoch.IsAttemptNeeded(m.getState().GetCurrent(), getSites(1, 5), 0))
+	require.True(t, keyepoch.IsAttemptNeeded(keyepoch.ListKeys(m.getState()), 0, getSites(1, 5), 0))
 
 	m.applyCommand(errcode.OK, "", newOpen(2))
 	m.joinSites(getSites(1, 1), 1)
@@ -206,4 +207,62 @@ func TestLosingSitesNeverLowersThresholdOrTolerance(t *testing.T) {
 	}
 	_, err := keyepoch.PlanDealing(state, getSites(1, 14), int64(keyepoch.RefreshInterval))
 	require.NoError(t, err, "an old epoch is refreshed")
+}
+
+func TestRisenThresholdNeedsNewKeyAfterUpgrade(t *testing.T) {
+	m := newMachine(t, 7)
+	m.generateKey()
+	completeAttempt := func(dealerCount int, points ...string) {
+		m.applyCommand(errcode.OK, "", startDealing)
+		m.applyToAll(getSites(1, dealerCount), newDeal(3, 7))
+		m.applyToAll(getSites(1, 7), newConfirm(points...))
+	}
+	getReason := func(activeVersion uint32) string {
+		return keyepoch.GetNewKeyReason(keyepoch.ListKeys(m.getState()),
+			&pb.Directory{FederationVersion: activeVersion})
+	}
+	require.Empty(t, getReason(version.Hashed))
+	m.applyCommand(errcode.OK, "", newOpen(2))
+	m.joinSites(getSites(1, 7), 1)
+	completeAttempt(5, "key", "a", "b")
+	require.Empty(t, getReason(version.Initial))
+	require.Equal(t, "the threshold is 3, but 2 old shares open key 0", getReason(version.Hashed))
+
+	m.version = version.Hashed
+	open := newOpen(3)
+	open.KeyId = 2
+	m.applyCommand(errcode.Conflict, "", open)
+	open.KeyId = 3
+	m.applyCommand(errcode.OK, "", open)
+	m.joinSites(getSites(1, 4), 0)
+	m.applyCommand(errcode.Conflict, "", startDealing) // would not survive two losses
+	m.joinSites(getSites(5, 7), 0)
+	completeAttempt(7, "second key", "c", "d")
+	require.Empty(t, getReason(version.Hashed))
+
+	keys, err := keyepoch.GetKeys(m.tx)
+	require.NoError(t, err)
+	require.Len(t, keys, 2)
+	require.Equal(t, getPoint("key"), keys.Find(0).GetPublicKey())
+	require.Equal(t, getPoint("second key"), keys.GetWriteKey().GetPublicKey())
+	require.EqualValues(t, 2, keyepoch.GetLowestThreshold(keys[0]))
+	require.EqualValues(t, 3, keyepoch.GetLowestThreshold(keys[1]))
+}
+
+func TestErasureNeedsEveryRemainingHolderAndAThreshold(t *testing.T) {
+	current := &pb.KeyEpoch{Epoch: 2, Threshold: 2, Commitments: [][]byte{getPoint("key"), getPoint("a")}}
+	directory := new(pb.Directory)
+	for _, site := range getSites(1, 3) {
+		current.Holders = append(current.Holders, &pb.KeyHolderInfo{Site: site})
+		directory.Sites = append(directory.Sites, &pb.Site{Name: site})
+	}
+	otherPolynomial := proto.CloneOf(current)
+	otherPolynomial.Commitments[1] = getPoint("b")
+	evidence := keyepoch.Evidence{"site01": {current}, "site02": {current}, "site03": {otherPolynomial}}
+	require.False(t, evidence.PermitsErasure(current, directory))
+	directory.Sites[2].State = pb.SiteState_SITE_STATE_LOST
+	require.True(t, evidence.PermitsErasure(current, directory))
+	directory.Sites[1].State = pb.SiteState_SITE_STATE_LOST
+	delete(evidence, "site02")
+	require.False(t, evidence.PermitsErasure(current, directory))
 }

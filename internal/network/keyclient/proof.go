@@ -1,0 +1,66 @@
+package keyclient
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/format/threshold"
+	"github.com/fedstore/fedstore/internal/network/transport"
+)
+
+const (
+	// ProofInterval is how long a holder delays the proofs of shares that have not changed.
+	ProofInterval = 10 * time.Second
+	// proofTimeout is the further time that it may take.
+	proofTimeout = 10 * time.Second
+)
+
+// ProvedShares is a holder's verified answer to a new challenge.
+type ProvedShares struct {
+	Epochs []*pb.KeyEpoch
+	// ChangeCount is 0 if the holder's release cannot prove shares.
+	ChangeCount uint64
+}
+
+// VerifyShares has the holder of site prove its shares. If knownChangeCount is that of an earlier
+// result, the call returns once the shares change, the holder stops, or ProofInterval has passed.
+func (c *Client) VerifyShares(ctx context.Context, site string, knownChangeCount uint64) (ProvedShares, error) {
+	timeout := proofTimeout
+	if knownChangeCount != 0 {
+		timeout += ProofInterval
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	holder, err := c.connectToHolder(c.trust.GetSite(site))
+	if err != nil {
+		return ProvedShares{}, err
+	}
+	var challenge threshold.Secret
+	var remote peer.Peer
+	_, _ = rand.Read(challenge[:]) // It never fails.
+	request := &pb.ProveSharesRequest{Challenge: challenge[:], KnownChangeCount: knownChangeCount}
+	response, err := holder.ProveShares(ctx, request, grpc.Peer(&remote))
+	if status.Code(err) == codes.Unimplemented && transport.GetSharedVersion(&remote) == version.Initial {
+		return ProvedShares{}, nil
+	}
+	if err != nil {
+		return ProvedShares{}, errcode.FromRPC(err)
+	}
+	proved := ProvedShares{ChangeCount: max(1, response.GetChangeCount())}
+	for _, proof := range response.GetProofs() {
+		if err := threshold.VerifyShareProof(proof, site, &challenge); err != nil {
+			return ProvedShares{}, err
+		}
+		proved.Epochs = append(proved.Epochs, proof.GetEpoch())
+	}
+	return proved, nil
+}

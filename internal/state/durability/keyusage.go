@@ -1,0 +1,73 @@
+package durability
+
+import (
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// addKeyUsage counts stripe under its key if sign is 1, and removes it if sign is -1. The first key has
+// no counters, because version 1 kept none.
+func addKeyUsage(header *pb.DurabilityHeader, stripe *pb.Stripe, sign int64) error {
+	if stripe.KeyId == 0 {
+		return nil
+	}
+	fragmentBytes, err := placement.GetFragmentBytes(stripe)
+	if err != nil {
+		return err
+	}
+	usage := findKeyUsage(header, stripe.KeyId)
+	if usage == nil {
+		usage = &pb.KeyUsage{KeyId: stripe.KeyId}
+		header.KeyUsages = append(header.KeyUsages, usage)
+	}
+	groupCount := uint64(stripe.Layout.DataGroupCount + placement.ParityGroupCount)
+	fragmentCount := groupCount * uint64(stripe.Layout.DataFragmentCount+1)
+	usage.StripeCount += uint64(sign)
+	usage.StoredBytes += uint64(sign) * fragmentCount * fragmentBytes
+	return nil
+}
+
+func findKeyUsage(header *pb.DurabilityHeader, keyID uint64) *pb.KeyUsage {
+	index := slices.IndexFunc(header.KeyUsages, func(usage *pb.KeyUsage) bool { return usage.KeyId == keyID })
+	if index < 0 {
+		return nil
+	}
+	return header.KeyUsages[index]
+}
+
+// GetKeyUsage returns the usage of the key with keyID. table is the site table of reader.
+func GetKeyUsage(reader kv.Reader, table *SiteTable, keyID uint64) (*pb.KeyUsage, error) {
+	header, err := GetHeader(reader)
+	if err != nil {
+		return nil, err
+	}
+	if keyID != 0 {
+		usage := findKeyUsage(header, keyID)
+		return &pb.KeyUsage{KeyId: keyID, StripeCount: usage.GetStripeCount(), StoredBytes: usage.GetStoredBytes()}, nil
+	}
+	remainder := &pb.KeyUsage{StripeCount: header.CommittedStripeCount + header.ReservedStripeCount}
+	for _, site := range table.Sites {
+		remainder.StoredBytes += site.UsedBytes - site.ReleasingBytes
+	}
+	for _, usage := range header.KeyUsages {
+		remainder.StripeCount -= usage.StripeCount
+		remainder.StoredBytes -= usage.StoredBytes
+	}
+	return remainder, nil
+}
+
+// checkKeyUsages compares the counters of header with those of the stripes.
+func (c *Checker) checkKeyUsages(header *pb.DurabilityHeader) {
+	for _, usage := range slices.Concat(header.KeyUsages, c.expected.header.KeyUsages) {
+		actual, expected := findKeyUsage(header, usage.KeyId), findKeyUsage(c.expected.header, usage.KeyId)
+		if actual.GetStripeCount() != expected.GetStripeCount() ||
+			actual.GetStoredBytes() != expected.GetStoredBytes() {
+			c.reportViolation("key %d has %d stripes of %d bytes, but the counters are %d and %d", usage.KeyId,
+				expected.GetStripeCount(), expected.GetStoredBytes(), actual.GetStripeCount(), actual.GetStoredBytes())
+			return
+		}
+	}
+}
