@@ -171,9 +171,13 @@ func (x *ReportStoreRequest) GetDisks() []*DiskReport {
 type ReportStoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// ListDeletions has entries for the store.
-	HasDeletions  bool `protobuf:"varint,1,opt,name=has_deletions,json=hasDeletions,proto3" json:"has_deletions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasDeletions bool `protobuf:"varint,1,opt,name=has_deletions,json=hasDeletions,proto3" json:"has_deletions,omitempty"`
+	// First log index after the last restore of the metadata, or 0.
+	RestoreLogIndex uint64 `protobuf:"varint,10,opt,name=restore_log_index,json=restoreLogIndex,proto3" json:"restore_log_index,omitempty"`
+	// Log index of the last entry that marked a group of any store damaged.
+	DamageLogIndex uint64 `protobuf:"varint,11,opt,name=damage_log_index,json=damageLogIndex,proto3" json:"damage_log_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReportStoreResponse) Reset() {
@@ -211,6 +215,20 @@ func (x *ReportStoreResponse) GetHasDeletions() bool {
 		return x.HasDeletions
 	}
 	return false
+}
+
+func (x *ReportStoreResponse) GetRestoreLogIndex() uint64 {
+	if x != nil {
+		return x.RestoreLogIndex
+	}
+	return 0
+}
+
+func (x *ReportStoreResponse) GetDamageLogIndex() uint64 {
+	if x != nil {
+		return x.DamageLogIndex
+	}
+	return 0
 }
 
 // FragmentDeletion names a fragment that is neither reserved nor referenced.
@@ -1671,9 +1689,12 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12-\n" +
-	"\x05disks\x18\x03 \x03(\v2\x17.fedstore.v1.DiskReportR\x05disks\":\n" +
+	"\x05disks\x18\x03 \x03(\v2\x17.fedstore.v1.DiskReportR\x05disks\"\x90\x01\n" +
 	"\x13ReportStoreResponse\x12#\n" +
-	"\rhas_deletions\x18\x01 \x01(\bR\fhasDeletions\"\xcd\x01\n" +
+	"\rhas_deletions\x18\x01 \x01(\bR\fhasDeletions\x12*\n" +
+	"\x11restore_log_index\x18\n" +
+	" \x01(\x04R\x0frestoreLogIndex\x12(\n" +
+	"\x10damage_log_index\x18\v \x01(\x04R\x0edamageLogIndex\"\xcd\x01\n" +
 	"\x10FragmentDeletion\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x1b\n" +
 	"\tstripe_id\x18\x02 \x01(\x04R\bstripeId\x12\x1e\n" +

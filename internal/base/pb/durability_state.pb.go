@@ -1732,6 +1732,66 @@ func (x *ReportDamageCommand) GetGroups() []*DamagedGroup {
 	return nil
 }
 
+type AdoptGroupCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Store         string                 `protobuf:"bytes,2,opt,name=store,proto3" json:"store,omitempty"`
+	Group         *AdoptGroupRequest     `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptGroupCommand) Reset() {
+	*x = AdoptGroupCommand{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptGroupCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptGroupCommand) ProtoMessage() {}
+
+func (x *AdoptGroupCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptGroupCommand.ProtoReflect.Descriptor instead.
+func (*AdoptGroupCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *AdoptGroupCommand) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *AdoptGroupCommand) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *AdoptGroupCommand) GetGroup() *AdoptGroupRequest {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
 type ChangeDiskCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -1743,7 +1803,7 @@ type ChangeDiskCommand struct {
 
 func (x *ChangeDiskCommand) Reset() {
 	*x = ChangeDiskCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1815,7 @@ func (x *ChangeDiskCommand) String() string {
 func (*ChangeDiskCommand) ProtoMessage() {}
 
 func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[23]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1828,7 @@ func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDiskCommand.ProtoReflect.Descriptor instead.
 func (*ChangeDiskCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{23}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeDiskCommand) GetSite() string {
@@ -1805,7 +1865,7 @@ type UpdateCopiesCommand struct {
 
 func (x *UpdateCopiesCommand) Reset() {
 	*x = UpdateCopiesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1877,7 @@ func (x *UpdateCopiesCommand) String() string {
 func (*UpdateCopiesCommand) ProtoMessage() {}
 
 func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1890,7 @@ func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopiesCommand.ProtoReflect.Descriptor instead.
 func (*UpdateCopiesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{24}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UpdateCopiesCommand) GetAction() CopyAction {
@@ -1884,6 +1944,7 @@ type DurabilityCommand struct {
 	//	*DurabilityCommand_ReportDamage
 	//	*DurabilityCommand_ChangeDisk
 	//	*DurabilityCommand_UpdateCopies
+	//	*DurabilityCommand_AdoptGroup
 	Command       isDurabilityCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1891,7 +1952,7 @@ type DurabilityCommand struct {
 
 func (x *DurabilityCommand) Reset() {
 	*x = DurabilityCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1964,7 @@ func (x *DurabilityCommand) String() string {
 func (*DurabilityCommand) ProtoMessage() {}
 
 func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1977,7 @@ func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityCommand.ProtoReflect.Descriptor instead.
 func (*DurabilityCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{25}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DurabilityCommand) GetFormatVersion() uint32 {
@@ -2073,6 +2134,15 @@ func (x *DurabilityCommand) GetUpdateCopies() *UpdateCopiesCommand {
 	return nil
 }
 
+func (x *DurabilityCommand) GetAdoptGroup() *AdoptGroupCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_AdoptGroup); ok {
+			return x.AdoptGroup
+		}
+	}
+	return nil
+}
+
 type isDurabilityCommand_Command interface {
 	isDurabilityCommand_Command()
 }
@@ -2133,6 +2203,10 @@ type DurabilityCommand_UpdateCopies struct {
 	UpdateCopies *UpdateCopiesCommand `protobuf:"bytes,17,opt,name=update_copies,json=updateCopies,proto3,oneof"`
 }
 
+type DurabilityCommand_AdoptGroup struct {
+	AdoptGroup *AdoptGroupCommand `protobuf:"bytes,30,opt,name=adopt_group,json=adoptGroup,proto3,oneof"`
+}
+
 func (*DurabilityCommand_SyncSites) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_UpdateStore) isDurabilityCommand_Command() {}
@@ -2161,6 +2235,8 @@ func (*DurabilityCommand_ChangeDisk) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_UpdateCopies) isDurabilityCommand_Command() {}
 
+func (*DurabilityCommand_AdoptGroup) isDurabilityCommand_Command() {}
+
 // DurabilityResult is the result of a DurabilityCommand.
 type DurabilityResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2179,7 +2255,7 @@ type DurabilityResult struct {
 
 func (x *DurabilityResult) Reset() {
 	*x = DurabilityResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2267,7 @@ func (x *DurabilityResult) String() string {
 func (*DurabilityResult) ProtoMessage() {}
 
 func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2280,7 @@ func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityResult.ProtoReflect.Descriptor instead.
 func (*DurabilityResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{26}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DurabilityResult) GetStripes() []*Stripe {
@@ -2381,7 +2457,11 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x13ReportDamageCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\tR\x05store\x121\n" +
-	"\x06groups\x18\x03 \x03(\v2\x19.fedstore.v1.DamagedGroupR\x06groups\"q\n" +
+	"\x06groups\x18\x03 \x03(\v2\x19.fedstore.v1.DamagedGroupR\x06groups\"s\n" +
+	"\x11AdoptGroupCommand\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
+	"\x05store\x18\x02 \x01(\tR\x05store\x124\n" +
+	"\x05group\x18\x03 \x01(\v2\x1e.fedstore.v1.AdoptGroupRequestR\x05group\"q\n" +
 	"\x11ChangeDiskCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12/\n" +
@@ -2390,7 +2470,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x06action\x18\x01 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12.\n" +
 	"\x13retention_period_ns\x18\x03 \x01(\x03R\x11retentionPeriodNs\x12&\n" +
-	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\"\x8b\t\n" +
+	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\"\xd4\t\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2413,7 +2493,9 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\rreport_damage\x18\x0f \x01(\v2 .fedstore.v1.ReportDamageCommandH\x00R\freportDamage\x12A\n" +
 	"\vchange_disk\x18\x10 \x01(\v2\x1e.fedstore.v1.ChangeDiskCommandH\x00R\n" +
 	"changeDisk\x12G\n" +
-	"\rupdate_copies\x18\x11 \x01(\v2 .fedstore.v1.UpdateCopiesCommandH\x00R\fupdateCopiesB\t\n" +
+	"\rupdate_copies\x18\x11 \x01(\v2 .fedstore.v1.UpdateCopiesCommandH\x00R\fupdateCopies\x12G\n" +
+	"\vadopt_group\x18\x1e \x01(\v2\x1e.fedstore.v1.AdoptGroupCommandB\x04\x88\xb5\x18\x02H\x00R\n" +
+	"adoptGroupB\t\n" +
 	"\acommand\"\xdc\x02\n" +
 	"\x10DurabilityResult\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12.\n" +
@@ -2449,7 +2531,7 @@ func file_fedstore_v1_durability_state_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(DiskAction)(0),                 // 0: fedstore.v1.DiskAction
 	(CopyAction)(0),                 // 1: fedstore.v1.CopyAction
@@ -2476,67 +2558,71 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*RepairResult)(nil),            // 22: fedstore.v1.RepairResult
 	(*FinishRepairsCommand)(nil),    // 23: fedstore.v1.FinishRepairsCommand
 	(*ReportDamageCommand)(nil),     // 24: fedstore.v1.ReportDamageCommand
-	(*ChangeDiskCommand)(nil),       // 25: fedstore.v1.ChangeDiskCommand
-	(*UpdateCopiesCommand)(nil),     // 26: fedstore.v1.UpdateCopiesCommand
-	(*DurabilityCommand)(nil),       // 27: fedstore.v1.DurabilityCommand
-	(*DurabilityResult)(nil),        // 28: fedstore.v1.DurabilityResult
-	nil,                             // 29: fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	(*MetadataRestore)(nil),         // 30: fedstore.v1.MetadataRestore
-	(SiteState)(0),                  // 31: fedstore.v1.SiteState
-	(*Stripe)(nil),                  // 32: fedstore.v1.Stripe
-	(*FragmentDeletion)(nil),        // 33: fedstore.v1.FragmentDeletion
-	(*Group)(nil),                   // 34: fedstore.v1.Group
-	(*GroupPlacement)(nil),          // 35: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),    // 36: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),            // 37: fedstore.v1.DamagedGroup
-	(*FileVersion)(nil),             // 38: fedstore.v1.FileVersion
+	(*AdoptGroupCommand)(nil),       // 25: fedstore.v1.AdoptGroupCommand
+	(*ChangeDiskCommand)(nil),       // 26: fedstore.v1.ChangeDiskCommand
+	(*UpdateCopiesCommand)(nil),     // 27: fedstore.v1.UpdateCopiesCommand
+	(*DurabilityCommand)(nil),       // 28: fedstore.v1.DurabilityCommand
+	(*DurabilityResult)(nil),        // 29: fedstore.v1.DurabilityResult
+	nil,                             // 30: fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	(*MetadataRestore)(nil),         // 31: fedstore.v1.MetadataRestore
+	(SiteState)(0),                  // 32: fedstore.v1.SiteState
+	(*Stripe)(nil),                  // 33: fedstore.v1.Stripe
+	(*FragmentDeletion)(nil),        // 34: fedstore.v1.FragmentDeletion
+	(*Group)(nil),                   // 35: fedstore.v1.Group
+	(*GroupPlacement)(nil),          // 36: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),    // 37: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),            // 38: fedstore.v1.DamagedGroup
+	(*AdoptGroupRequest)(nil),       // 39: fedstore.v1.AdoptGroupRequest
+	(*FileVersion)(nil),             // 40: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
-	30, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
+	31, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
 	3,  // 1: fedstore.v1.DurabilityHeader.key_usages:type_name -> fedstore.v1.KeyUsage
 	4,  // 2: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
 	4,  // 3: fedstore.v1.StorageStore.removed_disks:type_name -> fedstore.v1.StorageDisk
 	6,  // 4: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
 	6,  // 5: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	31, // 6: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	32, // 6: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
 	5,  // 7: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
-	32, // 8: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
+	33, // 8: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
 	7,  // 9: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
 	5,  // 10: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	33, // 11: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	32, // 12: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	34, // 11: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	33, // 12: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
 	14, // 13: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
-	34, // 14: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
-	35, // 15: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	36, // 16: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	35, // 17: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	35, // 14: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
+	36, // 15: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	37, // 16: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	36, // 17: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
 	20, // 18: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
 	22, // 19: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	37, // 20: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	0,  // 21: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	1,  // 22: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	38, // 23: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	10, // 24: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	11, // 25: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	12, // 26: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	13, // 27: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	15, // 28: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	16, // 29: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	17, // 30: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	18, // 31: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	19, // 32: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	21, // 33: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	23, // 34: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	24, // 35: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	25, // 36: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	26, // 37: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	32, // 38: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	29, // 39: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	38, // 20: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	39, // 21: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
+	0,  // 22: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	1,  // 23: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	40, // 24: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	10, // 25: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	11, // 26: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	12, // 27: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	13, // 28: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	15, // 29: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	16, // 30: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	17, // 31: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	18, // 32: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	19, // 33: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	21, // 34: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	23, // 35: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	24, // 36: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	26, // 37: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	27, // 38: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	25, // 39: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
+	33, // 40: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	30, // 41: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -2550,7 +2636,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_repair_proto_init()
-	file_fedstore_v1_durability_state_proto_msgTypes[25].OneofWrappers = []any{
+	file_fedstore_v1_durability_state_proto_msgTypes[26].OneofWrappers = []any{
 		(*DurabilityCommand_SyncSites)(nil),
 		(*DurabilityCommand_UpdateStore)(nil),
 		(*DurabilityCommand_ConfirmDeletions)(nil),
@@ -2565,6 +2651,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 		(*DurabilityCommand_ReportDamage)(nil),
 		(*DurabilityCommand_ChangeDisk)(nil),
 		(*DurabilityCommand_UpdateCopies)(nil),
+		(*DurabilityCommand_AdoptGroup)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2572,7 +2659,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_state_proto_rawDesc), len(file_fedstore_v1_durability_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -423,6 +423,78 @@ func (x *ReportDamageRequest) GetGroups() []*DamagedGroup {
 	return nil
 }
 
+// AdoptGroupRequest names fragments of a committed stripe that the calling store has verified
+// against the manifest's hashes, on disks where the manifest does not place them.
+type AdoptGroupRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	StripeId   uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
+	GroupIndex uint32                 `protobuf:"varint,2,opt,name=group_index,json=groupIndex,proto3" json:"group_index,omitempty"`
+	// Of the placement to replace.
+	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// By fragment index. One may be 0, for a fragment that the store lacks.
+	DiskIds       []uint64 `protobuf:"varint,4,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptGroupRequest) Reset() {
+	*x = AdoptGroupRequest{}
+	mi := &file_fedstore_v1_repair_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptGroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptGroupRequest) ProtoMessage() {}
+
+func (x *AdoptGroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_repair_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptGroupRequest.ProtoReflect.Descriptor instead.
+func (*AdoptGroupRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AdoptGroupRequest) GetStripeId() uint64 {
+	if x != nil {
+		return x.StripeId
+	}
+	return 0
+}
+
+func (x *AdoptGroupRequest) GetGroupIndex() uint32 {
+	if x != nil {
+		return x.GroupIndex
+	}
+	return 0
+}
+
+func (x *AdoptGroupRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *AdoptGroupRequest) GetDiskIds() []uint64 {
+	if x != nil {
+		return x.DiskIds
+	}
+	return nil
+}
+
 type ListStoreGroupsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartAfter    uint64                 `protobuf:"varint,1,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
@@ -432,7 +504,7 @@ type ListStoreGroupsRequest struct {
 
 func (x *ListStoreGroupsRequest) Reset() {
 	*x = ListStoreGroupsRequest{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[7]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +516,7 @@ func (x *ListStoreGroupsRequest) String() string {
 func (*ListStoreGroupsRequest) ProtoMessage() {}
 
 func (x *ListStoreGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[7]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +529,7 @@ func (x *ListStoreGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoreGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ListStoreGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListStoreGroupsRequest) GetStartAfter() uint64 {
@@ -480,7 +552,7 @@ type StoreGroup struct {
 
 func (x *StoreGroup) Reset() {
 	*x = StoreGroup{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[8]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +564,7 @@ func (x *StoreGroup) String() string {
 func (*StoreGroup) ProtoMessage() {}
 
 func (x *StoreGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[8]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +577,7 @@ func (x *StoreGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreGroup.ProtoReflect.Descriptor instead.
 func (*StoreGroup) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreGroup) GetStripe() *Stripe {
@@ -541,7 +613,7 @@ type ListStoreGroupsResponse struct {
 
 func (x *ListStoreGroupsResponse) Reset() {
 	*x = ListStoreGroupsResponse{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[9]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +625,7 @@ func (x *ListStoreGroupsResponse) String() string {
 func (*ListStoreGroupsResponse) ProtoMessage() {}
 
 func (x *ListStoreGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[9]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +638,7 @@ func (x *ListStoreGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoreGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ListStoreGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListStoreGroupsResponse) GetGroups() []*StoreGroup {
@@ -596,7 +668,7 @@ type Regeneration struct {
 
 func (x *Regeneration) Reset() {
 	*x = Regeneration{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[10]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +680,7 @@ func (x *Regeneration) String() string {
 func (*Regeneration) ProtoMessage() {}
 
 func (x *Regeneration) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[10]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +693,7 @@ func (x *Regeneration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Regeneration.ProtoReflect.Descriptor instead.
 func (*Regeneration) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Regeneration) GetStripeId() uint64 {
@@ -656,7 +728,7 @@ type PrepareRegenerationsRequest struct {
 
 func (x *PrepareRegenerationsRequest) Reset() {
 	*x = PrepareRegenerationsRequest{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[11]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +740,7 @@ func (x *PrepareRegenerationsRequest) String() string {
 func (*PrepareRegenerationsRequest) ProtoMessage() {}
 
 func (x *PrepareRegenerationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[11]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +753,7 @@ func (x *PrepareRegenerationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRegenerationsRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRegenerationsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PrepareRegenerationsRequest) GetRegenerations() []*Regeneration {
@@ -701,7 +773,7 @@ type PrepareRegenerationsResponse struct {
 
 func (x *PrepareRegenerationsResponse) Reset() {
 	*x = PrepareRegenerationsResponse{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[12]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +785,7 @@ func (x *PrepareRegenerationsResponse) String() string {
 func (*PrepareRegenerationsResponse) ProtoMessage() {}
 
 func (x *PrepareRegenerationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[12]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +798,7 @@ func (x *PrepareRegenerationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRegenerationsResponse.ProtoReflect.Descriptor instead.
 func (*PrepareRegenerationsResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PrepareRegenerationsResponse) GetRefusedIndexes() []uint32 {
@@ -747,7 +819,7 @@ type AcquireBandwidthRequest struct {
 
 func (x *AcquireBandwidthRequest) Reset() {
 	*x = AcquireBandwidthRequest{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[13]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +831,7 @@ func (x *AcquireBandwidthRequest) String() string {
 func (*AcquireBandwidthRequest) ProtoMessage() {}
 
 func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[13]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +844,7 @@ func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBandwidthRequest.ProtoReflect.Descriptor instead.
 func (*AcquireBandwidthRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AcquireBandwidthRequest) GetSendBytes() uint64 {
@@ -799,7 +871,7 @@ type AcquireBandwidthResponse struct {
 
 func (x *AcquireBandwidthResponse) Reset() {
 	*x = AcquireBandwidthResponse{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[14]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +883,7 @@ func (x *AcquireBandwidthResponse) String() string {
 func (*AcquireBandwidthResponse) ProtoMessage() {}
 
 func (x *AcquireBandwidthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[14]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +896,7 @@ func (x *AcquireBandwidthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBandwidthResponse.ProtoReflect.Descriptor instead.
 func (*AcquireBandwidthResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcquireBandwidthResponse) GetDelayNs() int64 {
@@ -846,7 +918,7 @@ type CheckOptions struct {
 
 func (x *CheckOptions) Reset() {
 	*x = CheckOptions{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[15]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +930,7 @@ func (x *CheckOptions) String() string {
 func (*CheckOptions) ProtoMessage() {}
 
 func (x *CheckOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[15]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +943,7 @@ func (x *CheckOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckOptions.ProtoReflect.Descriptor instead.
 func (*CheckOptions) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckOptions) GetNamesOnly() bool {
@@ -900,7 +972,7 @@ type CheckStoreRequest struct {
 
 func (x *CheckStoreRequest) Reset() {
 	*x = CheckStoreRequest{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +984,7 @@ func (x *CheckStoreRequest) String() string {
 func (*CheckStoreRequest) ProtoMessage() {}
 
 func (x *CheckStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[16]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +997,7 @@ func (x *CheckStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoreRequest.ProtoReflect.Descriptor instead.
 func (*CheckStoreRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckStoreRequest) GetStartAfter() uint64 {
@@ -953,7 +1025,7 @@ type CheckStripesRequest struct {
 
 func (x *CheckStripesRequest) Reset() {
 	*x = CheckStripesRequest{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1037,7 @@ func (x *CheckStripesRequest) String() string {
 func (*CheckStripesRequest) ProtoMessage() {}
 
 func (x *CheckStripesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[17]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1050,7 @@ func (x *CheckStripesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStripesRequest.ProtoReflect.Descriptor instead.
 func (*CheckStripesRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckStripesRequest) GetStripeIds() []uint64 {
@@ -1019,7 +1091,7 @@ type CheckStoreProgress struct {
 
 func (x *CheckStoreProgress) Reset() {
 	*x = CheckStoreProgress{}
-	mi := &file_fedstore_v1_repair_proto_msgTypes[18]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1103,7 @@ func (x *CheckStoreProgress) String() string {
 func (*CheckStoreProgress) ProtoMessage() {}
 
 func (x *CheckStoreProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_repair_proto_msgTypes[18]
+	mi := &file_fedstore_v1_repair_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1116,7 @@ func (x *CheckStoreProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoreProgress.ProtoReflect.Descriptor instead.
 func (*CheckStoreProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_repair_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckStoreProgress) GetCheckedCount() uint64 {
@@ -1138,7 +1210,15 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\"H\n" +
 	"\x13ReportDamageRequest\x121\n" +
-	"\x06groups\x18\x01 \x03(\v2\x19.fedstore.v1.DamagedGroupR\x06groups\"9\n" +
+	"\x06groups\x18\x01 \x03(\v2\x19.fedstore.v1.DamagedGroupR\x06groups\"\x8c\x01\n" +
+	"\x11AdoptGroupRequest\x12\x1b\n" +
+	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
+	"\vgroup_index\x18\x02 \x01(\rR\n" +
+	"groupIndex\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x19\n" +
+	"\bdisk_ids\x18\x04 \x03(\x04R\adiskIds\"9\n" +
 	"\x16ListStoreGroupsRequest\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\x04R\n" +
 	"startAfter\"\x84\x01\n" +
@@ -1186,11 +1266,13 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\x0fviolation_count\x18\x05 \x01(\x04R\x0eviolationCount\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12'\n" +
 	"\x0fpreserved_count\x18\a \x01(\x04R\x0epreservedCount\x12/\n" +
-	"\x06groups\x18\b \x03(\v2\x17.fedstore.v1.StoreGroupR\x06groups2\xa7\x03\n" +
+	"\x06groups\x18\b \x03(\v2\x17.fedstore.v1.StoreGroupR\x06groups2\xe9\x03\n" +
 	"\x06Repair\x12P\n" +
 	"\vListRepairs\x12\x1f.fedstore.v1.ListRepairsRequest\x1a .fedstore.v1.ListRepairsResponse\x12F\n" +
 	"\rFinishRepairs\x12!.fedstore.v1.FinishRepairsRequest\x1a\x12.fedstore.v1.Empty\x12D\n" +
-	"\fReportDamage\x12 .fedstore.v1.ReportDamageRequest\x1a\x12.fedstore.v1.Empty\x12\\\n" +
+	"\fReportDamage\x12 .fedstore.v1.ReportDamageRequest\x1a\x12.fedstore.v1.Empty\x12@\n" +
+	"\n" +
+	"AdoptGroup\x12\x1e.fedstore.v1.AdoptGroupRequest\x1a\x12.fedstore.v1.Empty\x12\\\n" +
 	"\x0fListStoreGroups\x12#.fedstore.v1.ListStoreGroupsRequest\x1a$.fedstore.v1.ListStoreGroupsResponse\x12_\n" +
 	"\x10AcquireBandwidth\x12$.fedstore.v1.AcquireBandwidthRequest\x1a%.fedstore.v1.AcquireBandwidthResponse2\xb8\x01\n" +
 	"\x10StoreMaintenance\x12O\n" +
@@ -1210,7 +1292,7 @@ func file_fedstore_v1_repair_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_repair_proto_rawDescData
 }
 
-var file_fedstore_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_fedstore_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_fedstore_v1_repair_proto_goTypes = []any{
 	(*ListRepairsRequest)(nil),           // 0: fedstore.v1.ListRepairsRequest
 	(*RepairTask)(nil),                   // 1: fedstore.v1.RepairTask
@@ -1219,56 +1301,59 @@ var file_fedstore_v1_repair_proto_goTypes = []any{
 	(*FinishRepairsRequest)(nil),         // 4: fedstore.v1.FinishRepairsRequest
 	(*DamagedGroup)(nil),                 // 5: fedstore.v1.DamagedGroup
 	(*ReportDamageRequest)(nil),          // 6: fedstore.v1.ReportDamageRequest
-	(*ListStoreGroupsRequest)(nil),       // 7: fedstore.v1.ListStoreGroupsRequest
-	(*StoreGroup)(nil),                   // 8: fedstore.v1.StoreGroup
-	(*ListStoreGroupsResponse)(nil),      // 9: fedstore.v1.ListStoreGroupsResponse
-	(*Regeneration)(nil),                 // 10: fedstore.v1.Regeneration
-	(*PrepareRegenerationsRequest)(nil),  // 11: fedstore.v1.PrepareRegenerationsRequest
-	(*PrepareRegenerationsResponse)(nil), // 12: fedstore.v1.PrepareRegenerationsResponse
-	(*AcquireBandwidthRequest)(nil),      // 13: fedstore.v1.AcquireBandwidthRequest
-	(*AcquireBandwidthResponse)(nil),     // 14: fedstore.v1.AcquireBandwidthResponse
-	(*CheckOptions)(nil),                 // 15: fedstore.v1.CheckOptions
-	(*CheckStoreRequest)(nil),            // 16: fedstore.v1.CheckStoreRequest
-	(*CheckStripesRequest)(nil),          // 17: fedstore.v1.CheckStripesRequest
-	(*CheckStoreProgress)(nil),           // 18: fedstore.v1.CheckStoreProgress
-	(*Stripe)(nil),                       // 19: fedstore.v1.Stripe
-	(*GroupPlacement)(nil),               // 20: fedstore.v1.GroupPlacement
-	(*Subject)(nil),                      // 21: fedstore.v1.Subject
-	(*GroupAcknowledgement)(nil),         // 22: fedstore.v1.GroupAcknowledgement
-	(*Group)(nil),                        // 23: fedstore.v1.Group
-	(*Empty)(nil),                        // 24: fedstore.v1.Empty
+	(*AdoptGroupRequest)(nil),            // 7: fedstore.v1.AdoptGroupRequest
+	(*ListStoreGroupsRequest)(nil),       // 8: fedstore.v1.ListStoreGroupsRequest
+	(*StoreGroup)(nil),                   // 9: fedstore.v1.StoreGroup
+	(*ListStoreGroupsResponse)(nil),      // 10: fedstore.v1.ListStoreGroupsResponse
+	(*Regeneration)(nil),                 // 11: fedstore.v1.Regeneration
+	(*PrepareRegenerationsRequest)(nil),  // 12: fedstore.v1.PrepareRegenerationsRequest
+	(*PrepareRegenerationsResponse)(nil), // 13: fedstore.v1.PrepareRegenerationsResponse
+	(*AcquireBandwidthRequest)(nil),      // 14: fedstore.v1.AcquireBandwidthRequest
+	(*AcquireBandwidthResponse)(nil),     // 15: fedstore.v1.AcquireBandwidthResponse
+	(*CheckOptions)(nil),                 // 16: fedstore.v1.CheckOptions
+	(*CheckStoreRequest)(nil),            // 17: fedstore.v1.CheckStoreRequest
+	(*CheckStripesRequest)(nil),          // 18: fedstore.v1.CheckStripesRequest
+	(*CheckStoreProgress)(nil),           // 19: fedstore.v1.CheckStoreProgress
+	(*Stripe)(nil),                       // 20: fedstore.v1.Stripe
+	(*GroupPlacement)(nil),               // 21: fedstore.v1.GroupPlacement
+	(*Subject)(nil),                      // 22: fedstore.v1.Subject
+	(*GroupAcknowledgement)(nil),         // 23: fedstore.v1.GroupAcknowledgement
+	(*Group)(nil),                        // 24: fedstore.v1.Group
+	(*Empty)(nil),                        // 25: fedstore.v1.Empty
 }
 var file_fedstore_v1_repair_proto_depIdxs = []int32{
-	19, // 0: fedstore.v1.RepairTask.stripe:type_name -> fedstore.v1.Stripe
-	20, // 1: fedstore.v1.RepairTask.placements:type_name -> fedstore.v1.GroupPlacement
-	21, // 2: fedstore.v1.RepairTask.owner:type_name -> fedstore.v1.Subject
+	20, // 0: fedstore.v1.RepairTask.stripe:type_name -> fedstore.v1.Stripe
+	21, // 1: fedstore.v1.RepairTask.placements:type_name -> fedstore.v1.GroupPlacement
+	22, // 2: fedstore.v1.RepairTask.owner:type_name -> fedstore.v1.Subject
 	1,  // 3: fedstore.v1.ListRepairsResponse.tasks:type_name -> fedstore.v1.RepairTask
-	22, // 4: fedstore.v1.RepairOutcome.acknowledgement:type_name -> fedstore.v1.GroupAcknowledgement
+	23, // 4: fedstore.v1.RepairOutcome.acknowledgement:type_name -> fedstore.v1.GroupAcknowledgement
 	3,  // 5: fedstore.v1.FinishRepairsRequest.outcomes:type_name -> fedstore.v1.RepairOutcome
 	5,  // 6: fedstore.v1.ReportDamageRequest.groups:type_name -> fedstore.v1.DamagedGroup
-	19, // 7: fedstore.v1.StoreGroup.stripe:type_name -> fedstore.v1.Stripe
-	23, // 8: fedstore.v1.StoreGroup.group:type_name -> fedstore.v1.Group
-	8,  // 9: fedstore.v1.ListStoreGroupsResponse.groups:type_name -> fedstore.v1.StoreGroup
-	10, // 10: fedstore.v1.PrepareRegenerationsRequest.regenerations:type_name -> fedstore.v1.Regeneration
-	15, // 11: fedstore.v1.CheckStoreRequest.options:type_name -> fedstore.v1.CheckOptions
-	15, // 12: fedstore.v1.CheckStripesRequest.options:type_name -> fedstore.v1.CheckOptions
-	8,  // 13: fedstore.v1.CheckStoreProgress.groups:type_name -> fedstore.v1.StoreGroup
+	20, // 7: fedstore.v1.StoreGroup.stripe:type_name -> fedstore.v1.Stripe
+	24, // 8: fedstore.v1.StoreGroup.group:type_name -> fedstore.v1.Group
+	9,  // 9: fedstore.v1.ListStoreGroupsResponse.groups:type_name -> fedstore.v1.StoreGroup
+	11, // 10: fedstore.v1.PrepareRegenerationsRequest.regenerations:type_name -> fedstore.v1.Regeneration
+	16, // 11: fedstore.v1.CheckStoreRequest.options:type_name -> fedstore.v1.CheckOptions
+	16, // 12: fedstore.v1.CheckStripesRequest.options:type_name -> fedstore.v1.CheckOptions
+	9,  // 13: fedstore.v1.CheckStoreProgress.groups:type_name -> fedstore.v1.StoreGroup
 	0,  // 14: fedstore.v1.Repair.ListRepairs:input_type -> fedstore.v1.ListRepairsRequest
 	4,  // 15: fedstore.v1.Repair.FinishRepairs:input_type -> fedstore.v1.FinishRepairsRequest
 	6,  // 16: fedstore.v1.Repair.ReportDamage:input_type -> fedstore.v1.ReportDamageRequest
-	7,  // 17: fedstore.v1.Repair.ListStoreGroups:input_type -> fedstore.v1.ListStoreGroupsRequest
-	13, // 18: fedstore.v1.Repair.AcquireBandwidth:input_type -> fedstore.v1.AcquireBandwidthRequest
-	16, // 19: fedstore.v1.StoreMaintenance.CheckStore:input_type -> fedstore.v1.CheckStoreRequest
-	17, // 20: fedstore.v1.StoreMaintenance.CheckStripes:input_type -> fedstore.v1.CheckStripesRequest
-	2,  // 21: fedstore.v1.Repair.ListRepairs:output_type -> fedstore.v1.ListRepairsResponse
-	24, // 22: fedstore.v1.Repair.FinishRepairs:output_type -> fedstore.v1.Empty
-	24, // 23: fedstore.v1.Repair.ReportDamage:output_type -> fedstore.v1.Empty
-	9,  // 24: fedstore.v1.Repair.ListStoreGroups:output_type -> fedstore.v1.ListStoreGroupsResponse
-	14, // 25: fedstore.v1.Repair.AcquireBandwidth:output_type -> fedstore.v1.AcquireBandwidthResponse
-	18, // 26: fedstore.v1.StoreMaintenance.CheckStore:output_type -> fedstore.v1.CheckStoreProgress
-	18, // 27: fedstore.v1.StoreMaintenance.CheckStripes:output_type -> fedstore.v1.CheckStoreProgress
-	21, // [21:28] is the sub-list for method output_type
-	14, // [14:21] is the sub-list for method input_type
+	7,  // 17: fedstore.v1.Repair.AdoptGroup:input_type -> fedstore.v1.AdoptGroupRequest
+	8,  // 18: fedstore.v1.Repair.ListStoreGroups:input_type -> fedstore.v1.ListStoreGroupsRequest
+	14, // 19: fedstore.v1.Repair.AcquireBandwidth:input_type -> fedstore.v1.AcquireBandwidthRequest
+	17, // 20: fedstore.v1.StoreMaintenance.CheckStore:input_type -> fedstore.v1.CheckStoreRequest
+	18, // 21: fedstore.v1.StoreMaintenance.CheckStripes:input_type -> fedstore.v1.CheckStripesRequest
+	2,  // 22: fedstore.v1.Repair.ListRepairs:output_type -> fedstore.v1.ListRepairsResponse
+	25, // 23: fedstore.v1.Repair.FinishRepairs:output_type -> fedstore.v1.Empty
+	25, // 24: fedstore.v1.Repair.ReportDamage:output_type -> fedstore.v1.Empty
+	25, // 25: fedstore.v1.Repair.AdoptGroup:output_type -> fedstore.v1.Empty
+	10, // 26: fedstore.v1.Repair.ListStoreGroups:output_type -> fedstore.v1.ListStoreGroupsResponse
+	15, // 27: fedstore.v1.Repair.AcquireBandwidth:output_type -> fedstore.v1.AcquireBandwidthResponse
+	19, // 28: fedstore.v1.StoreMaintenance.CheckStore:output_type -> fedstore.v1.CheckStoreProgress
+	19, // 29: fedstore.v1.StoreMaintenance.CheckStripes:output_type -> fedstore.v1.CheckStoreProgress
+	22, // [22:30] is the sub-list for method output_type
+	14, // [14:22] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1288,7 +1373,7 @@ func file_fedstore_v1_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_repair_proto_rawDesc), len(file_fedstore_v1_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

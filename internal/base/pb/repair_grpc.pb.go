@@ -22,6 +22,7 @@ const (
 	Repair_ListRepairs_FullMethodName      = "/fedstore.v1.Repair/ListRepairs"
 	Repair_FinishRepairs_FullMethodName    = "/fedstore.v1.Repair/FinishRepairs"
 	Repair_ReportDamage_FullMethodName     = "/fedstore.v1.Repair/ReportDamage"
+	Repair_AdoptGroup_FullMethodName       = "/fedstore.v1.Repair/AdoptGroup"
 	Repair_ListStoreGroups_FullMethodName  = "/fedstore.v1.Repair/ListStoreGroups"
 	Repair_AcquireBandwidth_FullMethodName = "/fedstore.v1.Repair/AcquireBandwidth"
 )
@@ -37,6 +38,8 @@ type RepairClient interface {
 	// FinishRepairs is idempotent. It ignores an outcome whose pending group no longer exists.
 	FinishRepairs(ctx context.Context, in *FinishRepairsRequest, opts ...grpc.CallOption) (*Empty, error)
 	ReportDamage(ctx context.Context, in *ReportDamageRequest, opts ...grpc.CallOption) (*Empty, error)
+	// AdoptGroup makes the caller's fragments the placement of their group. It needs version 2.
+	AdoptGroup(ctx context.Context, in *AdoptGroupRequest, opts ...grpc.CallOption) (*Empty, error)
 	ListStoreGroups(ctx context.Context, in *ListStoreGroupsRequest, opts ...grpc.CallOption) (*ListStoreGroupsResponse, error)
 	// AcquireBandwidth shares the repair budget of the caller's site among its stores and agents.
 	AcquireBandwidth(ctx context.Context, in *AcquireBandwidthRequest, opts ...grpc.CallOption) (*AcquireBandwidthResponse, error)
@@ -80,6 +83,16 @@ func (c *repairClient) ReportDamage(ctx context.Context, in *ReportDamageRequest
 	return out, nil
 }
 
+func (c *repairClient) AdoptGroup(ctx context.Context, in *AdoptGroupRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Repair_AdoptGroup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *repairClient) ListStoreGroups(ctx context.Context, in *ListStoreGroupsRequest, opts ...grpc.CallOption) (*ListStoreGroupsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListStoreGroupsResponse)
@@ -111,6 +124,8 @@ type RepairServer interface {
 	// FinishRepairs is idempotent. It ignores an outcome whose pending group no longer exists.
 	FinishRepairs(context.Context, *FinishRepairsRequest) (*Empty, error)
 	ReportDamage(context.Context, *ReportDamageRequest) (*Empty, error)
+	// AdoptGroup makes the caller's fragments the placement of their group. It needs version 2.
+	AdoptGroup(context.Context, *AdoptGroupRequest) (*Empty, error)
 	ListStoreGroups(context.Context, *ListStoreGroupsRequest) (*ListStoreGroupsResponse, error)
 	// AcquireBandwidth shares the repair budget of the caller's site among its stores and agents.
 	AcquireBandwidth(context.Context, *AcquireBandwidthRequest) (*AcquireBandwidthResponse, error)
@@ -132,6 +147,9 @@ func (UnimplementedRepairServer) FinishRepairs(context.Context, *FinishRepairsRe
 }
 func (UnimplementedRepairServer) ReportDamage(context.Context, *ReportDamageRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportDamage not implemented")
+}
+func (UnimplementedRepairServer) AdoptGroup(context.Context, *AdoptGroupRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdoptGroup not implemented")
 }
 func (UnimplementedRepairServer) ListStoreGroups(context.Context, *ListStoreGroupsRequest) (*ListStoreGroupsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListStoreGroups not implemented")
@@ -214,6 +232,24 @@ func _Repair_ReportDamage_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Repair_AdoptGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdoptGroupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RepairServer).AdoptGroup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Repair_AdoptGroup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RepairServer).AdoptGroup(ctx, req.(*AdoptGroupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Repair_ListStoreGroups_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListStoreGroupsRequest)
 	if err := dec(in); err != nil {
@@ -268,6 +304,10 @@ var Repair_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportDamage",
 			Handler:    _Repair_ReportDamage_Handler,
+		},
+		{
+			MethodName: "AdoptGroup",
+			Handler:    _Repair_AdoptGroup_Handler,
 		},
 		{
 			MethodName: "ListStoreGroups",

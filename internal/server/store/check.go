@@ -289,7 +289,7 @@ func (s *server) checkFileNames(entry *inventoryEntry, view *stripeView, result 
 		}
 		switch {
 		case errors.Is(err, fs.ErrNotExist) || view.isReferenced(diskID):
-		case view.isPreserved(header):
+		case view.mustKeep(s.disks, header):
 			result.PreservedCount++
 		default:
 			result.addProblem(&result.OrphanCount, "%q is neither reserved nor referenced", path)

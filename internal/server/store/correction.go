@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -165,10 +166,20 @@ func (s *server) tryCorrection(ctx context.Context, stripeID uint64, scope corre
 	return true, nil
 }
 
-// correctLockedStripe removes the stripe's dead files, and rewrites its damaged fragments from local
-// parity. It leaves alone the fragments of failed disks, which the scheduler moves.
+// correctLockedStripe has misplaced fragments adopted, removes the stripe's dead files, and rewrites its
+// damaged fragments from local parity. It leaves alone the fragments of failed disks, which the
+// scheduler moves.
 func (s *server) correctLockedStripe(ctx context.Context, stripeID uint64, scope correctionScope) (err error) {
 	view, err := s.getView(ctx, stripeID, 0)
+	// A pending repair adopts before it writes, and its own files are not misplaced.
+	if err == nil && view.pending == nil {
+		if isAdopted, adoptionError := s.adoptMisplacedGroup(ctx, view); isAdopted && adoptionError == nil {
+			scope = correctAll
+			view, err = s.getView(ctx, stripeID, 0)
+		} else {
+			defer func() { err = cmp.Or(err, adoptionError) }()
+		}
+	}
 	if err == nil {
 		err = removeDeadFilesDurably(s.disks, view)
 	}

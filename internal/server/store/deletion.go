@@ -105,7 +105,18 @@ func (s *server) deleteFragments(ctx context.Context, disks map[uint64]*disk, de
 		}
 		deleted = append(deleted, deletion)
 	}
+	s.queueAdoption(view, disks, deleted)
 	return deleted, err
+}
+
+// queueAdoption queues a correction if one of deleted has kept its file although view does not reference it.
+func (s *server) queueAdoption(view *stripeView, disks map[uint64]*disk, deleted []*pb.FragmentDeletion) {
+	if slices.ContainsFunc(deleted, func(deletion *pb.FragmentDeletion) bool {
+		_, err := s.disks.files.Stat(disks[deletion.GetDiskId()].getFragmentPath(view.stripeID))
+		return err == nil && !view.isReferenced(deletion.GetDiskId())
+	}) {
+		s.corrections.addStripe(view.stripeID)
+	}
 }
 
 // syncDeletions makes the absence of one disk's deleted fragments durable.

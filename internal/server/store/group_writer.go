@@ -63,7 +63,7 @@ func newLazyGroupWriter(ctx context.Context, disks *diskSet, view *stripeView, l
 		})
 	}
 	// Every removal is durable before another position of the stripe is written.
-	err := refusePreservedGroup(disks, view, location.groupIndex)
+	err := refuseKeptGroup(disks, view, location.groupIndex)
 	if err == nil {
 		err = removeDeadFilesDurably(disks, view)
 	}
@@ -92,18 +92,26 @@ func (w *groupWriter) createFiles() error {
 	})
 }
 
-// refusePreservedGroup returns Conflict if the store must keep fragments of another group than groupIndex.
-func refusePreservedGroup(disks *diskSet, view *stripeView, groupIndex int) error {
-	if len(view.restores) == 0 {
+// refuseKeptGroup returns Conflict if groupIndex is new to the store, which must keep fragments of another.
+func refuseKeptGroup(disks *diskSet, view *stripeView, groupIndex int) error {
+	isCommitted := view.stripe.GetState() == pb.StripeState_STRIPE_STATE_COMMITTED
+	if view.getCommitted() != nil || !isCommitted && len(view.restores) == 0 {
 		return nil
 	}
 	for _, source := range disks.listWritable() {
-		header, err := readHeaderPrefix(disks.files, source.getFragmentPath(view.stripeID))
-		if err == nil && header.GroupIndex != groupIndex && view.isPreserved(header) {
-			return errcode.New(errcode.Conflict, "disk %q keeps group %d of stripe %d from before a restore of the metadata", source.path, header.GroupIndex, view.stripeID)
+		path := source.getFragmentPath(view.stripeID)
+		header, err := readHeaderPrefix(disks.files, path)
+		// A file that predates the reservation of its stripe ID belongs to another stripe.
+		if err == nil && (header.GroupIndex != groupIndex || !isCommitted) && view.mustKeep(disks, header) {
+			return newKeptGroupError(path, header)
 		}
 	}
 	return nil
+}
+
+func newKeptGroupError(path string, header *erasure.Header) error {
+	return errcode.New(errcode.Conflict, "%q may be the only copy of fragment %d of group %d of stripe %d",
+		path, header.FragmentIndex, header.GroupIndex, header.StripeID)
 }
 
 // removeDeadFilesDurably applies removeDeadFiles to every working disk.
@@ -123,8 +131,8 @@ func removeDeadFilesDurably(disks *diskSet, view *stripeView) error {
 }
 
 // resolveExistingFile decides about a file that already has the fragment's name. An intact one of
-// the same generation is retained, a complete one of the same position is replaced at the end, and
-// anything else is removed.
+// the same generation is retained, a complete one of the same position or the only copy of another
+// fragment of the group is replaced at the end, and anything else is removed.
 func (w *groupWriter) resolveExistingFile(ctx context.Context, fragment *fragmentWriter, view *stripeView) error {
 	files := fragment.disks.files
 	header, err := readHeaderPrefix(files, fragment.path)
@@ -147,8 +155,13 @@ func (w *groupWriter) resolveExistingFile(ctx context.Context, fragment *fragmen
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
+	case errcode.Get(err) == errcode.Corrupt && view.matchesManifest(header) && view.mustKeep(fragment.disks, header):
+		if header.GroupIndex != w.location.groupIndex {
+			return newKeptGroupError(fragment.path, header)
+		}
 	case errcode.Get(err) == errcode.Corrupt:
 		if err = files.Remove(fragment.path); err == nil {
+			fragment.disks.logDeletion(fragment.path, "replaced", view)
 			err = fragment.disks.syncDirectory(fragment.disk, filepath.Dir(fragment.path))
 		}
 		return fragment.recordError(err)

@@ -26,6 +26,12 @@ func (s *server) executeRepair(ctx context.Context, owner *pb.Subject, isRefused
 	if err != nil || view.pending.GetLogIndex() != logIndex {
 		return err // without an error, the repair was aborted while it waited
 	}
+	if isAdopted, err := s.adoptMisplacedGroup(ctx, view); isAdopted {
+		s.corrections.addStripe(stripeID)
+		return err // the adoption has aborted the repair
+	} else if err != nil {
+		s.logger.Warn("adopting misplaced fragments failed", "stripe_id", stripeID, "error", err)
+	}
 	location, err := view.getLocation(view.pending)
 	if err != nil {
 		return err
@@ -103,12 +109,17 @@ func (s *server) rebuildLocally(ctx context.Context, view *stripeView, target gr
 		acknowledgement, err = s.acknowledgeGroup(group)
 	}
 	if reader.isBeyondParity || errcode.Get(err) == errcode.Corrupt {
-		ctx, cancel := context.WithTimeout(ctx, coreTimeout)
-		defer cancel()
-		_, reportError := s.repair.ReportDamage(ctx, &pb.ReportDamageRequest{Groups: []*pb.DamagedGroup{
-			{StripeId: view.stripeID, GroupIndex: view.current.GetGroupIndex(), Generation: source.group.GetGeneration()},
-		}})
-		return nil, errors.Join(err, reportError)
+		return nil, errors.Join(err, s.reportDamage(ctx, view))
 	}
 	return acknowledgement, err
+}
+
+// reportDamage tells the core that the store cannot read its committed group.
+func (s *server) reportDamage(ctx context.Context, view *stripeView) error {
+	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	defer cancel()
+	_, err := s.repair.ReportDamage(ctx, &pb.ReportDamageRequest{Groups: []*pb.DamagedGroup{{
+		StripeId: view.stripeID, GroupIndex: view.current.GetGroupIndex(), Generation: view.current.GetGroup().GetGeneration(),
+	}}})
+	return err
 }

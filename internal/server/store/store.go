@@ -3,7 +3,8 @@
 // It accepts a group only from the publisher that holds its reservation, and acknowledges it, with
 // signed hashes, only after its files and directories are synced. It never holds two groups of a
 // stripe, or two fragments of a stripe on one disk. It deletes a fragment only when the durability log
-// shows its generation to be dead. Every read is authorized by a core and verified by checksums, and
+// shows its generation to be dead, and never the only copy of a manifest's fragment.
+// Every read is authorized by a core and verified by checksums, and
 // is rebuilt from local parity around one lost or corrupt fragment. The store also runs the repairs
 // that target it, and scrubs its disks.
 package store
@@ -39,6 +40,7 @@ type server struct {
 	pb.UnimplementedStoreMaintenanceServer
 	principal   principal.Principal
 	credentials *identity.Credentials
+	trust       *identity.Trust
 	address     string
 	trust       *identity.Trust
 	durability  pb.DurabilityClient
@@ -65,6 +67,7 @@ type server struct {
 	corrections      correctionQueue
 	reconciliations  reconciliationSchedule
 	scrubs           scrubSchedule
+	adoption         adoptionTrigger
 }
 
 // New opens the configured disks and registers the store's handlers.
@@ -90,6 +93,7 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 		corrections: correctionQueue{stripeIDs: make(chan uint64, maxQueuedCorrectionCount)},
 		configPath:  runtime.Config.Path, metrics: newMetrics(runtime.Metrics),
 	}
+	s.trust = runtime.Trust
 	s.fetcher = rebuild.NewFetcher(runtime.Principal.Site, runtime.Dialer, runtime.Trust, s.limiter)
 	s.trust = runtime.Trust
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })
@@ -169,6 +173,9 @@ func (s *server) sendReport(ctx context.Context) error {
 	})
 	if err == nil && (response.GetHasDeletions() || !s.isReady()) {
 		notifyChannel(s.deletionsPending)
+	}
+	if err == nil && s.adoption.needsReconciliation(response) {
+		notifyChannel(s.disks.attached)
 	}
 	return err
 }

@@ -123,10 +123,10 @@ func (v *stripeView) isReferenced(diskID uint64) bool {
 		slices.ContainsFunc(v.stripe.GetPendingGroups(), func(pending *pb.GroupPlacement) bool { return hasDisk(pending.GetGroup(), diskID) })
 }
 
-// confirmUnreferenced fails unless the cores agree that the stripe has no fragment on the disk.
-func (v *stripeView) confirmUnreferenced(diskID uint64) error {
+// confirmUnreferenced fails unless the cores agree that the stripe does not need the file on the disk.
+func (v *stripeView) confirmUnreferenced(disks *diskSet, diskID uint64, header *erasure.Header) error {
 	agreed, err := v.getAgreed()
-	if err == nil && agreed.isReferenced(diskID) {
+	if err == nil && agreed != v && (agreed.isReferenced(diskID) || agreed.mustKeep(disks, header)) {
 		return errcode.New(errcode.Conflict, "stripe %d has a fragment on disk %d at log index %d", v.stripeID, diskID, agreed.logIndex)
 	}
 	return err
@@ -190,7 +190,7 @@ func newGroupLocation(stripe *pb.Stripe, groupIndex int, group *pb.Group) (group
 }
 
 // removeDeadFiles removes from one disk the stripe's unfinished replacement, and its fragment unless
-// view references the disk. The caller holds the stripe's lock, and syncs the directory.
+// view references the disk or must keep the file. The caller holds the stripe's lock, and syncs the directory.
 func removeDeadFiles(disks *diskSet, view *stripeView, diskID uint64, target *disk) (hasRemoved bool, err error) {
 	path := target.getFragmentPath(view.stripeID)
 	deadPaths := []string{path + replacementSuffix}
@@ -201,8 +201,8 @@ func removeDeadFiles(disks *diskSet, view *stripeView, diskID uint64, target *di
 			return false, errcode.New(errcode.Unavailable, "identify %q: %w", path, err)
 		case err == nil && header.Generation > view.logIndex:
 			return false, newFutureGenerationError(path, header, view)
-		case !view.isPreserved(header):
-			if err := view.confirmUnreferenced(diskID); err != nil {
+		case !view.mustKeep(disks, header):
+			if err := view.confirmUnreferenced(disks, diskID, header); err != nil {
 				return false, err
 			}
 			deadPaths = append(deadPaths, path)
@@ -217,9 +217,16 @@ func removeDeadFiles(disks *diskSet, view *stripeView, diskID uint64, target *di
 		} else if err != nil {
 			return hasRemoved, disks.recordWriteError(target, err)
 		}
+		disks.logDeletion(deadPath, "unreferenced", view)
 		hasRemoved = true
 	}
 	return hasRemoved, nil
+}
+
+// logDeletion records that the file at path was removed because of view.
+func (s *diskSet) logDeletion(path, reason string, view *stripeView) {
+	s.logger.Info("deleted a fragment", "path", path, "reason", reason, "stripe_id", view.stripeID,
+		"has_manifest", view.stripe != nil, "log_index", view.logIndex)
 }
 
 // newFutureGenerationError describes a file that only a core with a rolled-back log could not know.

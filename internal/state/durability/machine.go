@@ -95,6 +95,8 @@ func (t *transaction) executeCommand(command *pb.DurabilityCommand) error {
 		return t.finishRepairs(command.FinishRepairs)
 	case *pb.DurabilityCommand_ReportDamage:
 		return t.reportDamage(command.ReportDamage)
+	case *pb.DurabilityCommand_AdoptGroup:
+		return t.adoptGroup(command.AdoptGroup)
 	case *pb.DurabilityCommand_ChangeDisk:
 		return t.changeDisk(command.ChangeDisk)
 	case *pb.DurabilityCommand_UpdateCopies:

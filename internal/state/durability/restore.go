@@ -18,6 +18,14 @@ func IsPreserved(restores []*pb.MetadataRestore, generation uint64, isQueued boo
 	})
 }
 
+// GetRestoreLogIndex returns the first log index after the last of restores, or 0.
+func GetRestoreLogIndex(restores []*pb.MetadataRestore) uint64 {
+	if len(restores) == 0 {
+		return 0
+	}
+	return restores[len(restores)-1].LogIndex
+}
+
 // PrepareRestore adapts the state of a backup taken at backupIndex to a new history that starts at
 // entry, whose index must exceed every log index and stripe ID of the lost one. It ends all sessions
 // and repairs without deleting their fragments, and postpones each release by retentionPeriodNanos.

@@ -152,6 +152,20 @@ func (s *service) ReportDamage(ctx context.Context, request *pb.ReportDamageRequ
 	return &pb.Empty{}, err
 }
 
+// AdoptGroup implements pb.RepairServer.
+func (s *service) AdoptGroup(ctx context.Context, request *pb.AdoptGroupRequest) (*pb.Empty, error) {
+	caller, err := transport.RequirePeer(ctx, principal.RoleStore)
+	if err != nil {
+		return nil, err
+	}
+	if count := len(request.DiskIds); count > durability.MaxDisksPerStore {
+		return nil, errcode.New(errcode.Invalid, "disk_ids has %d IDs; the maximum is %d", count, durability.MaxDisksPerStore)
+	}
+	return &pb.Empty{}, s.proposeAndApply(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_AdoptGroup{
+		AdoptGroup: &pb.AdoptGroupCommand{Site: caller.Site, Store: caller.Name, Group: request},
+	}})
+}
+
 // ListStoreGroups implements pb.RepairServer.
 func (s *service) ListStoreGroups(ctx context.Context, request *pb.ListStoreGroupsRequest) (*pb.ListStoreGroupsResponse, error) {
 	caller, err := transport.RequirePeer(ctx, principal.RoleStore)

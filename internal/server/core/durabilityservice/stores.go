@@ -64,7 +64,7 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 		return nil, err
 	}
 	known := state.table.GetStore(caller.Site, caller.Name)
-	deletions, err := durability.ListDeletions(state, known, 1)
+	response, err := s.newReportResponse(state, known)
 	state.Close()
 	if err != nil {
 		return nil, err
@@ -83,7 +83,25 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 			return nil, err
 		}
 	}
-	return &pb.ReportStoreResponse{HasDeletions: len(deletions) > 0 && len(s.replica.GetMismatches()) == 0}, nil
+	return response, nil
+}
+
+func (s *service) newReportResponse(state snapshot, known *pb.StorageStore) (*pb.ReportStoreResponse, error) {
+	header, err := durability.GetHeader(state)
+	if err != nil {
+		return nil, err
+	}
+	deletions, err := durability.ListDeletions(state, known, 1)
+	response := &pb.ReportStoreResponse{
+		HasDeletions:    len(deletions) > 0 && len(s.replica.GetMismatches()) == 0,
+		RestoreLogIndex: durability.GetRestoreLogIndex(header.Restores),
+	}
+	for _, site := range state.table.Sites {
+		for _, store := range site.Stores {
+			response.DamageLogIndex = max(response.DamageLogIndex, store.DamageLogIndex)
+		}
+	}
+	return response, err
 }
 
 func (s *service) updateStore(ctx context.Context, site string, store *pb.StorageStore) error {

@@ -1,0 +1,212 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// A misplaced fragment has the hash that its manifest records, but lies on another disk, store or
+// site than the manifest names. The store keeps it while it may be the only copy, and asks the core
+// to adopt its group.
+
+// matchesManifest reports whether header, which may be nil, is that of a fragment of the committed stripe.
+func (v *stripeView) matchesManifest(header *erasure.Header) bool {
+	groups := v.stripe.GetGroups()
+	if header == nil || header.StripeID != v.stripeID || header.GroupIndex >= len(groups) {
+		return false
+	}
+	fragments := groups[header.GroupIndex].GetFragments()
+	return header.FragmentIndex < len(fragments) && bytes.Equal(fragments[header.FragmentIndex].GetHash(), header.Hash[:])
+}
+
+// mustKeep reports whether a file that the stripe does not reference stays. header is nil if it is unreadable.
+func (v *stripeView) mustKeep(disks *diskSet, header *erasure.Header) bool {
+	if v.matchesManifest(header) {
+		return !v.hasPlacedCopy(disks, header)
+	}
+	return v.isPreserved(header)
+}
+
+// hasPlacedCopy reports whether the manifest's own copy of a fragment is known to exist. Another store's
+// acknowledgement counts only if it followed the last restore, since the lost entries may have moved the group.
+func (v *stripeView) hasPlacedCopy(disks *diskSet, header *erasure.Header) bool {
+	group := v.stripe.GetGroups()[header.GroupIndex]
+	if v.current.GetGroup() != group {
+		return !group.GetUnavailable() && group.GetGeneration() >= durability.GetRestoreLogIndex(v.restores)
+	}
+	diskID := group.GetFragments()[header.FragmentIndex].GetDiskId()
+	return v.verifyFragment(context.Background(), disks, header, diskID) == nil
+}
+
+// verifyFragment reads the stripe's file on a working disk, and compares it with the manifest's hash
+// for the position that header names.
+func (v *stripeView) verifyFragment(ctx context.Context, disks *diskSet, header *erasure.Header, diskID uint64) error {
+	location, err := newGroupLocation(v.stripe, header.GroupIndex, v.stripe.GetGroups()[header.GroupIndex])
+	if err != nil {
+		return err
+	}
+	source, err := disks.getWritable(diskID)
+	if err != nil {
+		return err
+	}
+	reader, err := openFragment(disks.files, source, location, header.FragmentIndex)
+	if err != nil {
+		return err
+	}
+	defer reader.file.Close()
+	return reader.verifyCells(ctx)
+}
+
+// foundGroup has the headers of one group's fragments on the store's disks, by disk ID.
+type foundGroup map[uint64]*erasure.Header
+
+// findGroups returns the fragments on the store's disks that match the manifest, by group index.
+func (s *server) findGroups(view *stripeView) (map[int]foundGroup, error) {
+	groups := map[int]foundGroup{}
+	for diskID, source := range s.disks.listWritable() {
+		header, err := readHeaderPrefix(s.disks.files, source.getFragmentPath(view.stripeID))
+		if err != nil && !isDamage(err) {
+			return nil, err
+		}
+		if view.matchesManifest(header) {
+			if groups[header.GroupIndex] == nil {
+				groups[header.GroupIndex] = foundGroup{}
+			}
+			groups[header.GroupIndex][diskID] = header
+		}
+	}
+	return groups, nil
+}
+
+// adoptMisplacedGroup reports whether it has changed the manifest, which outdates view. The caller holds
+// the stripe's lock.
+func (s *server) adoptMisplacedGroup(ctx context.Context, view *stripeView) (isAdopted bool, err error) {
+	if view.stripe.GetState() != pb.StripeState_STRIPE_STATE_COMMITTED {
+		return false, nil
+	}
+	groups, err := s.findGroups(view)
+	if err != nil {
+		return false, err
+	}
+	ownIndex := int(view.current.GetGroupIndex())
+	for _, groupIndex := range slices.Sorted(maps.Keys(groups)) {
+		isOwn := view.current != nil && groupIndex == ownIndex
+		if !isOwn {
+			s.adoption.hasMisplacedGroups.Store(true)
+		}
+		// The files of another group block the local rebuild that would find this damage.
+		minCount := int(view.stripe.GetLayout().GetDataFragmentCount())
+		if !isOwn && view.current != nil && !view.current.GetGroup().GetDamaged() && len(groups[ownIndex]) < minCount {
+			if err := s.reportDamage(ctx, view); err != nil {
+				return false, err
+			}
+		}
+		if version.Decode(s.trust.GetDirectory().GetFederationVersion()) < version.Hashed ||
+			!isOwn && !view.stripe.GetGroups()[groupIndex].GetUnavailable() {
+			continue
+		}
+		if isAdopted, err := s.adoptGroup(ctx, view, groupIndex, groups[groupIndex]); isAdopted || err != nil {
+			return isAdopted, err
+		}
+	}
+	return false, nil
+}
+
+// adoptGroup proposes found if its intact fragments make the group readable and one of them is misplaced.
+func (s *server) adoptGroup(ctx context.Context, view *stripeView, groupIndex int, found foundGroup) (bool, error) {
+	placed := view.stripe.GetGroups()[groupIndex]
+	isMisplaced := func(diskID uint64) bool {
+		return diskID != 0 &&
+			(placed != view.current.GetGroup() || placed.Fragments[found[diskID].FragmentIndex].GetDiskId() != diskID)
+	}
+	candidates := slices.Sorted(maps.Keys(found))
+	misplaced := slices.DeleteFunc(slices.Clone(candidates), func(diskID uint64) bool { return !isMisplaced(diskID) })
+	if len(found) < len(placed.Fragments)-1 ||
+		!slices.ContainsFunc(misplaced, func(diskID uint64) bool { return !view.hasPlacedCopy(s.disks, found[diskID]) }) {
+		return false, nil
+	}
+	diskIDs, intactCount := make([]uint64, len(placed.Fragments)), 0
+	for _, diskID := range append(slices.DeleteFunc(candidates, isMisplaced), misplaced...) {
+		header := found[diskID]
+		if diskIDs[header.FragmentIndex] != 0 {
+			continue
+		}
+		err := view.verifyFragment(ctx, s.disks, header, diskID)
+		if isDamage(err) {
+			continue
+		}
+		if err == nil {
+			err = s.syncFragment(view.stripeID, diskID)
+		}
+		if err != nil {
+			return false, err
+		}
+		diskIDs[header.FragmentIndex] = diskID
+		intactCount++
+	}
+	if intactCount < len(diskIDs)-1 || !slices.ContainsFunc(diskIDs, isMisplaced) {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	defer cancel()
+	_, err := s.repair.AdoptGroup(ctx, &pb.AdoptGroupRequest{
+		StripeId: view.stripeID, GroupIndex: uint32(groupIndex), Generation: placed.GetGeneration(), DiskIds: diskIDs,
+	})
+	if errcode.Get(err) == errcode.Placement {
+		s.logger.Warn("misplaced fragments are kept, but cannot be adopted", "stripe_id", view.stripeID, "error", err)
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	s.logger.Info("adopted misplaced fragments", "stripe_id", view.stripeID, "group_index", groupIndex, "disk_ids", diskIDs)
+	// The empty page is linearizable, so every later view has the adoption.
+	_, err = s.listGroups(ctx, math.MaxUint64)
+	return true, err
+}
+
+// syncFragment makes a file durable whose writer may have crashed before it did.
+func (s *server) syncFragment(stripeID, diskID uint64) error {
+	target, err := s.disks.getWritable(diskID)
+	if err != nil {
+		return err
+	}
+	path := target.getFragmentPath(stripeID)
+	opened, err := s.disks.files.Open(path)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(opened.Sync(), opened.Close(), s.disks.syncDirectory(target, filepath.Dir(path))); err != nil {
+		return s.disks.recordWriteError(target, err)
+	}
+	return nil
+}
+
+// adoptionTrigger starts a reconciliation when the log may have made fragments adoptable.
+type adoptionTrigger struct {
+	// hasMisplacedGroups is set when a group is found that the manifest places at another store.
+	hasMisplacedGroups atomic.Bool
+	// The indexes belong to the goroutine that sends the reports.
+	restoreLogIndex, damageLogIndex uint64
+}
+
+// needsReconciliation reports whether response shows a new restore, or damage since a misplaced group was found.
+func (t *adoptionTrigger) needsReconciliation(response *pb.ReportStoreResponse) bool {
+	isRestored := response.GetRestoreLogIndex() > t.restoreLogIndex
+	hasNewDamage := response.GetDamageLogIndex() > t.damageLogIndex && t.hasMisplacedGroups.Swap(false)
+	if isRestored || hasNewDamage {
+		t.restoreLogIndex, t.damageLogIndex = response.GetRestoreLogIndex(), response.GetDamageLogIndex()
+	}
+	return isRestored || hasNewDamage
+}

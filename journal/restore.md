@@ -1,0 +1,38 @@
+# Restoring a backup without losing fragments
+
+## Adoption
+
+A backup's manifests name the disks of their day. After three disks per site were replaced, the restored
+scheduler planned local moves onto the new disks, which already held the fragments. The moves failed,
+since their sources were gone, and `abortRepair` queued their targets for deletion. `IsPreserved` did not
+help: a local move keeps its generation, so the files looked as old as the backup.
+
+| Option | Verdict |
+|---|---|
+| Give local moves a new generation | Keeps the files, but nothing ever reads them. Files that are already on disk keep their old generation |
+| Adopt through `ReserveRepairs` and `FinishRepairs`, which version 1 has | The validator refuses permuted disks, another store of the site, a full pledge, and a site that the manifest gives to another group. All of these occur after a restore |
+| Ask the manifest's store to read its copy before each deletion | The strongest evidence, but it doubles the reads of a drain, and stores of 35c7da3 cannot answer. Not built |
+| A rule in the store, and one new command | Chosen |
+
+The rule needs no log change, so it also protects a federation at version 1. A file with its manifest's
+hash stays until the placed copy is known to exist. Inside one store that is a read. For another store
+it is an acknowledgement after the last restore, from a store that is neither down nor damaged.
+
+`AdoptGroup` replaces one placement. Three things were not obvious:
+
+- Sites can have exchanged groups, so that each adoption needs a site that another group occupies. A
+  damaged group therefore takes over the vacated placement, still marked damaged.
+- The scheduler keeps reserving repairs that fail, and each cancels a correction that is verifying
+  files. So a repair tries adoption itself, before it writes.
+- A kept group blocks the local rebuild through which a store notices that its own group is missing. The
+  adoption reports that damage instead.
+
+The first version of the test required every path to survive, and failed with 4 of 16 missing. That was
+correct behaviour: once two groups were adopted, repair decoded the others, and the duplicates went. The
+test now requires every position of every stripe to stay on some disk.
+
+On 35c7da3 the test with three of four disks replaced lost 7 of 36 fragments, and the one whose sites
+have exchanged their groups lost 1 of 16, each counted at the first loss.
+
+A known gap: an adoption that is delayed in flight while the other site comes back, the store deletes
+its copy, and that site fails again, names files that are gone. The next reconciliation reports the damage.
