@@ -36,3 +36,11 @@ have exchanged their groups lost 1 of 16, each counted at the first loss.
 
 A known gap: an adoption that is delayed in flight while the other site comes back, the store deletes
 its copy, and that site fails again, names files that are gone. The next reconciliation reports the damage.
+
+## Periodic backups
+
+Every core takes its own, so no site depends on another's cron job. They go to the metadata disks in turn
+rather than to both: a disk failure then costs a day of freshness, and the space is halved. A sequence
+number orders them, because pruning by date would let one clock step remove the newest. A core without
+a majority takes none, so an outage cannot rotate the good backups out. The first follows 10 minutes
+after a start, which keeps a crash loop from scanning the whole state each time.

@@ -1300,7 +1300,9 @@ type SiteStatus struct {
 	Release          string `protobuf:"bytes,10,opt,name=release,proto3" json:"release,omitempty"`
 	SupportedVersion uint32 `protobuf:"varint,11,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	// Of the stores that answer.
-	Maintenance   []*MaintenanceTimes `protobuf:"bytes,12,rep,name=maintenance,proto3" json:"maintenance,omitempty"`
+	Maintenance []*MaintenanceTimes `protobuf:"bytes,12,rep,name=maintenance,proto3" json:"maintenance,omitempty"`
+	// Of its core's newest own backup; 0 if there is none or it is unknown.
+	BackupTimeNs  int64 `protobuf:"varint,30,opt,name=backup_time_ns,json=backupTimeNs,proto3" json:"backup_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1417,6 +1419,13 @@ func (x *SiteStatus) GetMaintenance() []*MaintenanceTimes {
 		return x.Maintenance
 	}
 	return nil
+}
+
+func (x *SiteStatus) GetBackupTimeNs() int64 {
+	if x != nil {
+		return x.BackupTimeNs
+	}
+	return 0
 }
 
 type FederationStatus struct {
@@ -1782,7 +1791,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x04 \x01(\x04R\n" +
 	"unreadable\x12\x1b\n" +
-	"\tby_margin\x18\x05 \x03(\x04R\bbyMargin\"\xe9\x03\n" +
+	"\tby_margin\x18\x05 \x03(\x04R\bbyMargin\"\x8f\x04\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
@@ -1799,7 +1808,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\arelease\x18\n" +
 	" \x01(\tR\arelease\x12+\n" +
 	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\x12?\n" +
-	"\vmaintenance\x18\f \x03(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\"\xfe\x05\n" +
+	"\vmaintenance\x18\f \x03(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\x12$\n" +
+	"\x0ebackup_time_ns\x18\x1e \x01(\x03R\fbackupTimeNs\"\xfe\x05\n" +
 	"\x10FederationStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x123\n" +

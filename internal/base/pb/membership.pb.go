@@ -1628,7 +1628,9 @@ type SiteRelease struct {
 	// Of the core, the gateways and the stores.
 	Warnings []*Warning `protobuf:"bytes,5,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Of the stores that answer.
-	Maintenance   []*MaintenanceTimes `protobuf:"bytes,6,rep,name=maintenance,proto3" json:"maintenance,omitempty"`
+	Maintenance []*MaintenanceTimes `protobuf:"bytes,6,rep,name=maintenance,proto3" json:"maintenance,omitempty"`
+	// Of the core's newest own backup, or 0.
+	BackupTimeNs  int64 `protobuf:"varint,20,opt,name=backup_time_ns,json=backupTimeNs,proto3" json:"backup_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1703,6 +1705,13 @@ func (x *SiteRelease) GetMaintenance() []*MaintenanceTimes {
 		return x.Maintenance
 	}
 	return nil
+}
+
+func (x *SiteRelease) GetBackupTimeNs() int64 {
+	if x != nil {
+		return x.BackupTimeNs
+	}
+	return 0
 }
 
 var File_fedstore_v1_membership_proto protoreflect.FileDescriptor
@@ -1831,14 +1840,15 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"owner_name\x18\x02 \x01(\tR\townerName\x12)\n" +
-	"\x10owner_generation\x18\x03 \x01(\x04R\x0fownerGeneration\"\x9d\x02\n" +
+	"\x10owner_generation\x18\x03 \x01(\x04R\x0fownerGeneration\"\xc3\x02\n" +
 	"\vSiteRelease\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12+\n" +
 	"\x11supported_version\x18\x02 \x01(\rR\x10supportedVersion\x12)\n" +
 	"\x10rollback_version\x18\x03 \x01(\rR\x0frollbackVersion\x12)\n" +
 	"\x10upgrade_blockers\x18\x04 \x03(\tR\x0fupgradeBlockers\x120\n" +
 	"\bwarnings\x18\x05 \x03(\v2\x14.fedstore.v1.WarningR\bwarnings\x12?\n" +
-	"\vmaintenance\x18\x06 \x03(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance2\xab\v\n" +
+	"\vmaintenance\x18\x06 \x03(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\x12$\n" +
+	"\x0ebackup_time_ns\x18\x14 \x01(\x03R\fbackupTimeNs2\xab\v\n" +
 	"\n" +
 	"Membership\x12H\n" +
 	"\fGetDirectory\x12 .fedstore.v1.GetDirectoryRequest\x1a\x16.fedstore.v1.Directory\x12:\n" +

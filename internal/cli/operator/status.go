@@ -45,6 +45,8 @@ type siteJSON struct {
 	SupportedVersion uint32 `json:"supported_version"`
 	// Maintenance has the stores that answer.
 	Maintenance []maintenanceJSON `json:"maintenance"`
+	// BackupAgeSeconds is that of the core's newest own backup, and null if there is none or it is unknown.
+	BackupAgeSeconds *float64 `json:"backup_age_seconds"`
 }
 
 type warningJSON struct {
@@ -106,8 +108,23 @@ func toSiteJSON(site *pb.SiteStatus) siteJSON {
 		UsedBytes: site.UsedBytes, DiskCount: site.DiskCount, FailedDiskCount: site.FailedDiskCount,
 		RepairMbit: float64(site.RepairBytesPerSecond) * 8 / 1e6, LinkMbit: float64(site.LinkBytesPerSecond) * 8 / 1e6,
 		Release: site.Release, SupportedVersion: site.SupportedVersion,
-		Maintenance: toMaintenanceJSON(site.Maintenance),
+		Maintenance:      toMaintenanceJSON(site.Maintenance),
+		BackupAgeSeconds: getBackupAgeSeconds(site),
 	}
+}
+
+func getBackupAgeSeconds(site *pb.SiteStatus) *float64 {
+	if site.BackupTimeNs == 0 {
+		return nil
+	}
+	return new(time.Since(time.Unix(0, site.BackupTimeNs)).Round(time.Second).Seconds())
+}
+
+func formatBackupAge(site *pb.SiteStatus) string {
+	if site.BackupTimeNs == 0 {
+		return "-"
+	}
+	return humanize.Time(time.Unix(0, site.BackupTimeNs))
 }
 
 func toRepairJSON(repair *pb.RepairStatus) repairJSON {
@@ -203,7 +220,7 @@ func formatStatus(status *pb.FederationStatus) string {
 func formatSites(status *pb.FederationStatus) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SITE\tSTATE\tCORE\tKEY SHARE\tDISKS\tUSED\tPLEDGED\tREGIONS\tRELEASE")
+	fmt.Fprintln(table, "SITE\tSTATE\tCORE\tKEY SHARE\tDISKS\tUSED\tPLEDGED\tREGIONS\tBACKUP\tRELEASE")
 	for _, site := range status.Sites {
 		var role string
 		switch {
@@ -224,9 +241,9 @@ func formatSites(status *pb.FederationStatus) string {
 		if site.FailedDiskCount > 0 {
 			disks += fmt.Sprintf(" (+%d failed)", site.FailedDiskCount)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", names.EscapeText(site.Name), membership.FormatState(site.State), cmp.Or(role, "-"), keyShare, disks,
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", names.EscapeText(site.Name), membership.FormatState(site.State), cmp.Or(role, "-"), keyShare, disks,
 			humanize.IBytes(site.UsedBytes), humanize.IBytes(site.PledgedBytes), names.EscapeText(strings.Join(site.Regions, ",")),
-			names.EscapeText(formatRelease(site, status.FederationVersion)))
+			formatBackupAge(site), names.EscapeText(formatRelease(site, status.FederationVersion)))
 	}
 	_ = table.Flush() // a strings.Builder does not fail
 	return strings.TrimSuffix(text.String(), "\n")

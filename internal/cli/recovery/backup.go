@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -16,9 +16,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/server/core/backup"
 )
 
 func newBackupCommand(environment *command.Environment) *cobra.Command {
@@ -39,25 +38,11 @@ func (s session) backUp(ctx context.Context, request *pb.BackUpRequest, path str
 	if _, err := os.Lstat(path); err == nil {
 		return errcode.New(errcode.Invalid, "%q exists; a backup never replaces a file", path)
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), ".fedstore-backup-*")
+	header := backup.NewHeader(s.profile.Trust.GetDirectory(), s.profile.Principal.Site)
+	size, err := backup.WriteFile(path, header, func(send func(*pb.RaftSnapshotChunk) error) error {
+		return s.receiveBackup(ctx, request, send)
+	}, math.MaxInt64)
 	if err != nil {
-		return errcode.New(errcode.Invalid, "create %q: %w", path, err)
-	}
-	defer os.Remove(file.Name())
-	directory := s.profile.Trust.GetDirectory()
-	header := &pb.BackupHeader{
-		FederationId: directory.GetFederationId(), Site: s.profile.Principal.Site, TimeNs: time.Now().UnixNano(),
-		GroupCount: raftgroup.GetIndexID(directory.GetIndexShardCount()),
-	}
-	err = s.receiveBackup(ctx, request, header, file)
-	size, seekErr := file.Seek(0, io.SeekCurrent)
-	if err = errors.Join(err, seekErr, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	if err := statedir.SyncDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	result := struct {
@@ -67,19 +52,22 @@ func (s session) backUp(ctx context.Context, request *pb.BackUpRequest, path str
 	return s.PrintResult(result, fmt.Sprintf("wrote %s to %s", humanize.IBytes(uint64(size)), names.EscapeText(path)))
 }
 
-func (s session) receiveBackup(ctx context.Context, request *pb.BackUpRequest, header *pb.BackupHeader, file io.Writer) error {
+func (s session) receiveBackup(ctx context.Context, request *pb.BackUpRequest, send func(*pb.RaftSnapshotChunk) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.AfterFunc(s.Timeout, cancel)
 	defer timer.Stop()
 	stream, err := s.core.BackUp(ctx, request, grpc.WaitForReady(true))
-	if err == nil {
-		err = writeBackup(file, header, func() (*pb.RaftSnapshotChunk, error) {
-			timer.Reset(s.Timeout)
-			return stream.Recv()
-		})
+	for err == nil {
+		timer.Reset(s.Timeout)
+		var chunk *pb.RaftSnapshotChunk
+		if chunk, err = stream.Recv(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			err = send(chunk)
+		}
 	}
-	if err != nil && !timer.Stop() {
+	if !timer.Stop() {
 		err = errcode.New(errcode.Unavailable, "no answer within --timeout %s", s.Timeout)
 	}
 	return s.describeError(err)

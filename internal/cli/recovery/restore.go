@@ -23,6 +23,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core"
+	"github.com/fedstore/fedstore/internal/server/core/backup"
 	"github.com/fedstore/fedstore/internal/server/node"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
@@ -117,18 +118,18 @@ listed. Fragments written after the backup are kept.`,
 			return errcode.New(errcode.Invalid, "open the backup: %w", err)
 		}
 		defer file.Close()
-		backup, err := openBackup(file)
+		reader, err := backup.Open(file)
 		if err != nil {
 			return err
 		}
-		if expected, actual := stopped.Trust.GetDirectory().GetFederationId(), backup.header.GetFederationId(); expected != actual {
+		if expected, actual := stopped.Trust.GetDirectory().GetFederationId(), reader.Header.GetFederationId(); expected != actual {
 			return errcode.New(errcode.Invalid, "%q is a backup of federation %q, but this core belongs to %q", file.Name(), actual, expected)
 		}
 		if err := stopped.requireNoMajority(ctx); err != nil {
 			return err
 		}
-		result := &restoration{site: stopped.Config.Site, BackupTime: time.Unix(0, backup.header.GetTimeNs()).UTC()}
-		if err := consensus.Restore(stopped.replica, backup.readChunk, result.adaptGroup); err != nil {
+		result := &restoration{site: stopped.Config.Site, BackupTime: time.Unix(0, reader.Header.GetTimeNs()).UTC()}
+		if err := consensus.Restore(stopped.replica, reader.ReadChunk, result.adaptGroup); err != nil {
 			return err
 		}
 		return environment.PrintResult(result, result.formatText())

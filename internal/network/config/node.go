@@ -20,6 +20,7 @@ import (
 )
 
 const (
+	defaultBackupInterval       = 24 * time.Hour
 	defaultScrubInterval        = 14 * 24 * time.Hour
 	defaultRescanInterval       = 10 * time.Minute
 	defaultRescanFilesPerSecond = 10_000
@@ -48,6 +49,8 @@ type Node struct {
 	// SpareDirectories are on the site's other disks. One holds a further copy of the node's keys,
 	// and others stand in for a state directory that fails.
 	SpareDirectories []string `toml:"spare_directories,omitempty,multiline"`
+	// BackupInterval is the time between a core's own backups.
+	BackupInterval string `toml:"backup_interval,omitempty"`
 	// Disks are the fragment disks of a store.
 	Disks []string `toml:"disks,omitempty,multiline"`
 	// ScrubInterval is the duration in which a store verifies all its fragments.
@@ -127,6 +130,12 @@ func (n *Node) OpenState() *statedir.Store {
 	return state
 }
 
+// GetBackupInterval returns BackupInterval, or the default if that is empty.
+func (n *Node) GetBackupInterval() time.Duration {
+	interval, _ := ParseDuration(n.BackupInterval) // Validate rejects a bad one.
+	return cmp.Or(interval, defaultBackupInterval)
+}
+
 // GetScrubInterval returns ScrubInterval, or the default if that is empty.
 func (n *Node) GetScrubInterval() time.Duration {
 	interval, _ := ParseDuration(n.ScrubInterval) // Validate rejects a bad one.
@@ -174,6 +183,7 @@ func (n *Node) Validate(path string) error {
 		{"advertise_address", n.AdvertiseAddress, validateIf(!isAgent, n.AdvertiseAddress, ValidateAddress)},
 		{"state_directories", n.StateDirectories, validateDirectories(n.StateDirectories)},
 		{"spare_directories", n.SpareDirectories, validateDirectories(slices.Concat(n.StateDirectories, n.SpareDirectories))},
+		{"backup_interval", n.BackupInterval, validateIf(n.Role == principal.RoleCore, n.BackupInterval, validateInterval)},
 		{"scrub_interval", n.ScrubInterval, validateIf(n.Role == principal.RoleStore, n.ScrubInterval, validateInterval)},
 		{"disks", n.Disks, validateIf(n.Role == principal.RoleStore, n.Disks, validateDirectories)},
 		{"publish_roots", n.PublishRoots, validateIf(isAgent, n.PublishRoots, validateDirectories)},

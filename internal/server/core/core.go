@@ -20,6 +20,7 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/server/core/administration"
+	"github.com/fedstore/fedstore/internal/server/core/backup"
 	"github.com/fedstore/fedstore/internal/server/core/catalog"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice"
 	"github.com/fedstore/fedstore/internal/server/core/federation"
@@ -70,7 +71,8 @@ func New(runtime *node.Runtime) (node.Service, error) {
 		}
 		return nil
 	})
-	runFederation, addReleases := federation.New(runtime, replica)
+	backups := backup.NewSchedule(runtime, replica)
+	runFederation, addReleases := federation.New(runtime, replica, backups.GetNewestTime)
 	keyMonitor := keyservice.NewMonitor(runtime, replica)
 	newCatalog := func(*node.Runtime, *consensus.Node) (node.Service, error) {
 		return catalog.New(runtime, replica, keyMonitor)
@@ -78,7 +80,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	newDurabilityService := func(*node.Runtime, *consensus.Node) (node.Service, error) {
 		return durabilityservice.New(runtime, replica, keyMonitor, addReleases)
 	}
-	services := []node.Service{replica.Run, runFederation, keyservice.New(runtime, replica, keyMonitor)}
+	services := []node.Service{replica.Run, runFederation, backups.Run, keyservice.New(runtime, replica, keyMonitor)}
 	for _, newService := range []func(*node.Runtime, *consensus.Node) (node.Service, error){
 		newCatalog, newDurabilityService, administration.New,
 	} {

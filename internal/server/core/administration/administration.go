@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/core/backup"
 	"github.com/fedstore/fedstore/internal/server/node"
 )
 
@@ -73,11 +74,7 @@ func (s *service) BackUp(request *pb.BackUpRequest, stream pb.ReplicaAdministrat
 		return err
 	}
 	if !request.GetAllowStale() {
-		groups := make([]raftgroup.ID, s.replica.GetGroupCount())
-		for i := range groups {
-			groups[i] = raftgroup.ID(i)
-		}
-		if err := s.replica.WaitLinearizable(stream.Context(), groups...); err != nil {
+		if err := backup.ConfirmCurrent(stream.Context(), s.replica); err != nil {
 			return errcode.New(errcode.Get(err), "%w; --allow-stale takes this site's state as it is", err)
 		}
 	}

@@ -35,12 +35,15 @@ type service struct {
 	replica     *consensus.Node
 	releases    releaseTable
 	nodeReports atomic.Pointer[[]nodeReport]
+	// getBackupTime returns the zero time while the core has no backup.
+	getBackupTime func() time.Time
 }
 
 // New registers the Membership service and gives replica the cached directory. addReleases completes
 // a status with the sites' releases and warnings.
-func New(runtime *node.Runtime, replica *consensus.Node) (_ node.Service, addReleases func(*pb.FederationStatus)) {
-	s := &service{runtime: runtime, replica: replica}
+func New(runtime *node.Runtime, replica *consensus.Node, getBackupTime func() time.Time,
+) (_ node.Service, addReleases func(*pb.FederationStatus)) {
+	s := &service{runtime: runtime, replica: replica, getBackupTime: getBackupTime}
 	pb.RegisterMembershipServer(runtime.Server, s)
 	runtime.Server.SetPublic(pb.Membership_GetDirectory_FullMethodName, pb.Membership_JoinSite_FullMethodName, pb.Membership_ReturnSite_FullMethodName)
 	runtime.AddCollector(s.collectMetrics)

@@ -48,6 +48,7 @@ func (s *service) addReleases(status *pb.FederationStatus) {
 	for _, site := range status.Sites {
 		release := s.releases.releases[site.Name]
 		site.Release, site.SupportedVersion = release.GetRelease(), release.GetSupportedVersion()
+		site.BackupTimeNs = release.GetBackupTimeNs()
 		if site.State != pb.SiteState_SITE_STATE_LOST {
 			status.Warnings = append(status.Warnings, release.GetWarnings()...)
 			site.Maintenance = release.GetMaintenance()
@@ -80,6 +81,9 @@ func (s *service) getOwnRelease(ctx context.Context) *pb.SiteRelease {
 	release := &pb.SiteRelease{
 		Release: version.GetBuild().Version, SupportedVersion: version.Supported,
 		RollbackVersion: s.replica.GetRollbackVersion(), Warnings: s.runtime.ListWarnings(),
+	}
+	if backupTime := s.getBackupTime(); !backupTime.IsZero() {
+		release.BackupTimeNs = backupTime.UnixNano()
 	}
 	reports := s.getNodeReports()
 	if s.replica.GetVersion(raftgroup.Access) < version.Supported {

@@ -1,9 +1,9 @@
-package recovery
+package backup
 
 import (
 	"bytes"
 	"crypto/sha256"
-	"io"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,24 +17,19 @@ import (
 
 func encodeBackup(t testing.TB) []byte {
 	var content bytes.Buffer
-	chunks := []*pb.RaftSnapshotChunk{{Pairs: []byte("pairs")}, {IsLast: true}}
-	require.NoError(t, writeBackup(&content, &pb.BackupHeader{Site: "north"}, func() (chunk *pb.RaftSnapshotChunk, err error) {
-		if len(chunks) == 0 {
-			return nil, io.EOF
-		}
-		chunk, chunks = chunks[0], chunks[1:]
-		return chunk, nil
+	require.NoError(t, writeContent(&content, NewHeader(nil, "north"), func(send func(*pb.RaftSnapshotChunk) error) error {
+		return errors.Join(send(&pb.RaftSnapshotChunk{Pairs: []byte("pairs")}), send(&pb.RaftSnapshotChunk{IsLast: true}))
 	}))
 	return content.Bytes()
 }
 
-func openContent(t testing.TB, content []byte) (*backupReader, error) {
+func openContent(t testing.TB, content []byte) (*Reader, error) {
 	path := filepath.Join(t.TempDir(), "backup")
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	file, err := os.Open(path)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, file.Close()) })
-	return openBackup(file)
+	return Open(file)
 }
 
 func addChecksum(content []byte) []byte {
@@ -46,8 +41,8 @@ func TestBackupRoundTripsAndRejectsAnyDamage(t *testing.T) {
 	content := encodeBackup(t)
 	reader, err := openContent(t, content)
 	require.NoError(t, err)
-	require.Equal(t, "north", reader.header.GetSite())
-	chunk, err := reader.readChunk()
+	require.Equal(t, "north", reader.Header.GetSite())
+	chunk, err := reader.ReadChunk()
 	require.NoError(t, err)
 	require.Equal(t, "pairs", string(chunk.GetPairs()))
 
@@ -70,7 +65,7 @@ func FuzzOpenBackup(f *testing.F) {
 	f.Fuzz(func(t *testing.T, messages []byte) {
 		reader, err := openContent(t, addChecksum(append([]byte(backupMagic), messages...)))
 		for err == nil {
-			_, err = reader.readChunk()
+			_, err = reader.ReadChunk()
 		}
 		require.Equal(t, errcode.Invalid, errcode.Get(err))
 	})

@@ -1,0 +1,135 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/statedir"
+)
+
+const (
+	archiveDirectoryName = "backups"
+	maxArchivedCount     = 7
+	// The backups on a disk take at most one part in capacityDivisor of it, and a new one at most one
+	// part in freeSpaceDivisor of what is free.
+	capacityDivisor  = 4
+	freeSpaceDivisor = 2
+	// A name has a sequence number and the time. Only the number orders the backups, so a wrong clock
+	// cannot make the newest one look expendable.
+	nameFormat = "%d-%s"
+	timeLayout = "20060102T150405Z.backup"
+)
+
+// archive keeps a core's own backups, on its metadata disks in turn.
+type archive struct {
+	stateDirectories []string
+	getDiskUsage     func(path string) (vfs.DiskUsage, error)
+}
+
+type archivedFile struct {
+	path      string
+	sequence  int
+	time      time.Time
+	sizeBytes int64
+}
+
+// listFiles returns the backups on the disks that can be read, oldest first.
+func (a archive) listFiles() (files []archivedFile) {
+	for _, stateDirectory := range a.stateDirectories {
+		directory := filepath.Join(stateDirectory, archiveDirectoryName)
+		entries, _ := os.ReadDir(directory) // a backup that cannot be listed does not count
+		for _, entry := range entries {
+			file, timeText := archivedFile{path: filepath.Join(directory, entry.Name())}, ""
+			_, nameErr := fmt.Sscanf(entry.Name(), nameFormat, &file.sequence, &timeText)
+			parsed, timeErr := time.Parse(timeLayout, timeText)
+			if info, err := entry.Info(); cmp.Or(nameErr, timeErr, err) == nil && file.sequence > 0 {
+				file.time, file.sizeBytes = parsed, info.Size()
+				files = append(files, file)
+			}
+		}
+	}
+	slices.SortFunc(files, func(a, b archivedFile) int { return cmp.Compare(a.sequence, b.sequence) })
+	return files
+}
+
+// getNewest returns the zero value if there is no backup.
+func (a archive) getNewest() archivedFile {
+	files := append([]archivedFile{{}}, a.listFiles()...)
+	return files[len(files)-1]
+}
+
+// addFile writes a backup to the next disk that takes it, and removes those beyond the limits.
+func (a archive) addFile(header *pb.BackupHeader, source Source) (path string, err error) {
+	newest := a.getNewest()
+	name := fmt.Sprintf(nameFormat, newest.sequence+1, time.Unix(0, header.GetTimeNs()).UTC().Format(timeLayout))
+	var failures []error
+	for i := range a.stateDirectories {
+		path = filepath.Join(a.stateDirectories[(newest.sequence+i)%len(a.stateDirectories)], archiveDirectoryName, name)
+		if err := a.writeWithinLimits(path, header, source, newest); err != nil {
+			failures = append(failures, err)
+			continue
+		}
+		files := a.listFiles()
+		for _, file := range files[:max(0, len(files)-maxArchivedCount)] {
+			err = errors.Join(err, os.Remove(file.path))
+		}
+		return path, err
+	}
+	return "", errors.Join(failures...)
+}
+
+// writeWithinLimits makes room by removing the oldest backups on the disk of path, but never newest.
+func (a archive) writeWithinLimits(path string, header *pb.BackupHeader, source Source, newest archivedFile) error {
+	directory := filepath.Dir(path)
+	if err := prepareDirectory(directory); err != nil {
+		return err
+	}
+	for {
+		usage, err := a.getDiskUsage(directory)
+		if err != nil {
+			return err
+		}
+		files := slices.DeleteFunc(a.listFiles(), func(file archivedFile) bool { return filepath.Dir(file.path) != directory })
+		maxBytes := int64(usage.TotalBytes / capacityDivisor)
+		for _, file := range files {
+			maxBytes -= file.sizeBytes
+		}
+		maxBytes = max(0, min(maxBytes, int64(usage.AvailBytes/freeSpaceDivisor)))
+		canRemove := len(files) > 0 && files[0].path != newest.path
+		if maxBytes >= newest.sizeBytes || !canRemove {
+			if _, err = WriteFile(path, header, source, maxBytes); !errors.Is(err, ErrTooLarge) {
+				return err
+			} else if !canRemove {
+				return fmt.Errorf("%q has room for %s: %w", directory, humanize.IBytes(uint64(maxBytes)), err)
+			}
+		}
+		if err := os.Remove(files[0].path); err != nil {
+			return err
+		}
+	}
+}
+
+// prepareDirectory creates directory, but not its parent, whose disk may be unmounted. It removes the
+// files of interrupted backups.
+func prepareDirectory(directory string) error {
+	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if isTemporary, _ := filepath.Match(temporaryPattern, entry.Name()); isTemporary {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
+		}
+	}
+	return errors.Join(err, statedir.SyncDirectory(filepath.Dir(directory)))
+}

@@ -1,0 +1,56 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+func TestArchiveIsBoundedInNumberAndSpace(t *testing.T) {
+	usage := vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}
+	a := archive{[]string{t.TempDir(), t.TempDir()}, func(string) (vfs.DiskUsage, error) { return usage, nil }}
+	now := time.Now()
+	addFile := func(sizeBytes int) error {
+		now = now.Add(-time.Hour) // the clock does not decide which backups stay
+		_, err := a.addFile(&pb.BackupHeader{TimeNs: now.UnixNano()}, func(send func(*pb.RaftSnapshotChunk) error) error {
+			return send(&pb.RaftSnapshotChunk{Pairs: make([]byte, sizeBytes)})
+		})
+		return err
+	}
+	listSequences := func() (sequences []int) {
+		for _, file := range a.listFiles() {
+			sequences = append(sequences, file.sequence)
+		}
+		return sequences
+	}
+	for range 11 {
+		require.NoError(t, addFile(10_000))
+	}
+	require.Equal(t, []int{5, 6, 7, 8, 9, 10, 11}, listSequences())
+	require.Equal(t, now.Unix(), a.getNewest().time.Unix())
+
+	usage.TotalBytes = capacityDivisor * 25_000
+	require.NoError(t, addFile(10_000))
+	require.NoError(t, addFile(10_000))
+	require.Equal(t, []int{10, 11, 12, 13}, listSequences())
+
+	usage.AvailBytes = freeSpaceDivisor * 9_000
+	require.ErrorIs(t, addFile(10_000), ErrTooLarge)
+	require.Contains(t, listSequences(), 13, "the newest backup outlives a failure")
+
+	// The next backup is due on the second disk, which has failed. The first has a crash's leftover.
+	usage.AvailBytes = 1 << 30
+	require.NoError(t, os.RemoveAll(a.stateDirectories[1]))
+	leftover := filepath.Join(a.stateDirectories[0], archiveDirectoryName, ".fedstore-backup-1")
+	require.NoError(t, os.WriteFile(leftover, nil, 0o600))
+	require.NoError(t, addFile(10_000))
+	require.Equal(t, []int{13, 14}, listSequences())
+	require.NoFileExists(t, leftover)
+	require.NoDirExists(t, a.stateDirectories[1])
+}

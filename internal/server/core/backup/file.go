@@ -1,0 +1,135 @@
+// Package backup reads and writes backups of the metadata, and takes a core's periodic ones.
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/network/transport"
+)
+
+// A backup file is backupMagic, a pb.BackupHeader, pb.RaftSnapshotChunks, and the SHA-256 of all
+// that. Each message follows its size as a varint.
+const (
+	backupMagic         = "FEDSTORE BACKUP\n"
+	backupFormatVersion = 1
+	temporaryPattern    = ".fedstore-backup-*"
+)
+
+// Source calls send with each chunk of a backup.
+type Source func(send func(*pb.RaftSnapshotChunk) error) error
+
+// NewHeader returns the header of a backup that site starts now.
+func NewHeader(directory *pb.Directory, site string) *pb.BackupHeader {
+	return &pb.BackupHeader{
+		FormatVersion: backupFormatVersion, FederationId: directory.GetFederationId(), Site: site,
+		TimeNs: time.Now().UnixNano(), GroupCount: raftgroup.GetIndexID(directory.GetIndexShardCount()),
+	}
+}
+
+// ErrTooLarge is returned for a backup that exceeds its limit.
+var ErrTooLarge = errors.New("the backup exceeds its size limit")
+
+// WriteFile stores a backup of at most maxBytes durably at path, which appears only when complete.
+func WriteFile(path string, header *pb.BackupHeader, source Source, maxBytes int64) (sizeBytes int64, err error) {
+	file, err := os.CreateTemp(filepath.Dir(path), temporaryPattern)
+	if err != nil {
+		return 0, errcode.New(errcode.Invalid, "create %q: %w", path, err)
+	}
+	defer os.Remove(file.Name())
+	err = writeContent(file, header, func(send func(*pb.RaftSnapshotChunk) error) error {
+		return source(func(chunk *pb.RaftSnapshotChunk) error {
+			if maxBytes -= int64(proto.Size(chunk)); maxBytes < 0 {
+				return ErrTooLarge
+			}
+			return send(chunk)
+		})
+	})
+	sizeBytes, seekErr := file.Seek(0, io.SeekCurrent)
+	if err = errors.Join(err, seekErr, file.Sync(), file.Close()); err != nil {
+		return 0, err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return 0, err
+	}
+	return sizeBytes, statedir.SyncDirectory(filepath.Dir(path))
+}
+
+func writeContent(file io.Writer, header *pb.BackupHeader, source Source) error {
+	hash := sha256.New()
+	output := io.MultiWriter(file, hash)
+	if _, err := io.WriteString(output, backupMagic); err != nil {
+		return err
+	}
+	if _, err := protodelim.MarshalTo(output, header); err != nil {
+		return err
+	}
+	err := source(func(chunk *pb.RaftSnapshotChunk) error {
+		_, err := protodelim.MarshalTo(output, chunk)
+		return err
+	})
+	if err == nil {
+		_, err = file.Write(hash.Sum(nil))
+	}
+	return err
+}
+
+// Reader reads a backup whose checksum is correct.
+type Reader struct {
+	Header *pb.BackupHeader
+	input  *bufio.Reader
+}
+
+// Open verifies the whole file and reads its header.
+func Open(file *os.File) (*Reader, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	magic, expected, hash := make([]byte, len(backupMagic)), make([]byte, sha256.Size), sha256.New()
+	contentSize := info.Size() - sha256.Size
+	if _, err := file.ReadAt(magic, 0); err != nil || string(magic) != backupMagic || contentSize < int64(len(magic)) {
+		return nil, errcode.New(errcode.Invalid, "%q is not a file written by 'fedstore core backup'", file.Name())
+	}
+	_, hashErr := io.Copy(hash, io.NewSectionReader(file, 0, contentSize))
+	if _, err := file.ReadAt(expected, contentSize); err != nil || hashErr != nil {
+		return nil, errors.Join(hashErr, err)
+	}
+	if actual := hash.Sum(nil); !bytes.Equal(expected, actual) {
+		return nil, errcode.New(errcode.Corrupt, "%q is truncated or corrupt: it ends in checksum %x, but its content has %x", file.Name(), expected, actual)
+	}
+	reader := &Reader{Header: &pb.BackupHeader{}, input: bufio.NewReader(io.NewSectionReader(file, int64(len(magic)), contentSize-int64(len(magic))))}
+	if err := reader.readMessage(reader.Header); err != nil {
+		return nil, err
+	}
+	if version := reader.Header.GetFormatVersion(); version != backupFormatVersion {
+		return nil, errcode.New(errcode.Invalid, "%q has backup format %d; this program reads format %d", file.Name(), version, backupFormatVersion)
+	}
+	return reader, nil
+}
+
+func (r *Reader) readMessage(message proto.Message) error {
+	if err := (protodelim.UnmarshalOptions{MaxSize: transport.MaxMessageSize}).UnmarshalFrom(r.input, message); err != nil {
+		return errcode.New(errcode.Invalid, "read the backup: %v", err)
+	}
+	return nil
+}
+
+// ReadChunk returns the next chunk.
+func (r *Reader) ReadChunk() (*pb.RaftSnapshotChunk, error) {
+	chunk := &pb.RaftSnapshotChunk{}
+	return chunk, r.readMessage(chunk)
+}

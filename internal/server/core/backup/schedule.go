@@ -1,0 +1,141 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/server/node"
+)
+
+const (
+	// maxCheckInterval delays the first backup after a start, and each retry.
+	maxCheckInterval = 10 * time.Minute
+	// overdueIntervalCount intervals without a backup raise a warning.
+	overdueIntervalCount = 2
+	confirmationTimeout  = 30 * time.Second
+)
+
+// Schedule takes a core's periodic backups, and reports their age.
+type Schedule struct {
+	runtime  *node.Runtime
+	replica  *consensus.Node
+	archive  archive
+	interval time.Duration
+	start    time.Time
+
+	mutex sync.Mutex
+	// newestTime is zero while there is no backup.
+	newestTime time.Time
+	// failure is that of the last attempt.
+	failure error
+}
+
+// NewSchedule registers the metric and the warning.
+func NewSchedule(runtime *node.Runtime, replica *consensus.Node) *Schedule {
+	s := &Schedule{
+		runtime: runtime, replica: replica, interval: runtime.Config.GetBackupInterval(), start: time.Now(),
+		archive: archive{runtime.Config.StateDirectories, vfs.Default.GetDiskUsage},
+	}
+	runtime.AddWarnings(s.listWarnings)
+	runtime.AddCollector(func(_ context.Context, samples node.Samples) error {
+		if newest := s.GetNewestTime(); !newest.IsZero() {
+			samples.AddGauge("backup_age_seconds", "Age of the core's newest own backup.", time.Since(newest).Seconds())
+		}
+		return nil
+	})
+	return s
+}
+
+// GetNewestTime returns when the newest backup was taken, or the zero time.
+func (s *Schedule) GetNewestTime() time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.newestTime
+}
+
+func (s *Schedule) listWarnings() []*pb.Warning {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	message, age := "the core has no backup of the metadata", time.Since(cmp.Or(s.newestTime, s.start))
+	if age < overdueIntervalCount*s.interval && (s.failure == nil || !s.newestTime.IsZero()) {
+		return nil
+	}
+	if !s.newestTime.IsZero() {
+		message = fmt.Sprintf("the core's newest backup of the metadata is %s old", age.Round(time.Second))
+	}
+	if s.failure != nil {
+		message += ": " + s.failure.Error()
+	}
+	return []*pb.Warning{{Kind: "backup_overdue", Message: message}}
+}
+
+// Run takes backups until ctx ends. It does not wait for its loop, which a hung disk may block.
+func (s *Schedule) Run(ctx context.Context) error {
+	go s.runLoop(ctx)
+	<-ctx.Done()
+	return nil
+}
+
+func (s *Schedule) runLoop(ctx context.Context) {
+	// After a backup, a whole interval passes on the monotonic clock, so clock steps cannot use up the archive.
+	var earliestNext time.Time
+	s.recordResult(nil)
+	for timing.Sleep(ctx, min(s.interval, maxCheckInterval)) == nil {
+		// A backup that is dated in the future has an unknown age.
+		if age := time.Since(s.archive.getNewest().time); age >= 0 && age < s.interval || time.Now().Before(earliestNext) {
+			s.recordResult(nil)
+			continue
+		}
+		start := time.Now()
+		path, err := s.takeBackup(ctx)
+		if path != "" {
+			earliestNext = start.Add(s.interval)
+			s.runtime.Logger.Info("backed up the metadata", "path", path)
+		}
+		if err != nil && ctx.Err() == nil {
+			s.runtime.Logger.Warn("the periodic backup failed", "error", err)
+		}
+		s.recordResult(err)
+	}
+}
+
+func (s *Schedule) recordResult(failure error) {
+	newest := s.archive.getNewest()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.newestTime, s.failure = newest.time, failure
+}
+
+// takeBackup refuses state that is stale or has diverged, which would displace better backups.
+func (s *Schedule) takeBackup(ctx context.Context) (path string, err error) {
+	header := NewHeader(s.runtime.Trust.GetDirectory(), s.runtime.Principal.Site)
+	if err := s.replica.CheckNotDissenting(); err != nil {
+		return "", err
+	}
+	confirmationContext, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	if err := ConfirmCurrent(confirmationContext, s.replica); err != nil {
+		return "", err
+	}
+	return s.archive.addFile(header, func(send func(*pb.RaftSnapshotChunk) error) error {
+		return s.replica.BackUp(func(chunk *pb.RaftSnapshotChunk) error { return cmp.Or(ctx.Err(), send(chunk)) })
+	})
+}
+
+// ConfirmCurrent returns once replica has everything that any group committed before the call.
+func ConfirmCurrent(ctx context.Context, replica *consensus.Node) error {
+	groups := make([]raftgroup.ID, replica.GetGroupCount())
+	for i := range groups {
+		groups[i] = raftgroup.ID(i)
+	}
+	return replica.WaitLinearizable(ctx, groups...)
+}
