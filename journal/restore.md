@@ -44,3 +44,22 @@ rather than to both: a disk failure then costs a day of freshness, and the space
 number orders them, because pruning by date would let one clock step remove the newest. A core without
 a majority takes none, so an outage cannot rotate the good backups out. The first follows 10 minutes
 after a start, which keeps a crash loop from scanning the whole state each time.
+
+## Indexes of a restored history
+
+The first index was the larger of a clock value and the backup's index plus 2^40. For a backup of a
+restored history the second always won, so restoring it twice gave the same indexes, stripe IDs and key
+epochs. On 35c7da3 the test lost 6 of 16 fragments.
+
+| Option | Verdict |
+|---|---|
+| Add the clock instead of taking the maximum | Repeats with a stopped or reset clock, and a clock far ahead leaves the exact range of JSON |
+| A random first index | Unique, but stores, directories and key holders need a later history to be higher |
+| A counter at the restoring site | The next restore may run at another site |
+| Above every index that any node knows, plus a random offset | Chosen. Every node already caches the directory, whose version is a log index, and it survives `core reset` |
+
+No rule can order two restores that share no node, so the parties that could be harmed check for
+themselves. A store records the history that it follows, and a bound on the indexes that it has used,
+before it acts; it refuses a history that does not start above that bound. A fixed distance would need
+no later writes, but would refuse harmless restores by 35c7da3. A key holder joins no attempt whose
+epoch it has already seen activated.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -70,10 +71,11 @@ func (n *Node) HashState(ctx context.Context, group raftgroup.ID) (digest []byte
 type RestoreFunc func(group raftgroup.ID, tx kv.Writer, entry kv.LogEntry, backupIndex uint64) error
 
 // Restore fills empty directories from the chunks of BackUp, and starts a new history with this site
-// as its only voter. Its indexes lie above those of every earlier history. Replicas of other
-// histories ignore it until they are reset; empty ones join it.
-func Restore(config Config, receive func() (*pb.RaftSnapshotChunk, error), adapt RestoreFunc) error {
+// as its only voter. Its indexes lie above those of the backup's history, and of the one that has
+// knownIndex. Replicas of other histories ignore it until they are reset; empty ones join it.
+func Restore(config Config, knownIndex uint64, receive func() (*pb.RaftSnapshotChunk, error), adapt RestoreFunc) error {
 	now := time.Now()
+	var firstIndex uint64
 	return createStore(config, func(store *raftstore.Store, group raftgroup.ID, raftID uint64) error {
 		first, err := receive()
 		if err != nil {
@@ -84,7 +86,14 @@ func Restore(config Config, receive func() (*pb.RaftSnapshotChunk, error), adapt
 			return errcode.New(errcode.Invalid, "the backup has group %d in format %d, expected group %d in format %d at most",
 				header.GetGroup(), header.GetFormatVersion(), group, version.Supported)
 		}
-		state := protocol.MakeRestoredState(header.GetState(), raftID, now)
+		if firstIndex == 0 {
+			if knownIndex = max(knownIndex, header.GetState().GetIndex()); knownIndex > protocol.MaxKnownIndex {
+				return errcode.New(errcode.Invalid, "a history cannot follow log index %d; the maximum is %d",
+					knownIndex, uint64(protocol.MaxKnownIndex))
+			}
+			firstIndex = protocol.ChooseFirstIndex(knownIndex, rand.Uint64())
+		}
+		state := protocol.MakeRestoredState(header.GetState(), raftID, firstIndex, now)
 		if group == raftgroup.Access {
 			state.HistorySecret = drawHistorySecret()
 		}

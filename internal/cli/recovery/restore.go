@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -104,7 +106,8 @@ type restoration struct {
 }
 
 func newRestoreCommand(environment *command.Environment) *cobra.Command {
-	return newOfflineCommand(&cobra.Command{
+	var afterIndex uint64
+	subcommand := newOfflineCommand(&cobra.Command{
 		Use: "restore FILE --config FILE", Short: "Restart a federation that has lost its majority from a backup", Args: cobra.ExactArgs(1),
 		Long: `Run this at one site, whose core is stopped and empty ('core reset'), and start that core. Every other
 site then stops its core, runs 'core reset' and starts it again. Until it does, it keeps its own
@@ -129,11 +132,37 @@ listed. Fragments written after the backup are kept.`,
 			return err
 		}
 		result := &restoration{site: stopped.Config.Site, BackupTime: time.Unix(0, reader.Header.GetTimeNs()).UTC()}
-		if err := consensus.Restore(stopped.replica, reader.ReadChunk, result.adaptGroup); err != nil {
+		knownIndex := max(afterIndex, stopped.findKnownIndex(ctx))
+		if err := consensus.Restore(stopped.replica, knownIndex, reader.ReadChunk, result.adaptGroup); err != nil {
 			return err
 		}
 		return environment.PrintResult(result, result.formatText())
 	})
+	subcommand.Flags().Uint64Var(&afterIndex, "after-index", 0, "continue above this log index, which a store's warning names")
+	return subcommand
+}
+
+// findKnownIndex returns a log index of the newest history that this core, or a core or gateway that
+// answers, has followed. Their cached directories outlive `core reset`.
+func (s stoppedCore) findKnownIndex(ctx context.Context) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var targets []transport.Target
+	for _, site := range s.Trust.GetDirectory().GetSites() {
+		targets = append(append(targets, transport.GetCoreTarget(site)), transport.GetGatewayTargets(site)...)
+	}
+	indexes := make([]uint64, len(targets))
+	var probes sync.WaitGroup
+	for i, target := range targets {
+		probes.Go(func() {
+			if connection, err := s.Dialer.GetConnection(target, ""); err == nil {
+				report, _ := pb.NewNodeReporterClient(connection).GetNodeReport(ctx, &pb.Empty{})
+				indexes[i] = report.GetDirectoryVersion()
+			}
+		})
+	}
+	probes.Wait()
+	return slices.Max(append(indexes, s.Trust.GetDirectory().GetVersion()))
 }
 
 // requireNoMajority fails if another site's core is reachable and confirms its state with a majority.

@@ -13,11 +13,15 @@ import (
 // one site cannot overwrite what the others still hold.
 const lineageShift = 32
 
-// restoredIndexesPerSecond keeps the indexes of a restored history above those of every earlier
-// one, which had fewer entries than this per second, and below 2^53 for 270 years.
-const restoredIndexesPerSecond = 1 << 20
-
-var restoreEpoch = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
+const (
+	// historyIndexCount exceeds the indexes, stripe IDs and key epochs that one history uses.
+	historyIndexCount = 1 << 40
+	// The first index of a history, without its lower bits, is the upper half of its terms.
+	lineageIndexShift = 20
+	// MaxKnownIndex leaves room for another history whose lineage has 32 bits. Each restore adds less than
+	// 2^41, so it permits 2,000 of them, and every index stays exact in JSON.
+	MaxKnownIndex = 1<<(32+lineageIndexShift) - 2*historyIndexCount
+)
 
 func toLineage(term uint64) uint64 { return 1 + term>>lineageShift }
 
@@ -42,13 +46,17 @@ func (r *Replica) sharesLineage(p *peer, lineage uint64) bool {
 	return !isOther
 }
 
-// MakeRestoredState returns the first state of a new history that continues backup at time now,
-// with raftID as the only voter.
-func MakeRestoredState(backup *pb.RaftAppliedState, raftID uint64, now time.Time) *pb.RaftAppliedState {
-	seconds := uint64(max(now.Sub(restoreEpoch), 0) / time.Second)
+// ChooseFirstIndex returns the first index of a history that follows the one with knownIndex, which is at
+// most MaxKnownIndex. random separates two restores that know nothing of each other.
+func ChooseFirstIndex(knownIndex, random uint64) uint64 {
+	return knownIndex + historyIndexCount + random%historyIndexCount
+}
+
+// MakeRestoredState returns the first state of a new history that continues backup at firstIndex and
+// time now, with raftID as the only voter.
+func MakeRestoredState(backup *pb.RaftAppliedState, raftID, firstIndex uint64, now time.Time) *pb.RaftAppliedState {
 	state := proto.CloneOf(backup)
-	state.Index = max(seconds*restoredIndexesPerSecond, backup.GetIndex()+1<<40)
-	state.Term = max(seconds, backup.GetTerm()>>lineageShift+1) << lineageShift
+	state.Index, state.Term = firstIndex, firstIndex>>lineageIndexShift<<lineageShift
 	state.TimeNs, state.Sessions = max(backup.GetTimeNs(), now.UnixNano()), nil
 	state.Membership = &pb.RaftMembership{VoterSet: &pb.RaftVoterSet{Index: state.GetIndex(), Term: state.GetTerm(), Voters: []uint64{raftID}}}
 	return state

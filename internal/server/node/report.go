@@ -31,6 +31,8 @@ func (r reporter) GetNodeReport(ctx context.Context, _ *pb.Empty) (*pb.NodeRepor
 		SentBytes:     inbound.SentBytes.Load() + outbound.SentBytes.Load(),
 		ReceivedBytes: inbound.ReceivedBytes.Load() + outbound.ReceivedBytes.Load(),
 		Warnings:      r.runtime.ListWarnings(),
+
+		DirectoryVersion: r.runtime.Trust.GetDirectory().GetVersion(),
 	}
 	if r.getStaleness != nil {
 		report.StalenessNs = int64(r.getStaleness())

@@ -40,7 +40,6 @@ type server struct {
 	pb.UnimplementedStoreMaintenanceServer
 	principal   principal.Principal
 	credentials *identity.Credentials
-	trust       *identity.Trust
 	address     string
 	trust       *identity.Trust
 	durability  pb.DurabilityClient
@@ -68,6 +67,7 @@ type server struct {
 	reconciliations  reconciliationSchedule
 	scrubs           scrubSchedule
 	adoption         adoptionTrigger
+	history          *historyGuard
 }
 
 // New opens the configured disks and registers the store's handlers.
@@ -95,7 +95,8 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 	}
 	s.trust = runtime.Trust
 	s.fetcher = rebuild.NewFetcher(runtime.Principal.Site, runtime.Dialer, runtime.Trust, s.limiter)
-	s.trust = runtime.Trust
+	s.history = loadHistoryGuard(runtime.State, runtime.Logger)
+	runtime.AddWarnings(s.history.listWarnings)
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })
 	if err := s.disks.openDisks(runtime.Config.Disks); err != nil {
 		return nil, err
@@ -173,6 +174,9 @@ func (s *server) sendReport(ctx context.Context) error {
 	})
 	if err == nil && (response.GetHasDeletions() || !s.isReady()) {
 		notifyChannel(s.deletionsPending)
+	}
+	if err == nil {
+		s.history.updateWarning(response.GetRestoreLogIndex())
 	}
 	if err == nil && s.adoption.needsReconciliation(response) {
 		notifyChannel(s.disks.attached)

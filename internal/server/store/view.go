@@ -85,6 +85,10 @@ func (s *server) requestView(ctx context.Context, request *pb.GetStripeRequest) 
 	if err != nil {
 		return nil, err
 	}
+	usedIndex := max(response.GetLogIndex(), response.GetStripe().GetId())
+	if err := s.history.followHistory(durability.GetRestoreLogIndex(response.GetRestores()), usedIndex); err != nil {
+		return nil, err
+	}
 	s.raiseMinLogIndex(response.GetLogIndex())
 	view := &stripeView{stripeID: stripeID, logIndex: response.GetLogIndex(), stripe: response.GetStripe(), writer: response.GetWriter(), restores: response.GetRestores()}
 	var groupIndexes []uint32

@@ -47,6 +47,10 @@ func (p *participant) reconcileState(ctx context.Context, state *pb.KeyState) er
 	if state.GetLastEpoch() < p.shares.getNewestEpoch() {
 		return nil // the state predates a stored share, and says nothing about it
 	}
+	held := p.shares.getShare(state.GetAttempt().GetEpoch())
+	if held != nil && held.stored.GetEpoch().GetActivatedNs() != 0 {
+		return nil // the state is old, or its history repeats an epoch of another
+	}
 	previousKeys := keyepoch.ListKeys(p.shares.keyState.Swap(state))
 	for _, key := range keyepoch.ListKeys(state) {
 		if previousKeys.Find(key.GetKeyId()).GetEpoch() != key.GetEpoch() {
