@@ -144,9 +144,11 @@ func (s *server) tryCorrection(ctx context.Context, stripeID uint64, scope corre
 	release, err := s.locks.acquireLock(lockContext, stripeID, &stripeLock{cancel: cancel})
 	isPreempted := err != nil
 	if !isPreempted {
-		err = s.correctLockedStripe(lockContext, stripeID, scope)
+		_, err = abandonIfHung(lockContext, s.disks, func(ctx context.Context) (any, error) {
+			defer release()
+			return nil, s.correctLockedStripe(ctx, stripeID, scope)
+		})
 		isPreempted = lockContext.Err() != nil
-		release()
 	}
 	switch {
 	case ctx.Err() != nil:

@@ -43,7 +43,9 @@ func (s *server) runDeletionPass(ctx context.Context) (int, error) {
 	diskSlots := make(chan struct{}, maxConcurrentDeletionCount)
 	for _, deletions := range byStripe {
 		deleting.Go(func() error {
-			deleted, err := s.deleteFragments(ctx, disks, deletions, diskSlots)
+			deleted, err := abandonIfHung(ctx, s.disks, func(ctx context.Context) ([]*pb.FragmentDeletion, error) {
+				return s.deleteFragments(ctx, disks, deletions, diskSlots)
+			})
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, deletion := range deleted {
@@ -56,7 +58,9 @@ func (s *server) runDeletionPass(ctx context.Context) (int, error) {
 
 	confirmed := &pb.FragmentDeletions{}
 	syncError := runConcurrently(slices.Collect(maps.Keys(deletedByDisk)), func(diskID uint64) error {
-		err := s.syncDeletions(diskID, disks[diskID], deletedByDisk[diskID])
+		_, err := callDisk(ctx, s.disks, diskID, func() (any, error) {
+			return nil, s.syncDeletions(diskID, disks[diskID], deletedByDisk[diskID])
+		})
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -94,8 +98,12 @@ func (s *server) deleteFragments(ctx context.Context, disks map[uint64]*disk, de
 		return nil, err
 	}
 	view.isQueued = true
-	diskSlots <- struct{}{}
-	defer func() { <-diskSlots }()
+	select {
+	case diskSlots <- struct{}{}:
+		defer func() { <-diskSlots }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 	for _, deletion := range deletions {
 		if target := disks[deletion.GetDiskId()]; target == nil {
 			continue

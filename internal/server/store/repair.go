@@ -87,17 +87,30 @@ func (s *server) getSlotCount(task *pb.RepairTask, isRefused bool) int64 {
 	return int64(min(1+seconds/decodeSlotDuration.Seconds(), maxDecodeSlotCount))
 }
 
+// newOutcomes returns a failed outcome for each group of task.
+func newOutcomes(task *pb.RepairTask) (outcomes []*pb.RepairOutcome) {
+	for _, pending := range task.GetPlacements() {
+		outcomes = append(outcomes, &pb.RepairOutcome{
+			StripeId: task.GetStripe().GetId(), GroupIndex: pending.GetGroupIndex(), LogIndex: pending.GetLogIndex(),
+		})
+	}
+	return outcomes
+}
+
 // runRepair returns the outcomes of task, which are invalid once ctx has ended.
 func (s *server) runRepair(ctx context.Context, task *pb.RepairTask, slots *semaphore.Weighted) (results []*pb.RepairOutcome) {
-	for _, pending := range task.GetPlacements() {
-		results = append(results, &pb.RepairOutcome{StripeId: task.GetStripe().GetId(), GroupIndex: pending.GetGroupIndex(), LogIndex: pending.GetLogIndex()})
-	}
+	results = newOutcomes(task)
 	var err error
 	isRefused := s.fetcher.PrepareTask(ctx, task)
 	if isRefused && rebuild.CanShareDecode(task.GetStripe(), task.GetPlacements()[0]) {
 		results[0].RequestsSharedDecode = true
 	} else if slotCount := s.getSlotCount(task, isRefused); slots.Acquire(ctx, slotCount) == nil {
-		err = s.executeRepair(ctx, task.GetOwner(), isRefused, results)
+		var outcomes []*pb.RepairOutcome
+		outcomes, err = abandonIfHung(ctx, s.disks, func(ctx context.Context) ([]*pb.RepairOutcome, error) {
+			outcomes := newOutcomes(task)
+			return outcomes, s.executeRepair(ctx, task.GetOwner(), isRefused, outcomes)
+		})
+		copy(results, outcomes)
 		slots.Release(slotCount)
 	}
 	if ctx.Err() != nil {

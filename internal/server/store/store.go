@@ -97,6 +97,7 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 	s.fetcher = rebuild.NewFetcher(runtime.Principal.Site, runtime.Dialer, runtime.Trust, s.limiter)
 	s.history = loadHistoryGuard(runtime.State, runtime.Logger)
 	runtime.AddWarnings(s.history.listWarnings)
+	s.locks.disks = s.disks
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })
 	if err := s.disks.openDisks(runtime.Config.Disks); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -13,6 +14,7 @@ import (
 type stripeLocks struct {
 	mutex   sync.Mutex
 	holders map[uint64]*stripeLock // by stripe ID
+	disks   *diskSet
 }
 
 // stripeLock is held by an upload, a repair, a deletion or a local correction.
@@ -29,7 +31,8 @@ type stripeLock struct {
 }
 
 // acquireLock installs lock. It cancels and waits for a holder of the same or an older placement, which is
-// dead or being retried, and returns Conflict if the holder writes a newer one.
+// dead or being retried, and returns Conflict if the holder writes a newer one. While a disk hangs, it
+// waits only briefly, since the holder may never return.
 func (l *stripeLocks) acquireLock(ctx context.Context, stripeID uint64, lock *stripeLock) (release func(), err error) {
 	lock.released = make(chan struct{})
 	for {
@@ -55,6 +58,10 @@ func (l *stripeLocks) acquireLock(ctx context.Context, stripeID uint64, lock *st
 		}
 		select {
 		case <-holder.released:
+		case <-time.After(diskCheckInterval):
+			if len(l.disks.listHung()) > 0 {
+				return nil, errcode.New(errcode.Unavailable, "stripe %d is locked while a disk does not respond", stripeID)
+			}
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
