@@ -38,11 +38,12 @@ skew: ## Run the tests on real processes with ten minutes of clock skew between 
 race: ## Run the package tests under the race detector
 	go test -race -timeout 60m ./client/... ./internal/...
 
-verify: ## Check formatting, lint, the module files and the other platforms' builds; needs shellcheck, mypy and pyflakes3
+verify: ## Check formatting, lint, the module files and the other platforms' builds; needs promtool, shellcheck, mypy and pyflakes3
 	$(GOLANGCI_LINT) run ./...
 	cd bench/etcd && $(GOLANGCI_LINT) run ./...
 	go mod tidy -diff
 	cd bench/etcd && go mod tidy -diff
+	promtool test rules deploy/alerts_test.yml
 	shellcheck $(SCRIPTS)
 	mypy --strict --cache-dir=/dev/null bench/generate.py
 	pyflakes3 bench/generate.py

@@ -35,6 +35,8 @@ type Entry struct {
 	ModificationTime time.Time
 	// Durable is set if this version has a saved durable copy.
 	Durable bool
+	// CopyLost is set instead if its copy is damaged beyond repair. Protect saves the original again.
+	CopyLost bool
 	// Superseded is set if the origin no longer has this version.
 	Superseded bool
 	// These describe the durable copy, and are zero where they do not apply.
@@ -47,7 +49,8 @@ func toEntry(entry *pb.Entry) Entry {
 	converted := Entry{
 		Path: string(entry.GetPath()), Type: TypeFile, Size: file.GetSize(), Hash: hex.EncodeToString(file.GetHash()),
 		Mode: fs.FileMode(file.GetMode()) & fs.ModePerm, Durable: entry.GetDurable(), Superseded: entry.GetSuperseded(),
-		Region: entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),
+		CopyLost: entry.GetIsCopyLost(),
+		Region:   entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),
 		RetainUntil: fromNanos(entry.GetRetainUntilNs()), DeleteAfter: fromNanos(entry.GetDeleteAfterNs()),
 	}
 	if len(file.GetHash()) > 0 {

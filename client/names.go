@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"io"
 	"strings"
 	"time"
@@ -82,6 +84,8 @@ type AuditRecord struct {
 	// User is NAME@SITE, and empty for the expiry of a grant.
 	User   string
 	Action string
+	// Name is the collection or project. A collection's records include those of its projects.
+	Name string
 	// Paths may be a prefix of the affected paths; OmittedPathCount is the number of others.
 	Paths            []string
 	OmittedPathCount uint64
@@ -92,12 +96,13 @@ type AuditRecord struct {
 }
 
 // ReadAudit passes the records of name since a time to visit, in time order. It returns the sites
-// whose records of reads are missing because they are unreachable.
+// whose records are missing because they are unreachable. If a site has lost records, it also returns an error.
 func (c *Client) ReadAudit(ctx context.Context, name string, since time.Time, visit func(AuditRecord) error) (unreachableSites []string, err error) {
 	if err := names.ValidateName(name); err != nil {
 		return nil, err
 	}
 	hasVisited := false
+	var lossErr error
 	open := func(ctx context.Context) (pb.Catalog_ReadAuditClient, error) {
 		if hasVisited {
 			return nil, errcode.New(errcode.Other, "the connection broke while the audit log of %q was read; the records so far are incomplete", name)
@@ -106,10 +111,13 @@ func (c *Client) ReadAudit(ctx context.Context, name string, since time.Time, vi
 	}
 	err = watchdog.ReadStream(ctx, c.options.Timeout, open, func(page *pb.AuditPage) error {
 		hasVisited, unreachableSites = true, append(unreachableSites, page.GetUnreachableSites()...)
+		for _, loss := range page.GetLosses() {
+			lossErr = errors.Join(lossErr, errcode.FromFailure(loss))
+		}
 		for _, record := range page.GetRecords() {
 			converted := AuditRecord{
 				Time: fromNanos(record.GetTimeNs()), User: record.GetUser(), Action: record.GetAction(), OmittedPathCount: record.GetOmittedPathCount(),
-				TargetUser: record.GetTargetUser(), Role: record.GetRole(), Site: record.GetSite(),
+				TargetUser: record.GetTargetUser(), Role: record.GetRole(), Site: record.GetSite(), Name: record.GetName(),
 			}
 			for _, path := range record.GetPaths() {
 				converted.Paths = append(converted.Paths, string(path))
@@ -120,5 +128,5 @@ func (c *Client) ReadAudit(ctx context.Context, name string, since time.Time, vi
 		}
 		return nil
 	})
-	return unreachableSites, err
+	return unreachableSites, cmp.Or(err, lossErr)
 }

@@ -53,6 +53,12 @@ groups:
           runbook: replace-a-metadata-disk
   - name: fedstore-federation
     rules:
+      - alert: FedstoreDeletionsPending
+        expr: fedstore_pending_deletions > 0
+        labels: {severity: info}
+        annotations:
+          summary: "Released durable copies will be deleted after the retention period"
+          runbook: copies-are-about-to-be-deleted
       - alert: FedstoreReplicasDiverged
         expr: fedstore_replica_mismatches > 0
         labels: {severity: critical}
@@ -73,6 +79,19 @@ groups:
         annotations:
           summary: "Site {{ $labels.peer }} is unreachable"
           runbook: a-site-is-unreachable-or-lost
+      - alert: FedstoreSiteLost
+        expr: fedstore_site_state{state="lost"} == 1 unless ignoring (state) fedstore_site_retired == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.peer }} is lost"
+          runbook: a-site-is-unreachable-or-lost
+      - alert: FedstoreStripesDegraded
+        expr: fedstore_stripes_degraded > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} stripes lack a fragment"
+          runbook: repair-stalls-or-durable-writes-are-refused
       - alert: FedstoreStripesUnreadable
         expr: fedstore_stripes_unreadable > 0
         for: 2m

@@ -1,6 +1,7 @@
 package mainjob
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -47,6 +48,45 @@ func TestProtectReplacesACopyLostBeyondTolerance(t *testing.T) {
 		}
 		return fmt.Errorf("status has %d unreadable stripes, expected 1", status.Stripes.Unreadable)
 	})
+	for _, arguments := range [][]string{{"stat", "data:kept", "--json"}, {"ls", "data:kept", "--json"}} {
+		require.Contains(t, string(federation.RunAsUser(t, origin, arguments...).Stdout), `"durable":false,"copy_lost":true`)
+	}
+	require.Contains(t, string(federation.RequireExit(t, 1, federation.GetAdminProfile(origin), "fsck").Stderr), `"data:kept", hash`)
 	federation.RunAsUser(t, origin, "protect", "data:kept")
+	require.Contains(t, string(federation.RunAsUser(t, origin, "stat", "data:kept", "--json").Stdout), `"durable":true`)
 	require.Equal(t, expected, federation.RunAsUser(t, origin, "cat", "data:kept", "--source", "durable").Stdout)
+}
+
+func TestProtectAndStatusDoNotOverstate(t *testing.T) {
+	t.Parallel()
+	topology := sim.NewTopology(5)
+	for index := range topology.Sites {
+		topology.Sites[index].DiskCount, topology.Sites[index].Pledge = new(2), "1MiB"
+	}
+	federation := simtest.Start(t, topology)
+	getHealth := func() (health sim.Health) {
+		require.NoError(t, federation.RunJSON(t.Context(), federation.GetAdminProfile(origin), &health, "status"))
+		return health
+	}
+	// Each file is about a hundredth of the pledges, so a byte still fits when the next one does not.
+	for index, exitCode := 0, 0; exitCode == 0; index++ {
+		name := fmt.Sprint(index)
+		federation.RunAsUser(t, origin, "publish", federation.WriteFiles(t, "data", map[string][]byte{name: simtest.GenerateBytes(1, 50<<10)}), "--name", "data")
+		result, _ := federation.RunCommand(t.Context(), federation.GetUserProfile(origin), "protect", "data:"+name)
+		exitCode = result.ExitCode
+		require.Contains(t, []int{0, 6}, exitCode, "%s", result.Stderr)
+	}
+	require.False(t, getHealth().DurableWritesReady)
+
+	fragments := simtest.DecodeLines[struct{ Fragments []struct{ Site string } }](t, federation.RunAsAdmin(t, origin, "stripe", "list", "--json"))[0].Fragments
+	for _, fragmentIndex := range []int{0, 2, 4} {
+		require.NoError(t, federation.KillTarget(t.Context(), fragments[fragmentIndex].Site+"-store"))
+	}
+	simtest.WaitUntil(t, func() error {
+		if result, _ := federation.RunCommand(t.Context(), federation.GetUserProfile(origin), "protect", "data:0", "--timeout", "3s"); result.ExitCode != 4 ||
+			!bytes.Contains(result.Stderr, []byte("cannot be read now")) {
+			return fmt.Errorf("protect of an unreadable copy exited with code %d: %s", result.ExitCode, result.Stderr)
+		}
+		return nil
+	})
 }

@@ -2,10 +2,12 @@
 package sharing
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -164,7 +166,7 @@ func TestExpiryDisablingAndTransferEndAccess(t *testing.T) {
 	s.RunAsAdmin(t, other, "user", "disable", "researcher")
 	s.RequireExit(t, 3, s.GetAdminProfile(other), "transfer", "data", sim.GetUser(reader))
 	s.requireExit(3, reader, "cat", "data:kept.csv")
-	s.RunAsAdmin(t, owner, "transfer", "data", sim.GetUser(reader))
+	s.RequireExit(t, 3, s.GetAdminProfile(owner), "transfer", "data", sim.GetUser(reader)) // the first of two approvals
 	s.requireContent("kept", reader, "data:kept.csv")
 }
 
@@ -198,6 +200,58 @@ func TestAuditSurvivesRestartAndNamesUnreachableSites(t *testing.T) {
 	simtest.WaitUntil(t, func() error {
 		if lines, warnings := readAudit(); !slices.Equal(expected, lines) || warnings != "" {
 			return fmt.Errorf("audit printed %q and %q, expected %q", lines, warnings, expected)
+		}
+		return nil
+	})
+}
+
+func TestCollectionAuditIsCompleteOrFails(t *testing.T) {
+	s := startStudy(t)
+	s.RunAsUser(t, owner, "unprotect", "data:kept.csv")
+	require.Contains(t, string(s.RunAsAdmin(t, reader, "status").Stdout), "1 file versions of data")
+	undo := []string{"unprotect", "--undo", "data:"}
+	s.RequireExit(t, 3, s.GetAdminProfile(reader), undo...)
+	user, _, _ := strings.Cut(sim.GetUser(owner), "@")
+	s.RunAsAdmin(t, owner, "user", "disable", user)
+	s.RequireExit(t, 3, s.GetAdminProfile(reader), "unprotect", "data:")
+	s.RunAsAdmin(t, owner, undo...)
+	require.NotContains(t, string(s.RunAsAdmin(t, reader, "status").Stdout), "Released")
+	s.RequireExit(t, 3, s.GetAdminProfile(owner), "transfer", "data", sim.GetUser(reader)) // the first of two approvals
+	s.RunAsAdmin(t, reader, "transfer", "data", sim.GetUser(reader))
+
+	requireActions := func() {
+		var actions []string
+		for _, r := range simtest.DecodeLines[struct{ Name, Action string }](t, s.RunAsUser(t, reader, "audit", "data", "--json")) {
+			actions = append(actions, r.Name+" "+r.Action)
+		}
+		require.Subset(t, actions, []string{"study add", "study grant", "data protect", "data unprotect", "data undo-unprotect"})
+	}
+	requireActions()
+	status, err := s.GetStatus()
+	require.NoError(t, err)
+	for _, disk := range status.Sites[0].Disks {
+		if disk.Holds != "metadata" {
+			continue
+		}
+		path := disk.Path
+		require.NoError(t, s.WipeDisk(owner, disk.ID))
+		simtest.WaitUntil(t, func() error {
+			segments, _ := filepath.Glob(filepath.Join(path, "core", "audit", "*.audit"))
+			if labels, _ := filepath.Glob(filepath.Join(path, "core", "raft", "log", "*")); len(segments) == 0 || len(labels) == 0 {
+				return fmt.Errorf("%s has no copy of the audit log and the replica", path)
+			}
+			return nil
+		})
+		requireActions()
+	}
+
+	require.NoError(t, s.KillTarget(t.Context(), owner+"-core"))
+	require.NoError(t, errors.Join(s.WipeDisk(owner, "metadata1"), s.WipeDisk(owner, "metadata2")))
+	require.NoError(t, s.StartTarget(t.Context(), owner+"-core"))
+	simtest.WaitUntil(t, func() error {
+		if result, _ := s.RunCommand(t.Context(), s.GetUserProfile(reader), "audit", "data"); result.ExitCode != 5 {
+			require.NotZero(t, result.ExitCode)
+			return fmt.Errorf("audit exited with code %d: %s", result.ExitCode, result.Stderr)
 		}
 		return nil
 	})

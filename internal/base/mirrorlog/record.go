@@ -28,6 +28,9 @@ type Format struct {
 	MaxPayloadSize int
 }
 
+// GetRecordSize returns the bytes that payload takes in a file.
+func GetRecordSize(payload []byte) int { return recordHeaderSize + len(payload) }
+
 // GetHeader returns the bytes that precede the first record.
 func (f Format) GetHeader() []byte { return append([]byte(f.Magic), f.Version) }
 

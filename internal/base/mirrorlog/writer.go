@@ -62,6 +62,18 @@ func (w *Writer) GetCopyCount() (copyCount int) {
 	return copyCount
 }
 
+// DropDeletedCopies drops the copies that are no longer under their names, as on a replaced disk.
+func (w *Writer) DropDeletedCopies() {
+	for diskIndex, file := range w.copies {
+		if file == nil {
+			continue
+		}
+		if _, err := os.Stat(file.Name()); err != nil {
+			w.closeCopy(diskIndex)
+		}
+	}
+}
+
 // IsDegraded reports whether a disk has been dropped.
 func (w *Writer) IsDegraded() bool { return w.GetCopyCount() < len(w.copies) }
 

@@ -29,6 +29,7 @@ type AuditRecord struct {
 	User string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	// Changes: publish, unpublish, create, add, remove, grant, revoke, expire, freeze, transfer,
 	// approve-transfer, restore.
+	// Changes of durable copies: protect, retain, unprotect, undo-unprotect.
 	// Reads: fetch, read-origin, read-fragments, read-keys.
 	Action    string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
 	Name      string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
@@ -40,7 +41,7 @@ type AuditRecord struct {
 	TargetUser string   `protobuf:"bytes,8,opt,name=target_user,json=targetUser,proto3" json:"target_user,omitempty"`
 	Role       string   `protobuf:"bytes,9,opt,name=role,proto3" json:"role,omitempty"`
 	StripeIds  []uint64 `protobuf:"varint,10,rep,packed,name=stripe_ids,json=stripeIds,proto3" json:"stripe_ids,omitempty"`
-	// The site that authorized a read.
+	// The site that authorized a read or a change of durable copies.
 	Site          string `protobuf:"bytes,11,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -210,8 +211,10 @@ type AuditPage struct {
 	Records []*AuditRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// Sites whose reads are missing or incomplete. Set in the last page.
 	UnreachableSites []string `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For each of those sites that answered and has lost records.
+	Losses        []*Failure `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditPage) Reset() {
@@ -258,11 +261,64 @@ func (x *AuditPage) GetUnreachableSites() []string {
 	return nil
 }
 
+func (x *AuditPage) GetLosses() []*Failure {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+// AuditInventory lists what a site's log must hold. It is kept on one more disk than the log.
+type AuditInventory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By segment name, the size of the records that are known to be durable.
+	SegmentSizes  map[string]uint64 `protobuf:"bytes,1,rep,name=segment_sizes,json=segmentSizes,proto3" json:"segment_sizes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditInventory) Reset() {
+	*x = AuditInventory{}
+	mi := &file_fedstore_v1_audit_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditInventory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditInventory) ProtoMessage() {}
+
+func (x *AuditInventory) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_audit_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditInventory.ProtoReflect.Descriptor instead.
+func (*AuditInventory) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_audit_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AuditInventory) GetSegmentSizes() map[string]uint64 {
+	if x != nil {
+		return x.SegmentSizes
+	}
+	return nil
+}
+
 var File_fedstore_v1_audit_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/audit.proto\x12\vfedstore.v1\"\xb1\x02\n" +
+	"\x17fedstore/v1/audit.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xb1\x02\n" +
 	"\vAuditRecord\x12\x17\n" +
 	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
@@ -281,10 +337,16 @@ const file_fedstore_v1_audit_proto_rawDesc = "" +
 	"\x04site\x18\v \x01(\tR\x04site\"A\n" +
 	"\x10ReadAuditRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
-	"\bsince_ns\x18\x02 \x01(\x03R\asinceNs\"l\n" +
+	"\bsince_ns\x18\x02 \x01(\x03R\asinceNs\"\x9a\x01\n" +
 	"\tAuditPage\x122\n" +
 	"\arecords\x18\x01 \x03(\v2\x18.fedstore.v1.AuditRecordR\arecords\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSitesB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12,\n" +
+	"\x06losses\x18\x03 \x03(\v2\x14.fedstore.v1.FailureR\x06losses\"\xa5\x01\n" +
+	"\x0eAuditInventory\x12R\n" +
+	"\rsegment_sizes\x18\x01 \x03(\v2-.fedstore.v1.AuditInventory.SegmentSizesEntryR\fsegmentSizes\x1a?\n" +
+	"\x11SegmentSizesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_audit_proto_rawDescOnce sync.Once
@@ -298,19 +360,24 @@ func file_fedstore_v1_audit_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_audit_proto_rawDescData
 }
 
-var file_fedstore_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_fedstore_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_fedstore_v1_audit_proto_goTypes = []any{
 	(*AuditRecord)(nil),      // 0: fedstore.v1.AuditRecord
 	(*ReadAuditRequest)(nil), // 1: fedstore.v1.ReadAuditRequest
 	(*AuditPage)(nil),        // 2: fedstore.v1.AuditPage
+	(*AuditInventory)(nil),   // 3: fedstore.v1.AuditInventory
+	nil,                      // 4: fedstore.v1.AuditInventory.SegmentSizesEntry
+	(*Failure)(nil),          // 5: fedstore.v1.Failure
 }
 var file_fedstore_v1_audit_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.AuditPage.records:type_name -> fedstore.v1.AuditRecord
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 1: fedstore.v1.AuditPage.losses:type_name -> fedstore.v1.Failure
+	4, // 2: fedstore.v1.AuditInventory.segment_sizes:type_name -> fedstore.v1.AuditInventory.SegmentSizesEntry
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_audit_proto_init() }
@@ -318,13 +385,14 @@ func file_fedstore_v1_audit_proto_init() {
 	if File_fedstore_v1_audit_proto != nil {
 		return
 	}
+	file_fedstore_v1_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_audit_proto_rawDesc), len(file_fedstore_v1_audit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

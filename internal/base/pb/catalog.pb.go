@@ -140,6 +140,10 @@ type Entry struct {
 	DeleteAfterNs int64  `protobuf:"varint,7,opt,name=delete_after_ns,json=deleteAfterNs,proto3" json:"delete_after_ns,omitempty"`
 	Region        string `protobuf:"bytes,8,opt,name=region,proto3" json:"region,omitempty"`
 	RetainUntilNs int64  `protobuf:"varint,9,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
+	// The copy is damaged beyond its tolerance, so it does not count as durable. Not set by ResolveFetch.
+	IsCopyLost bool `protobuf:"varint,10,opt,name=is_copy_lost,json=isCopyLost,proto3" json:"is_copy_lost,omitempty"`
+	// Too many of the copy's stores are offline to read it now.
+	IsCopyOffline bool `protobuf:"varint,11,opt,name=is_copy_offline,json=isCopyOffline,proto3" json:"is_copy_offline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +239,20 @@ func (x *Entry) GetRetainUntilNs() int64 {
 		return x.RetainUntilNs
 	}
 	return 0
+}
+
+func (x *Entry) GetIsCopyLost() bool {
+	if x != nil {
+		return x.IsCopyLost
+	}
+	return false
+}
+
+func (x *Entry) GetIsCopyOffline() bool {
+	if x != nil {
+		return x.IsCopyOffline
+	}
+	return false
 }
 
 type GetNameRequest struct {
@@ -1288,7 +1306,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
 	"\vConsistency\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
-	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xbd\x02\n" +
+	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\x87\x03\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x18\n" +
@@ -1300,7 +1318,11 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fprotected_ns\x18\x06 \x01(\x03R\vprotectedNs\x12&\n" +
 	"\x0fdelete_after_ns\x18\a \x01(\x03R\rdeleteAfterNs\x12\x16\n" +
 	"\x06region\x18\b \x01(\tR\x06region\x12&\n" +
-	"\x0fretain_until_ns\x18\t \x01(\x03R\rretainUntilNs\"`\n" +
+	"\x0fretain_until_ns\x18\t \x01(\x03R\rretainUntilNs\x12 \n" +
+	"\fis_copy_lost\x18\n" +
+	" \x01(\bR\n" +
+	"isCopyLost\x12&\n" +
+	"\x0fis_copy_offline\x18\v \x01(\bR\risCopyOffline\"`\n" +
 	"\x0eGetNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x18.fedstore.v1.ConsistencyR\vconsistency\"u\n" +

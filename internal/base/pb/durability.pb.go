@@ -1452,11 +1452,12 @@ type FederationStatus struct {
 	// The lowest active version among the groups; 0 stands for 1.
 	FederationVersion uint32 `protobuf:"varint,12,opt,name=federation_version,json=federationVersion,proto3" json:"federation_version,omitempty"`
 	// One sentence for each node that delays the activation of the answering core's version.
-	UpgradeBlockers []string           `protobuf:"bytes,13,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty"`
-	Mismatches      []*ReplicaMismatch `protobuf:"bytes,14,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
-	Warnings        []*Warning         `protobuf:"bytes,15,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	UpgradeBlockers  []string           `protobuf:"bytes,13,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty"`
+	Mismatches       []*ReplicaMismatch `protobuf:"bytes,14,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
+	Warnings         []*Warning         `protobuf:"bytes,15,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	PendingDeletions *PendingDeletions  `protobuf:"bytes,16,opt,name=pending_deletions,json=pendingDeletions,proto3" json:"pending_deletions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FederationStatus) Reset() {
@@ -1601,6 +1602,83 @@ func (x *FederationStatus) GetWarnings() []*Warning {
 	return nil
 }
 
+func (x *FederationStatus) GetPendingDeletions() *PendingDeletions {
+	if x != nil {
+		return x.PendingDeletions
+	}
+	return nil
+}
+
+// PendingDeletions describes the released copies that are still recoverable, up to a limit.
+type PendingDeletions struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FileCount uint64                 `protobuf:"varint,1,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	// There are more than file_count, and perhaps in other collections.
+	IsTruncated     bool     `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	FirstDeletionNs int64    `protobuf:"varint,3,opt,name=first_deletion_ns,json=firstDeletionNs,proto3" json:"first_deletion_ns,omitempty"`
+	Collections     []string `protobuf:"bytes,4,rep,name=collections,proto3" json:"collections,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PendingDeletions) Reset() {
+	*x = PendingDeletions{}
+	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingDeletions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingDeletions) ProtoMessage() {}
+
+func (x *PendingDeletions) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingDeletions.ProtoReflect.Descriptor instead.
+func (*PendingDeletions) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *PendingDeletions) GetFileCount() uint64 {
+	if x != nil {
+		return x.FileCount
+	}
+	return 0
+}
+
+func (x *PendingDeletions) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
+}
+
+func (x *PendingDeletions) GetFirstDeletionNs() int64 {
+	if x != nil {
+		return x.FirstDeletionNs
+	}
+	return 0
+}
+
+func (x *PendingDeletions) GetCollections() []string {
+	if x != nil {
+		return x.Collections
+	}
+	return nil
+}
+
 type RepairStatus struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	PendingGroupCount uint64                 `protobuf:"varint,1,opt,name=pending_group_count,json=pendingGroupCount,proto3" json:"pending_group_count,omitempty"`
@@ -1617,7 +1695,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1707,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1720,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RepairStatus) GetPendingGroupCount() uint64 {
@@ -1809,7 +1887,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	" \x01(\tR\arelease\x12+\n" +
 	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\x12?\n" +
 	"\vmaintenance\x18\f \x03(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\x12$\n" +
-	"\x0ebackup_time_ns\x18\x1e \x01(\x03R\fbackupTimeNs\"\xfe\x05\n" +
+	"\x0ebackup_time_ns\x18\x1e \x01(\x03R\fbackupTimeNs\"\xca\x06\n" +
 	"\x10FederationStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x123\n" +
@@ -1830,10 +1908,17 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
 	"mismatches\x18\x0e \x03(\v2\x1c.fedstore.v1.ReplicaMismatchR\n" +
 	"mismatches\x120\n" +
-	"\bwarnings\x18\x0f \x03(\v2\x14.fedstore.v1.WarningR\bwarnings\x1a:\n" +
+	"\bwarnings\x18\x0f \x03(\v2\x14.fedstore.v1.WarningR\bwarnings\x12J\n" +
+	"\x11pending_deletions\x18\x10 \x01(\v2\x1d.fedstore.v1.PendingDeletionsR\x10pendingDeletions\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xea\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa2\x01\n" +
+	"\x10PendingDeletions\x12\x1d\n" +
+	"\n" +
+	"file_count\x18\x01 \x01(\x04R\tfileCount\x12!\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12*\n" +
+	"\x11first_deletion_ns\x18\x03 \x01(\x03R\x0ffirstDeletionNs\x12 \n" +
+	"\vcollections\x18\x04 \x03(\tR\vcollections\"\xea\x01\n" +
 	"\fRepairStatus\x12.\n" +
 	"\x13pending_group_count\x18\x01 \x01(\x04R\x11pendingGroupCount\x12'\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x04R\x0eremainingBytes\x120\n" +
@@ -1869,7 +1954,7 @@ func file_fedstore_v1_durability_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_durability_proto_rawDescData
 }
 
-var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*DiskReport)(nil),             // 0: fedstore.v1.DiskReport
 	(*ReportStoreRequest)(nil),     // 1: fedstore.v1.ReportStoreRequest
@@ -1892,73 +1977,75 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*StripeCounts)(nil),           // 18: fedstore.v1.StripeCounts
 	(*SiteStatus)(nil),             // 19: fedstore.v1.SiteStatus
 	(*FederationStatus)(nil),       // 20: fedstore.v1.FederationStatus
-	(*RepairStatus)(nil),           // 21: fedstore.v1.RepairStatus
-	nil,                            // 22: fedstore.v1.FederationStatus.LeadersEntry
-	(*Stripe)(nil),                 // 23: fedstore.v1.Stripe
-	(*PackItem)(nil),               // 24: fedstore.v1.PackItem
-	(*GroupAcknowledgement)(nil),   // 25: fedstore.v1.GroupAcknowledgement
-	(*FileVersion)(nil),            // 26: fedstore.v1.FileVersion
-	(*Subject)(nil),                // 27: fedstore.v1.Subject
-	(SiteState)(0),                 // 28: fedstore.v1.SiteState
-	(*MaintenanceTimes)(nil),       // 29: fedstore.v1.MaintenanceTimes
-	(*KeyStatus)(nil),              // 30: fedstore.v1.KeyStatus
-	(*ReplicaMismatch)(nil),        // 31: fedstore.v1.ReplicaMismatch
-	(*Warning)(nil),                // 32: fedstore.v1.Warning
-	(*Empty)(nil),                  // 33: fedstore.v1.Empty
-	(*Position)(nil),               // 34: fedstore.v1.Position
+	(*PendingDeletions)(nil),       // 21: fedstore.v1.PendingDeletions
+	(*RepairStatus)(nil),           // 22: fedstore.v1.RepairStatus
+	nil,                            // 23: fedstore.v1.FederationStatus.LeadersEntry
+	(*Stripe)(nil),                 // 24: fedstore.v1.Stripe
+	(*PackItem)(nil),               // 25: fedstore.v1.PackItem
+	(*GroupAcknowledgement)(nil),   // 26: fedstore.v1.GroupAcknowledgement
+	(*FileVersion)(nil),            // 27: fedstore.v1.FileVersion
+	(*Subject)(nil),                // 28: fedstore.v1.Subject
+	(SiteState)(0),                 // 29: fedstore.v1.SiteState
+	(*MaintenanceTimes)(nil),       // 30: fedstore.v1.MaintenanceTimes
+	(*KeyStatus)(nil),              // 31: fedstore.v1.KeyStatus
+	(*ReplicaMismatch)(nil),        // 32: fedstore.v1.ReplicaMismatch
+	(*Warning)(nil),                // 33: fedstore.v1.Warning
+	(*Empty)(nil),                  // 34: fedstore.v1.Empty
+	(*Position)(nil),               // 35: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
 	3,  // 1: fedstore.v1.FragmentDeletions.deletions:type_name -> fedstore.v1.FragmentDeletion
-	23, // 2: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
-	24, // 3: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
-	25, // 4: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	26, // 5: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
-	23, // 6: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
-	24, // 7: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	27, // 8: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
+	24, // 2: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
+	25, // 3: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
+	26, // 4: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	27, // 5: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
+	24, // 6: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
+	25, // 7: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
+	28, // 8: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
 	15, // 9: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
-	23, // 10: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	28, // 11: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	29, // 12: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	24, // 10: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	29, // 11: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	30, // 12: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
 	18, // 13: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
 	19, // 14: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	22, // 15: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	30, // 16: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
-	21, // 17: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	31, // 18: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	32, // 19: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
-	1,  // 20: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	33, // 21: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 22: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 23: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 24: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 25: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 26: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 27: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 28: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 29: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	13, // 30: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	16, // 31: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	33, // 32: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 33: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 34: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	33, // 35: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 36: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	14, // 37: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 38: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	33, // 39: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	33, // 40: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	34, // 41: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	33, // 42: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
-	14, // 43: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	17, // 44: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	20, // 45: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	33, // [33:46] is the sub-list for method output_type
-	20, // [20:33] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	23, // 15: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	31, // 16: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
+	22, // 17: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	32, // 18: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	33, // 19: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	21, // 20: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
+	1,  // 21: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	34, // 22: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 23: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 24: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 25: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 26: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 27: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 28: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 29: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 30: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	13, // 31: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	16, // 32: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	34, // 33: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 34: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 35: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	34, // 36: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 37: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	14, // 38: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 39: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	34, // 40: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	34, // 41: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	35, // 42: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	34, // 43: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
+	14, // 44: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	17, // 45: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	20, // 46: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	34, // [34:47] is the sub-list for method output_type
+	21, // [21:34] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }
@@ -1978,7 +2065,7 @@ func file_fedstore_v1_durability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_proto_rawDesc), len(file_fedstore_v1_durability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -73,23 +73,24 @@ type repairJSON struct {
 }
 
 type statusJSON struct {
-	AnsweredBy          string            `json:"answered_by"`
-	Current             bool              `json:"current"`
-	Stripes             stripeCountsJSON  `json:"stripes"`
-	Repair              repairJSON        `json:"repair"`
-	Voters              []string          `json:"voters"`
-	Leaders             map[string]uint32 `json:"leaders"`
-	Sites               []siteJSON        `json:"sites"`
-	KeyEpoch            uint64            `json:"key_epoch"`
-	KeyThreshold        uint32            `json:"key_threshold"`
-	KeyHolders          []string          `json:"key_holders"`
-	Keys                []keyJSON         `json:"keys"`
-	DurableWritesReady  bool              `json:"durable_writes_ready"`
-	DurableWriteRefusal string            `json:"durable_write_refusal,omitempty"`
-	FederationVersion   uint32            `json:"federation_version"`
-	UpgradeBlockers     []string          `json:"upgrade_blockers"`
-	Mismatches          []mismatchJSON    `json:"mismatches"`
-	Warnings            []warningJSON     `json:"warnings"`
+	AnsweredBy          string               `json:"answered_by"`
+	Current             bool                 `json:"current"`
+	Stripes             stripeCountsJSON     `json:"stripes"`
+	Repair              repairJSON           `json:"repair"`
+	Voters              []string             `json:"voters"`
+	Leaders             map[string]uint32    `json:"leaders"`
+	Sites               []siteJSON           `json:"sites"`
+	KeyEpoch            uint64               `json:"key_epoch"`
+	KeyThreshold        uint32               `json:"key_threshold"`
+	KeyHolders          []string             `json:"key_holders"`
+	Keys                []keyJSON            `json:"keys"`
+	DurableWritesReady  bool                 `json:"durable_writes_ready"`
+	DurableWriteRefusal string               `json:"durable_write_refusal,omitempty"`
+	FederationVersion   uint32               `json:"federation_version"`
+	UpgradeBlockers     []string             `json:"upgrade_blockers"`
+	Mismatches          []mismatchJSON       `json:"mismatches"`
+	Warnings            []warningJSON        `json:"warnings"`
+	PendingDeletions    pendingDeletionsJSON `json:"pending_deletions"`
 }
 
 func newStatusCommand(environment *command.Environment) *cobra.Command {
@@ -152,7 +153,7 @@ func toStatusJSON(status *pb.FederationStatus) statusJSON {
 		Keys:               toKeysJSON(status.Keys),
 		DurableWritesReady: status.DurableWriteRefusal == "", DurableWriteRefusal: status.DurableWriteRefusal,
 		FederationVersion: version.Decode(status.FederationVersion), UpgradeBlockers: append([]string{}, status.UpgradeBlockers...),
-		Mismatches: []mismatchJSON{}, Warnings: []warningJSON{},
+		Mismatches: []mismatchJSON{}, Warnings: []warningJSON{}, PendingDeletions: toPendingDeletionsJSON(status.PendingDeletions),
 	}
 	for _, warning := range status.Warnings {
 		result.Warnings = append(result.Warnings, warningJSON{warning.Kind, warning.Node, warning.IsCritical, warning.Message})
@@ -202,6 +203,7 @@ func formatStatus(status *pb.FederationStatus) string {
 		fmt.Fprintf(&text, "Repair:         %s left, none in progress; it needs a legal site or a spare disk with free space, or the replacement of a failed disk\n", humanize.IBytes(repair.RemainingBytes))
 	}
 	text.WriteString(formatMaintenance(status.Sites))
+	text.WriteString(formatPendingDeletions(status.PendingDeletions))
 	if status.KeyEpoch == 0 {
 		text.WriteString("Federation key: not generated\n")
 	} else {

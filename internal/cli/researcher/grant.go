@@ -71,6 +71,7 @@ type auditJSON struct {
 	Time   string   `json:"time"`
 	User   string   `json:"user"`
 	Action string   `json:"action"`
+	Name   string   `json:"name"`
 	Paths  []string `json:"paths"`
 	// PathsHex parallels Paths, and is present if one of them is not valid UTF-8.
 	PathsHex         []string `json:"paths_hex,omitempty"`
@@ -84,6 +85,7 @@ type auditJSON struct {
 // form omits a line that it has already printed for the same second.
 type auditPrinter struct {
 	commands
+	name         string
 	second       int64
 	printedLines map[string]bool
 }
@@ -91,7 +93,7 @@ type auditPrinter struct {
 func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 	value := auditJSON{
 		Time: command.FormatTime(record.Time), User: record.User, Action: record.Action, Paths: append([]string{}, record.Paths...),
-		OmittedPathCount: record.OmittedPathCount, TargetUser: record.TargetUser, Role: record.Role, Site: record.Site,
+		OmittedPathCount: record.OmittedPathCount, TargetUser: record.TargetUser, Role: record.Role, Site: record.Site, Name: record.Name,
 	}
 	if slices.ContainsFunc(record.Paths, func(path string) bool { return getPathHex(path) != "" }) {
 		for _, path := range record.Paths {
@@ -104,6 +106,9 @@ func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 		if otherCount := uint64(len(record.Paths)-1) + record.OmittedPathCount; otherCount > 0 {
 			subject += " and " + formatCount(otherCount, "other path")
 		}
+	}
+	if record.Name != p.name {
+		subject = strings.TrimSpace(subject + " in project " + record.Name)
 	}
 	text := fmt.Sprintf("%s  %-20s  %-14s  %s", record.Time.UTC().Format(time.RFC3339), cmp.Or(record.User, "-"), record.Action, subject)
 	if p.printedLines == nil || record.Time.Unix() != p.second {
@@ -118,9 +123,9 @@ func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 
 func (c commands) newAuditCommand() *cobra.Command {
 	var since time.Time
-	audit := c.newCommand("audit NAME", "Show grants, revocations and authorized reads", cobra.ExactArgs(1),
+	audit := c.newCommand("audit NAME", "Show grants, revocations, authorized reads and changes of durable copies", cobra.ExactArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
-			unreachableSites, err := user.ReadAudit(ctx, arguments[0], since, (&auditPrinter{commands: c}).printRecord)
+			unreachableSites, err := user.ReadAudit(ctx, arguments[0], since, (&auditPrinter{commands: c, name: arguments[0]}).printRecord)
 			if err == nil && len(unreachableSites) > 0 {
 				return errcode.New(errcode.Unavailable, "the reads authorized at these unreachable sites are missing: %s", strings.Join(unreachableSites, ", "))
 			}

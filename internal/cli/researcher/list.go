@@ -27,6 +27,7 @@ type entryJSON struct {
 	Size        uint64           `json:"size"`
 	Hash        string           `json:"hash"`
 	Durable     bool             `json:"durable"`
+	CopyLost    bool             `json:"copy_lost,omitempty"`
 	State       string           `json:"state"`
 	Mode        string           `json:"mode,omitempty"`
 	Mtime       string           `json:"mtime,omitempty"`
@@ -41,6 +42,7 @@ func toEntryJSON(entry client.Entry) entryJSON {
 	converted := entryJSON{
 		Path: entry.Path, PathHex: getPathHex(entry.Path), Type: entry.Type, Size: entry.Size, Hash: entry.Hash,
 		Durable: entry.Durable, State: "current", Mtime: command.FormatTime(entry.ModificationTime), Region: entry.Region,
+		CopyLost:    entry.CopyLost,
 		ProtectedAt: command.FormatTime(entry.ProtectTime), RetainUntil: command.FormatTime(entry.RetainUntil), DeleteAfter: command.FormatTime(entry.DeleteAfter),
 	}
 	if entry.Superseded {
@@ -66,6 +68,8 @@ func formatLongEntry(entry client.Entry) string {
 	}
 	if entry.Durable {
 		flags[0] = 'D'
+	} else if entry.CopyLost {
+		flags[0] = 'L'
 	}
 	if entry.Superseded {
 		flags[1] = 'S'
@@ -119,7 +123,7 @@ func (c commands) newListCommand() *cobra.Command {
 			return c.printListing(ctx, user, target, selected)
 		})
 	list.Flags().BoolVarP(&selected.options.Recursive, "recursive", "r", false, "list the whole subtree")
-	list.Flags().BoolVarP(&selected.isLong, "long", "l", false, "show mode, D (durable), S (superseded), size, mtime and hash")
+	list.Flags().BoolVarP(&selected.isLong, "long", "l", false, "show mode, D (durable), L (copy lost), S (superseded), size, mtime and hash")
 	list.Flags().BoolVar(&selected.options.Versions, "versions", false, "include durable copies of changed and deleted files")
 	return list
 }
@@ -159,7 +163,7 @@ func (c commands) newStatCommand() *cobra.Command {
 			var lines []string
 			for _, field := range [][2]string{
 				{"path", value.Path}, {"type", string(value.Type)}, {"size", fmt.Sprint(value.Size)}, {"hash", value.Hash},
-				{"mode", value.Mode}, {"mtime", value.Mtime}, {"state", value.State}, {"durable", fmt.Sprint(value.Durable)},
+				{"mode", value.Mode}, {"mtime", value.Mtime}, {"state", value.State}, {"durable", formatDurability(value)},
 				{"region", value.Region}, {"protected at", value.ProtectedAt}, {"retain until", value.RetainUntil}, {"delete after", value.DeleteAfter},
 			} {
 				if field[1] != "" {
@@ -219,4 +223,11 @@ func (c commands) newFindCommand() *cobra.Command {
 	flags.BoolVarP(&selected.isLong, "long", "l", false, "show the columns of ls -l")
 	flags.BoolVar(&selected.options.Versions, "versions", false, "include durable copies of changed and deleted files")
 	return find
+}
+
+func formatDurability(value entryJSON) string {
+	if value.CopyLost {
+		return "false: its copy is lost"
+	}
+	return fmt.Sprint(value.Durable)
 }

@@ -24,7 +24,7 @@ type protectTarget struct {
 	copyRegion string
 	// otherRegions are those of the copies that must be saved again and that this target has left out.
 	otherRegions []string
-	// conflict is set if an existing copy lacks the requested region or retention.
+	// conflict is set if an existing copy lacks the requested region or retention, or cannot be read now.
 	conflict error
 	// hasShorterRetention is set if an earlier copy is retained for less time than the request asks.
 	hasShorterRetention bool
@@ -137,6 +137,9 @@ func (t *protectTarget) selectEntry(request *pb.ProtectRequest, entry *pb.Entry,
 	}
 	if hasCopy {
 		t.conflict = cmp.Or(t.conflict, checkExistingCopy(request, t.collection, entry, directory))
+	}
+	if entry.IsCopyOffline && t.conflict == nil {
+		t.conflict = errcode.New(errcode.Unavailable, "the durable copy of %q cannot be read now: too many of its sites or stores are down", entry.Path)
 	}
 	switch {
 	case entry.Durable:

@@ -74,15 +74,15 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	backups := backup.NewSchedule(runtime, replica)
 	runFederation, addReleases := federation.New(runtime, replica, backups.GetNewestTime)
 	keyMonitor := keyservice.NewMonitor(runtime, replica)
-	newCatalog := func(*node.Runtime, *consensus.Node) (node.Service, error) {
-		return catalog.New(runtime, replica, keyMonitor)
-	}
+	runCatalog, auditLog := catalog.New(runtime, replica, keyMonitor)
 	newDurabilityService := func(*node.Runtime, *consensus.Node) (node.Service, error) {
-		return durabilityservice.New(runtime, replica, keyMonitor, addReleases)
+		return durabilityservice.New(runtime, replica, keyMonitor, auditLog, addReleases)
 	}
-	services := []node.Service{replica.Run, runFederation, backups.Run, keyservice.New(runtime, replica, keyMonitor)}
+	services := []node.Service{
+		replica.Run, runFederation, runCatalog, backups.Run, keyservice.New(runtime, replica, keyMonitor),
+	}
 	for _, newService := range []func(*node.Runtime, *consensus.Node) (node.Service, error){
-		newCatalog, newDurabilityService, administration.New,
+		newDurabilityService, administration.New,
 	} {
 		service, err := newService(runtime, replica)
 		if err != nil {

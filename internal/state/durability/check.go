@@ -21,6 +21,8 @@ type Checker struct {
 	ReportViolation func(problem string)
 	// ReportProgress, if set, is called for each stripe and each copy; an error ends the check.
 	ReportProgress func() error
+	// ReportLostCopy, if set, receives each lost copy that has not been released.
+	ReportLostCopy func(*pb.FileVersion)
 	StripeCount    uint64
 
 	indexReader *BatchReader
@@ -68,7 +70,7 @@ func (c *Checker) Run() error {
 			return err
 		}
 	}
-	return c.checkReferences()
+	return c.checkReferences(actual)
 }
 
 // clearCounters returns a copy of table whose counters are zero.
@@ -161,7 +163,8 @@ func (c *Checker) checkSite(expected, actual *pb.StorageSite) error {
 	return nil
 }
 
-func (c *Checker) checkReferences() error {
+func (c *Checker) checkReferences(table *SiteTable) error {
+	losses, canHaveLosses := LossDetector{Reader: c.Reader, Table: table}, CanHaveUnreadableCopies(table)
 	err := kv.ScanPrefix(c.Reader, encodeKey(prefixCopy), func(key, value []byte) error {
 		durableCopy, err := decodeCopy(key, value)
 		if err != nil {
@@ -169,6 +172,13 @@ func (c *Checker) checkReferences() error {
 		}
 		for _, extent := range durableCopy.Extents {
 			c.referenceBalance += hashStripeID(extent.StripeId)
+		}
+		if c.ReportLostCopy != nil && canHaveLosses && durableCopy.DeleteAfterNs == 0 {
+			if isLost, err := losses.IsCopyLost(durableCopy); err != nil {
+				return err
+			} else if isLost {
+				c.ReportLostCopy(durableCopy.File)
+			}
 		}
 		return c.reportProgress()
 	})

@@ -1,54 +1,93 @@
 package durability
 
 import (
+	"slices"
+
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
-// LossDetector finds durable copies that are damaged beyond the tolerance of their stripes. A site or
-// store that is only offline does not count. It reads each stripe once.
+// CopyHealth orders the states of a durable copy from best to worst.
+type CopyHealth int
+
+// The states of a copy, which is as healthy as its worst stripe.
+const (
+	CopyReadable CopyHealth = iota
+	// CopyOffline is unreadable until a site or store returns.
+	CopyOffline
+	// CopyLost has lost more groups than its code can rebuild. What is only offline does not count.
+	CopyLost
+)
+
+// CanHaveUnreadableCopies reports whether more sites of table are impaired than a stripe tolerates.
+func CanHaveUnreadableCopies(table *SiteTable) bool {
+	impairedCount := 0
+	for _, site := range table.Sites {
+		if slices.ContainsFunc(site.Stores, func(store *pb.StorageStore) bool {
+			return GetSharedStripeCount(store, store) > 0 && isImpaired(site, store)
+		}) {
+			impairedCount++
+		}
+	}
+	return impairedCount > placement.ParityGroupCount
+}
+
+// LossDetector finds durable copies that cannot be read. It reads each stripe once.
 type LossDetector struct {
 	Reader kv.Reader
 	// Table is loaded at first use if it is nil.
 	Table          *SiteTable
-	isLostByStripe map[uint64]bool
+	healthByStripe map[uint64]CopyHealth
 }
 
-// IsCopyLost reports whether a stripe of durableCopy has lost more groups than its code can rebuild.
-func (d *LossDetector) IsCopyLost(durableCopy *pb.DurableCopy) (_ bool, err error) {
-	if d.isLostByStripe == nil {
-		d.isLostByStripe = map[uint64]bool{}
+// IsCopyLost reports whether durableCopy is CopyLost.
+func (d *LossDetector) IsCopyLost(durableCopy *pb.DurableCopy) (bool, error) {
+	health, err := d.GetHealth(durableCopy)
+	return health == CopyLost, err
+}
+
+// GetHealth returns the state of durableCopy.
+func (d *LossDetector) GetHealth(durableCopy *pb.DurableCopy) (worst CopyHealth, err error) {
+	if d.healthByStripe == nil {
+		d.healthByStripe = map[uint64]CopyHealth{}
 	}
 	for _, extent := range durableCopy.Extents {
-		isLost, isKnown := d.isLostByStripe[extent.StripeId]
+		health, isKnown := d.healthByStripe[extent.StripeId]
 		if !isKnown {
-			if isLost, err = d.isStripeLost(extent.StripeId); err != nil {
-				return false, err
+			if health, err = d.getStripeHealth(extent.StripeId); err != nil {
+				return CopyReadable, err
 			}
-			d.isLostByStripe[extent.StripeId] = isLost
+			d.healthByStripe[extent.StripeId] = health
 		}
-		if isLost {
-			return true, nil
-		}
+		worst = max(worst, health)
 	}
-	return false, nil
+	return worst, nil
 }
 
-func (d *LossDetector) isStripeLost(stripeID uint64) (bool, error) {
+func (d *LossDetector) getStripeHealth(stripeID uint64) (CopyHealth, error) {
 	stripe, err := GetStripeWithoutHashes(d.Reader, stripeID)
 	if err == nil && d.Table == nil {
 		d.Table, err = LoadSiteTable(d.Reader)
 	}
 	if err != nil {
-		return false, err
+		return CopyReadable, err
 	}
-	lostGroupCount := 0
+	lostCount, unreadableCount := 0, 0
 	for _, group := range stripe.GetGroups() {
-		isSiteLost := d.Table.GetSite(group.Site).GetState() == pb.SiteState_SITE_STATE_LOST
-		if isSiteLost || d.Table.IsDamaged(group) {
-			lostGroupCount++
+		if d.Table.GetSite(group.Site).GetState() == pb.SiteState_SITE_STATE_LOST || d.Table.IsDamaged(group) {
+			lostCount++
+		}
+		if !d.Table.IsReadable(group) {
+			unreadableCount++
 		}
 	}
-	return lostGroupCount > placement.ParityGroupCount, nil
+	switch {
+	case lostCount > placement.ParityGroupCount:
+		return CopyLost, nil
+	case unreadableCount > placement.ParityGroupCount:
+		return CopyOffline, nil
+	default:
+		return CopyReadable, nil
+	}
 }

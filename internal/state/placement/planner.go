@@ -61,15 +61,16 @@ func (p *Planner) planStripe(stripe *pb.Stripe) (layoutChoice, error) {
 		return layoutChoice{}, err
 	}
 	var best layoutChoice
+	groupCountLimit := getMaxGroupCount(p.Table, stripe)
 	for dataFragmentCount := maxDataFragmentCount; dataFragmentCount >= 1; dataFragmentCount-- {
-		choice, err := p.selectWidestLayout(stripe, dataFragmentCount)
+		choice, err := p.selectWidestLayout(stripe, groupCountLimit, dataFragmentCount)
 		if err != nil {
 			return layoutChoice{}, err
 		}
 		if choice.layout != nil && (best.layout == nil || compareLayouts(choice, best) < 0) {
 			best = choice
 		}
-		if len(best.candidates) == maxGroupCount {
+		if count := len(best.candidates); count == maxGroupCount || count == groupCountLimit && best.candidates[count-1].penalty == 0 {
 			break // fewer fragments per group can only cost more
 		}
 	}
@@ -118,14 +119,14 @@ func compareLayouts(a, b layoutChoice) int {
 // else the narrowest one if that fits, else a choice with no layout. It gives up groups, down to
 // minFastGroupCount, if that keeps the stripe off links that are declared slow. AvoidSites costs no
 // group: it is one writer's estimate, and a layout is permanent.
-func (p *Planner) selectWidestLayout(stripe *pb.Stripe, dataFragmentCount int) (layoutChoice, error) {
+func (p *Planner) selectWidestLayout(stripe *pb.Stripe, groupCountLimit, dataFragmentCount int) (layoutChoice, error) {
 	// A group leaves a spare disk for local repair, unless the store has only two.
 	requiredDiskCount := dataFragmentCount + 2
 	if dataFragmentCount == 1 {
 		requiredDiskCount = 2
 	}
 	var widest layoutChoice
-	for groupCount := maxGroupCount; groupCount >= minGroupCount; groupCount-- {
+	for groupCount := groupCountLimit; groupCount >= minGroupCount; groupCount-- {
 		if widest.layout != nil && groupCount < minFastGroupCount {
 			break
 		}

@@ -4,7 +4,8 @@
 //
 // The log is a series of segment files with the same names on every disk. A process never appends
 // to a segment of an earlier process or after a failed write, so a torn record is always the last
-// of its file and needs no recovery.
+// of its file and needs no recovery. An inventory of the segments, which the site keeps on one more
+// disk, shows when records are lost.
 package audit
 
 import (
@@ -16,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/mirrorlog"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/statedir"
 )
 
 const (
@@ -38,8 +40,12 @@ type batch struct {
 
 // Log is safe for concurrent use.
 type Log struct {
-	mirror *mirrorlog.Log
-	logger *slog.Logger
+	mirror    *mirrorlog.Log
+	inventory *inventory
+	logger    *slog.Logger
+
+	// hasFailingDisk keeps RepairMirror, its only user, from ending a segment at every call.
+	hasFailingDisk bool
 
 	// mutex guards pending and lastNanos. It is never held during I/O.
 	mutex     sync.Mutex
@@ -55,18 +61,52 @@ type Log struct {
 	closed       bool
 }
 
-// Open returns the log kept under stateDirectories, one for each metadata disk. It restores the
-// segments that a replaced disk lacks.
-func Open(stateDirectories []string, logger *slog.Logger) *Log {
-	log := &Log{mirror: mirrorlog.New(stateDirectories, directoryName), logger: logger, segment: &mirrorlog.Writer{}}
-	segments, firstNanos := log.listSegments()
-	if len(segments) > 0 {
-		log.lastNanos = firstNanos[len(segments)-1]
+// Open returns the log kept under stateDirectories, one for each metadata disk, with its inventory in
+// state. It restores the segments that a replaced disk lacks.
+func Open(stateDirectories []string, state *statedir.Store, logger *slog.Logger) *Log {
+	log := &Log{
+		mirror: mirrorlog.New(stateDirectories, directoryName), inventory: loadInventory(state, logger),
+		logger: logger, segment: &mirrorlog.Writer{},
 	}
-	if err := log.mirror.ExtendCopies(segments); err != nil {
+	for _, segment := range log.listSegments() {
+		log.lastNanos = segment.firstNanos
+	}
+	if err := log.RepairMirror(); err != nil {
 		logger.Warn("cannot restore the mirror of the audit log", "error", err)
 	}
 	return log
+}
+
+// RepairMirror copies to each disk the segments that it lacks, and saves the inventory. The log's owner
+// calls it every few seconds, from one goroutine.
+func (l *Log) RepairMirror() error {
+	l.writeMutex.Lock()
+	l.segment.DropDeletedCopies()
+	if l.segment.IsDegraded() && !l.hasFailingDisk {
+		l.segment.Close()
+	}
+	// Only the current segment, and later ones, can still grow.
+	l.mutex.Lock()
+	firstOpenNanos := l.lastNanos + 1
+	if l.pending != nil {
+		firstOpenNanos = l.pending.firstNanos
+	}
+	l.mutex.Unlock()
+	if l.segment.GetCopyCount() > 0 {
+		firstOpenNanos = l.segmentNanos
+	}
+	l.writeMutex.Unlock()
+
+	var closedFiles []mirrorlog.File
+	for _, segment := range l.listSegments() {
+		if segment.firstNanos < firstOpenNanos && len(segment.Copies) > 0 {
+			l.inventory.raiseSize(segment.Name, 0)
+			closedFiles = append(closedFiles, segment.File)
+		}
+	}
+	err := l.mirror.ExtendCopies(closedFiles)
+	l.hasFailingDisk = err != nil
+	return errors.Join(err, l.inventory.saveChanges())
 }
 
 // Append sets the time of record and stores it durably.
@@ -111,6 +151,10 @@ func (l *Log) writeBatch(records *batch) error {
 	if err != nil {
 		l.logger.Warn("the audit log continues without one metadata disk", "error", err)
 	}
+	l.inventory.raiseSize(getSegmentName(l.segmentNanos), l.segmentSize)
+	if l.segmentSize == len(records.data) {
+		_ = l.inventory.saveChanges() // RepairMirror repeats it, and reports a failure.
+	}
 	return nil
 }
 
@@ -137,4 +181,5 @@ func (l *Log) Close() {
 	defer l.writeMutex.Unlock()
 	l.closed = true
 	l.segment.Close()
+	_ = l.inventory.saveChanges() // The next Open adds the segments, though not their sizes.
 }

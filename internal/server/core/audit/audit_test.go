@@ -13,10 +13,11 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/mirrorlog"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/statedir"
 )
 
 func openLog(t *testing.T, directories []string) *Log {
-	log := Open(directories, slog.New(slog.DiscardHandler))
+	log := Open(directories, statedir.New(t.TempDir()), slog.New(slog.DiscardHandler))
 	t.Cleanup(log.Close)
 	return log
 }

@@ -3,8 +3,11 @@ package audit
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,15 +27,31 @@ func getSegmentName(firstNanos int64) string {
 	return fmt.Sprintf("%020d%s", firstNanos, segmentSuffix)
 }
 
-// listSegments returns the segments on the readable disks, oldest first, and the time of each one's first record.
-func (l *Log) listSegments() (segments []mirrorlog.File, firstNanos []int64) {
+// segment has no Copies if only the inventory knows it.
+type segment struct {
+	mirrorlog.File
+	// firstNanos is the time of its first record.
+	firstNanos int64
+	// minSize is that of the inventory.
+	minSize uint64
+}
+
+// listSegments returns the segments of the inventory and of the readable disks, oldest first.
+func (l *Log) listSegments() (segments []segment) {
+	sizes, files := l.inventory.getSizes(), map[string]mirrorlog.File{}
+	for name := range sizes {
+		files[name] = mirrorlog.File{Name: name}
+	}
 	for _, file := range l.mirror.ListFiles() {
-		digits, isSegment := strings.CutSuffix(file.Name, segmentSuffix)
+		files[file.Name] = file
+	}
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
 		if nanos, err := strconv.ParseInt(digits, 10, 64); isSegment && err == nil {
-			segments, firstNanos = append(segments, file), append(firstNanos, nanos)
+			segments = append(segments, segment{files[name], nanos, sizes[name]})
 		}
 	}
-	return segments, firstNanos
+	return segments
 }
 
 // appendRecord returns destination unchanged on failure.
@@ -47,18 +66,20 @@ func appendRecord(destination []byte, record *pb.AuditRecord) ([]byte, error) {
 	return destination, nil
 }
 
-// Scan calls visit for each record from sinceNanos on, oldest first. If a segment is damaged on
-// every disk, Scan visits the other segments and then returns errcode.Corrupt.
+// Scan calls visit for each record from sinceNanos on, oldest first. If records are missing or damaged
+// on every disk, Scan visits the others and then returns errcode.Corrupt.
 func (l *Log) Scan(sinceNanos int64, visit func(*pb.AuditRecord) error) error {
-	segments, firstNanos := l.listSegments()
+	segments := l.listSegments()
 	var damageErr error
 	for i, segment := range segments {
-		if i+1 < len(segments) && firstNanos[i+1] <= sinceNanos {
+		if i+1 < len(segments) && segments[i+1].firstNanos <= sinceNanos {
 			continue
 		}
 		var decodeErr, visitErr error
-		readErr := segmentFormat.ReadFile(segment, func(payload []byte) bool {
+		var size uint64
+		readErr := segmentFormat.ReadFile(segment.File, func(payload []byte) bool {
 			record := &pb.AuditRecord{}
+			size += uint64(mirrorlog.GetRecordSize(payload))
 			decodeErr = proto.Unmarshal(payload, record)
 			if decodeErr == nil && record.TimeNs >= sinceNanos {
 				visitErr = visit(record)
@@ -68,8 +89,13 @@ func (l *Log) Scan(sinceNanos int64, visit func(*pb.AuditRecord) error) error {
 		if visitErr != nil {
 			return visitErr
 		}
-		if err := cmp.Or(readErr, decodeErr); err != nil {
-			damageErr = errcode.New(errcode.Corrupt, "read audit segment %q: %w", segment.Copies[0].Path, err)
+		err := cmp.Or(readErr, decodeErr)
+		if err == nil && (len(segment.Copies) == 0 || size < segment.minSize) {
+			err = fmt.Errorf("%d disks have it, with %d of at least %d bytes of records", len(segment.Copies), size, segment.minSize)
+		}
+		if err != nil {
+			damageErr = errcode.New(errcode.Corrupt, "audit segment %s, which begins at %s, is lost, damaged or archived: %w",
+				segment.Name, time.Unix(0, segment.firstNanos).UTC().Format(time.RFC3339), err)
 		}
 	}
 	return damageErr

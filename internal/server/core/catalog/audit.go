@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
@@ -20,6 +22,21 @@ import (
 
 // siteAuditTimeout is how long a site may take to begin its answer before it counts as unreachable.
 const siteAuditTimeout = 5 * time.Second
+
+// auditRepairInterval is how long the audit log can stay on one disk after the other is replaced. It is
+// below the time in which the replica's mirror is rebuilt, after which an operator replaces the next.
+const auditRepairInterval = time.Second
+
+func (s *server) runAuditRepairs(ctx context.Context) {
+	wasFailing := false
+	for range timing.Repeat(ctx, auditRepairInterval) {
+		err := s.auditLog.RepairMirror()
+		if err != nil && !wasFailing {
+			s.runtime.Logger.Warn("the audit log is not on every metadata disk", "error", err)
+		}
+		wasFailing = err != nil
+	}
+}
 
 // recordRead completes record and returns once it is durable.
 func (s *server) recordRead(resolved *resolution, record *pb.AuditRecord) error {
@@ -30,16 +47,20 @@ func (s *server) recordRead(resolved *resolution, record *pb.AuditRecord) error 
 // scanLocalReads visits this site's records of reads through a name. For a collection they include
 // reads of its files through projects, without the paths of other collections.
 func (s *server) scanLocalReads(message *pb.ReadAuditRequest, visit func(*pb.AuditRecord) error) error {
-	root := []byte(message.Name)
 	return s.auditLog.Scan(message.SinceNs, func(record *pb.AuditRecord) error {
-		if record.Name != message.Name {
-			record.Paths = slices.DeleteFunc(record.Paths, func(path []byte) bool { return !record.IsProject || !names.IsWithin(path, root) })
-			if len(record.Paths) == 0 {
-				return nil
-			}
+		if record.Name != message.Name && !keepCollectionPaths(record, message.Name) {
+			return nil
 		}
 		return visit(record)
 	})
+}
+
+// keepCollectionPaths reduces a project's record to the paths of collection, and reports whether it has any.
+func keepCollectionPaths(record *pb.AuditRecord, collection string) bool {
+	record.Paths = slices.DeleteFunc(record.Paths, func(path []byte) bool {
+		return !record.IsProject || !names.IsWithin(path, []byte(collection))
+	})
+	return len(record.Paths) > 0
 }
 
 // auditPager sends records in pages of about maxPageBytes.
@@ -150,8 +171,16 @@ func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, s
 	if err := resolved.RequireRole(sharing.RoleManager); err != nil {
 		return err
 	}
+	historyIDs := []uint64{resolved.GetID()}
+	if resolved.Collection != nil {
+		projectIDs, err := sharing.ListProjectIDs(r.replica.GetReader(raftgroup.Access), resolved.GetID())
+		if err != nil {
+			return err
+		}
+		historyIDs = append(historyIDs, projectIDs...)
+	}
 	ctx, cancel := context.WithCancel(ctx)
-	sources := r.startAuditSources(ctx, resolved, message)
+	sources := r.startAuditSources(ctx, historyIDs, message)
 	defer func() {
 		cancel()
 		for _, source := range sources {
@@ -170,19 +199,32 @@ func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, s
 		if source.err != nil {
 			pager.page.UnreachableSites = append(pager.page.UnreachableSites, source.site)
 		}
+		if errcode.Get(source.err) == errcode.Corrupt {
+			loss := fmt.Errorf("site %s: %w; --since a later time avoids it", source.site, errcode.FromRPC(source.err))
+			pager.page.Losses = append(pager.page.Losses, errcode.ToFailure(loss))
+		}
 	}
 	return send(pager.page)
 }
 
-func (s *server) startAuditSources(ctx context.Context, resolved *resolution, message *pb.ReadAuditRequest) []*auditSource {
-	sources := []*auditSource{startAuditSource(ctx, "", func(visit func(*pb.AuditRecord) error) error {
-		return sharing.ScanHistory(s.replica.GetReader(raftgroup.Access), resolved.GetID(), func(record *pb.AuditRecord) error {
-			if record.TimeNs < message.SinceNs {
-				return nil
-			}
-			return visit(record)
-		})
-	})}
+// scanHistory visits the changes of the name with id. Of a project other than message.Name, which then is
+// a collection, it omits the additions and removals that are known to concern other collections only.
+func (s *server) scanHistory(id uint64, message *pb.ReadAuditRequest, visit func(*pb.AuditRecord) error) error {
+	return sharing.ScanHistory(s.replica.GetReader(raftgroup.Access), id, func(record *pb.AuditRecord) error {
+		hasOtherPaths := record.Name != message.Name && len(record.Paths) > 0
+		if record.TimeNs < message.SinceNs || hasOtherPaths && !keepCollectionPaths(record, message.Name) && record.OmittedPathCount == 0 {
+			return nil
+		}
+		return visit(record)
+	})
+}
+
+func (s *server) startAuditSources(ctx context.Context, historyIDs []uint64, message *pb.ReadAuditRequest) (sources []*auditSource) {
+	for _, id := range historyIDs {
+		sources = append(sources, startAuditSource(ctx, "", func(visit func(*pb.AuditRecord) error) error {
+			return s.scanHistory(id, message, visit)
+		}))
+	}
 	for _, site := range s.runtime.Trust.GetDirectory().GetSites() {
 		sources = append(sources, startAuditSource(ctx, site.Name, func(visit func(*pb.AuditRecord) error) error {
 			if site.Name == s.runtime.Principal.Site {

@@ -177,7 +177,10 @@ func TestReadsAreAuditedOrRefused(t *testing.T) {
 	}, lines)
 	lines, err = f.readAudit(alice, "data")
 	require.NoError(t, err)
-	require.Equal(t, []string{"alice@site01 publish []", "bob@site01 fetch [data]", "bob@site01 read-origin [data/a]", "site02"}, lines)
+	require.Equal(t, []string{
+		"alice@site01 publish []", "alice@site01 create []", "alice@site01 grant []bob@site01", "alice@site01 add [data/a]",
+		"bob@site01 fetch [data]", "bob@site01 read-origin [data/a]", "site02",
+	}, lines)
 
 	for _, directory := range f.server.runtime.Config.StateDirectories {
 		require.NoError(t, os.RemoveAll(directory))

@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -34,12 +35,14 @@ type server struct {
 	coverages   coverageCache
 	windows     publisherWindows
 	lagStates   []lagState // by group
+	impairment  atomic.Pointer[impairment]
 }
 
 // New registers the services on runtime.Server. The returned service expires grants and prunes
-// project items.
-func New(runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyservice.Monitor) (node.Service, error) {
-	return registerServer(runtime, replica, keyMonitor).runMaintenance, nil
+// project items, and maintains and closes the site's audit log.
+func New(runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyservice.Monitor) (node.Service, *audit.Log) {
+	s := registerServer(runtime, replica, keyMonitor)
+	return s.runMaintenance, s.auditLog
 }
 
 func registerServer(runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyservice.Monitor) *server {
@@ -47,7 +50,7 @@ func registerServer(runtime *node.Runtime, replica *consensus.Node, keyMonitor *
 		runtime:     runtime,
 		replica:     replica,
 		keyMonitor:  keyMonitor,
-		auditLog:    audit.Open(runtime.Config.StateDirectories, runtime.Logger),
+		auditLog:    audit.Open(runtime.Config.StateDirectories, runtime.State, runtime.Logger),
 		resolutions: newResolutionCache(replica),
 		lagStates:   make([]lagState, replica.GetGroupCount()),
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -69,7 +70,8 @@ type joinCursor struct {
 	// entries is nil for an unpublished collection.
 	entries *index.EntryCursor
 	copies  copyCursor
-	losses  durability.LossDetector
+	// getLossDetector is called at the first copy, and returns nil if every copy is readable.
+	getLossDetector func() (*durability.LossDetector, error)
 	// path and copyBuffer are reused from one path to the next.
 	path       []byte
 	copyBuffer []*pb.DurableCopy
@@ -86,7 +88,7 @@ func (s *server) openJoin(resolved *resolution, collection *pb.Collection, query
 	if err != nil {
 		return nil, err
 	}
-	join := &joinCursor{query: query, copies: copyCursor{cursor: copies}, losses: durability.LossDetector{Reader: reader}}
+	join := &joinCursor{query: query, copies: copyCursor{cursor: copies}, getLossDetector: sync.OnceValues(s.newLossDetector)}
 	if resolved.Project != nil {
 		join.items, err = index.NewItemCursor(s.getShardReader(collection), resolved.Project.Id, collection.Id, resolved.toCollectionPath(query.path), resolved.visibility)
 	}
@@ -159,7 +161,7 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 		if len(copies) == 0 || copies[0].ProtectedNs > atNanos {
 			return entries, nil
 		}
-		return append(entries, newEntry(cmp.Or(file, copies[0].File), currentHash, copies[0], j.query.includeExtents)), nil
+		return j.appendEntry(entries, cmp.Or(file, copies[0].File), currentHash, copies[0])
 	}
 	if file != nil {
 		var fileCopy *pb.DurableCopy
@@ -168,21 +170,30 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 			fileCopy = copies[copyIndex]
 			copies = slices.Delete(copies, copyIndex, copyIndex+1)
 		}
-		entry := newEntry(file, currentHash, fileCopy, j.query.includeExtents)
-		entries = append(entries, entry)
-		if j.query.isForProtect {
-			if entry.Durable {
-				var isLost bool
-				isLost, err = j.losses.IsCopyLost(fileCopy)
-				entry.Durable = !isLost && (copyIndex == 0 || entry.Superseded)
-			}
-			return entries, err
+		if entries, err = j.appendEntry(entries, file, currentHash, fileCopy); err != nil {
+			return nil, err
+		}
+		if entry := entries[len(entries)-1]; j.query.isForProtect {
+			entry.Durable = entry.Durable && (copyIndex == 0 || entry.Superseded)
+			return entries, nil
 		}
 	}
 	for _, durableCopy := range copies {
-		entries = append(entries, newEntry(durableCopy.File, currentHash, durableCopy, j.query.includeExtents))
+		if entries, err = j.appendEntry(entries, durableCopy.File, currentHash, durableCopy); err != nil {
+			return nil, err
+		}
 	}
 	return entries, nil
+}
+
+// appendEntry adds the health of durableCopy to newEntry, except for a fetch, which tries whatever is left.
+func (j *joinCursor) appendEntry(entries []*pb.Entry, file *pb.FileVersion, currentHash []byte, durableCopy *pb.DurableCopy) ([]*pb.Entry, error) {
+	entry := newEntry(file, currentHash, durableCopy, j.query.includeExtents)
+	entries = append(entries, entry)
+	if durableCopy == nil || j.query.includeExtents {
+		return entries, nil
+	}
+	return entries, setCopyHealth(entry, durableCopy, j.getLossDetector)
 }
 
 // getProtectTime returns the last time up to atNanos at which durableCopy was saved, or math.MinInt64.

@@ -135,6 +135,9 @@ func (s *server) findEntry(resolved *resolution, path []byte) (*pb.Entry, error)
 			durableCopy, err := durability.GetCopy(s.replica.GetCachedReader(raftgroup.Durability), collection.Id, path, file.Hash)
 			entry := newEntry(file, file.Hash, durableCopy, false)
 			entry.Path = path
+			if durableCopy != nil && err == nil {
+				err = setCopyHealth(entry, durableCopy, s.newLossDetector)
+			}
 			return entry, err
 		}
 	}

@@ -25,6 +25,7 @@ const (
 func (s *server) runMaintenance(ctx context.Context) error {
 	defer s.auditLog.Close()
 	var loops sync.WaitGroup
+	loops.Go(func() { s.runAuditRepairs(ctx) })
 	loops.Go(func() { s.repeatPass(ctx, expiryInterval, "expire grants", s.expireGrants) })
 	loops.Go(func() {
 		s.repeatPass(ctx, pruneInterval, "prune project items", func(ctx context.Context) error {

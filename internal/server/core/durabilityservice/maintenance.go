@@ -1,7 +1,9 @@
 package durabilityservice
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc"
@@ -12,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
@@ -77,6 +80,11 @@ func (s *service) CheckManifests(_ *pb.Empty, stream grpc.ServerStreamingServer[
 		if violationCount++; violationCount <= maxProblemCount {
 			problems = append(problems, problem)
 		}
+	}
+	checker.ReportLostCopy = func(file *pb.FileVersion) {
+		collection, _ := sharing.GetCollection(s.replica.GetReader(raftgroup.Access), file.CollectionId)
+		name := cmp.Or(collection.GetName(), fmt.Sprint("collection ", file.CollectionId))
+		checker.ReportViolation(fmt.Sprintf("the durable copy of %q, hash %x, is lost", name+":"+string(file.Path), file.Hash))
 	}
 	checker.ReportProgress = func() error {
 		if time.Since(lastSend) < progressInterval {

@@ -26,7 +26,7 @@ import (
 // UpdateCopies implements pb.StorageMaintenanceServer.
 func (s *service) UpdateCopies(request *pb.UpdateCopiesRequest, stream grpc.ServerStreamingServer[pb.UpdateCopiesProgress]) error {
 	ctx := stream.Context()
-	caller, err := transport.RequirePeer(ctx, principal.RoleUser)
+	caller, err := transport.RequirePeer(ctx, principal.RoleUser, principal.RoleAdmin)
 	if err != nil {
 		return err
 	}
@@ -39,12 +39,13 @@ func (s *service) UpdateCopies(request *pb.UpdateCopiesRequest, stream grpc.Serv
 	if err := s.replica.WaitLinearizable(ctx, raftgroup.Access, raftgroup.Durability); err != nil {
 		return err
 	}
-	access := s.replica.GetReader(raftgroup.Access)
-	if err := membership.VerifyAccess(access, caller, caller.GetAddress()); err != nil {
+	collection, err := s.authorizeUpdate(caller, request)
+	if err != nil {
 		return err
 	}
-	collection, err := sharing.GetOwnedCollection(access, caller.GetAddress(), request.Collection)
-	if err != nil {
+	// The record comes first, because a release takes effect even if its caller has left.
+	action := map[pb.CopyAction]string{pb.CopyAction_COPY_ACTION_RELEASE: "unprotect", pb.CopyAction_COPY_ACTION_RESTORE: "undo-unprotect"}
+	if err := s.recordChange(caller.GetAddress(), action[request.Action], collection, [][]byte{request.Path}); err != nil {
 		return err
 	}
 	total, hasCopies := &pb.UpdateCopiesProgress{}, false
@@ -70,6 +71,38 @@ func (s *service) UpdateCopies(request *pb.UpdateCopiesRequest, stream grpc.Serv
 	return nil
 }
 
+// authorizeUpdate lets the owner release copies. An administrator who could transfer the collection may
+// only cancel a release.
+func (s *service) authorizeUpdate(caller principal.Principal, request *pb.UpdateCopiesRequest) (*pb.Collection, error) {
+	access := s.replica.GetReader(raftgroup.Access)
+	if caller.Role == principal.RoleUser {
+		if err := membership.VerifyAccess(access, caller, caller.GetAddress()); err != nil {
+			return nil, err
+		}
+		return sharing.GetOwnedCollection(access, caller.GetAddress(), request.Collection)
+	}
+	if request.Action != pb.CopyAction_COPY_ACTION_RESTORE {
+		return nil, errcode.New(errcode.Denied, "%s may cancel a release with --undo, but only an owner releases copies", caller)
+	}
+	directory, err := membership.GetDirectory(access)
+	if err := cmp.Or(err, membership.VerifyNotRevoked(access, caller)); err != nil {
+		return nil, err
+	}
+	abandoned, err := sharing.GetAbandonedName(access, directory, caller.Site, request.Collection)
+	if err != nil {
+		return nil, err
+	}
+	if abandoned.Collection == nil {
+		return nil, errcode.New(errcode.Invalid, "%q is a project, expected a collection", request.Collection)
+	}
+	return abandoned.Collection, nil
+}
+
+// recordChange adds a change of durable copies to the site's audit log.
+func (s *service) recordChange(user, action string, collection *pb.Collection, paths [][]byte) error {
+	return s.auditLog.Append(&pb.AuditRecord{User: user, Action: action, Name: collection.Name, Paths: paths, Site: s.site})
+}
+
 // ExtendRetention implements pb.DurabilityServer.
 func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetentionRequest) (*pb.Empty, error) {
 	publisher, err := s.requirePublisher(ctx)
@@ -81,11 +114,16 @@ func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetenti
 		return nil, err
 	}
 	command := &pb.UpdateCopiesCommand{Action: pb.CopyAction_COPY_ACTION_RETAIN, RetainUntilNs: request.RetainUntilNs}
+	var paths [][]byte
 	for _, file := range request.Files {
+		paths = append(paths, file.Path)
 		if file.CollectionId != collection.Id {
 			return nil, errcode.New(errcode.Invalid, "files belong to collections %d and %d; expected one", collection.Id, file.CollectionId)
 		}
 		command.Files = append(command.Files, &pb.FileVersion{CollectionId: collection.Id, Path: file.Path, Hash: file.Hash})
+	}
+	if err := s.recordChange(publisher.Owner, "retain", collection, paths); err != nil {
+		return nil, err
 	}
 	return &pb.Empty{}, s.proposeAndApply(ctx, newUpdateCopiesCommand(command))
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/server/core/audit"
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/server/node"
 	"github.com/fedstore/fedstore/internal/state/durability"
@@ -39,6 +40,7 @@ type service struct {
 	heartbeats heartbeatTable
 	counts     countCache
 	trust      *identity.Trust
+	auditLog   *audit.Log
 	budgets    budgetTable
 	repairRate rateMeter
 	// addReleases completes a status with the releases of the sites.
@@ -47,13 +49,13 @@ type service struct {
 
 // New registers the services on runtime.Server and returns their loops.
 func New(
-	runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyservice.Monitor,
+	runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyservice.Monitor, auditLog *audit.Log,
 	addReleases func(*pb.FederationStatus),
 ) (node.Service, error) {
 	if _, err := durability.GetHeader(replica.GetReader(raftgroup.Durability)); err != nil {
 		return nil, err
 	}
-	s := registerService(runtime, replica, keyMonitor)
+	s := registerService(runtime, replica, keyMonitor, auditLog)
 	s.addReleases = addReleases
 	return func(ctx context.Context) error {
 		var loops sync.WaitGroup
@@ -65,9 +67,9 @@ func New(
 	}, nil
 }
 
-func registerService(runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyservice.Monitor) *service {
+func registerService(runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyservice.Monitor, auditLog *audit.Log) *service {
 	s := &service{site: runtime.Principal.Site, replica: replica, keyMonitor: keyMonitor, logger: runtime.Logger,
-		trust: runtime.Trust}
+		trust: runtime.Trust, auditLog: auditLog}
 	runtime.AddCollector(s.collectMetrics)
 	pb.RegisterDurabilityServer(runtime.Server, s)
 	pb.RegisterRepairServer(runtime.Server, s)

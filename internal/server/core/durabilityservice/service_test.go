@@ -23,6 +23,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/format/threshold/thresholdtest"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/server/core/audit"
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/state/access"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
@@ -62,7 +63,9 @@ func newFixture(t *testing.T) *fixture {
 	server := f.federation.NewServer(principal.Principal{Site: "site01", Role: principal.RoleCore, Name: "core"})
 	f.keyEpoch = thresholdtest.Generate(t, 2, names...).Epoch
 	replica := consensustest.StartSingleNode(t, []kv.ApplyFunc{f.applyAccess, durability.Apply})
-	f.service = registerService(server.Runtime, replica, keyservice.NewMonitor(server.Runtime, replica))
+	auditLog := audit.Open(server.Runtime.Config.StateDirectories, server.Runtime.State, server.Runtime.Logger)
+	t.Cleanup(auditLog.Close)
+	f.service = registerService(server.Runtime, replica, keyservice.NewMonitor(server.Runtime, replica), auditLog)
 	server.Start()
 	proposeAccess := func(command []byte, err error) consensus.Result {
 		require.NoError(t, err)
@@ -131,7 +134,7 @@ func TestEveryCallRefusesOtherRoles(t *testing.T) {
 		"CommitStripe": "agent", "AbortStripe": "agent", "RenewSession": "agent", "EndSession": "agent", "ExtendRetention": "agent", "GetStripe": "agent store gateway",
 		"ListStripes": "admin", "GetFederationStatus": "admin", "ListRepairs": "store", "FinishRepairs": "store", "ReportDamage": "store", "AdoptGroup": "store",
 		"ListStoreGroups": "store", "AcquireBandwidth": "store agent", "GetStorageSites": "admin", "CheckManifests": "admin",
-		"ChangeDisk": "admin", "UpdateCopies": "user",
+		"ChangeDisk": "admin", "UpdateCopies": "user admin",
 	}
 	for _, role := range []principal.Role{principal.RoleUser, principal.RoleAdmin, principal.RoleAgent, principal.RoleCore, principal.RoleGateway, principal.RoleStore} {
 		core := f.federation.NewProfile(principal.Principal{Site: "site01", Role: role, Name: "alice-agent"}).Core

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
@@ -71,6 +72,9 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 	if status.Stripes, err = s.counts.getCounts(state); err != nil {
 		return nil, err
 	}
+	if status.PendingDeletions, err = s.getPendingDeletions(state); err != nil {
+		return nil, err
+	}
 	if status.Repair, err = s.getRepairStatus(state); err != nil {
 		return nil, err
 	}
@@ -92,14 +96,26 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 
 	// Last, because the trial plan charges the table.
 	planner := placement.Planner{Table: state.table, Random: newRandom()}
+	region := getDefaultRegion(state.table, writerSite)
 	if !status.Current {
 		status.DurableWriteRefusal = "the core of site " + s.site + " cannot reach a majority of the voters"
-	} else if err := planner.PlanStripe(&pb.Stripe{Region: getDefaultRegion(state.table, writerSite), PayloadSize: 1}); err != nil {
+	} else if err := planner.PlanStripe(&pb.Stripe{Region: region, PayloadSize: getTrialSize(state.table, region)}); err != nil {
 		status.DurableWriteRefusal = err.Error()
 	} else if err := s.checkWriteKey(); err != nil {
 		status.DurableWriteRefusal = err.Error()
 	}
 	return status, nil
+}
+
+// getTrialSize returns the payload that must fit for writes to count as ready: a full stripe, or a
+// hundredth of the region's capacity if that is less. A single byte would fit in any full federation.
+func getTrialSize(table *durability.SiteTable, region string) (size uint64) {
+	for _, site := range table.Sites {
+		if slices.Contains(site.Regions, region) && site.State != pb.SiteState_SITE_STATE_LOST {
+			size = min(size+placement.GetCapacity(site)/100, erasure.MaxPayloadSize)
+		}
+	}
+	return max(size, 1)
 }
 
 func (s *service) getRepairStatus(state snapshot) (*pb.RepairStatus, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -207,12 +208,27 @@ func (s *service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 		}},
 	})
 	if err == nil && len(result.StaleGroupIndexes) == 0 {
-		err = s.confirmCommit(ctx, stripe.Id, logIndex)
+		err = errors.Join(s.recordProtect(ctx, publisher, stripe, request.Items), s.confirmCommit(ctx, stripe.Id, logIndex))
 	}
 	if err != nil {
 		return nil, err
 	}
 	return &pb.CommitStripeResponse{LogIndex: logIndex, StaleGroupIndexes: result.StaleGroupIndexes}, nil
+}
+
+// recordProtect names each file once, with the stripe that holds its beginning.
+func (s *service) recordProtect(ctx context.Context, publisher *pb.Publisher, stripe *pb.Stripe, items []*pb.PackItem) error {
+	var paths [][]byte
+	for _, item := range items {
+		if item.GetExtent().GetFirstBlock() == 0 && !item.Abandoned {
+			paths = append(paths, item.GetFile().GetPath())
+		}
+	}
+	collection, err := s.requireCollection(ctx, publisher, stripe.CollectionId)
+	if err != nil || len(paths) == 0 {
+		return err
+	}
+	return s.recordChange(publisher.Owner, "protect", collection, paths)
 }
 
 // confirmCommit returns once a majority of the voters has the stripe committed. The result of the

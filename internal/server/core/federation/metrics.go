@@ -42,6 +42,7 @@ func (s *service) collectMetrics(_ context.Context, samples node.Samples) error 
 		samples.AddGauge("peer_round_trip_seconds", "Round trip to another site's core.", peer.RoundTrip.Seconds(), "peer", site)
 	}
 	for _, site := range directory.Sites {
+		samples.AddFlag("site_retired", "1 if a site has left or was declared lost.", site.Retired, "peer", site.Name)
 		samples.AddGauge("site_state", "1 for each site's current state.", 1, "peer", site.Name, "state", membership.FormatState(site.State))
 	}
 	return nil

@@ -3,6 +3,7 @@ package sharing
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -190,6 +191,19 @@ func ScanHistory(reader kv.Reader, id uint64, visit func(*pb.AuditRecord) error)
 		}
 		return visit(record)
 	})
+}
+
+// ListProjectIDs returns the projects that hold or have held files of a collection. It reads every project.
+func ListProjectIDs(reader kv.Reader, collectionID uint64) (projectIDs []uint64, _ error) {
+	err := kv.ScanPrefix(reader, makeKey(tableProject), func(key, value []byte) error {
+		var project pb.Project
+		err := decodeValue(key, value, &project)
+		if slices.Contains(project.CollectionIds, collectionID) {
+			projectIDs = append(projectIDs, project.Id)
+		}
+		return err
+	})
+	return projectIDs, err
 }
 
 func decodeValue(key, value []byte, message proto.Message) error {

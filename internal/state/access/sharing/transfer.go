@@ -56,14 +56,18 @@ func isSiteLost(directory *pb.Directory, siteName string) bool {
 	return membership.FindSite(directory, siteName).GetState() == pb.SiteState_SITE_STATE_LOST
 }
 
-// findAbandonedName returns the command's name if its owner is disabled or at a lost site.
-func (m *mutation) findAbandonedName(directory *pb.Directory) (*Access, error) {
-	refusal := errcode.New(errcode.Denied, "%q does not exist, or its owner is neither disabled nor at a lost site", m.command.Name)
-	access, err := findAccess(m.tx, "", m.command.Name)
+// GetAbandonedName returns name if the administrators of adminSite may act for its owner: that site is not
+// lost, and the owner is disabled or at a lost site.
+func GetAbandonedName(reader kv.Reader, directory *pb.Directory, adminSite, name string) (*Access, error) {
+	if isSiteLost(directory, adminSite) {
+		return nil, errcode.New(errcode.Denied, "site %s is lost and cannot act for an absent owner", adminSite)
+	}
+	refusal := errcode.New(errcode.Denied, "%q does not exist, or its owner is neither disabled nor at a lost site", name)
+	access, err := findAccess(reader, "", name)
 	if access == nil {
 		return nil, cmp.Or(err, refusal)
 	}
-	owner, ownerErr := membership.GetUser(m.tx, access.getOwner())
+	owner, ownerErr := membership.GetUser(reader, access.getOwner())
 	if err = cmp.Or(err, ownerErr); err != nil {
 		return nil, err
 	}
@@ -79,10 +83,7 @@ func (m *mutation) approveTransfer(approval *pb.TransferApproval) (*pb.SharingRe
 	if err != nil {
 		return nil, err
 	}
-	if isSiteLost(directory, approval.Site) {
-		return nil, errcode.New(errcode.Denied, "site %s is lost and cannot approve a transfer", approval.Site)
-	}
-	access, err := m.findAbandonedName(directory)
+	access, err := GetAbandonedName(m.tx, directory, approval.Site, m.command.Name)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,44 @@
+package durabilityservice
+
+import (
+	"math"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// maxPendingDeletionCount bounds the released copies that a status reads, to about 20 ms.
+const maxPendingDeletionCount = 100_000
+
+func (s *service) getPendingDeletions(state snapshot) (*pb.PendingDeletions, error) {
+	pending, collectionIDs := &pb.PendingDeletions{}, map[uint64]bool{}
+	err := durability.ScanExpiredCopies(state, math.MaxInt64, func(file *pb.FileVersion) error {
+		if pending.FileCount == maxPendingDeletionCount {
+			pending.IsTruncated = true
+			return kv.ErrStopScan
+		}
+		pending.FileCount++
+		collectionIDs[file.CollectionId] = true
+		if pending.FileCount > 1 {
+			return nil
+		}
+		first, err := durability.GetCopy(state, file.CollectionId, file.Path, file.Hash)
+		pending.FirstDeletionNs = first.GetDeleteAfterNs()
+		return err
+	})
+	for id := range collectionIDs {
+		// A replica whose access group lags may not have the collection yet.
+		if collection, err := sharing.GetCollection(s.replica.GetReader(raftgroup.Access), id); err == nil {
+			pending.Collections = append(pending.Collections, collection.Name)
+		} else if !errcode.IsRefusal(err) {
+			return nil, err
+		}
+	}
+	slices.Sort(pending.Collections)
+	return pending, err
+}
