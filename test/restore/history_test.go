@@ -20,7 +20,8 @@ func (f *federation) addSite(name string, holderCount int) (epoch uint64) {
 			KeyHolders []string `json:"key_holders"`
 		}
 		err := f.runAdminCommand(owner, &status, "status")
-		if epoch = status.KeyEpoch; err == nil && (len(status.KeyHolders) != holderCount || !slices.Contains(status.KeyHolders, name)) {
+		epoch = status.KeyEpoch
+		if err == nil && (len(status.KeyHolders) != holderCount || !slices.Contains(status.KeyHolders, name)) {
 			err = fmt.Errorf("the key holders are %q", status.KeyHolders)
 		}
 		return err

@@ -2,6 +2,8 @@ package restore_test
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -38,8 +40,9 @@ func TestCoreTakesItsOwnBackups(t *testing.T) {
 	f.RunAsUser(t, owner, "project", "create", "study")
 	require.NoError(t, f.KillTarget(t.Context(), owner+"-core"))
 	var directories []string
+	var metricsAddress string
 	require.NoError(t, config.UpdateNode(f.getConfigPath(owner, "core"), func(node *config.Node) {
-		node.BackupInterval = "1s"
+		node.BackupInterval, metricsAddress = "1s", node.MetricsAddress
 		for _, directory := range node.StateDirectories {
 			directories = append(directories, filepath.Join(directory, "backups"))
 		}
@@ -54,6 +57,15 @@ func TestCoreTakesItsOwnBackups(t *testing.T) {
 		require.NoError(t, os.Remove(directory))
 	}
 	f.waitForBackupStatus(true, false)
+	require.NotEmpty(t, metricsAddress)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+metricsAddress+"/metrics", nil)
+	require.NoError(t, err)
+	response, err := new(http.Transport).RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Contains(t, string(metrics), "\nfedstore_backup_age_seconds")
 
 	require.NoError(t, f.KillTarget(t.Context(), owner+"-core"))
 	var paths []string

@@ -138,7 +138,8 @@ listed. Fragments written after the backup are kept.`,
 		}
 		return environment.PrintResult(result, result.formatText())
 	})
-	subcommand.Flags().Uint64Var(&afterIndex, "after-index", 0, "continue above this log index, which a store's warning names")
+	subcommand.Flags().Uint64Var(&afterIndex, "after-index", 0,
+		"continue above this log index, which a store's warning names")
 	return subcommand
 }
 

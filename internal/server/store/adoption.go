@@ -28,7 +28,8 @@ func (v *stripeView) matchesManifest(header *erasure.Header) bool {
 		return false
 	}
 	fragments := groups[header.GroupIndex].GetFragments()
-	return header.FragmentIndex < len(fragments) && bytes.Equal(fragments[header.FragmentIndex].GetHash(), header.Hash[:])
+	return header.FragmentIndex < len(fragments) &&
+		bytes.Equal(fragments[header.FragmentIndex].GetHash(), header.Hash[:])
 }
 
 // mustKeep reports whether a file that the stripe does not reference stays. header is nil if it is unreadable.
@@ -133,8 +134,8 @@ func (s *server) adoptGroup(ctx context.Context, view *stripeView, groupIndex in
 	}
 	candidates := slices.Sorted(maps.Keys(found))
 	misplaced := slices.DeleteFunc(slices.Clone(candidates), func(diskID uint64) bool { return !isMisplaced(diskID) })
-	if len(found) < len(placed.Fragments)-1 ||
-		!slices.ContainsFunc(misplaced, func(diskID uint64) bool { return !view.hasPlacedCopy(s.disks, found[diskID]) }) {
+	isOnlyCopy := func(diskID uint64) bool { return !view.hasPlacedCopy(s.disks, found[diskID]) }
+	if len(found) < len(placed.Fragments)-1 || !slices.ContainsFunc(misplaced, isOnlyCopy) {
 		return false, nil
 	}
 	diskIDs, intactCount := make([]uint64, len(placed.Fragments)), 0
@@ -170,7 +171,8 @@ func (s *server) adoptGroup(ctx context.Context, view *stripeView, groupIndex in
 	} else if err != nil {
 		return false, err
 	}
-	s.logger.Info("adopted misplaced fragments", "stripe_id", view.stripeID, "group_index", groupIndex, "disk_ids", diskIDs)
+	s.logger.Info("adopted misplaced fragments", "stripe_id", view.stripeID, "group_index", groupIndex,
+		"disk_ids", diskIDs)
 	// The empty page is linearizable, so every later view has the adoption.
 	_, err = s.listGroups(ctx, math.MaxUint64)
 	return true, err

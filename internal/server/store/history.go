@@ -55,8 +55,8 @@ func (g *historyGuard) checkHistory(firstIndex uint64) error {
 		return nil
 	}
 	return errcode.New(errcode.Unavailable,
-		"the metadata's history starts at log index %d, but the store has followed another up to index %d and changes no "+
-			"fragment; repeat `core restore` with --after-index %[2]d", firstIndex, g.state.LastIndex)
+		"the metadata's history starts at log index %d, but the store has followed another up to index %d and "+
+			"changes no fragment; repeat `core restore` with --after-index %[2]d", firstIndex, g.state.LastIndex)
 }
 
 // followHistory returns nil once the store may act on usedIndex, a log index or stripe ID of the

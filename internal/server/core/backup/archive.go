@@ -99,7 +99,9 @@ func (a archive) writeWithinLimits(path string, header *pb.BackupHeader, source 
 		if err != nil {
 			return err
 		}
-		files := slices.DeleteFunc(a.listFiles(), func(file archivedFile) bool { return filepath.Dir(file.path) != directory })
+		files := slices.DeleteFunc(a.listFiles(), func(file archivedFile) bool {
+			return filepath.Dir(file.path) != directory
+		})
 		maxBytes := int64(usage.TotalBytes / capacityDivisor)
 		for _, file := range files {
 			maxBytes -= file.sizeBytes

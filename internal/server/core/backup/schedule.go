@@ -91,7 +91,8 @@ func (s *Schedule) runLoop(ctx context.Context) {
 	s.recordResult(nil)
 	for timing.Sleep(ctx, min(s.interval, maxCheckInterval)) == nil {
 		// A backup that is dated in the future has an unknown age.
-		if age := time.Since(s.archive.getNewest().time); age >= 0 && age < s.interval || time.Now().Before(earliestNext) {
+		age := time.Since(s.archive.getNewest().time)
+		if age >= 0 && age < s.interval || time.Now().Before(earliestNext) {
 			s.recordResult(nil)
 			continue
 		}
