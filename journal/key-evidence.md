@@ -23,7 +23,11 @@ The tests in `test/keys` fail on 35c7da3 as follows.
 | Each core polls every 2 s | Not built. It costs sites² × keys proofs per round, and a killed gateway still counts for 2 s |
 | Each core keeps one delayed call open to each holder | Chosen. A proof every 10 s, a change at once, and an exit ends the call |
 
-A holder that wants to erase collects its own proofs. That is rare, needs no message from a core, and
+At 5 of 14, one proof has 461 bytes, and making and verifying it took 0.78 to 0.80 ms on a loaded machine.
+With four keys, that computes to 2.6 kB/s of proofs in each direction and 0.5% of a CPU for each site,
+whatever the number of stripes.
+
+A holder that needs to erase collects its own proofs. That is rare, needs no message from a core, and
 cannot rest on old evidence. Counting only "all holders that are not lost" was not enough: with all but
 one lost, that one would erase an epoch that the lost sites' disks could still complete. So a threshold
 is required as well.
