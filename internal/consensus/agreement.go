@@ -27,6 +27,16 @@ func (n *Node) loadMismatches() (err error) {
 	return err
 }
 
+// saveMismatches requires the comparison's mutex. The format of version.Initial has no mismatches.
+func (n *Node) saveMismatches() {
+	if n.GetRollbackVersion() < version.Hashed {
+		return
+	}
+	if err := n.store.SaveMismatches(n.comparison.mismatches); err != nil {
+		n.config.Logger.Error("the mismatches were not saved", "error", err)
+	}
+}
+
 // updateComparison runs change under the comparison's mutex, and draws the consequences.
 func (n *Node) updateComparison(change func()) {
 	c := &n.comparison
@@ -40,21 +50,22 @@ func (n *Node) updateComparison(change func()) {
 			delete(c.peers, site.GetName())
 		}
 		if site.GetRetired() {
-			c.removeMismatches(func(m *pb.ReplicaMismatch) bool { return m.GetSite() == site.GetName() })
+			c.removeMismatches(func(m *pb.ReplicaMismatch) bool {
+				return m.GetSite() == site.GetName() && !isConflict(m)
+			})
 		}
 	}
+	n.recordConflicts()
 	if !slices.Equal(previous, c.mismatches) {
 		if len(c.mismatches) > 0 {
 			n.config.Logger.Error("replicas have diverged; deletions are stopped", "mismatches", FormatMismatches(c.mismatches))
 		} else {
 			n.config.Logger.Info("every replica agrees with this one again")
 		}
-		if err := n.store.SaveMismatches(c.mismatches); err != nil {
-			n.config.Logger.Error("the mismatches were not saved", "error", err)
-		}
+		n.saveMismatches()
 	}
 	n.isDissenting.Store(slices.ContainsFunc(c.mismatches, func(m *pb.ReplicaMismatch) bool {
-		return c.isOutvoted(n.config.Site, m.GetGroup(), n.GetStatus(m.GetGroup()).Voters)
+		return isConflict(m) || c.isOutvoted(n.config.Site, m.GetGroup(), n.GetStatus(m.GetGroup()).Voters)
 	}))
 }
 

@@ -78,7 +78,7 @@ func (c *comparison) recordHash(site string, group raftgroup.ID, actual, expecte
 	case index == 0 || index != expected.GetIndex():
 	case actual.GetHash() == expected.GetHash():
 		other.agreedIndexes[group] = index
-		if known != nil && index >= known.GetIndex() {
+		if known != nil && !isConflict(known) && index >= known.GetIndex() {
 			c.removeMismatches(func(m *pb.ReplicaMismatch) bool { return m == known })
 		}
 	case known == nil:
@@ -150,7 +150,7 @@ func (c *comparison) listMismatches(ownSite string) []*pb.ReplicaMismatch {
 	for site, other := range c.peers {
 		for _, reported := range other.reportedMismatches {
 			isOpposed := findMismatch(other.reportedMismatches, ownSite, reported.GetGroup()) != nil
-			if isOpposed || findMismatch(c.mismatches, site, reported.GetGroup()) != nil {
+			if isOpposed || isConflict(reported) || findMismatch(c.mismatches, site, reported.GetGroup()) != nil {
 				reported = &pb.ReplicaMismatch{Site: site, Group: reported.GetGroup(), Index: reported.GetIndex()}
 			}
 			all = append(all, reported)

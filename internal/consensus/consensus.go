@@ -3,8 +3,8 @@
 //
 // A proposal that returns a result is on the disks of a majority of its group's voters. It is
 // applied at most once, and after the proposals that its node accepted earlier. A read that
-// follows WaitLinearizable sees every proposal that returned before that call. Clocks affect only
-// timeouts. Groups are independent: a backlog in one does not delay the access group.
+// follows WaitLinearizable sees every proposal that returned before that call. No order depends
+// on a clock. Groups are independent: a backlog in one does not delay the access group.
 //
 // Package protocol makes the decisions and package raftstore keeps the data. This package connects
 // them to goroutines, time and gRPC.

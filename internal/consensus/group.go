@@ -44,11 +44,13 @@ type groupState struct {
 	appliedSignal chan struct{}
 }
 
-func newGroupState(n *Node, id raftgroup.ID, applied *pb.RaftAppliedState) *groupState {
+func newGroupState(n *Node, id raftgroup.ID, stored protocol.StoredGroup) *groupState {
+	applied := stored.Applied
 	g := &groupState{
 		node: n, id: id, reader: n.store.GetReader(id), cachedReader: n.store.GetCachedReader(id), applies: newQueue[protocol.ApplyTask](),
 		applier: protocol.NewApplier(n.config.Machines[id], applied), state: applied, status: protocol.Status{Membership: applied.GetMembership()},
 	}
+	g.status.Conflict = stored.Conflict
 	g.hashes.resetPoints(applied)
 	g.publishedState.Store(applied)
 	g.appliedIndex.Store(applied.GetIndex())
@@ -63,10 +65,20 @@ func (n *Node) getGroup(id raftgroup.ID) (*groupState, error) {
 	return n.groups[id], nil
 }
 
+func (g *groupState) getStatus() protocol.Status {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.status
+}
+
 func (g *groupState) publishStatus(status protocol.Status) {
 	g.mutex.Lock()
+	previousConflict := g.status.Conflict
 	g.status = status
 	g.mutex.Unlock()
+	if status.Conflict != previousConflict {
+		g.node.tasks.Go(func() { g.node.updateComparison(func() {}) })
+	}
 	g.behindSince.Store(int64(status.BehindSince))
 	g.isLeader.Store(status.IsLeader)
 	g.confirmedAt.Store(int64(status.ConfirmedAt))

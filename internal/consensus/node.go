@@ -57,7 +57,8 @@ type Node struct {
 	// storeMutex is held for reading by handlers that use the store, and for writing by Close.
 	storeMutex sync.RWMutex
 
-	peers atomic.Pointer[[]protocol.PeerStatus]
+	peers     atomic.Pointer[[]protocol.PeerStatus]
+	voterTime atomic.Pointer[voterTimeSample]
 
 	comparison      comparison
 	isDissenting    atomic.Bool
@@ -95,6 +96,9 @@ func (n *Node) loadReplica() (err error) {
 		IsNew: n.store.RaftID == 0, Log: n.store, RetainedLogBytes: n.config.RetainedLogBytes, UnixNanos: time.Now().UnixNano(),
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.config.Logger,
 	}
+	if err := n.loadMismatches(); err != nil {
+		return err
+	}
 	for id := range raftgroup.ID(len(n.config.Machines)) {
 		stored, err := n.store.LoadGroup(id)
 		if err != nil {
@@ -103,8 +107,9 @@ func (n *Node) loadReplica() (err error) {
 		if n.store.RaftID == 0 && stored.Applied != nil {
 			return errcode.New(errcode.Invalid, "the directories %q hold an interrupted 'init' or 'core restore'; run 'fedstore core reset' and repeat it", n.config.Directories)
 		}
+		stored.Conflict = n.comparison.findConflict(id)
 		options.Groups = append(options.Groups, stored)
-		n.groups = append(n.groups, newGroupState(n, id, stored.Applied))
+		n.groups = append(n.groups, newGroupState(n, id, stored))
 	}
 	if n.store.Mirror.IsStale() {
 		n.config.Logger.Warn("the metadata is older than the site's other disks record; rejoining as a learner under a new Raft ID")
@@ -119,10 +124,8 @@ func (n *Node) loadReplica() (err error) {
 	if options.BootTable, err = n.store.LoadBootTable(); err != nil {
 		return err
 	}
-	if n.replica, err = protocol.NewReplica(options); err != nil {
-		return err
-	}
-	return n.loadMismatches()
+	n.replica, err = protocol.NewReplica(options)
+	return err
 }
 
 // Register registers the Raft service.
@@ -244,6 +247,7 @@ func (n *Node) runLoop(ctx context.Context) error {
 		n.startEffects(ctx, effects)
 		if elapsed-peersPublishedAt >= protocol.TickInterval {
 			n.peers.Store(new(n.replica.GetPeers()))
+			n.voterTime.Store(&voterTimeSample{n.replica.GetVoterTime(), now})
 			peersPublishedAt = elapsed
 		}
 		if effects.WakeAt != wakeAt {

@@ -108,9 +108,7 @@ func (n *Node) GetMirrorCount() int { return n.store.Mirror.GetMemberCount() }
 // GetStatus returns the status of group.
 func (n *Node) GetStatus(group raftgroup.ID) GroupStatus {
 	g := n.groups[group]
-	g.mutex.Lock()
-	status := g.status
-	g.mutex.Unlock()
+	status := g.getStatus()
 	membership, appliedIndex := status.Membership, g.appliedIndex.Load()
 	result := GroupStatus{
 		Voters:     n.getSiteNames(membership.GetVoterSet().GetVoters()),

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -39,10 +40,21 @@ type Writer interface {
 	DeleteRange(lower, upper []byte) error
 }
 
+// MaxClockSkew is the permitted difference between the clocks of two sites: ten minutes, and one for
+// the delay of a reading.
+const MaxClockSkew = 11 * time.Minute
+
+// IsFutureTime reports whether the stored log time sinceNanos is later than clocks permit at nowNanos.
+// It then predates a correction of the log's time, and its age is unknown.
+func IsFutureTime(sinceNanos, nowNanos int64) bool {
+	return time.Duration(sinceNanos-nowNanos) > 2*MaxClockSkew
+}
+
 // LogEntry is a committed command.
 type LogEntry struct {
 	Index uint64
-	// TimeNanos is the proposing leader's Unix time. It never decreases within a group.
+	// TimeNanos is a Unix time within MaxClockSkew of the voters' clocks. It decreases only from
+	// version.Hashed on, and only if it was ahead of most of them by more than twice that.
 	TimeNanos int64
 	// Version is the group's active federation version. Whatever a machine writes or rejects may
 	// depend on it, and never on the build.

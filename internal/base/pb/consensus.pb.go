@@ -315,7 +315,7 @@ type RaftCommand struct {
 	OldestSequence uint64 `protobuf:"varint,6,opt,name=oldest_sequence,json=oldestSequence,proto3" json:"oldest_sequence,omitempty"`
 	// Counts the proposer's retransmissions.
 	Attempt uint64 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// The leader's Unix time.
+	// The leader's Unix time, unless that is far from the voters' clocks.
 	TimeNs    int64  `protobuf:"varint,8,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	RequestId []byte `protobuf:"bytes,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// When set, body is one zstd frame.
@@ -325,8 +325,10 @@ type RaftCommand struct {
 	ActivatedVersion uint32 `protobuf:"varint,12,opt,name=activated_version,json=activatedVersion,proto3" json:"activated_version,omitempty"`
 	// The command has no body, and adds the next keys to the running hash.
 	ContinuesDigest bool `protobuf:"varint,13,opt,name=continues_digest,json=continuesDigest,proto3" json:"continues_digest,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The group's time goes back to time_ns, because it is ahead of most voters' clocks. Since version 2.
+	CorrectsTime  bool `protobuf:"varint,14,opt,name=corrects_time,json=correctsTime,proto3" json:"corrects_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftCommand) Reset() {
@@ -446,6 +448,13 @@ func (x *RaftCommand) GetActivatedVersion() uint32 {
 func (x *RaftCommand) GetContinuesDigest() bool {
 	if x != nil {
 		return x.ContinuesDigest
+	}
+	return false
+}
+
+func (x *RaftCommand) GetCorrectsTime() bool {
+	if x != nil {
+		return x.CorrectsTime
 	}
 	return false
 }
@@ -830,8 +839,10 @@ type RaftAnswer struct {
 	AppliedVoterSet *RaftVoterSet `protobuf:"bytes,8,opt,name=applied_voter_set,json=appliedVoterSet,proto3" json:"applied_voter_set,omitempty"`
 	// Voter sets in the answerer's log that it has not applied.
 	PendingVoterSets []*RaftVoterSet `protobuf:"bytes,9,rep,name=pending_voter_sets,json=pendingVoterSets,proto3" json:"pending_voter_sets,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Term of the entry at commit, for a restarted replica. Version 1 omits it.
+	CommitTerm    uint64 `protobuf:"varint,10,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftAnswer) Reset() {
@@ -925,6 +936,13 @@ func (x *RaftAnswer) GetPendingVoterSets() []*RaftVoterSet {
 		return x.PendingVoterSets
 	}
 	return nil
+}
+
+func (x *RaftAnswer) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
+	}
+	return 0
 }
 
 // RaftPull subscribes a learner to the committed entries of a replica for a few seconds.
@@ -1023,7 +1041,9 @@ type RaftEnvelope struct {
 	Lineage uint64      `protobuf:"varint,14,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	Pulls   []*RaftPull `protobuf:"bytes,15,rep,name=pulls,proto3" json:"pulls,omitempty"`
 	// Appends of committed entries from a replica that need not lead; or, with reject, its refusal.
-	Relays        []*RaftMessage `protobuf:"bytes,16,rep,name=relays,proto3" json:"relays,omitempty"`
+	Relays []*RaftMessage `protobuf:"bytes,16,rep,name=relays,proto3" json:"relays,omitempty"`
+	// The sender's Unix time at sent_ns. Version 1 omits it.
+	UnixNs        int64 `protobuf:"varint,17,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1168,6 +1188,13 @@ func (x *RaftEnvelope) GetRelays() []*RaftMessage {
 		return x.Relays
 	}
 	return nil
+}
+
+func (x *RaftEnvelope) GetUnixNs() int64 {
+	if x != nil {
+		return x.UnixNs
+	}
+	return 0
 }
 
 // RaftTermStart is the first index of a run of entries with one term.
@@ -1753,7 +1780,9 @@ type ReplicaMismatch struct {
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	Group uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// The replicas diverged at or before this index.
-	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// The ID of site, if that led the group without an entry that the finder has committed.
+	LeaderSiteId  uint32 `protobuf:"varint,4,opt,name=leader_site_id,json=leaderSiteId,proto3" json:"leader_site_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1805,6 +1834,13 @@ func (x *ReplicaMismatch) GetGroup() uint32 {
 func (x *ReplicaMismatch) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *ReplicaMismatch) GetLeaderSiteId() uint32 {
+	if x != nil {
+		return x.LeaderSiteId
 	}
 	return 0
 }
@@ -2050,7 +2086,7 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\t \x01(\fR\acontext\x120\n" +
 	"\aentries\x18\n" +
-	" \x03(\v2\x16.fedstore.v1.RaftEntryR\aentries\"\xa0\x03\n" +
+	" \x03(\v2\x16.fedstore.v1.RaftEntryR\aentries\"\xc5\x03\n" +
 	"\vRaftCommand\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\rR\x06siteId\x12\x12\n" +
@@ -2068,7 +2104,8 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"compressed\x12\x12\n" +
 	"\x04body\x18\v \x01(\fR\x04body\x12+\n" +
 	"\x11activated_version\x18\f \x01(\rR\x10activatedVersion\x12)\n" +
-	"\x10continues_digest\x18\r \x01(\bR\x0fcontinuesDigest\"h\n" +
+	"\x10continues_digest\x18\r \x01(\bR\x0fcontinuesDigest\x12#\n" +
+	"\rcorrects_time\x18\x0e \x01(\bR\fcorrectsTime\"h\n" +
 	"\n" +
 	"RaftResult\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
@@ -2096,7 +2133,7 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12&\n" +
 	"\x0fvoter_set_index\x18\x03 \x01(\x04R\rvoterSetIndex\x12#\n" +
 	"\ris_background\x18\x04 \x01(\bR\fisBackground\x12$\n" +
-	"\x0evoter_set_term\x18\x05 \x01(\x04R\fvoterSetTerm\"\xcd\x02\n" +
+	"\x0evoter_set_term\x18\x05 \x01(\x04R\fvoterSetTerm\"\xee\x02\n" +
 	"\n" +
 	"RaftAnswer\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
@@ -2108,12 +2145,15 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\x06commit\x18\x06 \x01(\x04R\x06commit\x12\x1b\n" +
 	"\tis_leader\x18\a \x01(\bR\bisLeader\x12E\n" +
 	"\x11applied_voter_set\x18\b \x01(\v2\x19.fedstore.v1.RaftVoterSetR\x0fappliedVoterSet\x12G\n" +
-	"\x12pending_voter_sets\x18\t \x03(\v2\x19.fedstore.v1.RaftVoterSetR\x10pendingVoterSets\"s\n" +
+	"\x12pending_voter_sets\x18\t \x03(\v2\x19.fedstore.v1.RaftVoterSetR\x10pendingVoterSets\x12\x1f\n" +
+	"\vcommit_term\x18\n" +
+	" \x01(\x04R\n" +
+	"commitTerm\"s\n" +
 	"\bRaftPull\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12!\n" +
-	"\fis_cancelled\x18\x04 \x01(\bR\visCancelled\"\xc7\x05\n" +
+	"\fis_cancelled\x18\x04 \x01(\bR\visCancelled\"\xe0\x05\n" +
 	"\fRaftEnvelope\x12-\n" +
 	"\x06sender\x18\x01 \x01(\v2\x15.fedstore.v1.CoreBootR\x06sender\x12#\n" +
 	"\rreceiver_boot\x18\x02 \x01(\x04R\freceiverBoot\x129\n" +
@@ -2132,7 +2172,8 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\fmirror_count\x18\r \x01(\rR\vmirrorCount\x12\x18\n" +
 	"\alineage\x18\x0e \x01(\x04R\alineage\x12+\n" +
 	"\x05pulls\x18\x0f \x03(\v2\x15.fedstore.v1.RaftPullR\x05pulls\x120\n" +
-	"\x06relays\x18\x10 \x03(\v2\x18.fedstore.v1.RaftMessageR\x06relays\"9\n" +
+	"\x06relays\x18\x10 \x03(\v2\x18.fedstore.v1.RaftMessageR\x06relays\x12\x17\n" +
+	"\aunix_ns\x18\x11 \x01(\x03R\x06unixNs\"9\n" +
 	"\rRaftTermStart\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\xac\x02\n" +
@@ -2185,11 +2226,12 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\x0ehistory_secret\x18\x01 \x01(\fR\rhistorySecret\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\rR\x06siteId\x126\n" +
 	"\tvoter_set\x18\x03 \x01(\v2\x19.fedstore.v1.RaftVoterSetR\bvoterSet\x124\n" +
-	"\tdirectory\x18\x04 \x01(\v2\x16.fedstore.v1.DirectoryR\tdirectory\"Q\n" +
+	"\tdirectory\x18\x04 \x01(\v2\x16.fedstore.v1.DirectoryR\tdirectory\"w\n" +
 	"\x0fReplicaMismatch\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"Q\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12$\n" +
+	"\x0eleader_site_id\x18\x04 \x01(\rR\fleaderSiteId\"Q\n" +
 	"\x11ReplicaMismatches\x12<\n" +
 	"\n" +
 	"mismatches\x18\x01 \x03(\v2\x1c.fedstore.v1.ReplicaMismatchR\n" +

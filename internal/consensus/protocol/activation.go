@@ -44,7 +44,7 @@ func decodeCommand(data []byte, activeVersion uint32) (*pb.RaftCommand, error) {
 		command.ActivatedVersion = 0
 	}
 	if activeVersion < version.Hashed {
-		command.ContinuesDigest = false
+		command.ContinuesDigest, command.CorrectsTime = false, false
 	}
 	if command.GetActivatedVersion() > version.Supported {
 		return nil, fmt.Errorf("it activates federation version %d, and this release supports up to %d; upgrade it",

@@ -107,7 +107,7 @@ func (a *Applier) applyCommand(spaces Spaces, data []byte) (*pb.RaftOutcome, err
 		outcome.Result = a.findResult(siteID, command.GetSequence())
 	case command.GetPreviousSequence() <= session.GetSequence():
 		a.state.Sessions[i] = &pb.RaftSession{SiteId: siteID, Boot: command.GetBoot(), Sequence: command.GetSequence()}
-		a.state.TimeNs = max(a.state.GetTimeNs(), command.GetTimeNs())
+		a.advanceTime(command)
 		if outcome.Result, err = a.runRequest(spaces, command); err != nil {
 			return nil, err
 		}
@@ -169,6 +169,9 @@ func (a *Applier) expireRequests(requests kv.Writer) error {
 	remainingCount := maxExpiriesPerCommand
 	return kv.ScanRange(requests, makeExpiryKey(a.state.GetRequestExpiryIndex()), makeExpiryKey(math.MaxUint64), func(key, value []byte) error {
 		a.state.RequestExpiryIndex, a.state.RequestExpiryNs = binary.BigEndian.Uint64(key[1:]), int64(binary.BigEndian.Uint64(value))
+		if a.state.GetRequestExpiryNs() > a.state.GetTimeNs()+int64(RequestRetention) {
+			a.state.RequestExpiryNs = 0 // The record predates a correction of the time.
+		}
 		if remainingCount == 0 || a.state.GetTimeNs() < a.state.GetRequestExpiryNs() {
 			return kv.ErrStopScan
 		}

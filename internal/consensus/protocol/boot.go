@@ -60,6 +60,7 @@ func (r *Replica) learnBoot(boot *pb.CoreBoot) {
 	}
 	previous := *p
 	*p = peer{siteID: siteID, boot: boot, heardAt: p.heardAt, roundTrip: p.roundTrip, silentTicks: p.silentTicks, isLowBandwidth: p.isLowBandwidth, isControlDue: true}
+	p.clock = previous.clock
 	for _, g := range r.groups {
 		g.discardPromises(&previous)
 	}

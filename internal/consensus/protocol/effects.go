@@ -100,12 +100,21 @@ type Status struct {
 	IsLeader                    bool
 	// IsRecovering states that the replica has restarted and may not vote yet.
 	IsRecovering bool
-	Membership   *pb.RaftMembership
+	// Recovery is set with IsRecovering.
+	Recovery   *RecoveryStatus
+	Conflict   Conflict
+	Membership *pb.RaftMembership
 	// ConfirmedAt is a time such that the applied state has every command committed before it;
 	// 0 if none is known.
 	ConfirmedAt time.Duration
 	// BehindSince is when the replica learned of the oldest read index that it has not applied, or 0.
 	BehindSince time.Duration
+}
+
+// RecoveryStatus names the sites that a restarted replica may be waiting for.
+type RecoveryStatus struct {
+	// SilentSiteIDs do not answer. AheadSiteIDs have committed entries that the replica lacks.
+	SilentSiteIDs, AheadSiteIDs []uint32
 }
 
 // PeerStatus describes the link to a site's core. HeardAt is 0 if it has not been heard.

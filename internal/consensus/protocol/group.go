@@ -48,6 +48,7 @@ type group struct {
 
 	election   election
 	recovery   recovery
+	conflict   Conflict
 	proposals  proposals
 	reads      reads
 	leadership leadership
@@ -65,7 +66,7 @@ func newGroup(r *Replica, id uint32, stored StoredGroup) (*group, error) {
 		return nil, err
 	}
 	g.savedCommit, g.snapshots.flushedIndex = g.log.commit, stored.Applied.GetIndex()
-	g.election.campaignDelay = unscheduled
+	g.election.campaignDelay, g.conflict = unscheduled, stored.Conflict
 	var err error
 	g.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        r.options.RaftID,
@@ -98,6 +99,7 @@ func (g *group) getStatus() Status {
 		Group: g.id, LeaderID: g.leaderID, Term: g.log.term, CommitIndex: g.log.commit, IsLeader: g.isLeader(),
 		IsRecovering: g.recovery.isActive, Membership: g.applied.GetMembership(), ConfirmedAt: g.reads.confirmedAt,
 	}
+	status.Recovery, status.Conflict = g.describeRecovery(), g.conflict
 	if len(g.reads.confirmations) > 0 {
 		status.BehindSince = g.reads.confirmations[0].finishedAt
 	}

@@ -96,6 +96,9 @@ func (g *group) receiveMessage(p *peer, encoded *pb.RaftMessage) {
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		g.recordLeaderContact(encoded.GetTerm())
+		if !g.checkAppend(p, message) {
+			return
+		}
 	case raftpb.MsgHeartbeat:
 		// The leader bounds Commit by what this replica once acknowledged, which an old disk may
 		// lack. A log that ends in the leader's term is a prefix of the leader's log.

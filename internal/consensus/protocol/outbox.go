@@ -57,6 +57,7 @@ func (r *Replica) sendOutbox(p *peer, lane Lane) {
 	if lane == ControlLane {
 		p.isControlDue, p.unsentTicks, envelope.MirrorCount = false, 0, r.mirrorCount
 		envelope.SentNs, envelope.QuorumRoundTripNs = int64(r.now), int64(r.quorumRoundTrip)
+		envelope.UnixNs = r.unixNanos
 		envelope.EchoNs, envelope.EchoDelayNs = p.echoNanos, int64(r.now-p.echoReceivedAt)
 	}
 	r.effects.Sends = append(r.effects.Sends, p.outboxes[lane])

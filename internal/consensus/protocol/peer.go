@@ -26,6 +26,7 @@ type peer struct {
 	heardAt, roundTrip, quorumRoundTrip time.Duration
 	echoNanos                           int64 // the peer's clock in its last control envelope
 	echoReceivedAt                      time.Duration
+	clock                               peerClock
 
 	outboxes [LaneCount]Send
 	// isControlDue states that the control outbox is sent by the next TakeEffects. Without it the
@@ -176,6 +177,7 @@ func (r *Replica) Receive(siteID uint32, envelope *pb.RaftEnvelope) {
 
 func (p *peer) recordPing(envelope *pb.RaftEnvelope, now time.Duration) {
 	p.echoNanos, p.echoReceivedAt = envelope.GetSentNs(), now
+	p.clock = readPeerClock(envelope, now)
 	p.quorumRoundTrip, p.mirrorCount = time.Duration(envelope.GetQuorumRoundTripNs()), envelope.GetMirrorCount()
 	if envelope.GetEchoNs() == 0 {
 		return

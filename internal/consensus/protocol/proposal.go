@@ -185,13 +185,12 @@ func (g *group) transmitProposals() {
 	}
 }
 
-// receiveCommand stamps a command with the leader's time and queues it. A replica that does not
+// receiveCommand stamps a command with the time and queues it. A replica that does not
 // lead drops it: its proposer will learn of a new term.
 func (g *group) receiveCommand(command *pb.RaftCommand) {
-	if !g.isLeader() {
+	if !g.isLeader() || !g.stampCommand(command) {
 		return
 	}
-	command.TimeNs = g.replica.unixNanos
 	data := encodeCommand(command)
 	state := &g.proposals
 	state.unappended, g.isDirty = append(state.unappended, &raftpb.Entry{Data: data}), true

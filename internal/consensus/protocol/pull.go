@@ -169,6 +169,9 @@ func (g *group) receiveRelay(p *peer, relay *pb.RaftMessage) {
 		message.Index, message.LogTerm, message.Entries = known.Index, known.Term, message.Entries[knownCount:]
 	}
 	message.Term = new(status.GetTerm())
+	if !g.checkAppend(p, message) {
+		return
+	}
 	g.stepRaft(message)
 	for _, entry := range relay.GetEntries() {
 		state.unacknowledgedBytes += len(entry.GetData()) + entryOverheadBytes

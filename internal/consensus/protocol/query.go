@@ -80,6 +80,9 @@ func (g *group) makeAnswer(round, knownVoterSetIndex uint64) *pb.RaftAnswer {
 		Group: g.id, Round: round, Term: g.log.term, LastTerm: last.term, LastIndex: last.index, Commit: g.log.commit,
 		IsLeader: g.role == raft.StateLeader && commitTerm == g.log.term,
 	}
+	if round == recoveryRound {
+		answer.CommitTerm = commitTerm
+	}
 	applied := g.getVoterSet()
 	if g.snapshots.installingIndex != 0 {
 		applied = g.snapshots.installingVoterSet

@@ -43,6 +43,8 @@ type readRound struct {
 	startedAt time.Duration
 	ageTicks  int
 	answers   quorumResponses
+	// term and commitIndex are the replica's at startedAt.
+	term, commitIndex uint64
 }
 
 type confirmation struct {
@@ -68,6 +70,7 @@ func (g *group) startReadRound(set *pb.RaftVoterSet) {
 	r := g.replica
 	g.reads.lastRound++
 	round := &readRound{number: g.reads.lastRound, startedAt: r.now, answers: quorumResponses{}}
+	round.term, round.commitIndex = g.log.term, g.log.commit
 	g.reads.rounds, g.isDirty = append(g.reads.rounds, round), true
 	query := g.makeQuery(round.number)
 	query.IsBackground = !g.reads.isAwaited() && g.reads.confirmedAt != 0
@@ -88,6 +91,7 @@ func (g *group) receiveReadAnswer(p *peer, answer *pb.RaftAnswer) {
 		return
 	}
 	if offset := answer.GetRound() - g.reads.rounds[0].number; offset < uint64(len(g.reads.rounds)) {
+		g.checkLeaderAnswer(p, g.reads.rounds[offset], answer)
 		g.reads.rounds[offset].answers[p.boot.GetRaftId()] = answer
 		g.isDirty = true
 	}
@@ -95,6 +99,9 @@ func (g *group) receiveReadAnswer(p *peer, answer *pb.RaftAnswer) {
 
 // evaluateReads finishes the newest round that can finish, and with it all earlier ones.
 func (g *group) evaluateReads() {
+	if g.conflict != (Conflict{}) {
+		return // The voters' indexes are not those of this log.
+	}
 	ownID := g.replica.options.RaftID
 	for i, round := range slices.Backward(g.reads.rounds) {
 		if own := round.answers[ownID]; !g.recovery.isActive && (own == nil || g.isLeader() && !own.GetIsLeader()) {

@@ -1,12 +1,21 @@
 package protocol
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+const (
+	// defaultReconnectDelay covers the longest backoff of a peer's connection, and a handshake.
+	defaultReconnectDelay = 2 * time.Second
+	// maxAnswerDelay ends the wait for a site that is heard, but cannot hear this one or write to its disks.
+	maxAnswerDelay = 10 * time.Second
 )
 
 // recovery implements the restart rule. A restarted replica cannot know that its disk is current,
@@ -19,13 +28,20 @@ import (
 //
 // Those that have not taken effect yet never will: the answerers attach the new boot to their own
 // votes and acknowledgements, and discardPromises then drops them.
+//
+// Those bounds hold while the answerers' own disks are current. In case they are not, the replica
+// also waits for the other sites that it can reach, and both floors cover what any site has committed.
 type recovery struct {
 	isActive bool
 	answers  quorumResponses
-	// hasFloors states that the answers have sufficed. The floors then only fall.
+	// hasFloors states that the answers have sufficed. The floors then rise only with committed.
 	hasFloors bool
 	termFloor uint64
 	logFloor  position
+	// committed is the last entry that any answerer has committed.
+	committed position
+	// sufficientAt is when the voters' answers first sufficed, or 0.
+	sufficientAt time.Duration
 }
 
 func (r *recovery) canAcknowledge() bool { return !r.isActive || r.hasFloors }
@@ -60,6 +76,11 @@ func (g *group) receiveRecoveryAnswer(p *peer, answer *pb.RaftAnswer) {
 		return
 	}
 	g.commitVoterSet(answer.GetAppliedVoterSet())
+	committed := position{answer.GetCommitTerm(), answer.GetCommit()}
+	if answer.GetCommit() == answer.GetLastIndex() {
+		committed = getLastKey(answer) // for a core that omits the term
+	}
+	g.recovery.committed = slices.MaxFunc([]position{g.recovery.committed, committed}, comparePositions)
 	answer = proto.CloneOf(answer)
 	answer.PendingVoterSets = omitJointSets(answer.GetPendingVoterSets())
 	// Every answer since the start is a valid bound, so the lowest counts.
@@ -85,6 +106,7 @@ func (g *group) updateRecoveryFloors() {
 	if !state.isActive {
 		return
 	}
+	g.isDirty = true
 	// getCount is the number of other voters that meet every majority in a voter besides this one.
 	getCount := func(voters []uint64) int {
 		if len(voters) == 1 && slices.Contains(voters, g.replica.options.RaftID) {
@@ -118,7 +140,7 @@ func (g *group) updateRecoveryFloors() {
 			break
 		}
 	}
-	if g.isSoleVoter(base) && !g.canResumeAsSoleVoter(base) {
+	if g.isSoleVoter(base) && !g.canResumeAsSoleVoter(base) || !g.isSoleVoter(base) && g.awaitsOtherSites(electorates) {
 		return
 	}
 	termBound, _ := state.answers.findBound(electorates, getCount, getTermKey)
@@ -126,8 +148,45 @@ func (g *group) updateRecoveryFloors() {
 	logBound = slices.MaxFunc([]position{logBound, {base.GetTerm(), base.GetIndex()}}, comparePositions)
 	state.termFloor = min(state.termFloor, max(termBound.term, base.GetTerm()))
 	state.logFloor = slices.MinFunc([]position{state.logFloor, logBound}, comparePositions)
-	state.hasFloors, g.isDirty = true, true
+	state.termFloor = max(state.termFloor, state.committed.term)
+	state.logFloor = slices.MaxFunc([]position{state.logFloor, state.committed}, comparePositions)
+	state.hasFloors = true
 	g.raiseTerm(state.termFloor)
+}
+
+// awaitsOtherSites reports whether this replica is in one of electorates, and a site that has not
+// answered may still do so in time.
+func (g *group) awaitsOtherSites(electorates [][]uint64) bool {
+	r, state := g.replica, &g.recovery
+	if state.hasFloors || !slices.Contains(slices.Concat(electorates...), r.options.RaftID) {
+		return false
+	}
+	state.sufficientAt = cmp.Or(state.sufficientAt, r.now)
+	elapsed, delay := r.now-state.sufficientAt, cmp.Or(r.options.ReconnectDelay, defaultReconnectDelay)
+	return slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return g.isAnswerMissing(p) && (elapsed < delay || p.isActive() && elapsed < maxAnswerDelay)
+	})
+}
+
+func (g *group) isAnswerMissing(p *peer) bool {
+	return !p.hasOtherLineage && g.recovery.answers[p.boot.GetRaftId()] == nil
+}
+
+// describeRecovery returns what this replica waits for, or nil.
+func (g *group) describeRecovery() *RecoveryStatus {
+	if !g.recovery.isActive {
+		return nil
+	}
+	status := &RecoveryStatus{}
+	for _, p := range g.replica.peers {
+		answer := g.recovery.answers[p.boot.GetRaftId()]
+		if answer.GetCommit() > g.log.lastIndex {
+			status.AheadSiteIDs = append(status.AheadSiteIDs, p.siteID)
+		} else if !p.hasOtherLineage && (answer == nil || !p.isActive()) {
+			status.SilentSiteIDs = append(status.SilentSiteIDs, p.siteID)
+		}
+	}
+	return status
 }
 
 // finishRecovery ends the recovery once the log has caught up.

@@ -26,10 +26,12 @@ type LogReader interface {
 	ReadEntries(group uint32, low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 }
 
-// StoredGroup is what the disk holds for one group. Both fields are nil on an empty disk.
+// StoredGroup is what the disk holds for one group. It is zero on an empty disk.
 type StoredGroup struct {
 	Log     *pb.RaftLogState
 	Applied *pb.RaftAppliedState
+	// Conflict is the last Status.Conflict.
+	Conflict Conflict
 }
 
 // Options describes a replica at its start.
@@ -42,9 +44,11 @@ type Options struct {
 	Log       LogReader
 	// RetainedLogBytes is how much of each group's applied log stays for replicas that lag.
 	RetainedLogBytes uint64
-	UnixNanos        int64
-	Random           *rand.Rand
-	Logger           *slog.Logger
+	// ReconnectDelay is how long a restarted voter waits for silent sites that it does not need. It has a default.
+	ReconnectDelay time.Duration
+	UnixNanos      int64
+	Random         *rand.Rand
+	Logger         *slog.Logger
 }
 
 // Replica is one core's member of every group. It is not safe for concurrent use.

@@ -15,7 +15,9 @@ import (
 // on two disks only, and sites 2, 4 and 5 would overwrite it.
 func TestAcknowledgementOfAnEarlierBootDoesNotCount(t *testing.T) {
 	t.Parallel()
-	w := simulation.NewWorld(t, makeOptions(5, 1, 2*time.Millisecond))
+	options := makeOptions(5, 1, 2*time.Millisecond)
+	options.ReconnectDelay = protocol.TickInterval // Site 2 must recover before site 1 steps down.
+	w := simulation.NewWorld(t, options)
 	require.True(t, w.GetStatus(1, 0).IsLeader)
 	w.BackUpDisk(2)
 	w.IsolateSites(1, 2)

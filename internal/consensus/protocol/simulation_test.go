@@ -51,8 +51,12 @@ func runRandomFaults(t *testing.T, seed uint64, filter func(uint32, protocol.Sen
 	options := makeOptions(siteCount, groupCount, roundTrip)
 	options.Seed, options.VoterCount = seed, min(siteCount, 7-int(seed/12%3)*2)
 	options.GetDelay = func(from, to uint32) time.Duration { return roundTrip / 8 * time.Duration(1+(from*to+uint32(seed))%4) }
+	if seed%2 == 0 {
+		options.ReconnectDelay = protocol.TickInterval // The restart rule must not depend on that wait.
+	}
 	w := simulation.NewWorld(t, options)
 	w.FaultRate, w.Filter = []float64{0, 0.002, 0.03}[shape/21%3], filter
+	w.StepsClocks = true
 	stepCount, faultInterval := 300, 3+w.Random.IntN(30)
 	if seed%16 == 15 {
 		stepCount *= 5

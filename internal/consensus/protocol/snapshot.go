@@ -67,6 +67,9 @@ func (r *Replica) ReceiveSnapshot(header *pb.RaftSnapshotHeader, handle any) boo
 	if lineage := r.getLineage(); lineage != 0 && lineage != toLineage(header.GetTerm()) {
 		return false
 	}
+	if !g.checkSnapshot(header) {
+		return false
+	}
 	g.stopPulling()
 	g.processReady()
 	senderID, term := header.GetSender().GetRaftId(), header.GetTerm()

@@ -56,7 +56,7 @@ func (g *group) canResumeAsSoleVoter(set *pb.RaftVoterSet) bool {
 	if isFirstBoot && r.getLineage() != toLineage(0) {
 		return true
 	}
-	return !slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.hasOtherLineage && g.recovery.answers[p.boot.GetRaftId()] == nil })
+	return !slices.ContainsFunc(r.peers, g.isAnswerMissing)
 }
 
 // MustDiscardState reports whether set, which the core of siteID has applied in the access group of

@@ -59,6 +59,7 @@ func (w *World) StartSite(siteID uint32) {
 	options := protocol.Options{
 		IsNew: s.disk.raftID == 0, BootTable: s.disk.bootTable, Log: c, RetainedLogBytes: w.options.RetainedLogBytes, UnixNanos: w.GetUnixNanos(siteID),
 		Random: rand.New(rand.NewPCG(w.Random.Uint64(), 0)), Logger: w.logger.With("site", siteID),
+		ReconnectDelay: w.options.ReconnectDelay,
 	}
 	c.smallVoterSetIndexes = map[uint32]uint64{}
 	c.electedTerms = slices.Clone(w.history.electedTerms)
@@ -149,11 +150,15 @@ func (c *core) runEvent(event func()) {
 	}
 	for _, status := range effects.Statuses {
 		c.statuses[status.Group] = status
-		w.checkStatus(c, status)
+		if !w.AllowsForks {
+			w.checkStatus(c, status)
+		}
 	}
 	for _, send := range effects.Sends {
 		c.boot = send.Envelope.GetSender()
-		c.checkPromises(send)
+		if !w.AllowsForks {
+			c.checkPromises(send)
+		}
 		w.sendEnvelope(c.site.id, send)
 	}
 	for _, completion := range effects.Completions {
@@ -173,6 +178,9 @@ func (c *core) runApplyTask(task protocol.ApplyTask) {
 		c.appliers[task.Group] = w.newApplier(task.Group, *state)
 		w.Counts["snapshots installed"]++
 	} else {
+		if w.AllowsForks {
+			w.history.forgetEntries(task)
+		}
 		w.checkEntries(task)
 		var err error
 		state.applied, outcomes, err = c.appliers[task.Group].Apply(protocol.Spaces{Machine: state.machine, Requests: state.requests}, task.Entries)

@@ -57,11 +57,6 @@ func (w *World) DelayApplies(siteID uint32, duration time.Duration) {
 	}
 }
 
-// SetClockOffset shifts a site's Unix time.
-func (w *World) SetClockOffset(siteID uint32, offset time.Duration) {
-	w.getSite(siteID).clockOffset = offset
-}
-
 // BackUpDisk copies a site's disk for RestoreDisk.
 func (w *World) BackUpDisk(siteID uint32) {
 	w.getSite(siteID).backup = w.getSite(siteID).disk.makeCopy()
@@ -73,6 +68,12 @@ func (w *World) RestoreDisk(siteID uint32) {
 	w.CrashSite(siteID)
 	w.damaged = w.getSite(siteID)
 	w.damaged.disk = w.damaged.backup.makeCopy()
+}
+
+// TrustDisk is `core recover` at a running site.
+func (w *World) TrustDisk(siteID uint32) {
+	c := w.getSite(siteID).core
+	c.runOrDefer(c.replica.TrustDisk)
 }
 
 // WipeDisk crashes a site and empties its disk.
@@ -135,7 +136,7 @@ func (c *core) recordSmallVoterSets(group uint32, log *pb.RaftLogState) {
 // scheduleRestart starts a crashed site within milliseconds or seconds, sometimes with another clock.
 func (w *World) scheduleRestart(siteID uint32) {
 	if w.Random.IntN(4) == 0 {
-		w.SetClockOffset(siteID, w.DrawDuration(20*time.Minute)-10*time.Minute)
+		w.SetClockOffset(siteID, w.DrawDuration(2*maxClockOffset)-maxClockOffset)
 	}
 	maxDowntime := []time.Duration{5 * time.Millisecond, 300 * time.Millisecond, 4 * time.Second}[w.Random.IntN(3)]
 	w.ScheduleEvent(w.DrawDuration(maxDowntime), func() { w.StartSite(siteID) })
@@ -154,6 +155,9 @@ func (w *World) drawFaultTarget() uint32 {
 // sites restart by themselves; partitions stay until a later call heals them.
 func (w *World) InjectFault() {
 	siteID, isRepaired := w.drawFaultTarget(), w.isRepaired()
+	if w.StepsClocks && w.Random.IntN(4) == 0 {
+		w.stepClock(siteID)
+	}
 	switch kind := w.Random.IntN(16); {
 	case kind < 2:
 		w.CrashSite(siteID)

@@ -23,6 +23,8 @@ type history struct {
 	leaders       map[entryKey]uint64 // by group and term
 	commitIndexes []uint64
 	electedTerms  []uint64 // the highest in leaders, by group
+	// fastSiteIDs have had a clock that was ahead.
+	fastSiteIDs []uint32
 }
 
 // execution is a run of a state machine.
@@ -45,6 +47,9 @@ func newHistory(groupCount int) history {
 }
 
 func (w *World) checkStatus(c *core, status protocol.Status) {
+	if status.Conflict != (protocol.Conflict{}) {
+		w.Failf("site %d reports %+v in group %d", c.site.id, status.Conflict, status.Group)
+	}
 	w.history.commitIndexes[status.Group] = max(w.history.commitIndexes[status.Group], status.CommitIndex)
 	if key := (entryKey{status.Group, status.Term}); status.IsLeader {
 		if leaderID, found := w.history.leaders[key]; !found {
@@ -85,6 +90,7 @@ func (w *World) newApplier(group uint32, state groupState) *protocol.Applier {
 		if expected := w.history.executions[key]; expected == nil {
 			w.history.executions[key] = &execution{entry.Command, value, errcode.Get(err)}
 			w.checkSession(key)
+			w.checkLogTime(group, entry)
 			if w.CheckState != nil {
 				w.CheckState(group, entry, state.machine)
 			}
@@ -195,4 +201,14 @@ func (w *World) encodeState(state groupState) (encoded []byte) {
 		w.Failf("encode a state: %v", err)
 	}
 	return encoded
+}
+
+// forgetEntries lets task differ from what other replicas applied at its indexes.
+func (h *history) forgetEntries(task protocol.ApplyTask) {
+	clear(h.runningHashes)
+	clear(h.lastSequences)
+	for _, entry := range task.Entries {
+		delete(h.entries, entryKey{task.Group, entry.GetIndex()})
+		delete(h.executions, entryKey{task.Group, entry.GetIndex()})
+	}
 }

@@ -47,6 +47,8 @@ type Options struct {
 	Machines []kv.ApplyFunc
 	// RetainedLogBytes is so small by default that a replica which misses 30 commands needs a snapshot.
 	RetainedLogBytes uint64
+	// ReconnectDelay is that of protocol.Options.
+	ReconnectDelay time.Duration
 	// GetDelay returns a one-way delay; the default is 20 ms.
 	GetDelay func(from, to uint32) time.Duration
 }
@@ -58,6 +60,10 @@ type World struct {
 	// FaultRate is the probability, per message or disk operation, of each of: loss, duplication, a
 	// delay of seconds, a slow disk, and a cancelled proposal.
 	FaultRate float64
+	// StepsClocks lets InjectFault move the clock of one site by years.
+	StepsClocks bool
+	// AllowsForks ends the checks that hold only while at most one disk is old.
+	AllowsForks bool
 	// Filter, if set, sees every envelope and drops it by returning false.
 	Filter func(from uint32, send protocol.Send) bool
 	// CheckState, if set, is called once for each command, with the state right after it.
@@ -77,6 +83,8 @@ type World struct {
 	history    history
 	// damaged is the site whose disk was replaced by an old or empty one, until it has caught up.
 	damaged *site
+	// wrongClockSiteID is the site whose clock InjectFault steps, or 0.
+	wrongClockSiteID uint32
 }
 
 // NewWorld returns a running federation whose membership has converged.
@@ -130,7 +138,7 @@ func (w *World) getSite(id uint32) *site { return w.sites[id-1] }
 // GetTime returns the simulated time since the world began.
 func (w *World) GetTime() time.Duration { return w.now }
 
-// GetUnixNanos returns a site's clock, which InjectFault moves by up to ten minutes.
+// GetUnixNanos returns a site's clock, which InjectFault moves.
 func (w *World) GetUnixNanos(siteID uint32) int64 {
 	return int64(startUnixTime + w.now + w.getSite(siteID).clockOffset)
 }

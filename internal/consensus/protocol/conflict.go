@@ -1,0 +1,73 @@
+package protocol
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// Conflict states that a site led a group without an entry that this replica has committed, which takes
+// several voters on old disks. The replica then keeps its log: it takes no entries or snapshots until
+// a leader has all its committed entries. The zero value means that there is no conflict.
+type Conflict struct {
+	SiteID uint32
+	// Index is the replica's commit index.
+	Index uint64
+}
+
+// contradictsCommitted reports whether a log with entry cannot contain this replica's committed entries.
+func (l *raftLog) contradictsCommitted(entry position) bool {
+	if entry.index > l.commit {
+		commitTerm, _ := l.Term(l.commit)
+		return entry.term < commitTerm
+	}
+	term, _ := l.Term(max(entry.index, l.compactedIndex))
+	return entry.term > term || entry.term < term && entry.index >= l.compactedIndex
+}
+
+func (g *group) recordConflict(siteID uint32) {
+	if g.conflict == (Conflict{}) {
+		g.logger.Error("the leader lacks a committed entry; keeping the log",
+			"site_id", siteID, "commit_index", g.log.commit)
+		g.conflict, g.isDirty = Conflict{SiteID: siteID, Index: g.log.commit}, true
+	}
+}
+
+// checkAppend updates the conflict from a leader's message, and reports whether raft may process it.
+func (g *group) checkAppend(p *peer, message *raftpb.Message) bool {
+	if message.GetTerm() < g.raft.BasicStatus().GetTerm() {
+		return true // Raft answers with its term.
+	}
+	// A second leader of the same term has other entries at the same positions.
+	if commitTerm, _ := g.log.Term(g.log.commit); g.conflict != (Conflict{}) && message.GetTerm() == commitTerm {
+		return false
+	}
+	entries, last := message.GetEntries(), position{message.GetLogTerm(), message.GetIndex()}
+	for ; !g.log.contradictsCommitted(last); entries = entries[1:] {
+		if len(entries) == 0 || last.index >= g.log.commit {
+			if last.index == g.log.commit && g.conflict != (Conflict{}) {
+				g.conflict, g.isDirty = Conflict{}, true
+			}
+			return true
+		}
+		last = position{entries[0].GetTerm(), entries[0].GetIndex()}
+	}
+	g.recordConflict(p.siteID)
+	return false
+}
+
+// checkSnapshot is checkAppend for a snapshot.
+func (g *group) checkSnapshot(header *pb.RaftSnapshotHeader) bool {
+	if g.log.contradictsCommitted(position{header.GetState().GetTerm(), header.GetState().GetIndex()}) {
+		g.recordConflict(GetSiteID(header.GetSender().GetRaftId()))
+	}
+	return g.conflict == Conflict{}
+}
+
+// checkLeaderAnswer finds a leader that was elected in a term that an earlier leader already had, so
+// that its entries have the same terms as those that it lacks.
+func (g *group) checkLeaderAnswer(p *peer, round *readRound, answer *pb.RaftAnswer) {
+	if answer.GetIsLeader() && answer.GetTerm() >= round.term && answer.GetLastIndex() < round.commitIndex {
+		g.recordConflict(p.siteID)
+	}
+}

@@ -1,0 +1,70 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
+)
+
+// recoveryWarningDelay exceeds the wait of a restarted core that enough sites answer.
+const recoveryWarningDelay = 6 * time.Second
+
+// ListReplicationWarnings returns the conditions of the logs and clocks that need an administrator.
+func (n *Node) ListReplicationWarnings() (warnings []*pb.Warning) {
+	addWarning := func(kind string, isCritical bool, message string) {
+		warnings = append(warnings, &pb.Warning{Kind: kind, IsCritical: isCritical, Message: message})
+	}
+	voterTime := n.GetVoterTime()
+	if voterTime.Lower != 0 && !voterTime.IsAgreed() {
+		addWarning("clocks_disagree", true, fmt.Sprintf(
+			"the voters' clocks differ by %s and neither side is a majority, so the earlier one counts",
+			time.Duration(voterTime.Upper-voterTime.Lower).Round(time.Second)))
+	}
+	var silentSites, aheadSites []string
+	for _, g := range n.groups {
+		status, state := g.getStatus(), g.publishedState.Load()
+		if status.Conflict != (protocol.Conflict{}) {
+			addWarning("committed_entries_lost", true, n.describeConflict(g.id, status.Conflict))
+		}
+		if protocol.GetVersion(state) < version.Hashed && voterTime.IsLogAhead(state.GetTimeNs()) {
+			addWarning("log_time_ahead", true, fmt.Sprintf(
+				"a wrong clock has moved the time of %s to %s; upgrade every site to correct it",
+				raftgroup.Format(g.id), time.Unix(0, state.GetTimeNs()).UTC().Format(time.RFC3339)))
+		}
+		// A replica that has a leader only has to catch up.
+		if status.Recovery != nil && status.LeaderID == 0 && time.Since(n.startedAt) >= recoveryWarningDelay {
+			silentSites = n.mergeSiteNames(silentSites, status.Recovery.SilentSiteIDs)
+			aheadSites = n.mergeSiteNames(aheadSites, status.Recovery.AheadSiteIDs)
+		}
+	}
+	if len(silentSites)+len(aheadSites) > 0 {
+		addWarning("core_waiting", true, describeRecovery(silentSites, aheadSites))
+	}
+	return warnings
+}
+
+func (n *Node) mergeSiteNames(names []string, siteIDs []uint32) []string {
+	for _, id := range siteIDs {
+		names = append(names, n.getSiteName(id))
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func describeRecovery(silentSites, aheadSites []string) string {
+	message := "the core has restarted and does not vote yet"
+	if len(silentSites) > 0 {
+		message += "; it waits for " + strings.Join(silentSites, ", ")
+	}
+	if len(aheadSites) > 0 {
+		return message + "; it lacks committed entries that " + strings.Join(aheadSites, ", ") +
+			" hold, which 'fedstore core recover' can undo and a restore of their backup keeps"
+	}
+	return message + "; if they are gone for good and its disks are current, run 'fedstore core recover' at its site"
+}
