@@ -105,6 +105,7 @@ func RenewCertificate(ctx context.Context, credentials *identity.Credentials, st
 	principal := credentials.GetPrincipal()
 	var certificate []byte
 	if authority, err := identity.LoadAuthority(state, principal.Site); err == nil {
+		authority.SetClock(&trust.Clock)
 		if certificate, err = authority.Issue(principal, credentials.GetPublicKey(), identity.CertificateLifetime); err != nil {
 			return err
 		}

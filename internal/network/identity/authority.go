@@ -34,7 +34,11 @@ type Authority struct {
 	site        string
 	key         ed25519.PrivateKey
 	certificate *x509.Certificate
+	clock       *Clock
 }
+
+// SetClock makes the authority issue no certificate while clock finds the machine's time wrong.
+func (a *Authority) SetClock(clock *Clock) { a.clock = clock }
 
 // NewKey returns a random private key.
 func NewKey() ed25519.PrivateKey {
@@ -83,7 +87,7 @@ func ParseAuthority(site string, seed, encoded []byte) (*Authority, error) {
 	if len(seed) != ed25519.SeedSize || !ed25519.NewKeyFromSeed(seed).Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
 		return nil, fmt.Errorf("the key does not match the authority certificate of site %q", site)
 	}
-	return &Authority{site: site, key: ed25519.NewKeyFromSeed(seed), certificate: certificate}, nil
+	return &Authority{site: site, key: ed25519.NewKeyFromSeed(seed), certificate: certificate, clock: &Clock{}}, nil
 }
 
 // GetSeed returns the authority's secret, for another gateway of its site.
@@ -99,7 +103,18 @@ func (a *Authority) GetCertificate() *x509.Certificate { return a.certificate }
 
 // Issue returns a DER certificate that binds key to a principal of the authority's site.
 func (a *Authority) Issue(principal principal.Principal, key ed25519.PublicKey, lifetime time.Duration) ([]byte, error) {
-	return a.IssueAt(principal, key, time.Now(), lifetime)
+	if err := a.CheckClock(); err != nil {
+		return nil, err
+	}
+	return a.IssueAt(principal, key, a.clock.GetTime(), lifetime)
+}
+
+// CheckClock returns errcode.Unavailable while Issue refuses because the machine's clock is wrong.
+func (a *Authority) CheckClock() error {
+	if _, err := a.clock.CheckTime(); err != nil {
+		return errcode.New(errcode.Unavailable, "the gateway of site %s issues no certificate: %w", a.site, err)
+	}
+	return nil
 }
 
 // IssueAt is Issue for a lifetime that begins at start.

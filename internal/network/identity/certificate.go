@@ -67,9 +67,10 @@ func (c *Certificate) VerifyTime(now time.Time) error {
 	return nil
 }
 
-// IsRenewalDue reports whether a third of the certificate's validity has passed at now.
+// IsRenewalDue reports whether a third of the certificate's validity has passed at now, or
+// a clock that was ahead has issued it for a later time.
 func (c *Certificate) IsRenewalDue(now time.Time) bool {
-	return now.Sub(c.NotBefore) > c.NotAfter.Sub(c.NotBefore)/3
+	return now.Before(c.NotBefore) || now.Sub(c.NotBefore) > c.NotAfter.Sub(c.NotBefore)/3
 }
 
 // ParseAuthorityCertificate parses the self-signed DER certificate of site's authority.

@@ -123,3 +123,19 @@ func FuzzParseCertificate(f *testing.F) {
 		}
 	})
 }
+
+func TestWrongClockIssuesNothingAndVerifiesByTheVotersTime(t *testing.T) {
+	north, northSite := newSite(t, "north")
+	trust := NewTrust(&pb.Directory{Sites: []*pb.Site{northSite}})
+	north.SetClock(&trust.Clock)
+	certificate := issueCredentials(t, north, alice).GetCertificate()
+	for _, offset := range []time.Duration{2 * CertificateLifetime, -2 * CertificateLifetime} {
+		trust.Clock.SetVoterTime(time.Now().Add(offset).UnixNano())
+		_, err := north.IssueCredentials(alice, time.Hour)
+		require.Equal(t, errcode.Unavailable, errcode.Get(err))
+		require.ErrorContains(t, trust.Verify(t.Context(), certificate), "is valid from")
+		require.True(t, certificate.IsRenewalDue(trust.Clock.GetTime()))
+	}
+	trust.Clock.SetVoterTime(time.Now().Add(10 * time.Minute).UnixNano())
+	require.NoError(t, trust.Verify(t.Context(), issueCredentials(t, north, alice).GetCertificate()))
+}

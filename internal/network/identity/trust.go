@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"cmp"
 	"context"
 	"crypto/x509"
 	"fmt"
@@ -27,6 +26,11 @@ const (
 // Trust holds the newest known directory and verifies certificates against it. It is safe for
 // concurrent use, and reads take no lock.
 type Trust struct {
+	// Clock decides whether a certificate is valid now.
+	Clock Clock
+	// ignoresTime makes Verify accept a certificate outside its validity period.
+	ignoresTime bool
+
 	state    *statedir.Store // nil keeps the directory in memory only
 	snapshot atomic.Pointer[trustSnapshot]
 
@@ -53,6 +57,13 @@ func newTrustSnapshot(directory *pb.Directory) *trustSnapshot {
 func NewTrust(directory *pb.Directory) *Trust {
 	trust := &Trust{}
 	trust.snapshot.Store(newTrustSnapshot(directory))
+	return trust
+}
+
+// NewTrustIgnoringTime is NewTrust for a node that asks for the time, and so cannot check validity periods.
+func NewTrustIgnoringTime(directory *pb.Directory) *Trust {
+	trust := NewTrust(directory)
+	trust.ignoresTime = true
 	return trust
 }
 
@@ -144,7 +155,10 @@ func (t *Trust) Verify(ctx context.Context, certificate *Certificate) error {
 	if err := certificate.VerifyIssuer(authority); err != nil {
 		return err
 	}
-	return cmp.Or(certificate.VerifyTime(time.Now()), principal.VerifyNotRevoked(site, certificate.Principal))
+	if err := certificate.VerifyTime(t.Clock.GetTime()); err != nil && !t.ignoresTime {
+		return err
+	}
+	return principal.VerifyNotRevoked(site, certificate.Principal)
 }
 
 // VerifyNotLost returns errcode.Unavailable for the core, store or gateway of a lost site. Its

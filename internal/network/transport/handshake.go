@@ -11,8 +11,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 )
 
-// expiredConnectionLifetime lets a caller renew its expired certificate. Closing the connection
-// then makes it present the new one.
+// expiredConnectionLifetime lets a caller renew a certificate that is not valid now. Closing the
+// connection then makes it present the new one.
 const expiredConnectionLifetime = time.Minute
 
 // dispatchConnection completes the handshake and passes the connection to the server of its
@@ -50,7 +50,8 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueue,
 	}
 	if err == nil {
 		connection := &secureConnection{Conn: secure, socket: socket, caller: newCaller(s.trust, secure.ConnectionState())}
-		if certificate := connection.caller.certificate; certificate != nil && time.Now().After(certificate.NotAfter) {
+		certificate := connection.caller.certificate
+		if certificate != nil && certificate.VerifyTime(s.trust.Clock.GetTime()) != nil {
 			time.AfterFunc(expiredConnectionLifetime, func() { _ = raw.Close() })
 		}
 		socket.Conn = newRawConnection(raw)

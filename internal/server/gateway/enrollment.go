@@ -35,6 +35,10 @@ func (e *enrollment) EnrollUser(ctx context.Context, request *pb.EnrollUserReque
 	if err := e.verifyKeyProof(user, redemption.GetPublicKey(), request.KeySignature); err != nil {
 		return nil, err
 	}
+	// A refusal after the redemption would use up the token.
+	if err := e.authority.CheckClock(); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
 	defer cancel()
 	record, err := e.core.RedeemToken(ctx, redemption)

@@ -24,6 +24,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the site's certificate authority: %w", err)
 	}
+	authority.SetClock(&runtime.Trust.Clock)
 	service := &enrollment{runtime: runtime, authority: authority, core: pb.NewMembershipClient(runtime.Core)}
 	if runtime.Config.OIDC != nil {
 		service.provider = newProvider(runtime.Config.OIDC, runtime.Dialer.GetProxy())

@@ -34,6 +34,7 @@ const (
 type webAccess struct {
 	pb.UnimplementedWebAccessServer
 	site     string
+	clock    *identity.Clock
 	endpoint *pb.WebEndpoint
 	issuer   *s3.Issuer
 	buckets  *s3.Handler
@@ -43,6 +44,7 @@ type webAccess struct {
 // newWebService serves S3 and the console on the gateway's own port.
 func newWebService(runtime *node.Runtime, authority *identity.Authority) (node.Service, error) {
 	access := &webAccess{site: runtime.Principal.Site, endpoint: &pb.WebEndpoint{Url: "https://" + runtime.Config.AdvertiseAddress}}
+	access.clock = &runtime.Trust.Clock
 	tlsConfig, err := access.loadCertificate(runtime)
 	if err != nil {
 		return nil, err
@@ -53,7 +55,8 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority) (node.S
 	clients := web.NewClients(authority, func(credentials *identity.Credentials) *profile.Profile {
 		return profile.New(credentials, runtime.Trust, runtime.Dialer.GetProxy())
 	})
-	access.buckets = s3.NewHandler(access.site, access.issuer, clients, s3.NewVersionLog(runtime.Config.StateDirectories))
+	versions := s3.NewVersionLog(runtime.Config.StateDirectories, access.clock)
+	access.buckets = s3.NewHandler(access.site, access.issuer, clients, versions, access.clock)
 	access.console = console.New(clients)
 	pb.RegisterWebAccessServer(runtime.Server, access)
 	connections := transport.NewConnectionQueue(&net.TCPAddr{})
@@ -120,7 +123,7 @@ func (a *webAccess) IssueS3Credentials(ctx context.Context, request *pb.S3Creden
 	if lifetime <= 0 || lifetime > identity.CertificateLifetime {
 		return nil, errcode.New(errcode.Invalid, "the lifetime of S3 credentials is %s, expected more than 0 and at most %s", lifetime, identity.CertificateLifetime)
 	}
-	expiry := time.Now().Add(lifetime).Truncate(time.Second)
+	expiry := a.clock.GetTime().Add(lifetime).Truncate(time.Second)
 	accessKeyID, secretKey := a.issuer.IssueKeys(user.Name, user.Generation, expiry)
 	return &pb.S3Credentials{Endpoint: a.endpoint, AccessKeyId: accessKeyID, SecretAccessKey: secretKey, ExpiresNs: expiry.UnixNano()}, nil
 }

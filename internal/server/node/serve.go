@@ -15,16 +15,13 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/network/enrollment"
 	"github.com/fedstore/fedstore/internal/network/relay"
 )
 
 const (
 	// mirrorRepairInterval is how long a small file can stay on one disk after the other is replaced.
 	mirrorRepairInterval = 5 * time.Second
-	// renewalCheckInterval separates checks of the certificate's age, and failed renewals.
-	renewalCheckInterval = time.Minute
-	renewalTimeout       = 30 * time.Second
+	validityPollInterval = 100 * time.Millisecond
 )
 
 // Constructor registers a role's handlers on the Runtime's server.
@@ -55,13 +52,16 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
 	defer cancel()
 	background.Go(func() { r.repairMirrors(ctx) })
 
-	// Peers refuse an expired certificate for good, so the role must not start with one.
-	for r.Credentials.GetCertificate().NotAfter.Before(time.Now()) && ctx.Err() == nil {
-		if !r.renewCertificate(ctx) {
-			_ = timing.Sleep(ctx, time.Second)
-		}
+	r.AddWarnings(r.listClockWarnings)
+	firstClockQuery, finishClockQuery := context.WithCancel(ctx)
+	background.Go(func() { r.keepCertificateCurrent(ctx, finishClockQuery) })
+	if r.Principal.Role == principal.RoleGateway {
+		<-firstClockQuery.Done() // It must not issue certificates by a wrong clock.
 	}
-	background.Go(func() { r.keepCertificateCurrent(ctx) })
+	// Peers refuse a connection whose certificate is not valid for good, so the role must not start with one.
+	for !r.isCertificateValid() && ctx.Err() == nil {
+		_ = timing.Sleep(ctx, validityPollInterval)
+	}
 
 	// Once a core runs, its replica is the source of its directory.
 	watchContext, stopWatching := context.WithCancel(ctx)
@@ -129,25 +129,4 @@ func (r *Runtime) repairMirrors(ctx context.Context) {
 		}
 		wasFailing = err != nil
 	}
-}
-
-func (r *Runtime) keepCertificateCurrent(ctx context.Context) {
-	for range timing.Repeat(ctx, renewalCheckInterval, timing.Immediately, timing.FixedDelay) {
-		if r.Credentials.GetCertificate().IsRenewalDue(time.Now()) {
-			r.renewCertificate(ctx)
-		}
-	}
-}
-
-// renewCertificate logs and reports whether it succeeded.
-func (r *Runtime) renewCertificate(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
-	defer cancel()
-	err := enrollment.RenewCertificate(ctx, r.Credentials, r.State, r.Trust, r.Dialer.GetProxy())
-	if expiry := r.Credentials.GetCertificate().NotAfter; err != nil {
-		r.Logger.Warn("certificate not renewed", "expires", expiry, "error", err)
-	} else {
-		r.Logger.Info("certificate renewed", "expires", expiry)
-	}
-	return err == nil
 }

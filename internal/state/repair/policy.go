@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
@@ -35,7 +36,7 @@ type policy struct {
 }
 
 func (p policy) hasElapsed(sinceNanos int64, duration time.Duration) bool {
-	return time.Duration(p.nowNanos-sinceNanos) >= duration
+	return time.Duration(p.nowNanos-sinceNanos) >= duration || kv.IsFutureTime(sinceNanos, p.nowNanos)
 }
 
 // isOverdue reports whether the groups of an offline store are to be rebuilt for a stripe with margin.

@@ -43,6 +43,8 @@ type Log struct {
 	mirror    *mirrorlog.Log
 	inventory *inventory
 	logger    *slog.Logger
+	// getUnixNanos dates the records.
+	getUnixNanos func() int64
 
 	// hasFailingDisk keeps RepairMirror, its only user, from ending a segment at every call.
 	hasFailingDisk bool
@@ -66,7 +68,7 @@ type Log struct {
 func Open(stateDirectories []string, state *statedir.Store, logger *slog.Logger) *Log {
 	log := &Log{
 		mirror: mirrorlog.New(stateDirectories, directoryName), inventory: loadInventory(state, logger),
-		logger: logger, segment: &mirrorlog.Writer{},
+		logger: logger, segment: &mirrorlog.Writer{}, getUnixNanos: func() int64 { return time.Now().UnixNano() },
 	}
 	for _, segment := range log.listSegments() {
 		log.lastNanos = segment.firstNanos
@@ -109,10 +111,13 @@ func (l *Log) RepairMirror() error {
 	return errors.Join(err, l.inventory.saveChanges())
 }
 
+// SetClock, called before the first Append, replaces the machine's clock.
+func (l *Log) SetClock(getUnixNanos func() int64) { l.getUnixNanos = getUnixNanos }
+
 // Append sets the time of record and stores it durably.
 func (l *Log) Append(record *pb.AuditRecord) error {
 	l.mutex.Lock()
-	l.lastNanos = max(l.lastNanos+1, time.Now().UnixNano())
+	l.lastNanos = max(l.lastNanos+1, l.getUnixNanos())
 	record.TimeNs = l.lastNanos
 	if l.pending == nil {
 		next := &batch{firstNanos: record.TimeNs}

@@ -54,6 +54,7 @@ func registerServer(runtime *node.Runtime, replica *consensus.Node, keyMonitor *
 		resolutions: newResolutionCache(replica),
 		lagStates:   make([]lagState, replica.GetGroupCount()),
 	}
+	s.auditLog.SetClock(replica.GetUnixNanos)
 	pb.RegisterCatalogServer(runtime.Server, s)
 	pb.RegisterPublishingServer(runtime.Server, s)
 	runtime.Server.SetLookupHandler(s.serveLookups)

@@ -29,7 +29,7 @@ func (s *server) runMaintenance(ctx context.Context) error {
 	loops.Go(func() { s.repeatPass(ctx, expiryInterval, "expire grants", s.expireGrants) })
 	loops.Go(func() {
 		s.repeatPass(ctx, pruneInterval, "prune project items", func(ctx context.Context) error {
-			return s.pruneShards(ctx, time.Now().Add(-pruneDelay))
+			return s.pruneShards(ctx, time.Unix(0, s.replica.GetUnixNanos()).Add(-pruneDelay))
 		})
 	})
 	loops.Wait()
@@ -48,7 +48,7 @@ func (s *server) expireGrants(ctx context.Context) error {
 	if !s.replica.IsLeader(raftgroup.Access) {
 		return nil
 	}
-	expired, err := sharing.HasExpiredGrant(s.replica.GetReader(raftgroup.Access), time.Now().UnixNano())
+	expired, err := sharing.HasExpiredGrant(s.replica.GetReader(raftgroup.Access), s.replica.GetUnixNanos())
 	if !expired {
 		return err
 	}

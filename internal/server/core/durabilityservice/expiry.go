@@ -34,7 +34,7 @@ func (s *service) runRetention(ctx context.Context) {
 // deleteExpiredCopies handles one batch, and reports whether it made progress. A version that a
 // project has frozen since its release is restored instead.
 func (s *service) deleteExpiredCopies(ctx context.Context) (bool, error) {
-	files, err := listExpiredCopies(s.replica.GetReader(raftgroup.Durability))
+	files, err := listExpiredCopies(s.replica.GetReader(raftgroup.Durability), s.replica.GetUnixNanos())
 	if err != nil || len(files) == 0 {
 		return false, err
 	}
@@ -60,9 +60,9 @@ func (s *service) deleteExpiredCopies(ctx context.Context) (bool, error) {
 }
 
 // listExpiredCopies returns one batch of the copies that are due, all of one collection.
-func listExpiredCopies(reader kv.Reader) (files []*pb.FileVersion, err error) {
+func listExpiredCopies(reader kv.Reader, nowNanos int64) (files []*pb.FileVersion, err error) {
 	stripeIDs := map[uint64]bool{}
-	err = durability.ScanExpiredCopies(reader, time.Now().UnixNano(), func(file *pb.FileVersion) error {
+	err = durability.ScanExpiredCopies(reader, nowNanos, func(file *pb.FileVersion) error {
 		if len(files) == durability.MaxCopyBatchSize || len(stripeIDs) >= maxDeletedStripeCount || len(files) > 0 && file.CollectionId != files[0].CollectionId {
 			return kv.ErrStopScan
 		}

@@ -52,5 +52,7 @@ func (s *service) planRepairs(scheduler *repair.Scheduler) (repair.Plan, error) 
 	}
 	view := s.replica.OpenView(raftgroup.Durability)
 	defer view.Close()
-	return scheduler.PlanPass(repair.Input{Reader: view, NowNanos: time.Now().UnixNano(), LeaderSite: s.site, GetOwnerSite: getOwnerSite})
+	return scheduler.PlanPass(repair.Input{
+		Reader: view, NowNanos: s.replica.GetUnixNanos(), LeaderSite: s.site, GetOwnerSite: getOwnerSite,
+	})
 }

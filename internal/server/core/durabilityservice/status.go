@@ -124,7 +124,7 @@ func (s *service) getRepairStatus(state snapshot) (*pb.RepairStatus, error) {
 		return nil, err
 	}
 	status := &pb.RepairStatus{
-		RemainingBytes:     repair.CountRemainingBytes(state.table, header, time.Now().UnixNano()),
+		RemainingBytes:     repair.CountRemainingBytes(state.table, header, s.replica.GetUnixNanos()),
 		RepairedGroupCount: header.RepairedGroupCount, RepairedBytes: header.RepairedBytes, BytesPerSecond: s.repairRate.getBytesPerSecond(),
 	}
 	for _, site := range state.table.Sites {

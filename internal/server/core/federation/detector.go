@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
@@ -29,8 +30,10 @@ const (
 
 // observation is what the leader of the access group knows about the other cores.
 type observation struct {
-	now     time.Time
-	ownSite string
+	now time.Time
+	// unixNanos is now in the time of the log, which this machine's clock may not show.
+	unixNanos int64
+	ownSite   string
 	// listeningSince begins the period in which this core has led without a pause. Earlier silence
 	// may have been its own fault, and does not count.
 	listeningSince time.Time
@@ -61,12 +64,16 @@ func (o observation) getStateAge(site *pb.Site) time.Duration {
 		start = stateStart{site.StateSinceNs, o.now}
 		o.stateStarts[site.Name] = start
 	}
-	return max(o.now.Sub(start.localTime), o.now.Sub(time.Unix(0, site.StateSinceNs)))
+	return max(o.now.Sub(start.localTime), time.Duration(o.unixNanos-site.StateSinceNs))
 }
 
 // planState returns the state that site should have.
 func (o observation) planState(site *pb.Site, gracePeriod time.Duration) pb.SiteState {
-	present, age := membership.GetPresentState(site, max(o.now.UnixNano(), site.StateSinceNs)), o.getStateAge(site)
+	nowNanos := o.unixNanos
+	if !kv.IsFutureTime(site.StateSinceNs, nowNanos) {
+		nowNanos = max(nowNanos, site.StateSinceNs)
+	}
+	present, age := membership.GetPresentState(site, nowNanos), o.getStateAge(site)
 	switch {
 	case site.State == pb.SiteState_SITE_STATE_LOST:
 		return site.State // Its core asks to return.
@@ -125,7 +132,7 @@ func (s *service) runDetector(ctx context.Context) {
 		if time.Since(current.now) > maxObservationGap {
 			current.listeningSince = time.Now()
 		}
-		current.now, current.peers = time.Now(), s.replica.GetPeers()
+		current.now, current.unixNanos, current.peers = time.Now(), s.replica.GetUnixNanos(), s.replica.GetPeers()
 		if err := s.applyPlan(ctx, current); err != nil && ctx.Err() == nil {
 			s.runtime.Logger.Info("membership change not applied", "error", err)
 		}

@@ -46,7 +46,7 @@ func TestPlanState(t *testing.T) {
 	} {
 		test.site.Name = "peer"
 		current := observation{
-			now: testTime, ownSite: "leader", listeningSince: testTime.Add(-test.listening), stateStarts: make(map[string]stateStart),
+			now: testTime, unixNanos: testTime.UnixNano(), ownSite: "leader", listeningSince: testTime.Add(-test.listening), stateStarts: make(map[string]stateStart),
 			peers: map[string]consensus.PeerStatus{"peer": {LastHeard: testTime.Add(-test.silence)}},
 		}
 		require.Equal(t, test.expected, current.planState(test.site, gracePeriod), name)
@@ -55,7 +55,7 @@ func TestPlanState(t *testing.T) {
 
 func TestPlanStateWhenLogTimeIsAhead(t *testing.T) {
 	site := &pb.Site{Name: "peer", StateSinceNs: getPastNanos(-10 * time.Minute)}
-	current := observation{now: testTime, ownSite: "leader", stateStarts: make(map[string]stateStart)}
+	current := observation{now: testTime, unixNanos: testTime.UnixNano(), ownSite: "leader", stateStarts: make(map[string]stateStart)}
 	require.Equal(t, up, current.planState(site, time.Hour))
 	current.now = current.now.Add(unreachableTimeout)
 	require.Equal(t, unreachable, current.planState(site, time.Hour))
@@ -76,7 +76,7 @@ func TestPlanVoters(t *testing.T) {
 		{"ulluuuuuu", "03456", "0345678"},
 		{"dds", "012", "012"},
 	} {
-		current := observation{now: testTime, ownSite: "0", peers: make(map[string]consensus.PeerStatus), stateStarts: make(map[string]stateStart)}
+		current := observation{now: testTime, unixNanos: testTime.UnixNano(), ownSite: "0", peers: make(map[string]consensus.PeerStatus), stateStarts: make(map[string]stateStart)}
 		directory := &pb.Directory{}
 		for i, kind := range test.sites {
 			site := &pb.Site{Name: string(rune('0' + i)), Leaving: kind == 'd'}

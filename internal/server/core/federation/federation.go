@@ -49,6 +49,9 @@ func New(runtime *node.Runtime, replica *consensus.Node, getBackupTime func() ti
 	runtime.AddCollector(s.collectMetrics)
 	runtime.AddHealthCheck(s.checkHealth)
 	runtime.AddWarnings(s.listNodeWarnings)
+	pb.RegisterClockServer(runtime.Server, clockService{replica: replica})
+	runtime.Server.SetPublic(pb.Clock_GetVoterTime_FullMethodName)
+	runtime.AddWarnings(replica.ListReplicationWarnings)
 	replica.SetDirectory(runtime.Trust.GetDirectory())
 	return s.runLoops, s.addReleases
 }
@@ -86,7 +89,8 @@ func (s *service) followAccessState(ctx context.Context) error {
 func (s *service) feedReplica(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := s.runtime.Trust.GetChangeSignal()
-		s.replica.SetDirectory(s.runtime.Trust.GetDirectory())
+		directory := s.runtime.Trust.GetDirectory()
+		s.replica.SetDirectory(directory)
 		select {
 		case <-changed:
 		case <-ctx.Done():

@@ -75,8 +75,12 @@ func (c *coordinator) runPass(ctx context.Context) error {
 	if c.stateSince.IsZero() || state.GetVersion() != c.stateVersion {
 		c.stateVersion, c.stateSince = state.GetVersion(), now
 	}
+	logNanos := c.replica.GetUnixNanos()
+	if c.replica.GetVersion(raftgroup.Access) < version.Hashed {
+		logNanos = max(logNanos, state.GetCurrent().GetActivatedNs()) // A log that is ahead stays so.
+	}
 	command := chooseCommand(observation{
-		state: state, directory: directory, now: now, idleTime: now.Sub(c.stateSince),
+		state: state, directory: directory, now: time.Unix(0, logNanos), idleTime: now.Sub(c.stateSince),
 		evidence:    c.monitor.getEvidence(keyepoch.ListKeys(state)),
 		silentSites: c.monitor.listSilentSites(time.Duration(directory.GetRepairGracePeriodNs())),
 	})

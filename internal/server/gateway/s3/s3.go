@@ -18,6 +18,7 @@ import (
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
 )
 
@@ -40,13 +41,16 @@ var knownParameters = []string{
 type Handler struct {
 	site     string
 	issuer   *Issuer
+	clock    *identity.Clock
 	clients  *web.Clients
 	versions *VersionLog
 }
 
 // NewHandler returns a handler that accepts the credentials of issuer.
-func NewHandler(site string, issuer *Issuer, clients *web.Clients, versions *VersionLog) *Handler {
-	return &Handler{site: site, issuer: issuer, clients: clients, versions: versions}
+func NewHandler(
+	site string, issuer *Issuer, clients *web.Clients, versions *VersionLog, clock *identity.Clock,
+) *Handler {
+	return &Handler{site: site, issuer: issuer, clients: clients, versions: versions, clock: clock}
 }
 
 // call is one authenticated request.
@@ -78,7 +82,7 @@ func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return newError(http.StatusBadRequest, "InvalidURI", "the query is malformed: %v", err)
 	}
-	key, err := h.issuer.authenticateRequest(request, query, time.Now())
+	key, err := h.issuer.authenticateRequest(request, query, h.clock.GetTime())
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/mirrorlog/mirrorlogtest"
+	"github.com/fedstore/fedstore/internal/network/identity"
 )
 
 // vectorDirectory holds what writeHistory produced with the code of 35c7da3. It must never be regenerated.
@@ -18,7 +19,7 @@ const vectorDirectory = "testdata/35c7da3"
 var vectorKey = accessKey{id: "key", expiry: time.Date(2200, 1, 2, 3, 0, 0, 0, time.UTC)}
 
 func recordForVectorKey(t *testing.T, directories []string, files ...client.Entry) bool {
-	hasOtherVersion, err := NewVersionLog(directories).recordVersions(vectorKey, "bucket", files...)
+	hasOtherVersion, err := NewVersionLog(directories, &identity.Clock{}).recordVersions(vectorKey, "bucket", files...)
 	require.NoError(t, err)
 	return hasOtherVersion
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/mirrorlog"
+	"github.com/fedstore/fedstore/internal/network/identity"
 )
 
 const (
@@ -32,6 +33,7 @@ const (
 // Each metadata disk has a copy, and a version counts if any copy has it. Records are searched for
 // rather than parsed, so a torn one hides no other. It is safe for concurrent use.
 type VersionLog struct {
+	clock  *identity.Clock
 	mirror *mirrorlog.Log
 	// shards is indexed by disk.
 	shards []diskShards
@@ -43,8 +45,9 @@ type VersionLog struct {
 type diskShards [shardCount]versionShard
 
 // NewVersionLog returns the log kept under stateDirectories, without touching them.
-func NewVersionLog(stateDirectories []string) *VersionLog {
+func NewVersionLog(stateDirectories []string, clock *identity.Clock) *VersionLog {
 	return &VersionLog{
+		clock:  clock,
 		mirror: mirrorlog.New(stateDirectories, versionLogDirectory),
 		shards: make([]diskShards, len(stateDirectories)),
 	}
@@ -56,7 +59,7 @@ func (l *VersionLog) recordVersions(key accessKey, bucket string, files ...clien
 	if len(files) == 0 {
 		return false, nil
 	}
-	l.removeExpiredFiles(time.Now())
+	l.removeExpiredFiles(l.clock.GetTime())
 	day, recordsByShard := key.expiry.UTC().Format(dayLayout), map[byte][]versionRecord{}
 	for _, file := range files {
 		object, version := sha256.Sum256([]byte(key.id+"/"+bucket+"/"+file.Path)), sha256.Sum256([]byte(file.Hash))

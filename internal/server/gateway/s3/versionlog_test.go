@@ -16,13 +16,14 @@ import (
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/network/identity"
 )
 
 var testKey = accessKey{id: "key", expiry: time.Now().Add(time.Hour)}
 
 // recordFile opens the log anew, as after a restart, and reports whether path has another version.
 func recordFile(t *testing.T, directories []string, path, hash string) bool {
-	return recordInLog(t, NewVersionLog(directories), path, hash)
+	return recordInLog(t, NewVersionLog(directories, &identity.Clock{}), path, hash)
 }
 
 func recordInLog(t testing.TB, log *VersionLog, path, hash string) bool {
@@ -46,7 +47,7 @@ func TestVersionsAreRecordedPerKeyAndObject(t *testing.T) {
 	require.Len(t, content, len(versionRecord{}))
 
 	require.False(t, recordFile(t, directories, "other", "new"))
-	hasOtherVersion, err := NewVersionLog(directories).recordVersions(accessKey{id: "other", expiry: testKey.expiry}, "bucket", client.Entry{Path: "file", Hash: "new"})
+	hasOtherVersion, err := NewVersionLog(directories, &identity.Clock{}).recordVersions(accessKey{id: "other", expiry: testKey.expiry}, "bucket", client.Entry{Path: "file", Hash: "new"})
 	require.NoError(t, err)
 	require.False(t, hasOtherVersion)
 	require.True(t, recordFile(t, directories, "file", "new"))
@@ -64,7 +65,7 @@ func TestVersionLogSurvivesEachDiskInTurn(t *testing.T) {
 	require.True(t, recordFile(t, directories, "file", "new"))
 
 	require.NoError(t, os.RemoveAll(directories[0]))
-	_, err := NewVersionLog(directories).recordVersions(testKey, "bucket", client.Entry{Path: "file"})
+	_, err := NewVersionLog(directories, &identity.Clock{}).recordVersions(testKey, "bucket", client.Entry{Path: "file"})
 	require.Equal(t, errcode.Unavailable, errcode.Get(err))
 }
 
@@ -78,7 +79,7 @@ func TestTornRecordHidesNoOther(t *testing.T) {
 
 func TestAtMostOneOfConcurrentVersionsIsAccepted(t *testing.T) {
 	directories := []string{t.TempDir(), t.TempDir()}
-	logs := []*VersionLog{NewVersionLog(directories), NewVersionLog(directories)}
+	logs := []*VersionLog{NewVersionLog(directories, &identity.Clock{}), NewVersionLog(directories, &identity.Clock{})}
 	for i := range 50 {
 		var acceptedCount atomic.Int32
 		var group errgroup.Group
@@ -99,7 +100,7 @@ func TestAtMostOneOfConcurrentVersionsIsAccepted(t *testing.T) {
 func TestOnlyExpiredFilesAreRemoved(t *testing.T) {
 	directories := []string{t.TempDir()}
 	recordFile(t, directories, "file", "old")
-	log := NewVersionLog(directories)
+	log := NewVersionLog(directories, &identity.Clock{})
 	log.removeExpiredFiles(testKey.expiry.Add(expiredRetention))
 	require.Len(t, listLogFiles(t, directories[0]), 1)
 	log.removeExpiredFiles(testKey.expiry.Add(expiredRetention + 24*time.Hour))
@@ -108,7 +109,7 @@ func TestOnlyExpiredFilesAreRemoved(t *testing.T) {
 
 func TestRunningLogRestoresEachReplacedDisk(t *testing.T) {
 	directories := []string{t.TempDir(), t.TempDir()}
-	log := NewVersionLog(directories)
+	log := NewVersionLog(directories, &identity.Clock{})
 	require.False(t, recordInLog(t, log, "file", "old"))
 	for _, directory := range directories {
 		require.NoError(t, os.RemoveAll(filepath.Join(directory, versionLogDirectory)))
@@ -120,12 +121,12 @@ func TestRunningLogRestoresEachReplacedDisk(t *testing.T) {
 
 func TestVersionLogMatchesModel(t *testing.T) {
 	directories := []string{t.TempDir(), t.TempDir()}
-	log, random := NewVersionLog(directories), rand.New(rand.NewPCG(1, 2))
+	log, random := NewVersionLog(directories, &identity.Clock{}), rand.New(rand.NewPCG(1, 2))
 	var versionMasks [100]uint
 	for range 2000 {
 		objectIndex, versionIndex := random.IntN(len(versionMasks)), max(0, random.IntN(30)-27)
 		if random.IntN(500) == 0 {
-			log = NewVersionLog(directories)
+			log = NewVersionLog(directories, &identity.Clock{})
 		}
 		versionMasks[objectIndex] |= 1 << versionIndex
 		require.Equal(t, bits.OnesCount(versionMasks[objectIndex]) > 1, recordInLog(t, log, fmt.Sprint(objectIndex), fmt.Sprint(versionIndex)))
@@ -161,7 +162,7 @@ func BenchmarkRecordVersion(b *testing.B) {
 			require.NoError(b, os.WriteFile(filepath.Join(directory, versionLogDirectory, name), content, 0o600))
 		}
 	}
-	log, objectCount := NewVersionLog(directories), 0
+	log, objectCount := NewVersionLog(directories, &identity.Clock{}), 0
 	b.Run("new", func(b *testing.B) {
 		for ; b.Loop(); objectCount++ {
 			recordInLog(b, log, fmt.Sprint(objectCount), "")

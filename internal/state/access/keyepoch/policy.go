@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
@@ -110,7 +111,8 @@ func IsAttemptNeeded(keys Keys, keyID uint64, sites []string, nowNanos int64) bo
 		return true
 	}
 	return len(sites) >= int(current.GetThreshold())+ToleratedLossCount &&
-		(len(sites) != len(current.GetHolders()) || time.Duration(nowNanos-current.GetActivatedNs()) >= RefreshInterval)
+		(len(sites) != len(current.GetHolders()) || time.Duration(nowNanos-current.GetActivatedNs()) >= RefreshInterval ||
+			kv.IsFutureTime(current.GetActivatedNs(), nowNanos))
 }
 
 // PlanDealing returns the open attempt in the deal phase, with the eligible sites that have joined

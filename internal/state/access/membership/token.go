@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 const (
@@ -48,6 +50,10 @@ func (t *transaction) useToken(token *pb.TokenRecord, message, signature []byte)
 		return errcode.New(errcode.Denied, "the token has already been used; ask for a new one")
 	case t.entry.TimeNanos >= token.ExpiresNs:
 		return errcode.New(errcode.Denied, "the token expired at %s; ask for a new one", formatTime(token.ExpiresNs))
+	case t.entry.Version >= version.Hashed &&
+		kv.IsFutureTime(token.ExpiresNs-int64(MaxTokenLifetime), t.entry.TimeNanos):
+		return errcode.New(errcode.Denied, "a wrong clock gave the token the expiry %s; ask for a new one",
+			formatTime(token.ExpiresNs))
 	}
 	token.RedeemedDigest = digest[:]
 	return nil

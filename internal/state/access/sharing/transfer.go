@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
@@ -99,7 +100,9 @@ func (m *mutation) approveTransfer(approval *pb.TransferApproval) (*pb.SharingRe
 	err = kv.ScanPrefix(m.tx, prefix, func(key, value []byte) error {
 		var other pb.TransferApproval
 		err := decodeValue(key, value, &other)
-		if other.NewOwner == approval.NewOwner && m.entry.TimeNanos-other.TimeNs < int64(approvalLifetime) && !isSiteLost(directory, other.Site) {
+		isExpired := m.entry.TimeNanos-other.TimeNs >= int64(approvalLifetime) ||
+			m.entry.Version >= version.Hashed && kv.IsFutureTime(other.TimeNs, m.entry.TimeNanos)
+		if other.NewOwner == approval.NewOwner && !isExpired && !isSiteLost(directory, other.Site) {
 			missingCount--
 		}
 		return err
