@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,18 +13,29 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
-// The founder's disks go back to a time when its directory had no other site. If the others reach
-// it, no change is lost. If they do not, it forks until they do, and the fork is discarded.
+// The founder goes back to a time when its directory had no other site. It accepts no change that it
+// later discards: either a disk that was not reverted names the other sites, or they reach it.
 func TestFounderOnItsFirstDisksRejoins(t *testing.T) {
 	t.Parallel()
-	for _, isPartitioned := range []bool{false, true} {
-		t.Run(fmt.Sprint("partitioned=", isPartitioned), func(t *testing.T) {
+	for _, keptDisk := range []string{"none", "system", "fragment"} {
+		t.Run("kept="+keptDisk, func(t *testing.T) {
 			t.Parallel()
-			federation, backup := simtest.Start(t, sim.NewTopology(1)), t.TempDir()
-			disks := getSites(t, federation)[0].Disks
+			topology := sim.NewTopology(1)
+			topology.Sites[0].DiskCount = new(3)
+			federation, backup := simtest.Start(t, topology), t.TempDir()
+			paths := []string{filepath.Join(federation.Directory, "sites", origin, "config")}
+			for _, disk := range getSites(t, federation)[0].Disks {
+				paths = append(paths, disk.Path)
+			}
+			switch keptDisk {
+			case "system":
+				paths = paths[1:]
+			case "fragment":
+				paths = slices.DeleteFunc(paths, func(path string) bool { return filepath.Base(path) == "disk03" })
+			}
 			require.NoError(t, federation.KillTarget(t.Context(), origin))
-			for _, disk := range disks {
-				require.NoError(t, os.CopyFS(filepath.Join(backup, disk.ID), os.DirFS(disk.Path)))
+			for i, path := range paths {
+				require.NoError(t, os.CopyFS(filepath.Join(backup, fmt.Sprint(i)), os.DirFS(path)))
 			}
 			require.NoError(t, federation.StartTarget(t.Context(), origin))
 			federation.RunAsUser(t, origin, "project", "create", "alone")
@@ -35,16 +47,21 @@ func TestFounderOnItsFirstDisksRejoins(t *testing.T) {
 			federation.RunAsUser(t, origin, "project", "create", "joined")
 
 			require.NoError(t, federation.KillTarget(t.Context(), origin))
-			for _, disk := range disks {
-				require.NoError(t, os.RemoveAll(disk.Path))
-				require.NoError(t, os.CopyFS(disk.Path, os.DirFS(filepath.Join(backup, disk.ID))))
+			for i, path := range paths {
+				require.NoError(t, os.RemoveAll(path))
+				require.NoError(t, os.CopyFS(path, os.DirFS(filepath.Join(backup, fmt.Sprint(i)))))
 			}
-			if isPartitioned {
+			if keptDisk != "none" {
 				require.NoError(t, federation.AddPartition(sim.Partition{Sites: []string{origin}}))
+				require.NoError(t, federation.StartTarget(t.Context(), origin))
+				federation.RequireExit(t, 4, federation.GetUserProfile(origin),
+					"project", "create", "forked", "--timeout", "10s")
+				warning := federation.WaitForWarning(t, origin, "core_waiting", "core@"+origin)
+				require.Contains(t, warning, "it waits for site02, site03")
+				require.NoError(t, federation.HealPartitions())
 			}
 			require.NoError(t, federation.StartTarget(t.Context(), origin))
 			federation.RunAsUser(t, origin, "project", "create", "later")
-			require.NoError(t, federation.HealPartitions())
 
 			simtest.WaitUntil(t, func() error {
 				// The core exits once it knows of the rollback, and a service manager restarts it.
@@ -58,8 +75,7 @@ func TestFounderOnItsFirstDisksRejoins(t *testing.T) {
 			waitUntilVoter(t, federation, origin)
 			waitForEqualReplicas(t, federation)
 			federation.RunAsUser(t, origin, "project", "show", "joined")
-			_, err := federation.RunCommand(t.Context(), federation.GetUserProfile(origin), "project", "show", "later")
-			require.Equal(t, isPartitioned, err != nil, "%v", err)
+			federation.RunAsUser(t, origin, "project", "show", "later")
 		})
 	}
 }

@@ -126,6 +126,7 @@ func openReplica(runtime *node.Runtime, config consensus.Config) (*consensus.Nod
 	if err := identity.SaveDirectory(runtime.State, rollback.Directory); err != nil {
 		return nil, err
 	}
+	federation.ReplaceAdmissionRecord(runtime, rollback.Directory)
 	paths, err := consensus.Reset(config)
 	if err != nil {
 		return nil, err

@@ -34,6 +34,7 @@ type service struct {
 	runtime     *node.Runtime
 	replica     *consensus.Node
 	releases    releaseTable
+	admissions  admissionRecord
 	nodeReports atomic.Pointer[[]nodeReport]
 	// getBackupTime returns the zero time while the core has no backup.
 	getBackupTime func() time.Time
@@ -52,6 +53,8 @@ func New(runtime *node.Runtime, replica *consensus.Node, getBackupTime func() ti
 	pb.RegisterClockServer(runtime.Server, clockService{replica: replica})
 	runtime.Server.SetPublic(pb.Clock_GetVoterTime_FullMethodName)
 	runtime.AddWarnings(replica.ListReplicationWarnings)
+	s.admissions.runtime = runtime
+	s.admissions.restoreDirectory()
 	replica.SetDirectory(runtime.Trust.GetDirectory())
 	return s.runLoops, s.addReleases
 }
@@ -90,6 +93,7 @@ func (s *service) feedReplica(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := s.runtime.Trust.GetChangeSignal()
 		directory := s.runtime.Trust.GetDirectory()
+		s.admissions.recordDirectory(directory) // before the replica can make a new site a voter
 		s.replica.SetDirectory(directory)
 		select {
 		case <-changed:

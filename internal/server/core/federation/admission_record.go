@@ -1,0 +1,91 @@
+package federation
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/server/node"
+)
+
+const (
+	admissionRecordName = "admitted-sites"
+	// admissionRecordTimeout keeps a hung disk from delaying the core.
+	admissionRecordTimeout = 2 * time.Second
+)
+
+// admissionRecord keeps the directory of the last admission outside the metadata disks: on the system
+// disk, and on every spare. A core that was once the only voter, and whose metadata goes back to that
+// time, then still knows the other sites, and waits for them instead of serving alone.
+type admissionRecord struct {
+	runtime *node.Runtime
+	// peerIDs are the other sites that were not lost in the last directory.
+	peerIDs []uint32
+}
+
+// visitCopies calls visit concurrently with each copy whose disk is mounted.
+func (a *admissionRecord) visitCopies(visit func(parent string, store *statedir.Store)) {
+	config := a.runtime.Config
+	parents := slices.Clone(config.SpareDirectories)
+	if config.Path != "" {
+		// A systemd unit names a writable directory, and protects that of the configuration.
+		parents = append(parents, cmp.Or(os.Getenv("STATE_DIRECTORY"), filepath.Dir(config.Path)))
+	}
+	var visits sync.WaitGroup
+	for _, parent := range parents {
+		visits.Go(func() {
+			if statedir.IsUsableSpare(parent) {
+				visit(parent, statedir.New(filepath.Join(parent, admissionRecordName)))
+			}
+		})
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), admissionRecordTimeout)
+	defer cancel()
+	go func() {
+		visits.Wait()
+		cancel()
+	}()
+	<-ctx.Done()
+}
+
+// restoreDirectory gives the node the recorded directory if that is newer than its cached one.
+func (a *admissionRecord) restoreDirectory() {
+	a.visitCopies(func(_ string, store *statedir.Store) {
+		// The other copies stand in for one that is absent or damaged.
+		if recorded, err := identity.LoadTrust(store); err == nil {
+			a.runtime.Trust.Update(recorded.GetDirectory())
+		}
+	})
+}
+
+// ReplaceAdmissionRecord records directory in place of that of a discarded replica.
+func ReplaceAdmissionRecord(runtime *node.Runtime, directory *pb.Directory) {
+	(&admissionRecord{runtime: runtime}).recordDirectory(directory)
+}
+
+// recordDirectory writes directory if a site has joined or returned since the last call.
+func (a *admissionRecord) recordDirectory(directory *pb.Directory) {
+	previousIDs := a.peerIDs
+	a.peerIDs = nil
+	for _, site := range directory.GetSites() {
+		if site.Name != a.runtime.Principal.Site && site.State != pb.SiteState_SITE_STATE_LOST {
+			a.peerIDs = append(a.peerIDs, site.Id)
+		}
+	}
+	if !slices.ContainsFunc(a.peerIDs, func(id uint32) bool { return !slices.Contains(previousIDs, id) }) {
+		return
+	}
+	a.visitCopies(func(parent string, store *statedir.Store) {
+		if err := cmp.Or(statedir.CreateDirectory(parent), identity.SaveDirectory(store, directory)); err != nil {
+			a.runtime.Logger.Warn("cannot record the admitted sites outside the metadata disks",
+				"directory", parent, "error", err)
+		}
+	})
+}
