@@ -77,12 +77,7 @@ func TestOldDiskDoesNotUndoARevocation(t *testing.T) {
 	federation.RunAsUser(t, origin, "grant", "study", sim.GetUser(reader))
 	waitForEqualReplicas(t, federation)
 
-	require.NoError(t, federation.PauseTarget(t.Context(), restored+"-core"))
-	backup := t.TempDir()
-	for _, disk := range getMetadataDisks(t, federation, restored) {
-		require.NoError(t, os.CopyFS(filepath.Join(backup, disk.ID), os.DirFS(filepath.Join(disk.Path, "core", "raft"))))
-	}
-	require.NoError(t, federation.ResumeTarget(t.Context(), restored+"-core"))
+	revertReplica := copyReplica(t, federation, restored)
 	require.NoError(t, federation.KillTarget(t.Context(), "site04-core"))
 	require.NoError(t, federation.KillTarget(t.Context(), "site05-core"))
 	federation.RunAsUser(t, origin, "revoke", "study", sim.GetUser(reader))
@@ -90,11 +85,7 @@ func TestOldDiskDoesNotUndoARevocation(t *testing.T) {
 	for _, site := range []string{"site01", "site02", restored} {
 		require.NoError(t, federation.KillTarget(t.Context(), site+"-core"))
 	}
-	for _, disk := range getMetadataDisks(t, federation, restored) {
-		path := filepath.Join(disk.Path, "core", "raft")
-		require.NoError(t, os.RemoveAll(path))
-		require.NoError(t, os.CopyFS(path, os.DirFS(filepath.Join(backup, disk.ID))))
-	}
+	revertReplica()
 	for _, site := range []string{restored, "site04", "site05"} {
 		require.NoError(t, federation.StartTarget(t.Context(), site))
 	}
@@ -130,6 +121,8 @@ func TestRecoverEndsTheWaitForDestroyedVoters(t *testing.T) {
 	require.NoError(t, federation.KillTarget(t.Context(), "site02-core"))
 	require.NoError(t, federation.StartTarget(t.Context(), "site02-core"))
 	federation.RequireExit(t, 4, federation.GetUserProfile(origin), "project", "create", "after", "--timeout", "5s")
+	warning := federation.WaitForWarning(t, origin, "core_waiting", "core@site02")
+	require.Regexp(t, "it waits for site03; .*'fedstore core recover'", warning)
 
 	federation.RequireExit(t, 3, federation.GetUserProfile("site02"), "core", "recover")
 	var result struct {

@@ -1,0 +1,76 @@
+# Wrong clocks and several old disks
+
+## The problem
+
+Three tests fail on 35c7da3:
+
+| Test | Failure |
+|---|---|
+| `TestWrongClocks` | With the `durability` leader five years ahead, `unprotect` of a copy retained for a year exits 0 |
+| `TestTwoRevertedVotersDoNotUndoWhatALearnerHolds` | A revoked reader's `fetch` exits 0, although a connected learner has applied the revocation |
+| `TestFounderOnItsFirstDisksRejoins` | A partitioned founder on old disks creates a project |
+
+## The time of the log
+
+| Option | Outcome |
+|---|---|
+| Followers reject an append whose time is far from their own | A refused entry blocks the log, and a follower with a wrong clock leaves the majority. Not built |
+| Bound each step of the log's time | An idle group must jump by weeks, and many small steps add up. Not built |
+| Always stamp the median of the voters' clocks | A reading is late by its delay, and by seconds after a pause, so a copy could be dated before the command that saved it. Not built |
+| Stamp the own clock within the skew, and otherwise the majority's | Chosen. It changes no command, so it works before the activation |
+
+A silent voter keeps counting with its last reading. Otherwise, with two of five down, the one clock that
+is behind would be "what a majority has reached". The skew is 11 minutes because the guide permits ten,
+and a reading is always a little old.
+
+Setting the time back needs a flag in the command. Taking every far earlier stamp as a correction would
+let one slow clock of two drag the log back. The flag is set only if a majority agrees that the log is
+ahead. A correction leaves future times in the state, each of which had to be examined:
+
+| Stored time | Without care | Now |
+|---|---|---|
+| Expiry of a remembered request | Blocks the expiry queue for years | Dropped an hour after the correction |
+| Start of a failure | Its grace period never ends | Counts as elapsed |
+| Token, approval of a transfer | Valid for years | Refused |
+| Deletion of a released copy | Late | Unchanged; the owner releases it again |
+
+## Certificates
+
+A gateway cannot tell "my clock is five years ahead" from "I was off for five years": in both cases every
+certificate has expired, and in the second it must renew. So it asks a core, on a connection that checks
+the issuer and not the validity period. With the answer tied to the monotonic clock, the node can also
+verify certificates by the voters' time. That was not planned, and is what lets a site that starts with a
+wrong clock rejoin and report it.
+
+The first version refused a sign-in only when it came to issue the certificate, after the token had been
+redeemed, so the wrong clock did void something. The check now comes first.
+
+The tests step clocks through a build overlay of package `time`, which adds an offset from a mapped file.
+
+## Two reverted voters
+
+The restart rule took the lowest sufficient answers of the voters. Its floors now also cover the highest
+position that any site has committed. That is always a valid bound, so it cannot block a recovery that
+one old disk permits.
+
+"Reachable" is unknown just after a start. A wait counted from the start fails a core whose network comes
+up late, so it counts from the moment at which the voters' answers suffice. With 4 s, five restarted voters
+of seven missed the 3 s of `TestFiveOfSevenVotersRestartTogether`; 2 s still cover a peer's longest
+reconnection delay. Half of the random schedules run with 50 ms, so that the wait cannot hide a fault of
+the rule itself. So does the script of the stale acknowledgement, which must recover before a leader steps down.
+
+Raft acknowledges any append below the commit index without comparing it, and installs any later snapshot.
+The replica now compares terms first. The first test of this never produced its hardest case: reverted
+voters can elect a leader for a term that already had one, and its entries then have the right terms.
+That case is found by the leader's last index in read answers, or by the running hash.
+
+The random schedules fail on any reported conflict, and on a log time that one clock has moved. Seeds 1 to
+4,000 and 10,000 to 14,999 of the random, voter-change and two-disk schedules pass.
+
+## The founder
+
+The cached directory already had a copy on one fragment disk, and a core that knows other sites waits
+for them. Writing it to every spare through the same store would have put the core's key on each of them
+too, so the record is a store of its own. The system disk has a copy because all data disks may be
+reverted together. An image of the whole machine from before the first admission is identical to a
+federation of one that restarts, so nothing on that machine can tell them apart.
