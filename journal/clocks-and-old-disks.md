@@ -62,10 +62,11 @@ the rule itself. So does the script of the stale acknowledgement, which must rec
 Raft acknowledges any append below the commit index without comparing it, and installs any later snapshot.
 The replica now compares terms first. The first test of this never produced its hardest case: reverted
 voters can elect a leader for a term that already had one, and its entries then have the right terms.
-That case is found by the leader's last index in read answers, or by the running hash.
+That case is found by the leader's last index in read answers, or by the running hash. Checking only the
+answers of unfinished reads missed it in some of 5,000 seeds, where the leader answered after the majority.
 
-The random schedules fail on any reported conflict, and on a log time that one clock has moved. Seeds 1 to
-4,000 and 10,000 to 14,999 of the random, voter-change and two-disk schedules pass.
+The random schedules fail on any reported conflict, and on a log time that one clock has moved. Seeds
+10,000 to 14,999 of the random, voter-change and two-disk schedules pass.
 
 ## The founder
 

@@ -64,10 +64,15 @@ func (g *group) checkSnapshot(header *pb.RaftSnapshotHeader) bool {
 	return g.conflict == Conflict{}
 }
 
+// commitCheckpoint is the replica's term and commit index before it started a read round.
+type commitCheckpoint struct{ round, term, commitIndex uint64 }
+
 // checkLeaderAnswer finds a leader that was elected in a term that an earlier leader already had, so
 // that its entries have the same terms as those that it lacks.
-func (g *group) checkLeaderAnswer(p *peer, round *readRound, answer *pb.RaftAnswer) {
-	if answer.GetIsLeader() && answer.GetTerm() >= round.term && answer.GetLastIndex() < round.commitIndex {
+func (g *group) checkLeaderAnswer(p *peer, answer *pb.RaftAnswer) {
+	known := g.reads.checkpoint
+	isLater := answer.GetRound() >= known.round && answer.GetTerm() >= known.term
+	if answer.GetIsLeader() && isLater && answer.GetLastIndex() < known.commitIndex {
 		g.recordConflict(p.siteID)
 	}
 }

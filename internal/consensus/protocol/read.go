@@ -36,6 +36,7 @@ type reads struct {
 	// confirmations are finished rounds whose index is not yet applied, ascending.
 	confirmations []confirmation
 	confirmedAt   time.Duration
+	checkpoint    commitCheckpoint
 }
 
 type readRound struct {
@@ -43,8 +44,6 @@ type readRound struct {
 	startedAt time.Duration
 	ageTicks  int
 	answers   quorumResponses
-	// term and commitIndex are the replica's at startedAt.
-	term, commitIndex uint64
 }
 
 type confirmation struct {
@@ -70,7 +69,6 @@ func (g *group) startReadRound(set *pb.RaftVoterSet) {
 	r := g.replica
 	g.reads.lastRound++
 	round := &readRound{number: g.reads.lastRound, startedAt: r.now, answers: quorumResponses{}}
-	round.term, round.commitIndex = g.log.term, g.log.commit
 	g.reads.rounds, g.isDirty = append(g.reads.rounds, round), true
 	query := g.makeQuery(round.number)
 	query.IsBackground = !g.reads.isAwaited() && g.reads.confirmedAt != 0
@@ -86,12 +84,12 @@ func (g *group) startReadRound(set *pb.RaftVoterSet) {
 
 func (g *group) receiveReadAnswer(p *peer, answer *pb.RaftAnswer) {
 	g.recordSourceCommit(p, answer.GetCommit())
+	g.checkLeaderAnswer(p, answer)
 	g.commitVoterSet(answer.GetAppliedVoterSet())
 	if len(g.reads.rounds) == 0 {
 		return
 	}
 	if offset := answer.GetRound() - g.reads.rounds[0].number; offset < uint64(len(g.reads.rounds)) {
-		g.checkLeaderAnswer(p, g.reads.rounds[offset], answer)
 		g.reads.rounds[offset].answers[p.boot.GetRaftId()] = answer
 		g.isDirty = true
 	}
@@ -144,6 +142,9 @@ func (g *group) finishReads(count int, result ReadResult) {
 
 // tickReads retries and expires rounds. On a ping tick it starts one that measures staleness.
 func (g *group) tickReads(isPingTick bool) {
+	if isPingTick {
+		g.reads.checkpoint = commitCheckpoint{g.reads.lastRound + 1, g.log.term, g.log.commit}
+	}
 	rounds, expiredCount := g.reads.rounds, 0
 	for i, round := range rounds {
 		round.ageTicks++
