@@ -180,6 +180,9 @@ func (n *Node) waitAgreement(ctx context.Context, d *demand, check func() (bool,
 	c := &n.comparison
 	c.mutex.Lock()
 	c.demands = append(c.demands, d)
+	for _, site := range d.sites {
+		delete(c.getPeer(site).emptyGroups, d.group) // It may have received the group since the last comparison.
+	}
 	c.demanded.wakeWaiters()
 	c.mutex.Unlock()
 	waitErr := c.waitUntil(ctx, &c.changed, func() (isAgreed bool) {
