@@ -70,8 +70,9 @@ The random schedules fail on any reported conflict, and on a log time that one c
 
 ## The founder
 
-The cached directory already had a copy on one fragment disk, and a core that knows other sites waits
-for them. Writing it to every spare through the same store would have put the core's key on each of them
+A core that knows other sites waits for them, but the cached directory had a copy on only one fragment disk.
+The mirror's generation is on all of them, and reveals only a rollback across a restart; the first test
+took its image from a stopped core, and so did not fork 35c7da3. Writing the directory to every spare through the same store would have put the core's key on each of them
 too, so the record is a store of its own. The system disk has a copy because all data disks may be
 reverted together. An image of the whole machine from before the first admission is identical to a
 federation of one that restarts, so nothing on that machine can tell them apart.

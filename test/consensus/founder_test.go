@@ -33,11 +33,12 @@ func TestFounderOnItsFirstDisksRejoins(t *testing.T) {
 			case "fragment":
 				paths = slices.DeleteFunc(paths, func(path string) bool { return filepath.Base(path) == "disk03" })
 			}
-			require.NoError(t, federation.KillTarget(t.Context(), origin))
+			// A restart would give the kept disk a later generation of the mirror, which also reveals the rollback.
+			require.NoError(t, federation.PauseTarget(t.Context(), origin))
 			for i, path := range paths {
 				require.NoError(t, os.CopyFS(filepath.Join(backup, fmt.Sprint(i)), os.DirFS(path)))
 			}
-			require.NoError(t, federation.StartTarget(t.Context(), origin))
+			require.NoError(t, federation.ResumeTarget(t.Context(), origin))
 			federation.RunAsUser(t, origin, "project", "create", "alone")
 			for _, site := range []string{"site02", "site03"} {
 				require.NoError(t, federation.AddSite(t.Context(), sim.SiteTopology{Name: site}))
