@@ -2,6 +2,7 @@ package disks_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -71,6 +72,43 @@ func TestDiskOfPilotFederationIsLeftUntouched(t *testing.T) {
 		defer requireUntouched()
 	}
 	simtest.WaitUntil(t, func() error { return f.RunJSON(t.Context(), f.GetAdminProfile(owner), &struct{}{}, "fsck") })
+	f.requireRestorable(t)
+}
+
+func TestDisksMovedToAnotherStoreAreRead(t *testing.T) {
+	t.Parallel()
+	simtest.AcquireSlot(t)
+	f := startFederation(t, 4)
+	const site = "site02"
+	status, err := f.GetStatus()
+	require.NoError(t, err)
+	configPath := f.getPath(site, "config", "second.toml")
+	f.RunAsAdmin(t, site, "site", "add-node", "store", "--name", "second", "--host", status.Sites[1].Host,
+		"--port", "7502", "--config", configPath, "--allow-shared-device",
+		"--metadata-disk", f.getPath(site, "metadata1"), "--metadata-disk", f.getPath(site, "metadata2"),
+		"--disk", f.getPath(site, "spare1"), "--disk", f.getPath(site, "spare2"))
+	second := f.NewCommand(t.Context(), t.TempDir(), "serve", "store", "--config", configPath)
+	second.Stderr = t.Output()
+	require.NoError(t, second.Start())
+	t.Cleanup(func() { _, _ = second.Process.Kill(), second.Wait() })
+
+	firstPath := f.getPath(site, "disk01")
+	result := f.RequireExit(t, 1, f.GetAdminProfile(site), "disk", "add", firstPath, "--config", configPath)
+	require.Contains(t, string(result.Stderr), "in use by a running store")
+	// Each stripe has a group at every site but the owner's, and needs two. One is left, and no original.
+	for _, name := range []string{owner + "-agent", "site03-store", "site04-store", site + "-store"} {
+		require.NoError(t, f.KillTarget(t.Context(), name))
+	}
+	for index := range 4 {
+		f.RunAsAdmin(t, site, "disk", "add", f.getPath(site, fmt.Sprintf("disk%02d", index+1)), "--config", configPath)
+	}
+	f.waitForDisks(t, site, func(disks []disk) bool {
+		usedBytes := map[string]int{}
+		for _, listed := range disks {
+			usedBytes[listed.Store] += listed.UsedBytes
+		}
+		return usedBytes["store"] == 0 && usedBytes["second"] > 0
+	})
 	f.requireRestorable(t)
 }
 
