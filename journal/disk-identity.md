@@ -54,3 +54,12 @@ Abandoning single reads was rejected: a late read would write into a recycled bu
 The resolver reads sysfs and the mount table under a root directory that a test can replace. Only the
 fake tree covers partitions, LVM and btrfs. A later disk on a shared device is failed and stays readable,
 rather than stopping the store: one wrong `disk add` would otherwise cost the store at its next start.
+
+## Moved disks
+
+`disk add` only changes the node in the label. The new store's reconciliation then finds intact groups
+that the manifests place at an unavailable store, and has them adopted, as after a restore. In the test,
+which moves the disks before the core has noticed the old store's death, that took 60 s: one
+reconciliation interval. The first `disk add` returned on the old store's record, which was still `up`,
+and now waits for the new store's. The old record is dropped once it is empty, because `disk remove`
+would evacuate the disk from both stores.

@@ -64,7 +64,6 @@ func (f *federation) requireRestorable(t *testing.T) {
 
 type disk struct {
 	ID, Store, Path, State string
-	UsedBytes              int `json:"used_bytes"`
 }
 
 // waitForDisks returns once the disks of site satisfy condition.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -88,7 +89,6 @@ func TestDisksMovedToAnotherStoreAreRead(t *testing.T) {
 		"--metadata-disk", f.getPath(site, "metadata1"), "--metadata-disk", f.getPath(site, "metadata2"),
 		"--disk", f.getPath(site, "spare1"), "--disk", f.getPath(site, "spare2"))
 	second := f.NewCommand(t.Context(), t.TempDir(), "serve", "store", "--config", configPath)
-	second.Stderr = t.Output()
 	require.NoError(t, second.Start())
 	t.Cleanup(func() { _, _ = second.Process.Kill(), second.Wait() })
 
@@ -100,14 +100,13 @@ func TestDisksMovedToAnotherStoreAreRead(t *testing.T) {
 		require.NoError(t, f.KillTarget(t.Context(), name))
 	}
 	for index := range 4 {
-		f.RunAsAdmin(t, site, "disk", "add", f.getPath(site, fmt.Sprintf("disk%02d", index+1)), "--config", configPath)
+		var added disk
+		path := f.getPath(site, fmt.Sprintf("disk%02d", index+1))
+		require.NoError(t, f.RunAsAdmin(t, site, "--json", "disk", "add", path, "--config", configPath).DecodeJSON(&added))
+		require.Equal(t, "second", added.Store)
 	}
 	f.waitForDisks(t, site, func(disks []disk) bool {
-		usedBytes := map[string]int{}
-		for _, listed := range disks {
-			usedBytes[listed.Store] += listed.UsedBytes
-		}
-		return usedBytes["store"] == 0 && usedBytes["second"] > 0
+		return !slices.ContainsFunc(disks, func(listed disk) bool { return listed.Store != "second" })
 	})
 	f.requireRestorable(t)
 }

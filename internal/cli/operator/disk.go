@@ -75,12 +75,20 @@ func (s session) listDisks(ctx context.Context, name string) (disks []diskJSON, 
 
 // findDisk returns a disk of the profile's site, with ID 0 if there never was one with diskID. A
 // disk that has been removed has the state "removed", so that commands on it can be run again.
-func (s session) findDisk(ctx context.Context, diskID uint64) (found diskJSON, err error) {
+func (s session) findDisk(ctx context.Context, diskID uint64) (diskJSON, error) {
+	return s.findStoreDisk(ctx, "", diskID)
+}
+
+// findStoreDisk is findDisk in the named store, or in all if storeName is empty.
+func (s session) findStoreDisk(ctx context.Context, storeName string, diskID uint64) (found diskJSON, err error) {
 	sites, err := s.getSites(ctx, s.Principal.Site)
 	if err != nil {
 		return found, err
 	}
 	for _, store := range sites[0].Stores {
+		if storeName != "" && store.Name != storeName {
+			continue
+		}
 		for _, disk := range store.RemovedDisks {
 			if disk.Id == diskID && found.ID == 0 {
 				found = diskJSON{ID: diskID, Site: sites[0].Name, Store: store.Name, Path: disk.Path, State: "removed"}
@@ -191,7 +199,7 @@ func (s session) addDisk(ctx context.Context, path, configPath, storeName string
 	}
 	err = s.waitUntilDone(ctx, func() (blocker, error) {
 		// A working disk is "offline" while its site is away.
-		disk, err = s.findDisk(ctx, diskID)
+		disk, err = s.findStoreDisk(ctx, storeName, diskID)
 		if err != nil || slices.Contains([]string{"up", "slow", "full", "offline"}, disk.State) {
 			return blocker{}, err
 		}

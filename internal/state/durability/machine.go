@@ -172,6 +172,9 @@ func (t *transaction) flushTable() error {
 	}
 	for _, site := range t.table.Sites {
 		if t.changedSites[site.Name] {
+			if err := t.forgetMovedDisks(site); err != nil {
+				return err
+			}
 			if err := t.setMessage(encodeKey(prefixSite, uint64(site.Id)), site); err != nil {
 				return err
 			}
