@@ -176,7 +176,7 @@ func (f *fixture) checkGrants(t *testing.T) {
 		require.DirExists(t, profile)
 		f.RequireExit(t, 3, profile, "cat", "study:data/notes/small")
 	}
-	f.RunAsAdmin(t, readerSite, "user", "enable", "disabled")
+	f.RunAsAdmin(t, readerSite, "user", "enable", "disabled", "--keep-credentials")
 	f.RequireExit(t, 0, getNamedProfile(f.Federation, "disabled"), "cat", "study:data/notes/small")
 	waitForExit(t, f.Federation, 3, f.GetUserProfile(expiredSite), "cat", "expiring:cited/a")
 	f.requireContent(t, ownerSite, frozenFiles["a"], "expiring:cited/a")

@@ -147,7 +147,7 @@ func TestExpiryDisablingAndTransferEndAccess(t *testing.T) {
 	for _, source := range []string{"origin", "durable"} {
 		s.requireExit(3, reader, "fetch", "study:", t.TempDir(), "--source", source)
 	}
-	s.RunAsAdmin(t, reader, "user", "enable", "researcher")
+	s.RunAsAdmin(t, reader, "user", "enable", "researcher", "--keep-credentials")
 	s.requireContent("kept", reader, "study:data/kept.csv")
 
 	s.requireExit(3, reader, "transfer", "study", sim.GetUser(reader))
@@ -166,7 +166,7 @@ func TestExpiryDisablingAndTransferEndAccess(t *testing.T) {
 	s.RunAsAdmin(t, other, "user", "disable", "researcher")
 	s.RequireExit(t, 3, s.GetAdminProfile(other), "transfer", "data", sim.GetUser(reader))
 	s.requireExit(3, reader, "cat", "data:kept.csv")
-	s.RequireExit(t, 3, s.GetAdminProfile(owner), "transfer", "data", sim.GetUser(reader)) // the first of two approvals
+	s.RunAsAdmin(t, owner, "transfer", "data", sim.GetUser(reader))
 	s.requireContent("kept", reader, "data:kept.csv")
 }
 

@@ -443,10 +443,12 @@ type User struct {
 	Disabled bool   `protobuf:"varint,2,opt,name=disabled,proto3" json:"disabled,omitempty"`
 	// Index of the access entry that last changed the user. It is the generation of new credentials.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// Hash of the OpenID Connect issuer and subject of the first sign-in. Disabling clears it.
+	// Hash of the OpenID Connect issuer and subject of the first sign-in.
 	AccountDigest []byte `protobuf:"bytes,4,opt,name=account_digest,json=accountDigest,proto3" json:"account_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The next sign-in sets account_digest: the user is new and has no profile, or an administrator said so.
+	MayBindAccount bool `protobuf:"varint,5,opt,name=may_bind_account,json=mayBindAccount,proto3" json:"may_bind_account,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *User) Reset() {
@@ -505,6 +507,13 @@ func (x *User) GetAccountDigest() []byte {
 		return x.AccountDigest
 	}
 	return nil
+}
+
+func (x *User) GetMayBindAccount() bool {
+	if x != nil {
+		return x.MayBindAccount
+	}
+	return false
 }
 
 // Publisher is an enrolled agent.
@@ -625,12 +634,13 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\flast_site_id\x18\t \x01(\rR\n" +
 	"lastSiteId\x123\n" +
 	"\x12federation_version\x18\n" +
-	" \x01(\rB\x04\x88\xb5\x18\x02R\x11federationVersion\"}\n" +
+	" \x01(\rB\x04\x88\xb5\x18\x02R\x11federationVersion\"\xa7\x01\n" +
 	"\x04User\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bdisabled\x18\x02 \x01(\bR\bdisabled\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12%\n" +
-	"\x0eaccount_digest\x18\x04 \x01(\fR\raccountDigest\"o\n" +
+	"\x0eaccount_digest\x18\x04 \x01(\fR\raccountDigest\x12(\n" +
+	"\x10may_bind_account\x18\x05 \x01(\bR\x0emayBindAccount\"o\n" +
 	"\tPublisher\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +

@@ -9,11 +9,13 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/zitadel/oidc/v3/example/server/storage"
+	"github.com/zitadel/oidc/v3/pkg/oidc"
 	"github.com/zitadel/oidc/v3/pkg/op"
 
 	"github.com/fedstore/fedstore/internal/cli"
@@ -30,6 +32,35 @@ func (accountStore) ExampleClientID() string                { return "service" }
 type providerStorage struct {
 	*storage.Storage
 	mutex sync.Mutex
+	// hasEndedSessions makes every refresh token invalid.
+	hasEndedSessions atomic.Bool
+}
+
+// refreshingClient adds the grant that the example's device client lacks.
+type refreshingClient struct{ op.Client }
+
+func (refreshingClient) GrantTypes() []oidc.GrantType {
+	return []oidc.GrantType{oidc.GrantTypeDeviceCode, oidc.GrantTypeRefreshToken}
+}
+
+func (s *providerStorage) GetClientByClientID(ctx context.Context, clientID string) (op.Client, error) {
+	client, err := s.Storage.GetClientByClientID(ctx, clientID)
+	return refreshingClient{client}, err
+}
+
+func (s *providerStorage) TokenRequestByRefreshToken(ctx context.Context, token string) (op.RefreshTokenRequest, error) {
+	if s.hasEndedSessions.Load() {
+		return nil, op.ErrInvalidRefreshToken
+	}
+	return s.Storage.TokenRequestByRefreshToken(ctx, token)
+}
+
+// CreateAccessAndRefreshTokens passes on the client's ID, which the example reads only from its own types.
+func (s *providerStorage) CreateAccessAndRefreshTokens(ctx context.Context, request op.TokenRequest, token string) (string, string, time.Time, error) {
+	if device, isDevice := request.(*op.DeviceAuthorizationState); isDevice {
+		request = &storage.AuthRequest{ApplicationID: device.ClientID, UserID: device.Subject, Scopes: device.Scopes}
+	}
+	return s.Storage.CreateAccessAndRefreshTokens(ctx, request, token)
 }
 
 func (s *providerStorage) GetDeviceAuthorizatonState(ctx context.Context, clientID, deviceCode string) (*op.DeviceAuthorizationState, error) { //nolint:misspell // The library's name.
@@ -48,7 +79,8 @@ func startProvider(t *testing.T, accounts accountStore) (string, *providerStorag
 	server := httptest.NewUnstartedServer(nil)
 	issuer := "http://" + server.Listener.Addr().String()
 	provider, err := op.NewProvider(&op.Config{
-		DeviceAuthorization: op.DeviceAuthorizationConfig{Lifetime: testTimeout, PollInterval: time.Second, UserFormPath: "/device", UserCode: op.UserCodeBase20},
+		GrantTypeRefreshToken: true,
+		DeviceAuthorization:   op.DeviceAuthorizationConfig{Lifetime: testTimeout, PollInterval: time.Second, UserFormPath: "/device", UserCode: op.UserCodeBase20},
 	}, store, op.StaticIssuer(issuer), op.WithAllowInsecure())
 	require.NoError(t, err)
 	server.Config.Handler = provider
@@ -113,6 +145,40 @@ func TestSignInWithProvider(t *testing.T) {
 	h.runCommand(0, "admin1", "user", "disable", "alice")
 	require.Contains(t, h.signIn(3, "successor", siteFile, provider, "1"), "disabled")
 	require.Contains(t, h.runCommand(2, "successor", "login", "--token-file", siteFile), "--site-file")
+}
+
+func TestNameIsNeverTakenOver(t *testing.T) {
+	h := newHarness(t)
+	issuer, provider := startProvider(t, accountStore{"1": {ID: "1", Username: "alice"}, "2": {ID: "2", Username: "alice"}})
+	siteFile := h.startSiteWithProvider(issuer, "create_users = true")
+	h.runCommand(0, "token", "login", "--token-file", h.createToken("user", "add", "alice"))
+	require.Contains(t, h.signIn(3, "first", siteFile, provider, "1"), "--allow-sign-in")
+	h.runCommand(0, "admin1", "user", "add", "alice", "--allow-sign-in")
+	h.signIn(0, "first", siteFile, provider, "1")
+	h.runCommand(0, "token", "project", "create", "by-token")
+
+	h.runCommand(0, "admin1", "user", "disable", "alice")
+	h.runCommand(0, "admin1", "user", "enable", "alice")
+	require.Contains(t, h.runCommand(3, "first", "project", "create", "by-predecessor"), "revoked")
+	require.Contains(t, h.signIn(3, "second", siteFile, provider, "2"), "another account")
+	h.signIn(0, "again", siteFile, provider, "1")
+	h.runCommand(0, "admin1", "user", "add", "alice", "--allow-sign-in")
+	h.signIn(0, "second", siteFile, provider, "2")
+	require.Contains(t, h.runCommand(3, "again", "project", "create", "by-predecessor"), "revoked")
+	h.runCommand(0, "second", "project", "create", "by-successor")
+}
+
+func TestRenewalAsksTheProvider(t *testing.T) {
+	h := newHarness(t)
+	issuer, provider := startProvider(t, accountStore{"1": {ID: "1", Username: "alice"}})
+	h.signIn(0, "alice", h.startSiteWithProvider(issuer, "create_users = true"), provider, "1")
+	for range 2 { // The provider replaces the refresh token each time.
+		h.expireCertificate("alice")
+		h.runCommand(0, "alice", "ls")
+	}
+	provider.hasEndedSessions.Store(true)
+	h.expireCertificate("alice")
+	require.Contains(t, h.runCommand(3, "alice", "ls"), "sign in again")
 }
 
 func TestSignInByEmailCreatesUsers(t *testing.T) {

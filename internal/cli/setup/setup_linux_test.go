@@ -198,7 +198,7 @@ func TestUsersAndAgents(t *testing.T) {
 	h.expireCertificate("laptop")
 	require.Contains(t, h.runCommand(3, "laptop", "cat", "run1:file"), "is disabled")
 	h.runCommand(0, "recovered", "site", "create-admin", "--config", h.getPath("config1", "gateway.toml"))
-	h.runCommand(0, "recovered", "user", "enable", "alice")
+	h.runCommand(0, "recovered", "user", "enable", "alice", "--keep-credentials")
 	require.Equal(t, "content", h.runCommand(0, "laptop", "cat", "run1:file"))
 
 	h.requireEveryCallNeedsRole("bob")
@@ -211,7 +211,8 @@ func (h *harness) expireCertificate(name string) {
 	state := statedir.New(h.getPath(name))
 	credentials, err := identity.LoadCredentials(state)
 	require.NoError(h.t, err)
-	expired, err := authority.IssueAt(credentials.GetPrincipal(), credentials.GetPublicKey(), time.Now().AddDate(-1, 0, 0), identity.CertificateLifetime)
+	issuer := authority.WithSession(credentials.GetPublicKey(), authority.OpenSession(credentials.GetCertificate()))
+	expired, err := issuer.IssueAt(credentials.GetPrincipal(), credentials.GetPublicKey(), time.Now().AddDate(-1, 0, 0), identity.CertificateLifetime)
 	require.NoError(h.t, err)
 	require.NoError(h.t, credentials.SetCertificate(expired))
 	require.NoError(h.t, credentials.Save(state))

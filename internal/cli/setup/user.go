@@ -38,6 +38,7 @@ func printUser(environment *command.Environment, user *pb.User) error {
 
 func newUserAddCommand(environment *command.Environment) *cobra.Command {
 	var lifetime time.Duration
+	var allowsSignIn bool
 	subcommand := &cobra.Command{
 		Use:   "add NAME",
 		Short: "Create a user and print a single-use token for 'fedstore login'",
@@ -52,7 +53,7 @@ func newUserAddCommand(environment *command.Environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			request := &pb.AddUserRequest{Name: name, TokenPublicKey: token.GetPublicKey(), LifetimeNs: int64(lifetime)}
+			request := &pb.AddUserRequest{Name: name, TokenPublicKey: token.GetPublicKey(), LifetimeNs: int64(lifetime), AllowsSignIn: allowsSignIn}
 			if _, err := pb.NewMembershipClient(admin.Core).AddUser(ctx, request); err != nil {
 				return err
 			}
@@ -60,6 +61,8 @@ func newUserAddCommand(environment *command.Environment) *cobra.Command {
 		}),
 	}
 	registerLifetimeFlag(subcommand, &lifetime)
+	subcommand.Flags().BoolVar(&allowsSignIn, "allow-sign-in", false,
+		"give an existing user to the next account of the identity provider that signs in under the name")
 	return subcommand
 }
 
@@ -85,19 +88,27 @@ func newUserListCommand(environment *command.Environment) *cobra.Command {
 }
 
 func newUserDisableCommand(environment *command.Environment) *cobra.Command {
-	return newUserStateCommand(environment, "disable NAME", "Revoke all access of a user and the user's agents", &pb.SetUserDisabledRequest{Disabled: true})
+	return newUserStateCommand(environment, "disable NAME", "Revoke all access of a user and the user's agents",
+		&userStateChange{isDisabled: true})
 }
 
 func newUserEnableCommand(environment *command.Environment) *cobra.Command {
-	return newUserStateCommand(environment, "enable NAME", "Restore the access of a disabled user", &pb.SetUserDisabledRequest{Disabled: false})
+	change := &userStateChange{}
+	subcommand := newUserStateCommand(environment, "enable NAME", "Let a disabled user log in again", change)
+	subcommand.Flags().BoolVar(&change.keepsCredentials, "keep-credentials", false,
+		"make the user's earlier profiles, agents and S3 keys work again")
+	return subcommand
 }
 
-func newUserStateCommand(environment *command.Environment, usage, summary string, request *pb.SetUserDisabledRequest) *cobra.Command {
+type userStateChange struct{ isDisabled, keepsCredentials bool }
+
+func newUserStateCommand(environment *command.Environment, usage, summary string, change *userStateChange) *cobra.Command {
 	return &cobra.Command{
 		Use:   usage,
 		Short: summary,
 		Args:  cobra.ExactArgs(1),
 		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, arguments []string) (err error) {
+			request := &pb.SetUserDisabledRequest{Disabled: change.isDisabled}
 			if request.Name, err = parseUserName(admin, arguments[0]); err != nil {
 				return err
 			}
@@ -107,6 +118,17 @@ func newUserStateCommand(environment *command.Environment, usage, summary string
 				return err
 			}
 			request.ExpectedVersion = user.Version
+			// The name may now be another person's.
+			if user.Disabled && !change.isDisabled && !change.keepsCredentials {
+				if _, err := core.RevokeCredentials(ctx, &pb.RevokeCredentialsRequest{Name: request.Name}); err != nil {
+					return err
+				}
+				if user, err = core.GetUser(ctx, &pb.GetUserRequest{Name: request.Name}); err != nil {
+					return err
+				}
+				request.ExpectedVersion = user.Version
+				environment.PrintMessage("Earlier credentials stay revoked. For a new token, run: fedstore user add %s", request.Name)
+			}
 			if user, err = core.SetUserDisabled(ctx, request); err != nil {
 				return err
 			}

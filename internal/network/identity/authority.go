@@ -11,6 +11,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
+	"net/url"
 	"strconv"
 	"time"
 
@@ -32,6 +33,7 @@ const (
 // Authority is a site's certificate authority.
 type Authority struct {
 	site        string
+	uris        []*url.URL // see WithSession
 	key         ed25519.PrivateKey
 	certificate *x509.Certificate
 	clock       *Clock
@@ -136,6 +138,7 @@ func (a *Authority) IssueAt(principal principal.Principal, key ed25519.PublicKey
 		Subject:     subject,
 		NotBefore:   start.Add(-MaxClockSkew),
 		NotAfter:    start.Add(lifetime + MaxClockSkew),
+		URIs:        a.uris,
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
 	}, a.certificate, key, a.key)

@@ -89,7 +89,8 @@ func (e *enrollment) EnrollNode(ctx context.Context, request *pb.EnrollNodeReque
 
 // RenewCertificate accepts an expired certificate, so that a machine that was off for months needs
 // no operator. It keeps the generation, so a revoked certificate stays revoked. It needs the core
-// only for users, so that a site whose nodes have all expired can start.
+// only for users, so that a site whose nodes have all expired can start. A user who is bound to
+// an account at the identity provider also needs that provider's confirmation.
 func (e *enrollment) RenewCertificate(ctx context.Context, _ *pb.Empty) (*pb.EnrollmentResponse, error) {
 	certificate, err := transport.GetUnverifiedCertificate(ctx)
 	if err == nil {
@@ -101,6 +102,7 @@ func (e *enrollment) RenewCertificate(ctx context.Context, _ *pb.Empty) (*pb.Enr
 	if certificate.NotAfter.Sub(certificate.NotBefore) < identity.CertificateLifetime {
 		return nil, errcode.New(errcode.Denied, "the short-lived certificate of %s cannot be renewed", certificate.Principal)
 	}
+	var refreshToken string
 	if certificate.Principal.Role == principal.RoleUser {
 		ctx, cancel := context.WithTimeout(ctx, coreTimeout)
 		defer cancel()
@@ -108,11 +110,14 @@ func (e *enrollment) RenewCertificate(ctx context.Context, _ *pb.Empty) (*pb.Enr
 		if err == nil {
 			err = membership.VerifyEnabled(user)
 		}
+		if err == nil && e.provider != nil && len(user.AccountDigest) > 0 {
+			refreshToken, err = e.provider.refreshSession(ctx, e.authority.OpenSession(certificate))
+		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	return e.issueCertificate(certificate.Principal, certificate.Key)
+	return e.issueSessionCertificate(certificate.Principal, certificate.Key, refreshToken)
 }
 
 func (e *enrollment) verifyKeyProof(principal principal.Principal, key ed25519.PublicKey, signature []byte) error {
@@ -124,7 +129,11 @@ func (e *enrollment) verifyKeyProof(principal principal.Principal, key ed25519.P
 }
 
 func (e *enrollment) issueCertificate(principal principal.Principal, key ed25519.PublicKey) (*pb.EnrollmentResponse, error) {
-	certificate, err := e.authority.Issue(principal, key, identity.CertificateLifetime)
+	return e.issueSessionCertificate(principal, key, "")
+}
+
+func (e *enrollment) issueSessionCertificate(principal principal.Principal, key ed25519.PublicKey, refreshToken string) (*pb.EnrollmentResponse, error) {
+	certificate, err := e.authority.WithSession(key, refreshToken).Issue(principal, key, identity.CertificateLifetime)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,7 +37,7 @@ const (
 )
 
 // provider is the site's OpenID Connect provider. The gateway, not the user's machine, is its
-// client, so no token that could be replayed ever leaves the gateway.
+// client, so no token leaves the gateway unless it is sealed.
 type provider struct {
 	config  *config.OIDC
 	client  *http.Client
@@ -45,8 +46,9 @@ type provider struct {
 
 // account is a person whom the provider has authenticated.
 type account struct {
-	userName string
-	digest   [sha256.Size]byte // of the issuer and subject, which never change
+	userName     string
+	digest       [sha256.Size]byte // of the issuer and subject, which never change
+	refreshToken string            // empty if the provider issues none
 }
 
 func newProvider(configuration *config.OIDC, proxy transport.Proxy) *provider {
@@ -81,7 +83,7 @@ func (e *enrollment) SignIn(request *pb.SignInRequest, stream grpc.ServerStreami
 		return err
 	}
 	user.Generation = record.Version
-	response, err := e.issueCertificate(user, request.PublicKey)
+	response, err := e.issueSessionCertificate(user, request.PublicKey, authenticated.refreshToken)
 	if err != nil {
 		return err
 	}
@@ -97,19 +99,12 @@ func (p *provider) runDeviceFlow(ctx context.Context, sendPrompt func(*pb.SignIn
 	defer p.pending.Release(1)
 	ctx, cancel := context.WithTimeout(oidc.ClientContext(ctx, p.client), signInTimeout)
 	defer cancel()
-	discovered, err := oidc.NewProvider(ctx, p.config.Issuer)
+	discovered, client, err := p.discoverClient(ctx)
 	if err != nil {
-		return account{}, p.wrapError("read the metadata", err)
+		return account{}, err
 	}
-	client := &oauth2.Config{
-		ClientID: p.config.ClientID, ClientSecret: p.config.ClientSecret,
-		Endpoint: discovered.Endpoint(), Scopes: []string{oidc.ScopeOpenID, "profile", "email"},
-	}
-	// Detecting the style would send every poll twice.
-	client.Endpoint.AuthStyle = oauth2.AuthStyleInParams
 	deviceContext := ctx
 	if client.ClientSecret != "" {
-		client.Endpoint.AuthStyle = oauth2.AuthStyleInHeader
 		deviceContext = oidc.ClientContext(ctx, &http.Client{Timeout: providerTimeout, Transport: basicAuthentication{p}})
 	}
 	device, err := client.DeviceAuth(deviceContext)
@@ -130,6 +125,54 @@ func (p *provider) runDeviceFlow(ctx context.Context, sendPrompt func(*pb.SignIn
 		return account{}, p.wrapError("poll for the token", err)
 	}
 	return p.verifyToken(ctx, discovered, token)
+}
+
+func (p *provider) discoverClient(ctx context.Context) (*oidc.Provider, *oauth2.Config, error) {
+	var metadata struct {
+		Scopes []string `json:"scopes_supported"`
+	}
+	discovered, err := oidc.NewProvider(ctx, p.config.Issuer)
+	if err == nil {
+		err = discovered.Claims(&metadata)
+	}
+	if err != nil {
+		return nil, nil, p.wrapError("read the metadata", err)
+	}
+	client := &oauth2.Config{
+		ClientID: p.config.ClientID, ClientSecret: p.config.ClientSecret,
+		Endpoint: discovered.Endpoint(), Scopes: []string{oidc.ScopeOpenID, "profile", "email"},
+	}
+	if slices.Contains(metadata.Scopes, oidc.ScopeOfflineAccess) {
+		client.Scopes = append(client.Scopes, oidc.ScopeOfflineAccess)
+	}
+	// Detecting the style would send every poll twice.
+	client.Endpoint.AuthStyle = oauth2.AuthStyleInParams
+	if client.ClientSecret != "" {
+		client.Endpoint.AuthStyle = oauth2.AuthStyleInHeader
+	}
+	return discovered, client, nil
+}
+
+// refreshSession asks the provider whether the account of refreshToken is still valid, and returns the
+// token for the next time.
+func (p *provider) refreshSession(ctx context.Context, refreshToken string) (string, error) {
+	refusal := errcode.New(errcode.Denied, "the identity provider does not confirm the account; "+
+		"sign in again with 'fedstore login --site-file FILE --replace'")
+	if refreshToken == "" {
+		return "", refusal
+	}
+	ctx = oidc.ClientContext(ctx, p.client)
+	_, client, err := p.discoverClient(ctx)
+	if err != nil {
+		return "", err
+	}
+	token, err := client.TokenSource(ctx, &oauth2.Token{RefreshToken: refreshToken}).Token()
+	if answer, isAnswer := errors.AsType[*oauth2.RetrieveError](err); isAnswer && answer.ErrorCode == "invalid_grant" {
+		return "", refusal
+	} else if err != nil {
+		return "", p.wrapError("refresh the session", err)
+	}
+	return token.RefreshToken, nil
 }
 
 func (p *provider) verifyToken(ctx context.Context, discovered *oidc.Provider, token *oauth2.Token) (account, error) {
@@ -160,7 +203,8 @@ func (p *provider) verifyToken(ctx context.Context, discovered *oidc.Provider, t
 		}
 	}
 	userName, err := p.getUserName(claims)
-	return account{userName: userName, digest: sha256.Sum256(fmt.Appendf(nil, "%x %x", idToken.Issuer, idToken.Subject))}, err
+	digest := sha256.Sum256(fmt.Appendf(nil, "%x %x", idToken.Issuer, idToken.Subject))
+	return account{userName: userName, digest: digest, refreshToken: token.RefreshToken}, err
 }
 
 func (p *provider) getUsernameClaim() string {

@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // AdminName is the name of a site's administrator. No user may have it.
@@ -103,7 +104,8 @@ func (t *transaction) addUser(request *pb.AddUserRequest) (*pb.User, error) {
 	}
 	user, err := t.getEnabledUser(request.Name)
 	if errcode.Get(err) == errcode.NotFound {
-		user, err = t.saveUser(request.Name, &pb.User{Address: request.Name + "@" + t.actorSite})
+		user = &pb.User{Address: request.Name + "@" + t.actorSite, MayBindAccount: t.entry.Version >= version.Hashed}
+		user, err = t.saveUser(request.Name, user)
 	}
 	if err != nil {
 		return nil, err
@@ -112,7 +114,23 @@ func (t *transaction) addUser(request *pb.AddUserRequest) (*pb.User, error) {
 	if previous, err := GetUserToken(t, t.actorSite, request.Name); err != nil || bytes.Equal(previous.GetPublicKey(), token.PublicKey) {
 		return user, err
 	}
+	if request.AllowsSignIn {
+		if user, err = t.unbindAccount(request.Name, user); err != nil {
+			return nil, err
+		}
+	}
 	return user, kv.SetMessage(t, getMemberKey(userTokenPrefix, t.actorSite, request.Name), token)
+}
+
+// unbindAccount lets the next sign-in bind user. Nothing that an earlier account obtained stays valid.
+func (t *transaction) unbindAccount(name string, user *pb.User) (*pb.User, error) {
+	if len(user.AccountDigest) > 0 {
+		if _, err := t.revokeCredentials(name); err != nil {
+			return nil, err
+		}
+	}
+	user.AccountDigest, user.MayBindAccount = nil, true
+	return t.saveUser(name, user)
 }
 
 func (t *transaction) setUserDisabled(request *pb.SetUserDisabledRequest) (*pb.User, error) {
@@ -127,7 +145,10 @@ func (t *transaction) setUserDisabled(request *pb.SetUserDisabledRequest) (*pb.U
 		return nil, errcode.New(errcode.Conflict, "user %s was disabled again after this request was made", user.Address)
 	}
 	if user.Disabled = request.Disabled; user.Disabled {
-		user.AccountDigest = nil
+		user.MayBindAccount = false
+		if t.entry.Version < version.Hashed {
+			user.AccountDigest = nil
+		}
 		if err := t.Delete(getMemberKey(userTokenPrefix, t.actorSite, request.Name)); err != nil {
 			return nil, err
 		}
@@ -145,6 +166,10 @@ func (t *transaction) redeemToken(request *pb.RedeemTokenRequest) (*pb.User, err
 		return nil, err
 	}
 	user, err := t.getEnabledUser(request.Name)
+	if err == nil && user.MayBindAccount {
+		user.MayBindAccount = false // The name now has a holder.
+		user, err = t.saveUser(request.Name, user)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -165,16 +190,20 @@ func (t *transaction) signInUser(request *pb.SignInUserRequest) (*pb.User, error
 		if !request.Create {
 			return nil, errcode.New(errcode.Denied, "%w; ask the site's administrator to run 'fedstore user add %s'", err, request.Name)
 		}
-		user, err = &pb.User{Address: request.Name + "@" + t.actorSite}, nil
+		user, err = &pb.User{Address: request.Name + "@" + t.actorSite, MayBindAccount: true}, nil
 	}
 	switch {
 	case err != nil:
 		return nil, err
+	case len(user.AccountDigest) == 0 && !user.MayBindAccount && t.entry.Version >= version.Hashed:
+		return nil, errcode.New(errcode.Denied, "user %s exists without an account at the identity provider; if it is yours, "+
+			"ask the site's administrator to run 'fedstore user add %s --allow-sign-in'", user.Address, request.Name)
 	case len(user.AccountDigest) == 0:
-		user.AccountDigest = request.AccountDigest
+		user.AccountDigest, user.MayBindAccount = request.AccountDigest, false
 		return t.saveUser(request.Name, user)
 	case !bytes.Equal(user.AccountDigest, request.AccountDigest):
-		return nil, errcode.New(errcode.Denied, "user %s belongs to another account at the identity provider; the site's administrator can unbind it by disabling and enabling the user", user.Address)
+		return nil, errcode.New(errcode.Denied, "user %s belongs to another account at the identity provider; "+
+			"the site's administrator can unbind it with 'fedstore user add %s --allow-sign-in'", user.Address, request.Name)
 	}
 	return user, nil
 }
