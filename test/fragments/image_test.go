@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,6 +57,16 @@ func (f *federation) saveImagesDuringUpload(name string) map[string]string {
 	return images
 }
 
+// waitForOutput repeats an administrator's command until its output contains expected.
+func (f *federation) waitForOutput(expected string, arguments ...string) {
+	simtest.WaitUntil(f.t, func() error {
+		if output := f.RunAsAdmin(f.t, origin, arguments...).Stdout; !bytes.Contains(output, []byte(expected)) {
+			return fmt.Errorf("no %s in %s", expected, output)
+		}
+		return nil
+	})
+}
+
 // No case runs fsck or reads a fragment before the store has corrected it.
 func TestOldImagesAreReconciled(t *testing.T) {
 	f := startFederation(t, 7)
@@ -102,12 +113,8 @@ func TestOldImagesAreReconciled(t *testing.T) {
 				require.NoError(f.t, os.WriteFile(filepath.Join(disk.Path, "fragments", "1"), nil, 0o600))
 			}
 		})
-		simtest.WaitUntil(f.t, func() error {
-			if output := f.RunAsAdmin(f.t, origin, "status", "--json").Stdout; !bytes.Contains(output, []byte("directory_damaged")) {
-				return fmt.Errorf("no warning in %s", output)
-			}
-			return nil
-		})
+		waitUntilCorrected()
+		f.waitForOutput("directory_damaged", "status", "--json")
 	})
 
 	runCase("a disk with another group", func() {
@@ -130,6 +137,30 @@ func TestOldImagesAreReconciled(t *testing.T) {
 		_, err := readCells(f.getFragmentPath(listed.ID, stored))
 		require.ErrorContains(f.t, err, "no complete header")
 		require.NoError(f.t, f.StartTarget(t.Context(), stored.Site))
+	})
+
+	runCase("a partition during the last reconciliation", func() {
+		stripeID, group := getGroup(1)
+		site, disks := group[0].Site, f.listFragmentDisks(group[0].Site)
+		spare := disks[slices.IndexFunc(disks, func(disk sim.Disk) bool {
+			return !slices.ContainsFunc(group, func(stored fragment) bool { return stored.Disk == disk.ID })
+		})]
+		// The return of a disk starts a reconciliation, and the removal of an orphan shows its end.
+		directory, orphanPath := filepath.Join(spare.Path, "fragments"), f.getFragmentPath(stripeID+1000, group[0])
+		require.NoError(f.t, os.Rename(directory, directory+".detached"))
+		f.waitForOutput(`"state":"failed"`, "disk", "list", "--site", site, "--json")
+		require.NoError(f.t, f.AddPartition(sim.Partition{Sites: []string{site}}))
+		require.NoError(f.t, os.WriteFile(orphanPath, nil, 0o600))
+		require.NoError(f.t, os.Rename(directory+".detached", directory))
+		time.Sleep(8 * time.Second)
+		require.NoError(f.t, f.HealPartitions())
+		simtest.WaitUntil(f.t, func() error {
+			if _, err := os.Stat(orphanPath); err == nil {
+				return errors.New("the orphan remains")
+			}
+			return nil
+		})
+		require.NoError(f.t, os.Remove(f.getFragmentPath(stripeID, group[0])))
 	})
 
 	// The stripe survives the loss of the sites of two other groups.
