@@ -21,6 +21,13 @@ func (f *federation) listFragmentDisks(site string) []sim.Disk {
 	return slices.DeleteFunc(f.getSite(site).Disks, func(disk sim.Disk) bool { return disk.Holds != sim.HoldsFragments })
 }
 
+// getSpareDisk returns a disk of the group's site that has none of its fragments.
+func (f *federation) getSpareDisk(group []fragment) sim.Disk {
+	return slices.DeleteFunc(f.listFragmentDisks(group[0].Site), func(disk sim.Disk) bool {
+		return slices.ContainsFunc(group, func(stored fragment) bool { return stored.Disk == disk.ID })
+	})[0]
+}
+
 // saveImagesDuringUpload returns, by site, a directory with an image of each disk, in which all fragments
 // are unfinished.
 func (f *federation) saveImagesDuringUpload(name string) map[string]string {
@@ -109,12 +116,11 @@ func TestOldImagesAreReconciled(t *testing.T) {
 		f.restartStore(group[0].Site, func() {
 			f.setScrubInterval(group[0].Site, "1s")
 			f.flipBit(f.getFragmentPath(stripeID, group[0]), 1)
-			for _, disk := range f.listFragmentDisks(group[0].Site) {
-				require.NoError(f.t, os.WriteFile(filepath.Join(disk.Path, "fragments", "1"), nil, 0o600))
-			}
+			require.NoError(f.t, os.WriteFile(filepath.Join(f.getSpareDisk(group).Path, "fragments", "0"), nil, 0o600))
 		})
 		waitUntilCorrected()
 		f.waitForOutput("directory_damaged", "status", "--json")
+		require.NotContains(f.t, string(f.RunAsAdmin(f.t, group[0].Site, "disk", "list", "--json").Stdout), `"failed"`)
 	})
 
 	runCase("a disk with another group", func() {
@@ -141,10 +147,7 @@ func TestOldImagesAreReconciled(t *testing.T) {
 
 	runCase("a partition during the last reconciliation", func() {
 		stripeID, group := getGroup(1)
-		site, disks := group[0].Site, f.listFragmentDisks(group[0].Site)
-		spare := disks[slices.IndexFunc(disks, func(disk sim.Disk) bool {
-			return !slices.ContainsFunc(group, func(stored fragment) bool { return stored.Disk == disk.ID })
-		})]
+		site, spare := group[0].Site, f.getSpareDisk(group)
 		// The return of a disk starts a reconciliation, and the removal of an orphan shows its end.
 		directory, orphanPath := filepath.Join(spare.Path, "fragments"), f.getFragmentPath(stripeID+1000, group[0])
 		require.NoError(f.t, os.Rename(directory, directory+".detached"))
