@@ -108,7 +108,8 @@ func TestOldImagesAreReconciled(t *testing.T) {
 			}
 			return nil
 		})
-		require.Regexp(f.t, `Reconciled: +\w+ ago at .*\nScrubbed: +\w+ ago at `, string(f.RunAsAdmin(f.t, origin, "status").Stdout))
+		require.Regexp(f.t, `Reconciled: +\w+ ago at .*\nScrubbed: +\w+ ago at `,
+			string(f.RunAsAdmin(f.t, origin, "status").Stdout))
 	})
 
 	runCase("a directory that cannot be listed", func() {
@@ -135,7 +136,9 @@ func TestOldImagesAreReconciled(t *testing.T) {
 
 	runCase("a site during an upload", func() {
 		listed := f.listStripes()[0]
-		stored := listed.Fragments[slices.IndexFunc(listed.Fragments, func(stored fragment) bool { return images[stored.Site] != "" })]
+		stored := listed.Fragments[slices.IndexFunc(listed.Fragments, func(stored fragment) bool {
+			return images[stored.Site] != ""
+		})]
 		require.NoError(f.t, f.KillTarget(t.Context(), stored.Site))
 		for _, disk := range f.listFragmentDisks(stored.Site) {
 			require.NoError(f.t, disk.RevertToImage(filepath.Join(images[stored.Site], disk.ID)))

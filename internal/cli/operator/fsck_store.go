@@ -138,7 +138,8 @@ func (c *storeCheck) probeRelease(ctx context.Context) {
 func (c *storeCheck) receiveCheck(ctx context.Context, visit func(*pb.StoreGroup)) {
 	c.progress = nil
 	c.err = c.receiveProgress(ctx, func(ctx context.Context, client pb.StoreMaintenanceClient) (progressStream, error) {
-		return client.CheckStore(ctx, &pb.CheckStoreRequest{StartAfter: c.run.startAfter, Options: c.run.toCheckOptions()})
+		request := &pb.CheckStoreRequest{StartAfter: c.run.startAfter, Options: c.run.toCheckOptions()}
+		return client.CheckStore(ctx, request)
 	}, func(progress *pb.CheckStoreProgress) {
 		c.progress = progress
 		c.run.printProblems(c.name, progress.Problems)
@@ -182,7 +183,8 @@ func (c *storeCheck) recheckStripes(ctx context.Context, stripeIDs []uint64) map
 	if !c.hasFailed() {
 		c.recheckError = c.receiveProgress(ctx,
 			func(ctx context.Context, client pb.StoreMaintenanceClient) (progressStream, error) {
-				return client.CheckStripes(ctx, &pb.CheckStripesRequest{StripeIds: stripeIDs, Options: c.run.toCheckOptions()})
+				request := &pb.CheckStripesRequest{StripeIds: stripeIDs, Options: c.run.toCheckOptions()}
+				return client.CheckStripes(ctx, request)
 			}, func(progress *pb.CheckStoreProgress) {
 				for _, group := range progress.Groups {
 					verified[group.GetStripe().GetId()] = listCheckedFragments(group)

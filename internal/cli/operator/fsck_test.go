@@ -301,7 +301,9 @@ func (failingStore) CheckStripes(*pb.CheckStripesRequest, grpc.ServerStreamingSe
 	return nil
 }
 
-func (s failingStore) CheckStore(_ *pb.CheckStoreRequest, stream grpc.ServerStreamingServer[pb.CheckStoreProgress]) error {
+func (s failingStore) CheckStore(
+	_ *pb.CheckStoreRequest, stream grpc.ServerStreamingServer[pb.CheckStoreProgress],
+) error {
 	return cmp.Or(stream.Send(&pb.CheckStoreProgress{Groups: s.groups}), errcode.New(errcode.Unavailable, "stopping"))
 }
 
@@ -311,7 +313,9 @@ func TestUnfinishedFsckNamesWhereToResume(t *testing.T) {
 	var groups []*pb.StoreGroup
 	for _, id := range []uint64{10, 20, 30, 40} {
 		group := &pb.Group{Site: storeSite, Store: "store", Fragments: []*pb.Fragment{{}}}
-		stripes = append(stripes, &pb.Stripe{Id: id, State: pb.StripeState_STRIPE_STATE_COMMITTED, Groups: []*pb.Group{group}})
+		stripes = append(stripes, &pb.Stripe{
+			Id: id, State: pb.StripeState_STRIPE_STATE_COMMITTED, Groups: []*pb.Group{group},
+		})
 		groups = append(groups, &pb.StoreGroup{Stripe: &pb.Stripe{Id: id}, Group: group})
 	}
 	pb.RegisterStoreMaintenanceServer(f.storeNode, failingStore{groups: groups[:2]})

@@ -28,7 +28,9 @@ func toMaintenanceJSON(stores []*pb.MaintenanceTimes) []maintenanceJSON {
 	}
 	result := []maintenanceJSON{}
 	for _, times := range stores {
-		result = append(result, maintenanceJSON{times.Store, getSeconds(times.ReconciliationEndNs), getSeconds(times.ScrubEndNs)})
+		result = append(result, maintenanceJSON{
+			times.Store, getSeconds(times.ReconciliationEndNs), getSeconds(times.ScrubEndNs),
+		})
 	}
 	return result
 }
@@ -51,7 +53,8 @@ func formatMaintenance(sites []*pb.SiteStatus) string {
 		case oldestEnd == 0:
 			return fmt.Sprintf("%-16snot yet at %s\n", label, oldestStore)
 		}
-		return fmt.Sprintf("%-16s%s ago at %s, the oldest of the stores that report\n", label, getAge(oldestEnd), oldestStore)
+		return fmt.Sprintf("%-16s%s ago at %s, the oldest of the stores that report\n",
+			label, getAge(oldestEnd), oldestStore)
 	}
 	return formatOldest("Reconciled:", (*pb.MaintenanceTimes).GetReconciliationEndNs) +
 		formatOldest("Scrubbed:", (*pb.MaintenanceTimes).GetScrubEndNs)

@@ -51,6 +51,21 @@ func (v *stripeView) hasPlacedCopy(disks *diskSet, header *erasure.Header) bool 
 	return v.verifyFragment(context.Background(), disks, header, diskID) == nil
 }
 
+// hasAllPlacedCopies reports whether a file whose header cannot be read is needed for no position of the stripe.
+func (v *stripeView) hasAllPlacedCopies(disks *diskSet) bool {
+	if v.stripe.GetState() != pb.StripeState_STRIPE_STATE_COMMITTED {
+		return true
+	}
+	for groupIndex, group := range v.stripe.GetGroups() {
+		for fragmentIndex := range group.GetFragments() {
+			if !v.hasPlacedCopy(disks, &erasure.Header{GroupIndex: groupIndex, FragmentIndex: fragmentIndex}) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // verifyFragment reads the stripe's file on a working disk, and compares it with the manifest's hash
 // for the position that header names.
 func (v *stripeView) verifyFragment(ctx context.Context, disks *diskSet, header *erasure.Header, diskID uint64) error {

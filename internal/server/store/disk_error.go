@@ -34,7 +34,8 @@ func isMediaError(err error) bool {
 // isDamage reports whether err shows that a fragment on an attached disk needs to be written again.
 func isDamage(err error) bool {
 	code := errcode.Get(err)
-	return code != errcode.Unavailable && (code == errcode.Corrupt || errors.Is(err, fs.ErrNotExist) || isMediaError(err))
+	return code != errcode.Unavailable &&
+		(code == errcode.Corrupt || errors.Is(err, fs.ErrNotExist) || isMediaError(err))
 }
 
 // isInconclusive reports whether err leaves open whether a fragment on an attached disk is intact.

@@ -61,7 +61,8 @@ func readHeaderPrefix(files fileSystem, path string) (*erasure.Header, error) {
 func statFragment(files fileSystem, source *disk, location groupLocation) (fs.FileInfo, error) {
 	info, err := files.Stat(source.getFragmentPath(location.stripeID))
 	if expected := int64(location.geometry.GetFragmentFileSize()); err == nil && info.Size() < expected {
-		return nil, errcode.New(errcode.Corrupt, "fragment is truncated: expected %d bytes, actual %d", expected, info.Size())
+		return nil, errcode.New(errcode.Corrupt, "fragment is truncated: expected %d bytes, actual %d",
+			expected, info.Size())
 	}
 	return info, err
 }

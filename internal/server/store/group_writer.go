@@ -101,6 +101,9 @@ func refuseKeptGroup(disks *diskSet, view *stripeView, groupIndex int) error {
 	for _, source := range disks.listWritable() {
 		path := source.getFragmentPath(view.stripeID)
 		header, err := readHeaderPrefix(disks.files, path)
+		if isInconclusive(err) {
+			return errcode.New(errcode.Unavailable, "identify %q: %w", path, err)
+		}
 		// A file that predates the reservation of its stripe ID belongs to another stripe.
 		if err == nil && (header.GroupIndex != groupIndex || !isCommitted) && view.mustKeep(disks, header) {
 			return newKeptGroupError(path, header)

@@ -37,7 +37,9 @@ func (e *inventoryEntry) hasUnreferencedFiles() bool {
 // committed group at the store. It holds one page of manifests and one directory's names at a time.
 // It ends with an error if the cores fail. It passes to skip, and continues after, the error of a directory
 // that it cannot list or of a manifest that it cannot interpret.
-func (s *server) listInventory(ctx context.Context, startAfter uint64, skip func(error)) iter.Seq2[*inventoryEntry, error] {
+func (s *server) listInventory(
+	ctx context.Context, startAfter uint64, skip func(error),
+) iter.Seq2[*inventoryEntry, error] {
 	return func(yield func(*inventoryEntry, error) bool) {
 		nextFiles, stop := iter.Pull(s.listFiles(ctx, startAfter, skip))
 		defer stop()
@@ -54,7 +56,8 @@ func (s *server) listInventory(ctx context.Context, startAfter uint64, skip func
 					entry = &inventoryEntry{stripeID: page[0].GetStripe().GetId()}
 				}
 				if len(page) > 0 && page[0].GetStripe().GetId() == entry.stripeID {
-					location, err := newGroupLocation(page[0].GetStripe(), int(page[0].GetGroupIndex()), page[0].GetGroup())
+					listed := page[0]
+					location, err := newGroupLocation(listed.GetStripe(), int(listed.GetGroupIndex()), listed.GetGroup())
 					if err == nil {
 						entry.location = &location
 					} else {
@@ -93,7 +96,8 @@ func (s *server) listFiles(ctx context.Context, startAfter uint64, skip func(err
 			for _, name := range s.listNames(ctx, diskID, source, root, skip) {
 				if strings.HasSuffix(name, damagedSuffix) {
 					s.disks.problems.addProblem("directory_damaged", fmt.Sprintf(
-						"%q could not be listed and was replaced; check the file system, and then delete it", filepath.Join(root, name)))
+						"%q could not be listed and was replaced; check the file system, and then delete it",
+						filepath.Join(root, name)))
 				}
 				if number, err := strconv.ParseUint(name, 16, 64-directoryIDBitCount); err == nil && number >= startAfter>>directoryIDBitCount {
 					directoryNumbers = append(directoryNumbers, number)
@@ -158,7 +162,9 @@ func (s *server) listNames(
 
 // verifyGroup reads the fragments of location concurrently, and returns each one's error.
 func (s *server) verifyGroup(ctx context.Context, location groupLocation) []error {
-	return collectFragmentErrors(location, func(fragmentIndex int) error { return s.verifyFragment(ctx, location, fragmentIndex) })
+	return collectFragmentErrors(location, func(fragmentIndex int) error {
+		return s.verifyFragment(ctx, location, fragmentIndex)
+	})
 }
 
 // collectFragmentErrors calls check concurrently for each fragment of location.

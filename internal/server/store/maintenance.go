@@ -20,7 +20,9 @@ func (s *server) initializeMaintenance(runtime *node.Runtime) {
 
 func (s *server) runMaintenance(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){s.runCorrections, s.runCorrectionRetries, s.runReconciliations, s.runScrubs} {
+	for _, loop := range []func(context.Context){
+		s.runCorrections, s.runCorrectionRetries, s.runReconciliations, s.runScrubs,
+	} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()

@@ -286,14 +286,16 @@ func TestOnlyDamageStartsARepair(t *testing.T) {
 		for _, work := range []func() error{f.scrubDisks, f.reconcileDisks} {
 			f.restoreImage(image)
 			f.system.startRecording(func(current operation) error {
-				if current.kind == "read" && slices.Contains([]string{f.getFragmentPath(stripe, 0), f.getFragmentPath(stripe, 1)}, current.path) {
+				paths := []string{f.getFragmentPath(stripe, 0), f.getFragmentPath(stripe, 1)}
+				if current.kind == "read" && slices.Contains(paths, current.path) {
 					return number
 				}
 				return nil
 			})
 			_ = work()
 			require.Equal(t, isDamage, f.hasStartedRepair(), "repair after %v", number)
-			require.Equal(t, !isDamage, slices.Contains(f.listWarningKinds(time.Now()), "disk_access_refused"), "%v", number)
+			hasWarning := slices.Contains(f.listWarningKinds(time.Now()), "disk_access_refused")
+			require.Equal(t, !isDamage, hasWarning, "warning after %v", number)
 		}
 	}
 }
@@ -396,4 +398,24 @@ func TestCheckIsPacedForEachDisk(t *testing.T) {
 	// An idle period earns no burst.
 	require.Zero(t, reader.reserveRead(2, 1000, now.Add(time.Hour)))
 	require.Equal(t, time.Second, reader.reserveRead(2, 1000, now.Add(time.Hour)))
+}
+
+func TestReadErrorDoesNotDeleteTheOnlyCopy(t *testing.T) {
+	f := newMaintenanceFixture(t)
+	stripe := f.commitStripe(5000, false)
+	// The misplaced file is the only copy, and local parity cannot replace it.
+	image, path := f.takeImage(), f.getFragmentPath(stripe, 4)
+	image[path] = image[f.getFragmentPath(stripe, 0)]
+	delete(image, f.getFragmentPath(stripe, 0))
+	delete(image, f.getFragmentPath(stripe, 1))
+	f.restoreImage(image)
+	f.system.startRecording(func(current operation) error {
+		if current.kind == "read" && current.path == path {
+			return syscall.EIO
+		}
+		return nil
+	})
+	_ = f.server.correctStripe(t.Context(), stripe.Id, removeOrphans)
+	require.FileExists(t, path)
+	require.Contains(t, f.listWarningKinds(time.Now()), "unreadable_file_kept")
 }

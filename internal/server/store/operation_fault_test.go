@@ -34,7 +34,8 @@ func (s *operationFileSystem) startRecording(getFailure func(operation) error) [
 }
 
 func (s *operationFileSystem) runOperation(kind, path string, run func() error) error {
-	if !strings.Contains(path, string(filepath.Separator)+fragmentDirectoryName) && !strings.Contains(path, headerCacheName) {
+	if !strings.Contains(path, string(filepath.Separator)+fragmentDirectoryName) &&
+		!strings.Contains(path, headerCacheName) {
 		return run()
 	}
 	s.mutex.Lock()
@@ -52,7 +53,9 @@ func (s *operationFileSystem) runOperation(kind, path string, run func() error) 
 	return run()
 }
 
-func runWithResult[T any](s *operationFileSystem, kind, path string, run func(string) (T, error)) (result T, err error) {
+func runWithResult[T any](
+	s *operationFileSystem, kind, path string, run func(string) (T, error),
+) (result T, err error) {
 	err = s.runOperation(kind, path, func() (err error) {
 		result, err = run(path)
 		return err

@@ -81,7 +81,8 @@ func (s *server) runReconciliations(ctx context.Context) {
 		s.disks.problems.removeBefore(start.Add(-minReconciliationInterval))
 		interval = minReconciliationInterval
 		if err == nil {
-			interval = min(max(interval, time.Duration(stripeCount)*reconciliationIntervalPerStripe), maxReconciliationInterval)
+			interval = max(interval, time.Duration(stripeCount)*reconciliationIntervalPerStripe)
+			interval = min(interval, maxReconciliationInterval)
 			s.reconciliations.recordPass(time.Now(), interval)
 		} else if ctx.Err() == nil {
 			s.logger.Warn("the reconciliation is incomplete", "error", err)
@@ -222,7 +223,9 @@ func (r *reconciliation) saveCaches(ctx context.Context) {
 
 // findFragment returns the index of the group's fragment on the disk, or -1.
 func findFragment(group *pb.Group, diskID uint64) int {
-	return slices.IndexFunc(group.GetFragments(), func(fragment *pb.Fragment) bool { return fragment.GetDiskId() == diskID })
+	return slices.IndexFunc(group.GetFragments(), func(fragment *pb.Fragment) bool {
+		return fragment.GetDiskId() == diskID
+	})
 }
 
 // callDisk returns the result of call, but abandons it when ctx ends or the disk fails, since it may hang.

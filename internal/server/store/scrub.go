@@ -130,7 +130,8 @@ func (s *server) runScrubs(ctx context.Context) {
 		}
 		states := s.scrubs.getStates()
 		isSamePass := func(a, b scrubState) bool { return a.PassStart.Equal(b.PassStart) && a.IsRunning == b.IsRunning }
-		if !maps.EqualFunc(states, saved, isSamePass) || time.Since(lastSave) > scrubSaveInterval && !maps.Equal(states, saved) {
+		if !maps.EqualFunc(states, saved, isSamePass) ||
+			time.Since(lastSave) > scrubSaveInterval && !maps.Equal(states, saved) {
 			saved, lastSave = states, time.Now()
 			s.saveScrubStates(states)
 		}

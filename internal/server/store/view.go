@@ -117,7 +117,7 @@ func (v *stripeView) getCommitted() *pb.GroupPlacement {
 }
 
 func hasDisk(group *pb.Group, diskID uint64) bool {
-	return slices.ContainsFunc(group.GetFragments(), func(fragment *pb.Fragment) bool { return fragment.GetDiskId() == diskID })
+	return findFragment(group, diskID) >= 0
 }
 
 // isReferenced does not ask which store the manifest expects the disk at, so that a disk which an
@@ -203,6 +203,9 @@ func removeDeadFiles(disks *diskSet, view *stripeView, diskID uint64, target *di
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil && !isDamage(err):
 			return false, errcode.New(errcode.Unavailable, "identify %q: %w", path, err)
+		case isMediaError(err) && !view.hasAllPlacedCopies(disks):
+			disks.problems.addProblem("unreadable_file_kept",
+				"a file that may be the only copy of a fragment cannot be read: "+errcode.FormatLine(err))
 		case err == nil && header.Generation > view.logIndex:
 			return false, newFutureGenerationError(path, header, view)
 		case !view.mustKeep(disks, header):
