@@ -34,6 +34,11 @@ ahead. A correction leaves future times in the state, each of which had to be ex
 | Token, approval of a transfer | Valid for years | Refused |
 | Deletion of a released copy | Late | Unchanged; the owner releases it again |
 
+`TestWrongClocks` moves the log ahead with all five clocks, to save a second build. One separate run used
+35c7da3: its leader's site was ahead until it had renewed, and the sites were then upgraded in turn. The
+site replaced its future certificates, `log_time_ahead` was shown until the activation, and retention and
+expiring grants then worked again.
+
 ## Certificates
 
 A gateway cannot tell "my clock is five years ahead" from "I was off for five years": in both cases every
