@@ -105,6 +105,8 @@ func runOtherCommands(t *testing.T, federation *simtest.Federation) {
 	federation.RunAsAdmin(t, readerSite, "transfer", "orphan", sim.GetUser(ownerSite))
 	federation.RunAsAdmin(t, expiredSite, "user", "enable", "researcher")
 
+	federation.RequireExit(t, 4, federation.GetAdminProfile(readerSite),
+		"node", "select", "store", "store", "absent", "--timeout", "1s")
 	federation.RunAsAdmin(t, readerSite, "site", "set", readerSite, "--pledge", "50GiB", "--repair-mbit", "500")
 	for _, site := range []string{revokedSite, expiredSite} {
 		federation.RunAsAdmin(t, site, "site", "away", site, "--for", "1h")

@@ -176,8 +176,10 @@ type ReportStoreResponse struct {
 	RestoreLogIndex uint64 `protobuf:"varint,10,opt,name=restore_log_index,json=restoreLogIndex,proto3" json:"restore_log_index,omitempty"`
 	// Log index of the last entry that marked a group of any store damaged.
 	DamageLogIndex uint64 `protobuf:"varint,11,opt,name=damage_log_index,json=damageLogIndex,proto3" json:"damage_log_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The instance epoch that the log now has for the store; 0 before version 2.
+	InstanceEpoch uint64 `protobuf:"varint,40,opt,name=instance_epoch,json=instanceEpoch,proto3" json:"instance_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportStoreResponse) Reset() {
@@ -227,6 +229,13 @@ func (x *ReportStoreResponse) GetRestoreLogIndex() uint64 {
 func (x *ReportStoreResponse) GetDamageLogIndex() uint64 {
 	if x != nil {
 		return x.DamageLogIndex
+	}
+	return 0
+}
+
+func (x *ReportStoreResponse) GetInstanceEpoch() uint64 {
+	if x != nil {
+		return x.InstanceEpoch
 	}
 	return 0
 }
@@ -1776,12 +1785,13 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12-\n" +
-	"\x05disks\x18\x03 \x03(\v2\x17.fedstore.v1.DiskReportR\x05disks\"\x90\x01\n" +
+	"\x05disks\x18\x03 \x03(\v2\x17.fedstore.v1.DiskReportR\x05disks\"\xb7\x01\n" +
 	"\x13ReportStoreResponse\x12#\n" +
 	"\rhas_deletions\x18\x01 \x01(\bR\fhasDeletions\x12*\n" +
 	"\x11restore_log_index\x18\n" +
 	" \x01(\x04R\x0frestoreLogIndex\x12(\n" +
-	"\x10damage_log_index\x18\v \x01(\x04R\x0edamageLogIndex\"\xcd\x01\n" +
+	"\x10damage_log_index\x18\v \x01(\x04R\x0edamageLogIndex\x12%\n" +
+	"\x0einstance_epoch\x18( \x01(\x04R\rinstanceEpoch\"\xcd\x01\n" +
 	"\x10FragmentDeletion\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x1b\n" +
 	"\tstripe_id\x18\x02 \x01(\x04R\bstripeId\x12\x1e\n" +

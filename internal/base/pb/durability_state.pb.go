@@ -458,8 +458,13 @@ type StorageStore struct {
 	// The pending groups that it is to receive from other sites, and those that it rebuilds locally.
 	RemoteRepairs *RepairLoad `protobuf:"bytes,12,opt,name=remote_repairs,json=remoteRepairs,proto3" json:"remote_repairs,omitempty"`
 	LocalRepairs  *RepairLoad `protobuf:"bytes,13,opt,name=local_repairs,json=localRepairs,proto3" json:"local_repairs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The instance epoch of its last report.
+	InstanceEpoch uint64 `protobuf:"varint,40,opt,name=instance_epoch,json=instanceEpoch,proto3" json:"instance_epoch,omitempty"`
+	// Log index of the last change of instance_epoch. An acknowledgement of an earlier generation may be
+	// that of another instance, with other disks.
+	InstanceLogIndex uint64 `protobuf:"varint,41,opt,name=instance_log_index,json=instanceLogIndex,proto3" json:"instance_log_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StorageStore) Reset() {
@@ -581,6 +586,20 @@ func (x *StorageStore) GetLocalRepairs() *RepairLoad {
 		return x.LocalRepairs
 	}
 	return nil
+}
+
+func (x *StorageStore) GetInstanceEpoch() uint64 {
+	if x != nil {
+		return x.InstanceEpoch
+	}
+	return 0
+}
+
+func (x *StorageStore) GetInstanceLogIndex() uint64 {
+	if x != nil {
+		return x.InstanceLogIndex
+	}
+	return 0
 }
 
 type RepairLoad struct {
@@ -2356,7 +2375,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"evacuating\x12\x18\n" +
 	"\x04slow\x18\x14 \x01(\bB\x04\x88\xb5\x18\x02R\x04slowJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"\x9c\x04\n" +
+	"\x10\v\"\xfd\x04\n" +
 	"\fStorageStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2372,7 +2391,9 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	" \x01(\x04R\x11damagedGroupCount\x12(\n" +
 	"\x10damage_log_index\x18\v \x01(\x04R\x0edamageLogIndex\x12>\n" +
 	"\x0eremote_repairs\x18\f \x01(\v2\x17.fedstore.v1.RepairLoadR\rremoteRepairs\x12<\n" +
-	"\rlocal_repairs\x18\r \x01(\v2\x17.fedstore.v1.RepairLoadR\flocalRepairs\"C\n" +
+	"\rlocal_repairs\x18\r \x01(\v2\x17.fedstore.v1.RepairLoadR\flocalRepairs\x12+\n" +
+	"\x0einstance_epoch\x18( \x01(\x04B\x04\x88\xb5\x18\x02R\rinstanceEpoch\x122\n" +
+	"\x12instance_log_index\x18) \x01(\x04B\x04\x88\xb5\x18\x02R\x10instanceLogIndex\"C\n" +
 	"\n" +
 	"RepairLoad\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +

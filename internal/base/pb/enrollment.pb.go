@@ -146,7 +146,9 @@ type EnrollNodeRequest struct {
 	Name      string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// Of identity.EncodeKeyProof, by the key to certify.
-	KeySignature  []byte `protobuf:"bytes,3,opt,name=key_signature,json=keySignature,proto3" json:"key_signature,omitempty"`
+	KeySignature []byte `protobuf:"bytes,3,opt,name=key_signature,json=keySignature,proto3" json:"key_signature,omitempty"`
+	// The node takes the place of an earlier one of that name.
+	Replace       bool `protobuf:"varint,5,opt,name=replace,proto3" json:"replace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +209,13 @@ func (x *EnrollNodeRequest) GetKeySignature() []byte {
 		return x.KeySignature
 	}
 	return nil
+}
+
+func (x *EnrollNodeRequest) GetReplace() bool {
+	if x != nil {
+		return x.Replace
+	}
+	return false
 }
 
 type EnrollmentResponse struct {
@@ -472,13 +481,14 @@ const file_fedstore_v1_enrollment_proto_rawDesc = "" +
 	"\n" +
 	"redemption\x18\x01 \x01(\v2\x1f.fedstore.v1.RedeemTokenRequestR\n" +
 	"redemption\x12#\n" +
-	"\rkey_signature\x18\x02 \x01(\fR\fkeySignature\"\x7f\n" +
+	"\rkey_signature\x18\x02 \x01(\fR\fkeySignature\"\x99\x01\n" +
 	"\x11EnrollNodeRequest\x12\x12\n" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12#\n" +
-	"\rkey_signature\x18\x03 \x01(\fR\fkeySignature\"\x93\x01\n" +
+	"\rkey_signature\x18\x03 \x01(\fR\fkeySignature\x12\x18\n" +
+	"\areplace\x18\x05 \x01(\bR\areplace\"\x93\x01\n" +
 	"\x12EnrollmentResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x124\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x16.fedstore.v1.DirectoryR\tdirectory\x12%\n" +

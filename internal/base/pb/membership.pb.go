@@ -46,6 +46,9 @@ type MembershipCommand struct {
 	//	*MembershipCommand_RegisterPublisher
 	//	*MembershipCommand_SignInUser
 	//	*MembershipCommand_RevokeCredentials
+	//	*MembershipCommand_ClaimEpoch
+	//	*MembershipCommand_SelectInstance
+	//	*MembershipCommand_RegisterNode
 	Command isMembershipCommand_Command `protobuf_oneof:"command"`
 	// The caller, if any. The command fails if its credentials are revoked.
 	Actor *Subject `protobuf:"bytes,19,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -262,6 +265,33 @@ func (x *MembershipCommand) GetRevokeCredentials() *RevokeCredentialsRequest {
 	return nil
 }
 
+func (x *MembershipCommand) GetClaimEpoch() *ClaimEpochCommand {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_ClaimEpoch); ok {
+			return x.ClaimEpoch
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetSelectInstance() *SelectInstanceRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_SelectInstance); ok {
+			return x.SelectInstance
+		}
+	}
+	return nil
+}
+
+func (x *MembershipCommand) GetRegisterNode() *RegisterNodeRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MembershipCommand_RegisterNode); ok {
+			return x.RegisterNode
+		}
+	}
+	return nil
+}
+
 func (x *MembershipCommand) GetActor() *Subject {
 	if x != nil {
 		return x.Actor
@@ -354,6 +384,18 @@ type MembershipCommand_RevokeCredentials struct {
 	RevokeCredentials *RevokeCredentialsRequest `protobuf:"bytes,20,opt,name=revoke_credentials,json=revokeCredentials,proto3,oneof"`
 }
 
+type MembershipCommand_ClaimEpoch struct {
+	ClaimEpoch *ClaimEpochCommand `protobuf:"bytes,40,opt,name=claim_epoch,json=claimEpoch,proto3,oneof"`
+}
+
+type MembershipCommand_SelectInstance struct {
+	SelectInstance *SelectInstanceRequest `protobuf:"bytes,41,opt,name=select_instance,json=selectInstance,proto3,oneof"`
+}
+
+type MembershipCommand_RegisterNode struct {
+	RegisterNode *RegisterNodeRequest `protobuf:"bytes,42,opt,name=register_node,json=registerNode,proto3,oneof"`
+}
+
 func (*MembershipCommand_CreateFederation) isMembershipCommand_Command() {}
 
 func (*MembershipCommand_InviteSite) isMembershipCommand_Command() {}
@@ -389,6 +431,12 @@ func (*MembershipCommand_RegisterPublisher) isMembershipCommand_Command() {}
 func (*MembershipCommand_SignInUser) isMembershipCommand_Command() {}
 
 func (*MembershipCommand_RevokeCredentials) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_ClaimEpoch) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_SelectInstance) isMembershipCommand_Command() {}
+
+func (*MembershipCommand_RegisterNode) isMembershipCommand_Command() {}
 
 // ActivateVersionCommand fails unless the directory still has expected_directory_version.
 type ActivateVersionCommand struct {
@@ -1728,7 +1776,7 @@ var File_fedstore_v1_membership_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/membership.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x19fedstore/v1/options.proto\"\x84\v\n" +
+	"\x1cfedstore/v1/membership.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/instance.proto\x1a\x19fedstore/v1/options.proto\"\xf1\f\n" +
 	"\x11MembershipCommand\x12\x1d\n" +
 	"\n" +
 	"actor_site\x18\x01 \x01(\tR\tactorSite\x12E\n" +
@@ -1756,7 +1804,11 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x12register_publisher\x18\x11 \x01(\v2%.fedstore.v1.RegisterPublisherRequestH\x00R\x11registerPublisher\x12B\n" +
 	"\fsign_in_user\x18\x12 \x01(\v2\x1e.fedstore.v1.SignInUserRequestH\x00R\n" +
 	"signInUser\x12V\n" +
-	"\x12revoke_credentials\x18\x14 \x01(\v2%.fedstore.v1.RevokeCredentialsRequestH\x00R\x11revokeCredentials\x12*\n" +
+	"\x12revoke_credentials\x18\x14 \x01(\v2%.fedstore.v1.RevokeCredentialsRequestH\x00R\x11revokeCredentials\x12G\n" +
+	"\vclaim_epoch\x18( \x01(\v2\x1e.fedstore.v1.ClaimEpochCommandB\x04\x88\xb5\x18\x02H\x00R\n" +
+	"claimEpoch\x12S\n" +
+	"\x0fselect_instance\x18) \x01(\v2\".fedstore.v1.SelectInstanceRequestB\x04\x88\xb5\x18\x02H\x00R\x0eselectInstance\x12M\n" +
+	"\rregister_node\x18* \x01(\v2 .fedstore.v1.RegisterNodeRequestB\x04\x88\xb5\x18\x02H\x00R\fregisterNode\x12*\n" +
 	"\x05actor\x18\x13 \x01(\v2\x14.fedstore.v1.SubjectR\x05actor\x12/\n" +
 	"\x10declared_version\x18\x15 \x01(\rB\x04\x88\xb5\x18\x02R\x0fdeclaredVersionB\t\n" +
 	"\acommand\"V\n" +
@@ -1927,14 +1979,17 @@ var file_fedstore_v1_membership_proto_goTypes = []any{
 	(*RegisterPublisherRequest)(nil), // 21: fedstore.v1.RegisterPublisherRequest
 	(*SiteRelease)(nil),              // 22: fedstore.v1.SiteRelease
 	(*Directory)(nil),                // 23: fedstore.v1.Directory
-	(*Subject)(nil),                  // 24: fedstore.v1.Subject
-	(SiteState)(0),                   // 25: fedstore.v1.SiteState
-	(*Site)(nil),                     // 26: fedstore.v1.Site
-	(*Warning)(nil),                  // 27: fedstore.v1.Warning
-	(*MaintenanceTimes)(nil),         // 28: fedstore.v1.MaintenanceTimes
-	(*Empty)(nil),                    // 29: fedstore.v1.Empty
-	(*Publisher)(nil),                // 30: fedstore.v1.Publisher
-	(*User)(nil),                     // 31: fedstore.v1.User
+	(*ClaimEpochCommand)(nil),        // 24: fedstore.v1.ClaimEpochCommand
+	(*SelectInstanceRequest)(nil),    // 25: fedstore.v1.SelectInstanceRequest
+	(*RegisterNodeRequest)(nil),      // 26: fedstore.v1.RegisterNodeRequest
+	(*Subject)(nil),                  // 27: fedstore.v1.Subject
+	(SiteState)(0),                   // 28: fedstore.v1.SiteState
+	(*Site)(nil),                     // 29: fedstore.v1.Site
+	(*Warning)(nil),                  // 30: fedstore.v1.Warning
+	(*MaintenanceTimes)(nil),         // 31: fedstore.v1.MaintenanceTimes
+	(*Empty)(nil),                    // 32: fedstore.v1.Empty
+	(*Publisher)(nil),                // 33: fedstore.v1.Publisher
+	(*User)(nil),                     // 34: fedstore.v1.User
 }
 var file_fedstore_v1_membership_proto_depIdxs = []int32{
 	23, // 0: fedstore.v1.MembershipCommand.create_federation:type_name -> fedstore.v1.Directory
@@ -1955,64 +2010,67 @@ var file_fedstore_v1_membership_proto_depIdxs = []int32{
 	21, // 15: fedstore.v1.MembershipCommand.register_publisher:type_name -> fedstore.v1.RegisterPublisherRequest
 	20, // 16: fedstore.v1.MembershipCommand.sign_in_user:type_name -> fedstore.v1.SignInUserRequest
 	17, // 17: fedstore.v1.MembershipCommand.revoke_credentials:type_name -> fedstore.v1.RevokeCredentialsRequest
-	24, // 18: fedstore.v1.MembershipCommand.actor:type_name -> fedstore.v1.Subject
-	25, // 19: fedstore.v1.SetSiteStateCommand.expected_state:type_name -> fedstore.v1.SiteState
-	25, // 20: fedstore.v1.SetSiteStateCommand.state:type_name -> fedstore.v1.SiteState
-	4,  // 21: fedstore.v1.SiteAdmission.token:type_name -> fedstore.v1.TokenRecord
-	26, // 22: fedstore.v1.SiteAdmission.candidate:type_name -> fedstore.v1.Site
-	26, // 23: fedstore.v1.JoinSiteRequest.candidate:type_name -> fedstore.v1.Site
-	5,  // 24: fedstore.v1.JoinSiteResponse.admission:type_name -> fedstore.v1.SiteAdmission
-	23, // 25: fedstore.v1.JoinSiteResponse.directory:type_name -> fedstore.v1.Directory
-	5,  // 26: fedstore.v1.ListAdmissionsResponse.admissions:type_name -> fedstore.v1.SiteAdmission
-	27, // 27: fedstore.v1.SiteRelease.warnings:type_name -> fedstore.v1.Warning
-	28, // 28: fedstore.v1.SiteRelease.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	6,  // 29: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
-	29, // 30: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
-	8,  // 31: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
-	29, // 32: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
-	29, // 33: fedstore.v1.Membership.GetSiteRelease:input_type -> fedstore.v1.Empty
-	7,  // 34: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
-	10, // 35: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
-	29, // 36: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
-	12, // 37: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
-	13, // 38: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
-	14, // 39: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
-	12, // 40: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
-	12, // 41: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
-	15, // 42: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
-	16, // 43: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
-	17, // 44: fedstore.v1.Membership.RevokeCredentials:input_type -> fedstore.v1.RevokeCredentialsRequest
-	29, // 45: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
-	18, // 46: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
-	19, // 47: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
-	20, // 48: fedstore.v1.Membership.SignInUser:input_type -> fedstore.v1.SignInUserRequest
-	21, // 49: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
-	23, // 50: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
-	30, // 51: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
-	9,  // 52: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
-	23, // 53: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
-	22, // 54: fedstore.v1.Membership.GetSiteRelease:output_type -> fedstore.v1.SiteRelease
-	5,  // 55: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
-	5,  // 56: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
-	11, // 57: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
-	23, // 58: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
-	23, // 59: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
-	23, // 60: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
-	23, // 61: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
-	23, // 62: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
-	31, // 63: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
-	31, // 64: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
-	23, // 65: fedstore.v1.Membership.RevokeCredentials:output_type -> fedstore.v1.Directory
-	31, // 66: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
-	31, // 67: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
-	31, // 68: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
-	31, // 69: fedstore.v1.Membership.SignInUser:output_type -> fedstore.v1.User
-	30, // 70: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
-	50, // [50:71] is the sub-list for method output_type
-	29, // [29:50] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	24, // 18: fedstore.v1.MembershipCommand.claim_epoch:type_name -> fedstore.v1.ClaimEpochCommand
+	25, // 19: fedstore.v1.MembershipCommand.select_instance:type_name -> fedstore.v1.SelectInstanceRequest
+	26, // 20: fedstore.v1.MembershipCommand.register_node:type_name -> fedstore.v1.RegisterNodeRequest
+	27, // 21: fedstore.v1.MembershipCommand.actor:type_name -> fedstore.v1.Subject
+	28, // 22: fedstore.v1.SetSiteStateCommand.expected_state:type_name -> fedstore.v1.SiteState
+	28, // 23: fedstore.v1.SetSiteStateCommand.state:type_name -> fedstore.v1.SiteState
+	4,  // 24: fedstore.v1.SiteAdmission.token:type_name -> fedstore.v1.TokenRecord
+	29, // 25: fedstore.v1.SiteAdmission.candidate:type_name -> fedstore.v1.Site
+	29, // 26: fedstore.v1.JoinSiteRequest.candidate:type_name -> fedstore.v1.Site
+	5,  // 27: fedstore.v1.JoinSiteResponse.admission:type_name -> fedstore.v1.SiteAdmission
+	23, // 28: fedstore.v1.JoinSiteResponse.directory:type_name -> fedstore.v1.Directory
+	5,  // 29: fedstore.v1.ListAdmissionsResponse.admissions:type_name -> fedstore.v1.SiteAdmission
+	30, // 30: fedstore.v1.SiteRelease.warnings:type_name -> fedstore.v1.Warning
+	31, // 31: fedstore.v1.SiteRelease.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	6,  // 32: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
+	32, // 33: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
+	8,  // 34: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
+	32, // 35: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
+	32, // 36: fedstore.v1.Membership.GetSiteRelease:input_type -> fedstore.v1.Empty
+	7,  // 37: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
+	10, // 38: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
+	32, // 39: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
+	12, // 40: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
+	13, // 41: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
+	14, // 42: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
+	12, // 43: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
+	12, // 44: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
+	15, // 45: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
+	16, // 46: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
+	17, // 47: fedstore.v1.Membership.RevokeCredentials:input_type -> fedstore.v1.RevokeCredentialsRequest
+	32, // 48: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
+	18, // 49: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
+	19, // 50: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
+	20, // 51: fedstore.v1.Membership.SignInUser:input_type -> fedstore.v1.SignInUserRequest
+	21, // 52: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
+	23, // 53: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
+	33, // 54: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
+	9,  // 55: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
+	23, // 56: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
+	22, // 57: fedstore.v1.Membership.GetSiteRelease:output_type -> fedstore.v1.SiteRelease
+	5,  // 58: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
+	5,  // 59: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
+	11, // 60: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
+	23, // 61: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
+	23, // 62: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
+	23, // 63: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
+	23, // 64: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
+	23, // 65: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
+	34, // 66: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
+	34, // 67: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
+	23, // 68: fedstore.v1.Membership.RevokeCredentials:output_type -> fedstore.v1.Directory
+	34, // 69: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
+	34, // 70: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
+	34, // 71: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
+	34, // 72: fedstore.v1.Membership.SignInUser:output_type -> fedstore.v1.User
+	33, // 73: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
+	53, // [53:74] is the sub-list for method output_type
+	32, // [32:53] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_membership_proto_init() }
@@ -2022,6 +2080,7 @@ func file_fedstore_v1_membership_proto_init() {
 	}
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_directory_proto_init()
+	file_fedstore_v1_instance_proto_init()
 	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_membership_proto_msgTypes[0].OneofWrappers = []any{
 		(*MembershipCommand_CreateFederation)(nil),
@@ -2042,6 +2101,9 @@ func file_fedstore_v1_membership_proto_init() {
 		(*MembershipCommand_RegisterPublisher)(nil),
 		(*MembershipCommand_SignInUser)(nil),
 		(*MembershipCommand_RevokeCredentials)(nil),
+		(*MembershipCommand_ClaimEpoch)(nil),
+		(*MembershipCommand_SelectInstance)(nil),
+		(*MembershipCommand_RegisterNode)(nil),
 	}
 	file_fedstore_v1_membership_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}

@@ -21,11 +21,14 @@ import (
 func newAgentEnrollCommand(environment *command.Environment) *cobra.Command {
 	agent := &config.Node{Version: config.FormatVersion, Role: principal.RoleAgent}
 	var configPath string
+	var replace bool
 	subcommand := &cobra.Command{
 		Use:   "enroll",
 		Short: "Create an agent on this machine that publishes your files",
-		Long:  "Create an agent on this machine that publishes your files, and make the profile use it. Enrolling one of your\nagents' names again, for example after its state was lost, keeps that agent's collections.",
-		Args:  cobra.NoArgs,
+		Long: "Create an agent on this machine that publishes your files, and make the profile use it. A name that is in\n" +
+			"use is refused, unless this machine has that agent's configuration or state, or --replace is set. The agent\n" +
+			"then keeps its collections, and its earlier credentials are revoked.",
+		Args: cobra.NoArgs,
 		RunE: runWithProfile(environment, func(ctx context.Context, user *profile.Profile, _ []string) error {
 			agent.Site, agent.Proxy, agent.NoProxy = user.Principal.Site, user.Proxy, user.NoProxy
 			if agent.Name == "" {
@@ -35,7 +38,8 @@ func newAgentEnrollCommand(environment *command.Environment) *cobra.Command {
 			if err := prepareAgent(configPath, agent); err != nil {
 				return err
 			}
-			credentials, response, err := enrollment.EnrollNode(ctx, user.Dialer, user.Trust, agent.GetPrincipal())
+			replace = replace || isInstalled(configPath, agent)
+			credentials, response, err := enrollment.EnrollNode(ctx, user.Dialer, user.Trust, agent.GetPrincipal(), replace)
 			if err != nil {
 				return err
 			}
@@ -55,6 +59,7 @@ func newAgentEnrollCommand(environment *command.Environment) *cobra.Command {
 	flags.StringVar(&configPath, "config", "", "configuration file to write")
 	flags.StringVar(&agent.Name, "name", "", "name of the agent, unique at your site (default: USER-HOST)")
 	flags.StringVar(&agent.MetricsAddress, "metrics-address", "", "HOST:PORT of the agent's unauthenticated metrics server")
+	flags.BoolVar(&replace, "replace", false, "take the place of your agent of that name on another machine")
 	markRequired(subcommand, "publish-root", "state-dir", "config")
 	return subcommand
 }

@@ -104,6 +104,14 @@ func requireUnclaimedFiles(configPath string, node *config.Node) error {
 	return requireNewConfig(configPath, node)
 }
 
+// isInstalled reports whether this machine has the configuration or the credentials of node, for which
+// requireUnclaimedFiles has succeeded.
+func isInstalled(configPath string, node *config.Node) bool {
+	_, configError := os.Stat(configPath)
+	_, credentialsError := identity.LoadCredentials(statedir.New(node.StateDirectories...))
+	return configError == nil || credentialsError == nil
+}
+
 // requireEmptyState refuses disks that hold the state of any site.
 func (i *installation) requireEmptyState() error {
 	for _, node := range i.getNodes() {

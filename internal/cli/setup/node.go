@@ -24,6 +24,7 @@ import (
 func newAddNodeCommand(environment *command.Environment) *cobra.Command {
 	var flags siteFlags
 	var name, configPath string
+	var replace bool
 	subcommand := &cobra.Command{
 		Use:       "add-node store|gateway",
 		Short:     "Set up a further store or gateway of your site on this machine",
@@ -35,7 +36,7 @@ func newAddNodeCommand(environment *command.Environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := addNode(ctx, admin, configPath, node); err != nil {
+			if err := addNode(ctx, admin, configPath, node, replace || isInstalled(configPath, node)); err != nil {
 				return err
 			}
 			return environment.PrintResult(map[string]string{"name": name, "address": node.AdvertiseAddress, "config_file": configPath},
@@ -47,6 +48,7 @@ func newAddNodeCommand(environment *command.Environment) *cobra.Command {
 	subcommand.Flags().StringVar(&configPath, "config", "", "configuration file to write")
 	subcommand.Flags().Uint16Var(&flags.basePort, "port", 0, "port of the node")
 	subcommand.Flags().StringVar(&flags.metricsAddress, "metrics-address", "", "HOST:PORT of the node's unauthenticated metrics server")
+	subcommand.Flags().BoolVar(&replace, "replace", false, "take the place of the node of that name on another machine")
 	markRequired(subcommand, "name", "config", "port")
 	return subcommand
 }
@@ -76,8 +78,8 @@ func (f *siteFlags) planFurtherNode(configPath string, subject principal.Princip
 }
 
 // addNode installs node. A store registers itself when it starts; a gateway is added to the directory.
-func addNode(ctx context.Context, admin *profile.Profile, configPath string, node *config.Node) error {
-	credentials, response, err := enrollment.EnrollNode(ctx, admin.Dialer, admin.Trust, node.GetPrincipal())
+func addNode(ctx context.Context, admin *profile.Profile, configPath string, node *config.Node, replace bool) error {
+	credentials, response, err := enrollment.EnrollNode(ctx, admin.Dialer, admin.Trust, node.GetPrincipal(), replace)
 	if err != nil {
 		return err
 	}

@@ -1,13 +1,16 @@
 package setup
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/server/agent"
@@ -48,12 +51,21 @@ func newServeCommand(environment *command.Environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			runtime, err := node.Open(configuration, logger)
-			if err != nil {
-				return fmt.Errorf("%s: %w", configPath, err)
+			for {
+				runtime, err := node.Open(configuration, logger)
+				if err != nil {
+					return fmt.Errorf("%s: %w", configPath, err)
+				}
+				err = runtime.Serve(subcommand.Context(), constructors[role])
+				_ = runtime.Close() // It cannot fail.
+				if !errors.Is(err, node.ErrFenced) {
+					return err
+				}
+				// The pause bounds the restarts of a node that cannot record that it is fenced.
+				if timing.Sleep(subcommand.Context(), time.Second) != nil {
+					return nil //nolint:nilerr // The node was interrupted.
+				}
 			}
-			defer runtime.Close()
-			return runtime.Serve(subcommand.Context(), constructors[role])
 		},
 	}
 	subcommand.Flags().StringVar(&configPath, "config", "", "the node's configuration file")

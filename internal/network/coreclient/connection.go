@@ -34,6 +34,8 @@ type Connection struct {
 	trust  *identity.Trust
 	site   string
 	lane   string
+	// waitForEpoch is nil unless RequireEpoch was called.
+	waitForEpoch func(context.Context) (uint64, error)
 
 	routes     atomic.Pointer[routeTable]
 	routeMutex sync.Mutex                     // serializes replacements of routes
@@ -55,8 +57,13 @@ func New(dialer *transport.Dialer, trust *identity.Trust, site string) *Connecti
 // delay other calls.
 func (c *Connection) WithLane(lane string) *Connection {
 	connection := New(c.dialer, c.trust, c.site)
-	connection.lane = lane
+	connection.lane, connection.waitForEpoch = lane, c.waitForEpoch
 	return connection
+}
+
+// RequireEpoch makes each call wait for the node's instance epoch, and declare it. It must precede all calls.
+func (c *Connection) RequireEpoch(waitForEpoch func(context.Context) (uint64, error)) {
+	c.waitForEpoch = waitForEpoch
 }
 
 // getEndpoints orders the cores: the own site, then the sites that are up, then the rest. Each

@@ -106,6 +106,13 @@ type attempt struct {
 }
 
 func (f *failover) beginAttempt(ctx context.Context, options []grpc.CallOption) (*attempt, error) {
+	if waitForEpoch := f.connection.waitForEpoch; waitForEpoch != nil {
+		epoch, err := waitForEpoch(ctx)
+		if err != nil {
+			return nil, err
+		}
+		ctx = transport.WithInstanceEpoch(ctx, epoch)
+	}
 	selected, err := f.selectEndpoint(ctx)
 	if err != nil {
 		return nil, err

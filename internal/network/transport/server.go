@@ -55,6 +55,7 @@ type Server struct {
 	bulkRoutes    *http.ServeMux
 	publicMethods map[string]bool
 	checkServing  func(fullMethodName string) error
+	checkCaller   CallerCheck
 	relay         Relay
 	observer      Observer
 	web           *Web
@@ -67,6 +68,7 @@ func NewServer(credentials *identity.Credentials, trust *identity.Trust, logger 
 	s := &Server{credentials: credentials, trust: trust, logger: logger, bulkRoutes: http.NewServeMux(), publicMethods: make(map[string]bool)}
 	s.observer = func(string, errcode.Code, time.Duration) {}
 	s.checkServing = func(string) error { return nil }
+	s.checkCaller = func(context.Context, principal.Principal, string) error { return nil }
 	s.rpcServer = grpc.NewServer(
 		grpc.Creds(establishedCredentials{}),
 		grpc.StaticStreamWindowSize(streamWindowSize),
@@ -114,6 +116,12 @@ func (s *Server) SetPublic(fullMethodNames ...string) {
 // SetServingCheck makes every gRPC call fail for which check returns an error.
 func (s *Server) SetServingCheck(check func(fullMethodName string) error) { s.checkServing = check }
 
+// CallerCheck returns the error with which a gRPC call of an authenticated caller fails, or nil.
+type CallerCheck func(ctx context.Context, caller principal.Principal, fullMethodName string) error
+
+// SetCallerCheck applies check to every gRPC method that is not public.
+func (s *Server) SetCallerCheck(check CallerCheck) { s.checkCaller = check }
+
 // SetRelay makes the server a gateway to the agents of its site.
 func (s *Server) SetRelay(relay Relay) { s.relay = relay }
 
@@ -145,8 +153,11 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string) error {
 	if err := s.checkServing(fullMethodName); err != nil || s.publicMethods[fullMethodName] {
 		return err
 	}
-	_, err := RequirePeer(ctx)
-	return err
+	caller, err := RequirePeer(ctx)
+	if err != nil {
+		return err
+	}
+	return s.checkCaller(ctx, caller, fullMethodName)
 }
 
 // Serve accepts connections until ctx ends. It then closes listener and every connection, waits

@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/node"
@@ -72,19 +73,36 @@ func (e *enrollment) EnrollNode(ctx context.Context, request *pb.EnrollNodeReque
 	if err := e.verifyKeyProof(enrolled, request.PublicKey, request.KeySignature); err != nil {
 		return nil, err
 	}
-	if enrolled.Role == principal.RoleAgent {
-		ctx, cancel := context.WithTimeout(ctx, coreTimeout)
-		defer cancel()
-		enrolled.Generation = caller.Generation
-		if _, err := e.core.RegisterPublisher(ctx, &pb.RegisterPublisherRequest{Name: enrolled.Name, OwnerName: caller.Name, OwnerGeneration: caller.Generation}); err != nil {
-			return nil, err
-		}
+	if enrolled.Generation, err = e.registerNode(ctx, caller, request); err != nil {
+		return nil, err
 	}
 	response, err := e.issueCertificate(enrolled, request.PublicKey)
 	if err == nil && enrolled.Role == principal.RoleGateway {
 		response.AuthoritySeed = e.authority.GetSeed()
 	}
 	return response, err
+}
+
+// registerNode records an enrolment by caller, and returns the generation of the new credentials.
+func (e *enrollment) registerNode(
+	ctx context.Context, caller principal.Principal, request *pb.EnrollNodeRequest,
+) (generation uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	defer cancel()
+	if version.Decode(e.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.Hashed {
+		record, err := pb.NewInstancesClient(e.runtime.Core).RegisterNode(ctx, &pb.RegisterNodeRequest{
+			Role: request.Role, Name: request.Name, PublicKey: request.PublicKey, Owner: transport.ToSubject(caller),
+			Replace: request.Replace, ReplaceIfRevoked: transport.GetCallerVersion(ctx) == version.Initial,
+		})
+		return record.GetGeneration(), err
+	}
+	if principal.Role(request.Role) != principal.RoleAgent {
+		return 0, nil
+	}
+	_, err = e.core.RegisterPublisher(ctx, &pb.RegisterPublisherRequest{
+		Name: request.Name, OwnerName: caller.Name, OwnerGeneration: caller.Generation,
+	})
+	return caller.Generation, err
 }
 
 // RenewCertificate accepts an expired certificate, so that a machine that was off for months needs

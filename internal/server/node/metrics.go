@@ -70,7 +70,7 @@ func (r *Runtime) setServing(isServing bool) {
 // checkHealth requires r.servingMutex.
 func (r *Runtime) checkHealth() error {
 	if !r.isServing {
-		return errors.New("the node is starting, stopping or waiting for its site's admission")
+		return errors.New("the node is starting, stopping, or waiting for its site's admission or for an instance epoch")
 	}
 	err := r.Trust.VerifyNotLost(r.Principal)
 	for _, check := range r.healthChecks {

@@ -28,7 +28,7 @@ const (
 type Constructor func(*Runtime) (Service, error)
 
 // Serve runs the node until ctx ends or a part of it fails. A node whose site is not yet admitted
-// waits for that before it calls construct.
+// waits for that before it calls construct. After ErrFenced the caller opens and serves the node again.
 func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
 	// The port is bound first, which also keeps a second process out of the state directories.
 	var listener net.Listener
@@ -40,16 +40,16 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
 		defer listener.Close()
 	}
 	if r.Config.MetricsAddress != "" {
-		stop, err := r.startMetricsServer()
+		stopMetrics, err := r.startMetricsServer()
 		if err != nil {
 			return err
 		}
-		defer stop()
+		defer stopMetrics()
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, stop := context.WithCancelCause(ctx)
 	var background sync.WaitGroup
 	defer background.Wait()
-	defer cancel()
+	defer stop(nil)
 	background.Go(func() { r.repairMirrors(ctx) })
 
 	r.AddWarnings(r.listClockWarnings)
@@ -66,12 +66,20 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
 	// Once a core runs, its replica is the source of its directory.
 	watchContext, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
-	background.Go(func() { r.Core.WatchDirectory(watchContext) })
+	// This connection does not wait for an instance epoch.
+	core := r.Core.WithLane("")
+	background.Go(func() { core.WatchDirectory(watchContext) })
 	if !r.waitForAdmission(ctx) {
 		return nil
 	}
 	if r.Principal.Role == principal.RoleCore {
 		stopWatching()
+	} else {
+		claimant := r.newClaimant(core, stop)
+		background.Go(func() { claimant.runClaims(ctx) })
+		if !claimant.waitUntilRoleMayStart(ctx) {
+			return nil
+		}
 	}
 
 	service, err := construct(r)
@@ -93,7 +101,11 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
 		return r.Server.Serve(groupContext, listener)
 	})
 	group.Go(func() error { return service(serviceContext) })
-	if err := group.Wait(); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+	err = group.Wait()
+	if errors.Is(context.Cause(ctx), ErrFenced) {
+		return ErrFenced
+	}
+	if ctx.Err() == nil || !errors.Is(err, context.Canceled) {
 		return err
 	}
 	return nil

@@ -61,6 +61,8 @@ type server struct {
 	minLogIndex atomic.Uint64
 	ready       chan struct{}
 	markReady   func()
+	// instanceEpoch is that of the last report.
+	instanceEpoch atomic.Uint64
 	// deletionsPending receives a value when the core may have fragments to delete.
 	deletionsPending chan struct{}
 	corrections      correctionQueue
@@ -173,6 +175,9 @@ func (s *server) sendReport(ctx context.Context) error {
 	response, err := s.durability.ReportStore(ctx, &pb.ReportStoreRequest{
 		Address: s.address, PublicKey: s.credentials.GetPublicKey(), Disks: s.disks.getReports(),
 	})
+	if err == nil && s.instanceEpoch.Swap(response.InstanceEpoch) != response.InstanceEpoch && s.isReady() {
+		notifyChannel(s.disks.attached) // Another instance may have taken groups meanwhile.
+	}
 	if err == nil && (response.GetHasDeletions() || !s.isReady()) {
 		notifyChannel(s.deletionsPending)
 	}

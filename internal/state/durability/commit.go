@@ -89,10 +89,12 @@ func setFragmentHashes(stripe *pb.Stripe, hashes [][]byte) error {
 	return nil
 }
 
-// isWorking reports whether none of the site, store and disks of group is known to be down.
+// isWorking reports whether none of the site, store and disks of group is known to be down, and the
+// store has had one instance since group was placed.
 func (t *transaction) isWorking(group *pb.Group) bool {
 	store := t.table.GetStore(group.Site, group.Store)
-	return placement.IsStoreOnline(t.table.GetSite(group.Site), store) && placement.CountFailedDisks(store, group) == 0
+	return placement.IsStoreOnline(t.table.GetSite(group.Site), store) && placement.CountFailedDisks(store, group) == 0 &&
+		group.Generation >= store.InstanceLogIndex
 }
 
 // isAcknowledged reports whether acknowledgement has the generation, disks and hashes of group.

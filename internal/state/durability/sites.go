@@ -85,6 +85,9 @@ func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 		return nil
 	}
 	store.Address, store.PublicKey = update.Address, update.PublicKey
+	if update.InstanceEpoch != 0 && update.InstanceEpoch != store.InstanceEpoch {
+		store.InstanceEpoch, store.InstanceLogIndex = update.InstanceEpoch, t.entry.Index
+	}
 	for _, disk := range store.Disks {
 		if !disk.Failed {
 			disk.Failed, disk.FailedSinceNs = true, t.entry.TimeNanos

@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
@@ -73,7 +74,20 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 	for _, disk := range update.Disks {
 		disk.Slow = disk.Slow && s.replica.GetVersion(raftgroup.Durability) >= version.Hashed
 	}
-	if isStoreChanged(known, update) {
+	if s.replica.GetVersion(raftgroup.Durability) >= version.Hashed {
+		update.InstanceEpoch = transport.GetInstanceEpoch(ctx)
+	}
+	hasNewEpoch := update.InstanceEpoch != 0 && update.InstanceEpoch != known.GetInstanceEpoch()
+	if hasNewEpoch {
+		// The check that admitted the call may have read a stale replica.
+		if err := s.replica.WaitLinearizable(ctx, raftgroup.Access); err != nil {
+			return nil, err
+		}
+		if err := membership.VerifyEpoch(s.replica.GetReader(raftgroup.Access), caller, update.InstanceEpoch); err != nil {
+			return nil, err
+		}
+	}
+	if hasNewEpoch || isStoreChanged(known, update) {
 		if state.table.GetSite(caller.Site) == nil {
 			if err := s.catchUp(ctx); err != nil {
 				return nil, err
@@ -83,6 +97,7 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 			return nil, err
 		}
 	}
+	response.InstanceEpoch = update.InstanceEpoch
 	return response, nil
 }
 

@@ -47,6 +47,7 @@ func New(runtime *node.Runtime, replica *consensus.Node, getBackupTime func() ti
 	s := &service{runtime: runtime, replica: replica, getBackupTime: getBackupTime}
 	pb.RegisterMembershipServer(runtime.Server, s)
 	runtime.Server.SetPublic(pb.Membership_GetDirectory_FullMethodName, pb.Membership_JoinSite_FullMethodName, pb.Membership_ReturnSite_FullMethodName)
+	registerInstanceService(s)
 	runtime.AddCollector(s.collectMetrics)
 	runtime.AddHealthCheck(s.checkHealth)
 	runtime.AddWarnings(s.listNodeWarnings)

@@ -25,6 +25,7 @@ const (
 	userPrefix        = "mu" // + site@name: User
 	userTokenPrefix   = "mt" // + site@name: TokenRecord
 	publisherPrefix   = "mp" // + site@name: Publisher
+	nodePrefix        = "mi" // + site@role/name: NodeRecord
 )
 
 // getMemberKey puts the site first, so that one site's records are adjacent.
@@ -120,10 +121,17 @@ func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Mes
 	if FindSite(t.directory, t.actorSite) == nil {
 		return nil, errcode.New(errcode.Denied, "site %q is not a member of the federation", t.actorSite)
 	}
-	if err := principal.VerifyNotRevoked(FindSite(t.directory, t.actorSite), principal.FromSubject(command.GetActor())); err != nil {
+	actor := principal.FromSubject(command.GetActor())
+	if err := principal.VerifyNotRevoked(FindSite(t.directory, t.actorSite), actor); err != nil {
 		return nil, err
 	}
 	switch command := command.GetCommand().(type) {
+	case *pb.MembershipCommand_ClaimEpoch:
+		return t.claimEpoch(actor, command.ClaimEpoch)
+	case *pb.MembershipCommand_SelectInstance:
+		return t.selectInstance(command.SelectInstance)
+	case *pb.MembershipCommand_RegisterNode:
+		return t.registerNode(command.RegisterNode)
 	case *pb.MembershipCommand_InviteSite:
 		return t.inviteSite(command.InviteSite)
 	case *pb.MembershipCommand_ApproveSite:

@@ -1,0 +1,40 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/cli/command"
+)
+
+func newNodeSelectCommand(environment *command.Environment) *cobra.Command {
+	usage := "select store|gateway|agent NAME COPY_ID"
+	summary := "Make a refused copy of a node, which 'status' names, the one that acts as that node"
+	return newCommand(environment, usage, summary, cobra.ExactArgs(3), runNodeSelect)
+}
+
+func runNodeSelect(ctx context.Context, s session, arguments []string) error {
+	request := &pb.SelectInstanceRequest{Role: arguments[0], Name: arguments[1], CopyId: arguments[2]}
+	var record *pb.NodeRecord
+	err := s.waitUntilDone(ctx, func() (_ blocker, err error) {
+		ctx, cancel := s.WithTimeout(ctx)
+		defer cancel()
+		record, err = pb.NewInstancesClient(s.Core).SelectInstance(ctx, request)
+		if err != nil || principal.GetCopyID(record.Holder) == request.CopyId {
+			return blocker{}, err
+		}
+		description := fmt.Sprintf("copy %q has not claimed the epoch; it must be running", request.CopyId)
+		return blocker{description: description}, nil
+	})
+	if err != nil {
+		return err
+	}
+	result := map[string]any{"copy_id": request.CopyId, "host": record.Holder.Host, "epoch": record.Epoch}
+	return s.PrintResult(result, fmt.Sprintf("%s %s now runs on %s; any other copy is fenced, and keeps its files",
+		request.Role, request.Name, names.EscapeText(record.Holder.Host)))
+}
