@@ -33,6 +33,12 @@ The administrator first selected a copy by its process's random ID. A refused st
 after a second, and `status` lags by up to 4 s, so the first test on real processes selected an ID that
 no longer existed. A copy is now named by a digest of its installation and its kernel's boot ID.
 
+## A dead store
+
+A dead store blocks the activation, so declaring it lost cannot need a new command. The declaration is an
+`update_store` with no address and no disk, which version 1 accepts: every disk has then failed, and a
+leader of either version rebuilds the groups. The store's next report undoes it.
+
 ## Limits
 
 A clone of a running virtual machine with its memory has the holder's random ID. An agent of 35c7da3

@@ -15,7 +15,10 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
-const owner = "site01"
+const (
+	owner     = "site01"
+	diskCount = 3
+)
 
 var selectCommandPattern = regexp.MustCompile(`'fedstore (node select [^']+)'`)
 
@@ -31,7 +34,7 @@ func startFederation(t *testing.T, siteCount int) *federation {
 	topology := sim.NewTopology(siteCount)
 	topology.RoundTripMS = new(1.0)
 	for index := range topology.Sites {
-		topology.Sites[index].DiskCount = new(3)
+		topology.Sites[index].DiskCount = new(diskCount)
 	}
 	return &federation{simtest.Start(t, topology), map[string][]byte{}}
 }
@@ -59,10 +62,10 @@ type status struct {
 	Warnings          []struct{ Kind, Message string }
 }
 
-// findWarning returns the message of a warning of kind that contains text, or "".
+// findWarning returns the message of a warning whose kind begins with kind and that contains text, or "".
 func (s status) findWarning(kind, text string) string {
 	for _, warning := range s.Warnings {
-		if warning.Kind == kind && strings.Contains(warning.Message, text) {
+		if strings.HasPrefix(warning.Kind, kind) && strings.Contains(warning.Message, text) {
 			return warning.Message
 		}
 	}

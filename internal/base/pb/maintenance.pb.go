@@ -268,6 +268,51 @@ func (x *UpdateCopiesProgress) GetPosition() *Position {
 	return nil
 }
 
+type DeclareStoreLostRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A store of the caller's site.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareStoreLostRequest) Reset() {
+	*x = DeclareStoreLostRequest{}
+	mi := &file_fedstore_v1_maintenance_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareStoreLostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareStoreLostRequest) ProtoMessage() {}
+
+func (x *DeclareStoreLostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_maintenance_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareStoreLostRequest.ProtoReflect.Descriptor instead.
+func (*DeclareStoreLostRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_maintenance_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DeclareStoreLostRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 var File_fedstore_v1_maintenance_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_maintenance_proto_rawDesc = "" +
@@ -292,12 +337,15 @@ const file_fedstore_v1_maintenance_proto_rawDesc = "" +
 	"totalBytes\x12&\n" +
 	"\x0fdelete_after_ns\x18\x03 \x01(\x03R\rdeleteAfterNs\x124\n" +
 	"\bfailures\x18\x04 \x03(\v2\x18.fedstore.v1.FileFailureR\bfailures\x121\n" +
-	"\bposition\x18\x05 \x01(\v2\x15.fedstore.v1.PositionR\bposition2\xbc\x02\n" +
+	"\bposition\x18\x05 \x01(\v2\x15.fedstore.v1.PositionR\bposition\"-\n" +
+	"\x17DeclareStoreLostRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\x8a\x03\n" +
 	"\x12StorageMaintenance\x12@\n" +
 	"\x0fGetStorageSites\x12\x12.fedstore.v1.Empty\x1a\x19.fedstore.v1.StorageSites\x12K\n" +
 	"\x0eCheckManifests\x12\x12.fedstore.v1.Empty\x1a#.fedstore.v1.CheckManifestsProgress0\x01\x12@\n" +
 	"\n" +
-	"ChangeDisk\x12\x1e.fedstore.v1.ChangeDiskCommand\x1a\x12.fedstore.v1.Empty\x12U\n" +
+	"ChangeDisk\x12\x1e.fedstore.v1.ChangeDiskCommand\x1a\x12.fedstore.v1.Empty\x12L\n" +
+	"\x10DeclareStoreLost\x12$.fedstore.v1.DeclareStoreLostRequest\x1a\x12.fedstore.v1.Empty\x12U\n" +
 	"\fUpdateCopies\x12 .fedstore.v1.UpdateCopiesRequest\x1a!.fedstore.v1.UpdateCopiesProgress0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
@@ -312,37 +360,40 @@ func file_fedstore_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_maintenance_proto_rawDescData
 }
 
-var file_fedstore_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_fedstore_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_fedstore_v1_maintenance_proto_goTypes = []any{
-	(*StorageSites)(nil),           // 0: fedstore.v1.StorageSites
-	(*CheckManifestsProgress)(nil), // 1: fedstore.v1.CheckManifestsProgress
-	(*UpdateCopiesRequest)(nil),    // 2: fedstore.v1.UpdateCopiesRequest
-	(*UpdateCopiesProgress)(nil),   // 3: fedstore.v1.UpdateCopiesProgress
-	(*StorageSite)(nil),            // 4: fedstore.v1.StorageSite
-	(CopyAction)(0),                // 5: fedstore.v1.CopyAction
-	(*FileFailure)(nil),            // 6: fedstore.v1.FileFailure
-	(*Position)(nil),               // 7: fedstore.v1.Position
-	(*Empty)(nil),                  // 8: fedstore.v1.Empty
-	(*ChangeDiskCommand)(nil),      // 9: fedstore.v1.ChangeDiskCommand
+	(*StorageSites)(nil),            // 0: fedstore.v1.StorageSites
+	(*CheckManifestsProgress)(nil),  // 1: fedstore.v1.CheckManifestsProgress
+	(*UpdateCopiesRequest)(nil),     // 2: fedstore.v1.UpdateCopiesRequest
+	(*UpdateCopiesProgress)(nil),    // 3: fedstore.v1.UpdateCopiesProgress
+	(*DeclareStoreLostRequest)(nil), // 4: fedstore.v1.DeclareStoreLostRequest
+	(*StorageSite)(nil),             // 5: fedstore.v1.StorageSite
+	(CopyAction)(0),                 // 6: fedstore.v1.CopyAction
+	(*FileFailure)(nil),             // 7: fedstore.v1.FileFailure
+	(*Position)(nil),                // 8: fedstore.v1.Position
+	(*Empty)(nil),                   // 9: fedstore.v1.Empty
+	(*ChangeDiskCommand)(nil),       // 10: fedstore.v1.ChangeDiskCommand
 }
 var file_fedstore_v1_maintenance_proto_depIdxs = []int32{
-	4, // 0: fedstore.v1.StorageSites.sites:type_name -> fedstore.v1.StorageSite
-	5, // 1: fedstore.v1.UpdateCopiesRequest.action:type_name -> fedstore.v1.CopyAction
-	6, // 2: fedstore.v1.UpdateCopiesProgress.failures:type_name -> fedstore.v1.FileFailure
-	7, // 3: fedstore.v1.UpdateCopiesProgress.position:type_name -> fedstore.v1.Position
-	8, // 4: fedstore.v1.StorageMaintenance.GetStorageSites:input_type -> fedstore.v1.Empty
-	8, // 5: fedstore.v1.StorageMaintenance.CheckManifests:input_type -> fedstore.v1.Empty
-	9, // 6: fedstore.v1.StorageMaintenance.ChangeDisk:input_type -> fedstore.v1.ChangeDiskCommand
-	2, // 7: fedstore.v1.StorageMaintenance.UpdateCopies:input_type -> fedstore.v1.UpdateCopiesRequest
-	0, // 8: fedstore.v1.StorageMaintenance.GetStorageSites:output_type -> fedstore.v1.StorageSites
-	1, // 9: fedstore.v1.StorageMaintenance.CheckManifests:output_type -> fedstore.v1.CheckManifestsProgress
-	8, // 10: fedstore.v1.StorageMaintenance.ChangeDisk:output_type -> fedstore.v1.Empty
-	3, // 11: fedstore.v1.StorageMaintenance.UpdateCopies:output_type -> fedstore.v1.UpdateCopiesProgress
-	8, // [8:12] is the sub-list for method output_type
-	4, // [4:8] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5,  // 0: fedstore.v1.StorageSites.sites:type_name -> fedstore.v1.StorageSite
+	6,  // 1: fedstore.v1.UpdateCopiesRequest.action:type_name -> fedstore.v1.CopyAction
+	7,  // 2: fedstore.v1.UpdateCopiesProgress.failures:type_name -> fedstore.v1.FileFailure
+	8,  // 3: fedstore.v1.UpdateCopiesProgress.position:type_name -> fedstore.v1.Position
+	9,  // 4: fedstore.v1.StorageMaintenance.GetStorageSites:input_type -> fedstore.v1.Empty
+	9,  // 5: fedstore.v1.StorageMaintenance.CheckManifests:input_type -> fedstore.v1.Empty
+	10, // 6: fedstore.v1.StorageMaintenance.ChangeDisk:input_type -> fedstore.v1.ChangeDiskCommand
+	4,  // 7: fedstore.v1.StorageMaintenance.DeclareStoreLost:input_type -> fedstore.v1.DeclareStoreLostRequest
+	2,  // 8: fedstore.v1.StorageMaintenance.UpdateCopies:input_type -> fedstore.v1.UpdateCopiesRequest
+	0,  // 9: fedstore.v1.StorageMaintenance.GetStorageSites:output_type -> fedstore.v1.StorageSites
+	1,  // 10: fedstore.v1.StorageMaintenance.CheckManifests:output_type -> fedstore.v1.CheckManifestsProgress
+	9,  // 11: fedstore.v1.StorageMaintenance.ChangeDisk:output_type -> fedstore.v1.Empty
+	9,  // 12: fedstore.v1.StorageMaintenance.DeclareStoreLost:output_type -> fedstore.v1.Empty
+	3,  // 13: fedstore.v1.StorageMaintenance.UpdateCopies:output_type -> fedstore.v1.UpdateCopiesProgress
+	9,  // [9:14] is the sub-list for method output_type
+	4,  // [4:9] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_maintenance_proto_init() }
@@ -358,7 +409,7 @@ func file_fedstore_v1_maintenance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_maintenance_proto_rawDesc), len(file_fedstore_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	StorageMaintenance_GetStorageSites_FullMethodName = "/fedstore.v1.StorageMaintenance/GetStorageSites"
-	StorageMaintenance_CheckManifests_FullMethodName  = "/fedstore.v1.StorageMaintenance/CheckManifests"
-	StorageMaintenance_ChangeDisk_FullMethodName      = "/fedstore.v1.StorageMaintenance/ChangeDisk"
-	StorageMaintenance_UpdateCopies_FullMethodName    = "/fedstore.v1.StorageMaintenance/UpdateCopies"
+	StorageMaintenance_GetStorageSites_FullMethodName  = "/fedstore.v1.StorageMaintenance/GetStorageSites"
+	StorageMaintenance_CheckManifests_FullMethodName   = "/fedstore.v1.StorageMaintenance/CheckManifests"
+	StorageMaintenance_ChangeDisk_FullMethodName       = "/fedstore.v1.StorageMaintenance/ChangeDisk"
+	StorageMaintenance_DeclareStoreLost_FullMethodName = "/fedstore.v1.StorageMaintenance/DeclareStoreLost"
+	StorageMaintenance_UpdateCopies_FullMethodName     = "/fedstore.v1.StorageMaintenance/UpdateCopies"
 )
 
 // StorageMaintenanceClient is the client API for StorageMaintenance service.
@@ -36,6 +37,8 @@ type StorageMaintenanceClient interface {
 	CheckManifests(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CheckManifestsProgress], error)
 	// For the site's own administrators. The core removes an evacuated disk by itself.
 	ChangeDisk(ctx context.Context, in *ChangeDiskCommand, opts ...grpc.CallOption) (*Empty, error)
+	// For the site's own administrators. The store must be down. Its next report undoes the declaration.
+	DeclareStoreLost(ctx context.Context, in *DeclareStoreLostRequest, opts ...grpc.CallOption) (*Empty, error)
 	// For the collection's owner. It is idempotent.
 	UpdateCopies(ctx context.Context, in *UpdateCopiesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[UpdateCopiesProgress], error)
 }
@@ -87,6 +90,16 @@ func (c *storageMaintenanceClient) ChangeDisk(ctx context.Context, in *ChangeDis
 	return out, nil
 }
 
+func (c *storageMaintenanceClient) DeclareStoreLost(ctx context.Context, in *DeclareStoreLostRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, StorageMaintenance_DeclareStoreLost_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storageMaintenanceClient) UpdateCopies(ctx context.Context, in *UpdateCopiesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[UpdateCopiesProgress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &StorageMaintenance_ServiceDesc.Streams[1], StorageMaintenance_UpdateCopies_FullMethodName, cOpts...)
@@ -117,6 +130,8 @@ type StorageMaintenanceServer interface {
 	CheckManifests(*Empty, grpc.ServerStreamingServer[CheckManifestsProgress]) error
 	// For the site's own administrators. The core removes an evacuated disk by itself.
 	ChangeDisk(context.Context, *ChangeDiskCommand) (*Empty, error)
+	// For the site's own administrators. The store must be down. Its next report undoes the declaration.
+	DeclareStoreLost(context.Context, *DeclareStoreLostRequest) (*Empty, error)
 	// For the collection's owner. It is idempotent.
 	UpdateCopies(*UpdateCopiesRequest, grpc.ServerStreamingServer[UpdateCopiesProgress]) error
 	mustEmbedUnimplementedStorageMaintenanceServer()
@@ -137,6 +152,9 @@ func (UnimplementedStorageMaintenanceServer) CheckManifests(*Empty, grpc.ServerS
 }
 func (UnimplementedStorageMaintenanceServer) ChangeDisk(context.Context, *ChangeDiskCommand) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeDisk not implemented")
+}
+func (UnimplementedStorageMaintenanceServer) DeclareStoreLost(context.Context, *DeclareStoreLostRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeclareStoreLost not implemented")
 }
 func (UnimplementedStorageMaintenanceServer) UpdateCopies(*UpdateCopiesRequest, grpc.ServerStreamingServer[UpdateCopiesProgress]) error {
 	return status.Error(codes.Unimplemented, "method UpdateCopies not implemented")
@@ -209,6 +227,24 @@ func _StorageMaintenance_ChangeDisk_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StorageMaintenance_DeclareStoreLost_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeclareStoreLostRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StorageMaintenanceServer).DeclareStoreLost(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StorageMaintenance_DeclareStoreLost_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StorageMaintenanceServer).DeclareStoreLost(ctx, req.(*DeclareStoreLostRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _StorageMaintenance_UpdateCopies_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(UpdateCopiesRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -234,6 +270,10 @@ var StorageMaintenance_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeDisk",
 			Handler:    _StorageMaintenance_ChangeDisk_Handler,
+		},
+		{
+			MethodName: "DeclareStoreLost",
+			Handler:    _StorageMaintenance_DeclareStoreLost_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -43,6 +43,8 @@ func getDiskState(site *pb.StorageSite, store *pb.StorageStore, disk *pb.Storage
 	switch {
 	case disk.Evacuating:
 		return "evacuating"
+	case placement.IsStoreLost(store):
+		return "lost"
 	case disk.Failed:
 		return "failed"
 	case !placement.IsStoreOnline(site, store):

@@ -16,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 type fsckJSON struct {
@@ -60,6 +61,8 @@ type fsckRun struct {
 	session
 	fsckOptions
 	lostSites map[string]bool
+	// lostStores is by getStoreName.
+	lostStores map[string]bool
 	// lastStripeID is that of the last manifest that was compared.
 	lastStripeID uint64
 	// mutex guards result.StripeCount, result.ViolationCount, errs and the standard error.
@@ -92,7 +95,7 @@ func runFsck(ctx context.Context, s session, options fsckOptions) error {
 	}
 	run := &fsckRun{
 		session: s, fsckOptions: options, lastStripeID: options.startAfter, lostSites: map[string]bool{},
-		result: fsckJSON{UncheckedStores: []string{}, CountOnlyStores: []string{}},
+		lostStores: map[string]bool{}, result: fsckJSON{UncheckedStores: []string{}, CountOnlyStores: []string{}},
 	}
 	stores := run.probeStores(ctx, sites)
 	var checks sync.WaitGroup
@@ -130,15 +133,22 @@ func (r *fsckRun) getResumePosition(stores map[string]*storeCheck) uint64 {
 	return position
 }
 
-// probeStores records the lost sites, and returns by name the stores with disks at the other sites.
+// probeStores records the lost sites and stores, and returns by name the other stores with disks.
 func (r *fsckRun) probeStores(ctx context.Context, sites []*pb.StorageSite) map[string]*storeCheck {
 	stores := map[string]*storeCheck{}
 	var probes sync.WaitGroup
 	for _, site := range sites {
 		r.lostSites[site.Name] = site.State == pb.SiteState_SITE_STATE_LOST
 		for _, store := range site.Stores {
-			if !r.lostSites[site.Name] && len(store.Disks) > 0 {
-				check := newStoreCheck(r, &pb.Group{Site: site.Name, Store: store.Name, StoreAddress: store.Address})
+			location := &pb.Group{Site: site.Name, Store: store.Name, StoreAddress: store.Address}
+			if placement.IsStoreLost(store) {
+				r.lostStores[getStoreName(location)] = true
+				if slices.ContainsFunc(store.Disks, func(disk *pb.StorageDisk) bool { return disk.UsedBytes > 0 }) {
+					r.PrintMessage("the counts omit the fragments of lost store %s; "+
+						"'fedstore status' counts the degraded and unreadable stripes", getStoreName(location))
+				}
+			} else if !r.lostSites[site.Name] && len(store.Disks) > 0 {
+				check := newStoreCheck(r, location)
 				stores[check.name] = check
 				probes.Go(func() { check.probeRelease(ctx) })
 			}
@@ -156,7 +166,8 @@ func (r *fsckRun) listRequiredFragments(stripe *pb.Stripe) map[string][]fragment
 	}
 	required := map[string][]fragmentRecord{}
 	for groupIndex, group := range stripe.Groups {
-		if name := getStoreName(group); !r.lostSites[group.Site] && cmp.Or(r.siteName, group.Site) == group.Site {
+		name := getStoreName(group)
+		if !r.lostSites[group.Site] && !r.lostStores[name] && cmp.Or(r.siteName, group.Site) == group.Site {
 			required[name] = append(required[name], listFragmentRecords(stripe.Id, uint32(groupIndex), group)...)
 		}
 	}

@@ -38,3 +38,19 @@ func runNodeSelect(ctx context.Context, s session, arguments []string) error {
 	return s.PrintResult(result, fmt.Sprintf("%s %s now runs on %s; any other copy is fenced, and keeps its files",
 		request.Role, request.Name, names.EscapeText(record.Holder.Host)))
 }
+
+func newNodeDeclareLostCommand(environment *command.Environment) *cobra.Command {
+	summary := "Repair the groups of a dead store of your site at once, and stop waiting for it"
+	return newCommand(environment, "declare-lost STORE", summary, cobra.ExactArgs(1), runNodeDeclareLost)
+}
+
+func runNodeDeclareLost(ctx context.Context, s session, arguments []string) error {
+	ctx, cancel := s.WithTimeout(ctx)
+	defer cancel()
+	request := &pb.DeclareStoreLostRequest{Name: arguments[0]}
+	if _, err := pb.NewStorageMaintenanceClient(s.Core).DeclareStoreLost(ctx, request); err != nil {
+		return err
+	}
+	return s.PrintResult(map[string]string{"name": request.Name, "state": "lost"},
+		fmt.Sprintf("store %s is lost; 'fedstore status' shows the repair of its groups", request.Name))
+}

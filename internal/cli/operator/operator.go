@@ -32,7 +32,7 @@ func AddCommands(root *cobra.Command, environment *command.Environment) {
 	command.GetGroup(root, "stripe", "Inspect the stripes of durable copies").AddCommand(newStripeListCommand(environment))
 	command.GetGroup(root, "site", "Admit and manage sites").AddCommand(newSiteListCommand(environment), newSiteLeaveCommand(environment))
 	command.GetGroup(root, "node", "Manage the stores, gateways and agents of your site").AddCommand(
-		newNodeSelectCommand(environment))
+		newNodeSelectCommand(environment), newNodeDeclareLostCommand(environment))
 	command.GetGroup(root, "disk", "Manage the fragment disks of your site").AddCommand(
 		newDiskListCommand(environment), newDiskAddCommand(environment), newDiskRemoveCommand(environment), newDiskReplaceCommand(environment))
 }

@@ -79,6 +79,13 @@ func IsStoreOnline(site *pb.StorageSite, store *pb.StorageStore) bool {
 	return store != nil && !store.Down && IsOnline(site.State)
 }
 
+// IsStoreLost reports whether an administrator has declared store lost, and it has not reported since.
+// The declaration is an update without an address or a disk, which every federation version accepts.
+func IsStoreLost(store *pb.StorageStore) bool {
+	return store != nil && store.Address == "" &&
+		!slices.ContainsFunc(store.Disks, func(disk *pb.StorageDisk) bool { return !disk.Failed })
+}
+
 // CountFailedDisks returns the number of fragments of group on disks of store that do not work.
 func CountFailedDisks(store *pb.StorageStore, group *pb.Group) int {
 	failedCount := 0

@@ -41,6 +41,9 @@ func (p policy) hasElapsed(sinceNanos int64, duration time.Duration) bool {
 
 // isOverdue reports whether the groups of an offline store are to be rebuilt for a stripe with margin.
 func (p policy) isOverdue(site *pb.StorageSite, store *pb.StorageStore, margin int) bool {
+	if placement.IsStoreLost(store) {
+		return true
+	}
 	delay := p.gracePeriod
 	if margin <= 0 {
 		delay = min(delay, maxUrgentDelay)

@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 const (
@@ -101,7 +102,8 @@ func (c *controller) markSilentStores(ctx context.Context, table *durability.Sit
 		return nil
 	}
 	for _, store := range table.GetSite(c.site).GetStores() {
-		if store.Down || now.Sub(c.heartbeats.getLastHeartbeat(store.Name)) < storeTimeout {
+		// A leader of version 1 would wait for the grace period if a lost store were marked down.
+		if store.Down || placement.IsStoreLost(store) || now.Sub(c.heartbeats.getLastHeartbeat(store.Name)) < storeTimeout {
 			continue
 		}
 		c.logger.Warn("store stopped reporting", "store", store.Name, "timeout", storeTimeout)

@@ -12,10 +12,12 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 const (
@@ -53,6 +55,37 @@ func (s *service) ChangeDisk(ctx context.Context, request *pb.ChangeDiskCommand)
 func (s *service) changeDisk(ctx context.Context, command *pb.ChangeDiskCommand) error {
 	_, _, err := s.proposeCommand(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeDisk{ChangeDisk: command}})
 	return err
+}
+
+// DeclareStoreLost implements pb.StorageMaintenanceServer. It gives the site's core time to notice a store
+// that has only just stopped.
+func (s *service) DeclareStoreLost(ctx context.Context, request *pb.DeclareStoreLostRequest) (*pb.Empty, error) {
+	caller, err := transport.RequirePeer(ctx, principal.RoleAdmin)
+	if err != nil {
+		return nil, err
+	}
+	start := time.Now()
+	for range timing.Repeat(ctx, controlInterval, timing.Immediately) {
+		state, err := s.openCurrentSnapshot(ctx)
+		if err != nil {
+			return nil, err
+		}
+		state.Close()
+		switch store := state.table.GetStore(caller.Site, request.Name); {
+		case store == nil:
+			return nil, errcode.New(errcode.NotFound, "site %s has no store %.80q; 'fedstore disk list' shows the names",
+				caller.Site, request.Name)
+		case placement.IsStoreLost(store):
+			return &pb.Empty{}, nil
+		case store.Down:
+			return &pb.Empty{}, s.updateStore(ctx, caller.Site, &pb.StorageStore{Name: store.Name, PublicKey: store.PublicKey})
+		case time.Since(start) > 3*storeTimeout:
+			return nil, errcode.New(errcode.Conflict,
+				"store %s@%s is not down; only one that has stopped reporting to its site's core can be declared lost",
+				store.Name, caller.Site)
+		}
+	}
+	return nil, ctx.Err()
 }
 
 // CheckManifests implements pb.StorageMaintenanceServer.

@@ -175,6 +175,9 @@ func getSiteStatus(site *pb.StorageSite) *pb.SiteStatus {
 	status := &pb.SiteStatus{Name: site.Name, State: site.State, Regions: site.Regions, PledgedBytes: site.PledgeBytes, UsedBytes: site.UsedBytes}
 	status.RepairBytesPerSecond, status.LinkBytesPerSecond = placement.GetRepairBudget(site), site.LinkBytesPerSecond
 	for _, store := range site.Stores {
+		if placement.IsStoreLost(store) {
+			continue
+		}
 		for _, disk := range store.Disks {
 			if disk.Failed {
 				status.FailedDiskCount++

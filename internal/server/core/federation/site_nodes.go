@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 // nodeReport is the result of probing one gateway or store of this site.
@@ -88,7 +89,7 @@ func (s *service) probeOwnNodes(ctx context.Context) ([]nodeReport, error) {
 	return reports, nil
 }
 
-// listOwnNodes returns the site's gateways, and its stores that have a disk.
+// listOwnNodes returns the site's gateways, and its stores that have a disk and are not lost.
 func (s *service) listOwnNodes() ([]transport.Target, error) {
 	site := s.runtime.Principal.Site
 	if s.replica.GetStaleness(raftgroup.Durability) > maxHealthyStaleness {
@@ -102,7 +103,7 @@ func (s *service) listOwnNodes() ([]transport.Target, error) {
 	}
 	targets := transport.GetGatewayTargets(s.runtime.Trust.GetSite(site))
 	for _, store := range table.GetSite(site).GetStores() {
-		if len(store.Disks) > 0 {
+		if len(store.Disks) > 0 && !placement.IsStoreLost(store) {
 			targets = append(targets, transport.GetStoreTarget(&pb.Group{Site: site, Store: store.Name, StoreAddress: store.Address}))
 		}
 	}
