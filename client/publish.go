@@ -57,9 +57,13 @@ func (c *Client) Publish(ctx context.Context, directory, collection string, opti
 	if err != nil {
 		return PublishResult{}, err
 	}
+	agentKey, err := c.profile.GetAgentKey()
+	if err != nil {
+		return PublishResult{}, err
+	}
 	request := &pb.PublishRequest{
 		Name: collection, Root: []byte(root), Excludes: options.Excludes, Region: options.Region,
-		DryRun: options.DryRun, ConfirmDeletions: options.ConfirmDeletions,
+		DryRun: options.DryRun, ConfirmDeletions: options.ConfirmDeletions, ExpectedPublicKey: agentKey,
 	}
 	var result PublishResult
 	var earlierChangedCount uint64

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/network/config"
 )
 
 // A second machine with the same host name derives the same default name for its agent.
@@ -34,6 +36,15 @@ func TestEnrollmentRefusesNameInUse(t *testing.T) {
 	require.NoError(t, agent.Start())
 	t.Cleanup(func() { _ = agent.Wait() })
 	require.Equal(t, "content", string(f.RunAsUser(t, owner, "cat", "data:file").Stdout))
+
+	// The first machine's paths are not looked up on the second, unless its user asks for that.
+	publish := []string{"publish", directory, "--name", "data"}
+	require.Contains(t, string(f.RequireExit(t, 1, f.GetUserProfile(owner), publish...).Stderr), "another machine")
+	f.RequireExit(t, 0, profile, publish...)
+	replacement, err := config.LoadNode(configPath)
+	require.NoError(t, err)
+	f.RunAsUser(t, owner, "agent", "use", replacement.Name)
+	f.RunAsUser(t, owner, publish...)
 
 	addStore := func(expectedCode int, machine string, flags ...string) {
 		f.RequireExit(t, expectedCode, f.GetAdminProfile(owner), append([]string{

@@ -32,8 +32,10 @@ type PublishRequest struct {
 	DryRun   bool     `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Applies deletions that are otherwise withheld because a file system may be unmounted.
 	ConfirmDeletions bool `protobuf:"varint,6,opt,name=confirm_deletions,json=confirmDeletions,proto3" json:"confirm_deletions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If set, an agent with another key refuses: root is a path on the machine of that enrolment.
+	ExpectedPublicKey []byte `protobuf:"bytes,40,opt,name=expected_public_key,json=expectedPublicKey,proto3" json:"expected_public_key,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PublishRequest) Reset() {
@@ -106,6 +108,13 @@ func (x *PublishRequest) GetConfirmDeletions() bool {
 		return x.ConfirmDeletions
 	}
 	return false
+}
+
+func (x *PublishRequest) GetExpectedPublicKey() []byte {
+	if x != nil {
+		return x.ExpectedPublicKey
+	}
+	return nil
 }
 
 // PublishProgress has cumulative counts. failures, warnings and positions are new since the last
@@ -518,14 +527,15 @@ var File_fedstore_v1_agent_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/agent.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xb2\x01\n" +
+	"\x17fedstore/v1/agent.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xe2\x01\n" +
 	"\x0ePublishRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1a\n" +
 	"\bexcludes\x18\x03 \x03(\tR\bexcludes\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12+\n" +
-	"\x11confirm_deletions\x18\x06 \x01(\bR\x10confirmDeletions\"\x98\x03\n" +
+	"\x11confirm_deletions\x18\x06 \x01(\bR\x10confirmDeletions\x12.\n" +
+	"\x13expected_public_key\x18( \x01(\fR\x11expectedPublicKey\"\x98\x03\n" +
 	"\x0fPublishProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +

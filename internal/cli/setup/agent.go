@@ -46,7 +46,7 @@ func newAgentEnrollCommand(environment *command.Environment) *cobra.Command {
 			if err := installNode(configPath, agent, credentials, response.Directory); err != nil {
 				return err
 			}
-			if err := selectAgent(user, agent.Name); err != nil {
+			if err := user.SelectAgent(agent.Name, credentials.GetPublicKey()); err != nil {
 				return err
 			}
 			return environment.PrintResult(map[string]string{"agent": agent.Name, "config_file": configPath},
@@ -105,12 +105,6 @@ func prepareAgent(configPath string, agent *config.Node) error {
 	return nil
 }
 
-func selectAgent(user *profile.Profile, name string) error {
-	settings := user.Settings
-	settings.AgentName = name
-	return profile.SaveSettings(user.Directory, settings)
-}
-
 func newAgentUseCommand(environment *command.Environment) *cobra.Command {
 	return &cobra.Command{
 		Use:   "use NAME",
@@ -120,7 +114,7 @@ func newAgentUseCommand(environment *command.Environment) *cobra.Command {
 			if err := principal.ValidateName("agent", arguments[0]); err != nil {
 				return err
 			}
-			if err := selectAgent(user, arguments[0]); err != nil {
+			if err := user.SelectAgent(arguments[0], nil); err != nil {
 				return err
 			}
 			return environment.PrintResult(map[string]string{"agent": arguments[0]}, fmt.Sprintf("This profile now publishes through agent %s.", arguments[0]))

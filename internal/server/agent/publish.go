@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"sync"
@@ -30,6 +31,11 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	ctx := stream.Context()
 	if err := a.requireOwner(ctx); err != nil {
 		return err
+	}
+	if key := request.ExpectedPublicKey; len(key) > 0 && !bytes.Equal(key, a.runtime.Credentials.GetPublicKey()) {
+		return errcode.New(errcode.Conflict, "agent %s is not the one that this profile enrolled, and may run on another "+
+			"machine; enrol one here with another --name, or run 'fedstore agent use %[1]s' to publish that machine's files",
+			a.runtime.Principal.Name)
 	}
 	if err := names.ValidateName(request.Name); err != nil {
 		return err

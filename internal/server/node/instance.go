@@ -116,7 +116,8 @@ func (c *claimant) waitForEpoch(ctx context.Context) (uint64, error) {
 	case <-c.granted:
 		return c.epoch.Load(), nil
 	case <-ctx.Done():
-		return 0, errcode.New(errcode.Unavailable, "no core has given %s an instance epoch: %w", c.runtime.Principal, ctx.Err())
+		return 0, errcode.New(errcode.Unavailable, "no core has given %s an instance epoch: %w",
+			c.runtime.Principal, ctx.Err())
 	}
 }
 

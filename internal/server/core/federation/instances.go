@@ -72,7 +72,8 @@ func (s *instanceService) ClaimEpoch(ctx context.Context, claim *pb.ClaimEpochRe
 		return nil, err
 	}
 	if size := proto.Size(claim.Instance); claim.Instance.GetId() == "" || size > maxInstanceSize {
-		return nil, errcode.New(errcode.Invalid, "instance has %d bytes, expected an id and at most %d", size, maxInstanceSize)
+		return nil, errcode.New(errcode.Invalid, "instance has %d bytes, expected an id and at most %d",
+			size, maxInstanceSize)
 	}
 	certificate, err := transport.GetUnverifiedCertificate(ctx) // RequirePeer has verified it.
 	if err != nil {
@@ -183,7 +184,9 @@ func (s *instanceService) listWarnings() (warnings []*pb.Warning) {
 	return warnings
 }
 
-func (s *instanceService) SelectInstance(ctx context.Context, request *pb.SelectInstanceRequest) (*pb.NodeRecord, error) {
+func (s *instanceService) SelectInstance(
+	ctx context.Context, request *pb.SelectInstanceRequest,
+) (*pb.NodeRecord, error) {
 	command := &pb.MembershipCommand{Command: &pb.MembershipCommand_SelectInstance{SelectInstance: request}}
 	return proposeAs(ctx, s.core, principal.RoleAdmin, command, &pb.NodeRecord{})
 }

@@ -86,7 +86,8 @@ func TestRegisterNodeRefusesNameInUse(t *testing.T) {
 	registerAgent := func(owner, key string, request *pb.RegisterNodeRequest) errcode.Code {
 		request.Role, request.Name, request.PublicKey = "agent", agent.Name, []byte(key)
 		request.Owner = &pb.Subject{Name: owner, Generation: m.entry.Index}
-		return m.runCommand("site01", &pb.MembershipCommand{Command: &pb.MembershipCommand_RegisterNode{RegisterNode: request}})
+		command := &pb.MembershipCommand{Command: &pb.MembershipCommand_RegisterNode{RegisterNode: request}}
+		return m.runCommand("site01", command)
 	}
 	require.Equal(t, errcode.Conflict, registerAgent("alice", "1", &pb.RegisterNodeRequest{}))
 	require.Equal(t, errcode.Conflict, registerAgent("alice", "1", &pb.RegisterNodeRequest{ReplaceIfRevoked: true}))
