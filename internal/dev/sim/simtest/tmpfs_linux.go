@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -66,6 +67,10 @@ func SetFreeBytes(t *testing.T, diskPaths []string, freeBytes int64) {
 		require.NoError(t, os.WriteFile(path, nil, 0o600))
 		var usage unix.Statfs_t
 		require.NoError(t, unix.Statfs(diskPath, &usage))
-		require.NoError(t, os.WriteFile(path, make([]byte, max(0, int64(usage.Bavail)*usage.Bsize-freeBytes)), 0o600))
+		err := os.WriteFile(path, make([]byte, max(0, int64(usage.Bavail)*usage.Bsize-freeBytes)), 0o600)
+		// A running node may have taken a block since Statfs, which leaves the disk just as full.
+		if freeBytes > 0 || !errors.Is(err, unix.ENOSPC) {
+			require.NoError(t, err)
+		}
 	}
 }
