@@ -42,7 +42,9 @@ It uses direct I/O and no `fsync`, which would commit the journal of a busy disk
 
 A slow disk is not failed. Two failed disks make every group of a store unreadable, and load slows all
 disks at once. So the limit is relative to the other disks, and the only effect is that the disk gets no
-new fragments. The limits are estimates; no failing drive was measured.
+new fragments. The limits are estimates; no failing drive was measured. With a delay of 3 s on each probe,
+the first monitor never reported the disk. Its ticks fell due during a probe, so the next one followed at
+once, before the simulated delay was armed again. The pause now starts at the end of a probe.
 
 A blocked system call cannot be cancelled. Each disk has one monitor, so a hung probe is one thread.
 Deletions, corrections and repairs abandon a call once a disk hangs. The call keeps its stripe's lock,

@@ -2,10 +2,12 @@ package disks_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,6 +34,13 @@ func TestSickDiskCostsOnlyItself(t *testing.T) {
 		require.NoError(t, err)
 		return restore
 	}
+
+	slowContext, endDelays := context.WithCancel(ctx)
+	slowPath, delayResult := f.getPath(owner, "disk03"), make(chan error, 1)
+	go func() {
+		delayResult <- sim.DelayWrites(slowContext, filepath.Join(slowPath, "fedstore-probe"), 3*time.Second)
+	}()
+	defer endDelays()
 
 	// These two sites start with the fault: a flipped bit in every file, and a disk that never answers.
 	require.NoError(t, f.KillTarget(ctx, "site02"))
@@ -63,12 +72,15 @@ func TestSickDiskCostsOnlyItself(t *testing.T) {
 	f.waitForWarning(t, "disk_hung", filepath.Dir(hungPath))
 	f.waitForStates(t, "site03", "failed", "up", "up", "up")
 	f.waitForWarning(t, "disk_hung", f.getPath("site03", "disk01"))
+	f.waitForStates(t, owner, "up", "up", "slow", "up")
+	f.waitForWarning(t, "disk_slow", slowPath)
 	f.requireRestorable(t)
 	f.RunAsUser(t, owner, "publish", f.WriteFiles(t, "later", f.files), "--name", "later")
 	f.RunAsUser(t, owner, "protect", "later:")
 
-	require.NoError(t, errors.Join(restoreLabel(), restoreKeys(), restoreProbe(), os.Remove(deadPath)))
-	for _, site := range []string{"site03", "site04", "site05"} {
+	endDelays()
+	require.NoError(t, errors.Join(<-delayResult, restoreLabel(), restoreKeys(), restoreProbe(), os.Remove(deadPath)))
+	for _, site := range []string{owner, "site03", "site04", "site05"} {
 		f.waitForStates(t, site, "up", "up", "up", "up")
 	}
 }

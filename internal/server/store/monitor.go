@@ -66,7 +66,7 @@ func (s *server) monitorDisk(ctx context.Context, target *disk) {
 		s.disks.runTimed(target, func() { err = s.disks.checkDisk(target) })
 		return err
 	}
-	for range timing.Repeat(ctx, diskCheckInterval, timing.Immediately) {
+	for range timing.Repeat(ctx, diskCheckInterval, timing.Immediately, timing.FixedDelay) {
 		if !slices.Contains(s.disks.listAll(), target) {
 			return
 		}
