@@ -1465,8 +1465,10 @@ type FederationStatus struct {
 	Mismatches       []*ReplicaMismatch `protobuf:"bytes,14,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
 	Warnings         []*Warning         `protobuf:"bytes,15,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	PendingDeletions *PendingDeletions  `protobuf:"bytes,16,opt,name=pending_deletions,json=pendingDeletions,proto3" json:"pending_deletions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set while the caller's site is leaving, holds no fragment, and must still keep its disks.
+	LeaveBlocker  string `protobuf:"bytes,40,opt,name=leave_blocker,json=leaveBlocker,proto3" json:"leave_blocker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FederationStatus) Reset() {
@@ -1616,6 +1618,13 @@ func (x *FederationStatus) GetPendingDeletions() *PendingDeletions {
 		return x.PendingDeletions
 	}
 	return nil
+}
+
+func (x *FederationStatus) GetLeaveBlocker() string {
+	if x != nil {
+		return x.LeaveBlocker
+	}
+	return ""
 }
 
 // PendingDeletions describes the released copies that are still recoverable, up to a limit.
@@ -1897,7 +1906,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	" \x01(\tR\arelease\x12+\n" +
 	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\x12?\n" +
 	"\vmaintenance\x18\f \x03(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\x12$\n" +
-	"\x0ebackup_time_ns\x18\x1e \x01(\x03R\fbackupTimeNs\"\xca\x06\n" +
+	"\x0ebackup_time_ns\x18\x1e \x01(\x03R\fbackupTimeNs\"\xef\x06\n" +
 	"\x10FederationStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x123\n" +
@@ -1919,7 +1928,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"mismatches\x18\x0e \x03(\v2\x1c.fedstore.v1.ReplicaMismatchR\n" +
 	"mismatches\x120\n" +
 	"\bwarnings\x18\x0f \x03(\v2\x14.fedstore.v1.WarningR\bwarnings\x12J\n" +
-	"\x11pending_deletions\x18\x10 \x01(\v2\x1d.fedstore.v1.PendingDeletionsR\x10pendingDeletions\x1a:\n" +
+	"\x11pending_deletions\x18\x10 \x01(\v2\x1d.fedstore.v1.PendingDeletionsR\x10pendingDeletions\x12#\n" +
+	"\rleave_blocker\x18( \x01(\tR\fleaveBlocker\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa2\x01\n" +

@@ -443,7 +443,7 @@ type StorageStore struct {
 	Name      string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Address   string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	PublicKey []byte `protobuf:"bytes,4,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	// Its heartbeats have stopped.
+	// Its heartbeats have stopped, or it is unreadable.
 	Down  bool           `protobuf:"varint,5,opt,name=down,proto3" json:"down,omitempty"`
 	Disks []*StorageDisk `protobuf:"bytes,6,rep,name=disks,proto3" json:"disks,omitempty"`
 	// Indexed by store ID: the number of committed stripes with a group in both stores. The element
@@ -463,8 +463,10 @@ type StorageStore struct {
 	// Log index of the last change of instance_epoch. An acknowledgement of an earlier generation may be
 	// that of another instance, with other disks.
 	InstanceLogIndex uint64 `protobuf:"varint,41,opt,name=instance_log_index,json=instanceLogIndex,proto3" json:"instance_log_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Most other sites cannot read from it. down is then set too.
+	Unreadable    bool `protobuf:"varint,50,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StorageStore) Reset() {
@@ -600,6 +602,13 @@ func (x *StorageStore) GetInstanceLogIndex() uint64 {
 		return x.InstanceLogIndex
 	}
 	return 0
+}
+
+func (x *StorageStore) GetUnreadable() bool {
+	if x != nil {
+		return x.Unreadable
+	}
+	return false
 }
 
 type RepairLoad struct {
@@ -981,7 +990,9 @@ type UpdateStoreCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	// Without id and counters. When down is set, only the name is read.
-	Store         *StorageStore `protobuf:"bytes,2,opt,name=store,proto3" json:"store,omitempty"`
+	Store *StorageStore `protobuf:"bytes,2,opt,name=store,proto3" json:"store,omitempty"`
+	// When set, the command changes only this flag, and only if the store has the given address.
+	Unreadable    *bool `protobuf:"varint,40,opt,name=unreadable,proto3,oneof" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,6 +1039,13 @@ func (x *UpdateStoreCommand) GetStore() *StorageStore {
 		return x.Store
 	}
 	return nil
+}
+
+func (x *UpdateStoreCommand) GetUnreadable() bool {
+	if x != nil && x.Unreadable != nil {
+		return *x.Unreadable
+	}
+	return false
 }
 
 type ConfirmDeletionsCommand struct {
@@ -2375,7 +2393,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"evacuating\x12\x18\n" +
 	"\x04slow\x18\x14 \x01(\bB\x04\x88\xb5\x18\x02R\x04slowJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"\xfd\x04\n" +
+	"\x10\v\"\xa3\x05\n" +
 	"\fStorageStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2393,7 +2411,10 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x0eremote_repairs\x18\f \x01(\v2\x17.fedstore.v1.RepairLoadR\rremoteRepairs\x12<\n" +
 	"\rlocal_repairs\x18\r \x01(\v2\x17.fedstore.v1.RepairLoadR\flocalRepairs\x12+\n" +
 	"\x0einstance_epoch\x18( \x01(\x04B\x04\x88\xb5\x18\x02R\rinstanceEpoch\x122\n" +
-	"\x12instance_log_index\x18) \x01(\x04B\x04\x88\xb5\x18\x02R\x10instanceLogIndex\"C\n" +
+	"\x12instance_log_index\x18) \x01(\x04B\x04\x88\xb5\x18\x02R\x10instanceLogIndex\x12$\n" +
+	"\n" +
+	"unreadable\x182 \x01(\bB\x04\x88\xb5\x18\x02R\n" +
+	"unreadable\"C\n" +
 	"\n" +
 	"RepairLoad\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
@@ -2425,10 +2446,14 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x10SyncSitesCommand\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12.\n" +
 	"\x05sites\x18\x02 \x03(\v2\x18.fedstore.v1.StorageSiteR\x05sites\x123\n" +
-	"\x16repair_grace_period_ns\x18\x03 \x01(\x03R\x13repairGracePeriodNs\"Y\n" +
+	"\x16repair_grace_period_ns\x18\x03 \x01(\x03R\x13repairGracePeriodNs\"\x93\x01\n" +
 	"\x12UpdateStoreCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12/\n" +
-	"\x05store\x18\x02 \x01(\v2\x19.fedstore.v1.StorageStoreR\x05store\"\x80\x01\n" +
+	"\x05store\x18\x02 \x01(\v2\x19.fedstore.v1.StorageStoreR\x05store\x12)\n" +
+	"\n" +
+	"unreadable\x18( \x01(\bB\x04\x88\xb5\x18\x02H\x00R\n" +
+	"unreadable\x88\x01\x01B\r\n" +
+	"\v_unreadable\"\x80\x01\n" +
 	"\x17ConfirmDeletionsCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\tR\x05store\x12;\n" +
@@ -2657,6 +2682,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_repair_proto_init()
+	file_fedstore_v1_durability_state_proto_msgTypes[9].OneofWrappers = []any{}
 	file_fedstore_v1_durability_state_proto_msgTypes[26].OneofWrappers = []any{
 		(*DurabilityCommand_SyncSites)(nil),
 		(*DurabilityCommand_UpdateStore)(nil),

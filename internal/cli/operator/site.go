@@ -70,6 +70,8 @@ func getLeaveBlocker(status *pb.FederationStatus, site *pb.SiteStatus) (blocker,
 		return blocker{}, errcode.New(errcode.Conflict, "site %s was resumed, so it is not leaving", site.Name)
 	case site.UsedBytes > 0:
 		return newFragmentBlocker(site.Name, site.UsedBytes, site.Name, site.State), nil
+	case status.LeaveBlocker != "":
+		return blocker{description: names.EscapeText(status.LeaveBlocker)}, nil
 	case slices.Contains(status.Voters, site.Name):
 		return blocker{description: site.Name + " is handing over its vote"}, nil
 	case slices.Contains(status.KeyHolders, site.Name):

@@ -30,6 +30,9 @@ const (
 	endOfBodyTimeout = time.Second
 )
 
+// ErrUnknownPath is the error of a bulk request for which the server has no handler.
+var ErrUnknownPath = errors.New("404 Not Found")
+
 // DoBulk sends one HTTP request on a pooled connection and returns the response body, which the
 // caller must close. The connection is reused if the body was read to its end.
 //
@@ -129,6 +132,9 @@ func (b *streamedBody) Read(p []byte) (int, error) {
 func readHandlerError(target Target, response *http.Response) error {
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorMessageSize))
 	code, err := strconv.ParseUint(response.Header.Get(errorCodeHeader), 10, 32)
+	if err != nil && response.StatusCode == http.StatusNotFound {
+		return errcode.New(errcode.Other, "%s answered %w", target, ErrUnknownPath)
+	}
 	if err != nil || errcode.Code(code) == errcode.OK {
 		return errcode.New(errcode.Other, "%s answered %.80q", target, response.Status)
 	}

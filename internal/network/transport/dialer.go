@@ -78,6 +78,18 @@ func NewDialer(credentials *identity.Credentials, trust *identity.Trust, proxy P
 	}
 }
 
+// Clone returns a dialer for the same principal that shares no connection with d.
+func (d *Dialer) Clone() *Dialer { return NewDialer(d.credentials, d.trust, d.proxy) }
+
+// CheckAddress returns errcode.Unavailable unless a new connection to target.Address reaches target.Peer.
+func (d *Dialer) CheckAddress(ctx context.Context, target Target) error {
+	connection, err := d.dialTLS(ctx, target, protocolRPC)
+	if err == nil {
+		_ = connection.Close()
+	}
+	return err
+}
+
 // VerifyNotLost returns an error if the dialer acts for a node whose site is known to be lost.
 func (d *Dialer) VerifyNotLost() error {
 	if d.credentials == nil {

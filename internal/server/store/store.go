@@ -107,6 +107,7 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 	runtime.Server.HandleBulk("PUT /v1/groups/{stripe}/{group}/{generation}/{log_index}", s.handleUpload)
 	runtime.Server.HandleBulk("GET /v1/uploads/{stripe}", s.handleUploadStatus)
 	runtime.Server.HandleBulk("POST /v1/read", s.handleRead)
+	runtime.Server.HandleBulk("GET /v1/probes/{stripe}", s.handleProbe)
 	pb.RegisterStoreMaintenanceServer(runtime.Server, s)
 	s.initializeMaintenance(runtime)
 	runtime.ServeReports(nil)

@@ -100,7 +100,11 @@ func (g IndexedGroup) GetGroupIndex() int { return int(g.value[0] &^ damagedFlag
 
 // IsReadable is placement.Table.IsReadable for an entry of the index.
 func (g IndexedGroup) IsReadable() bool {
-	return g.value[0]&damagedFlag == 0 && placement.IsStoreOnline(g.Site, g.Store) && g.CountDisks((*pb.StorageDisk).GetFailed) <= 1
+	return placement.IsStoreOnline(g.Site, g.Store) && g.isIntact()
+}
+
+func (g IndexedGroup) isIntact() bool {
+	return g.value[0]&damagedFlag == 0 && g.CountDisks((*pb.StorageDisk).GetFailed) <= 1
 }
 
 // CountDisks returns the number of the group's fragments whose disk satisfies match.

@@ -66,6 +66,9 @@ func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 		return errcode.New(errcode.Invalid, "a store of site %q has no name", command.Site)
 	}
 	store := t.table.GetStore(site.Name, update.Name)
+	if command.Unreadable != nil {
+		return t.setStoreUnreadable(site, store, command)
+	}
 	if store == nil {
 		if update.Down {
 			return nil
@@ -78,10 +81,8 @@ func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 		site.Stores = append(site.Stores, store)
 	}
 	t.changedSites[site.Name] = true
-	if update.Down && !store.Down {
-		store.DownSinceNs = t.entry.TimeNanos
-	}
-	if store.Down = update.Down; store.Down {
+	t.setStoreDown(store, update.Down || store.Unreadable)
+	if update.Down {
 		return nil
 	}
 	store.Address, store.PublicKey = update.Address, update.PublicKey

@@ -29,6 +29,8 @@ type Conditions struct {
 	Delays map[Path]time.Duration
 	// Cuts hold bytes, as an outage does, until they are lifted.
 	Cuts map[Path]bool
+	// BlockedAddresses refuse new connections from other sites, as a stateful firewall does.
+	BlockedAddresses []string
 }
 
 // Traffic counts a site's cross-site bytes.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 )
@@ -49,7 +50,8 @@ func (n *Network) serveTunnel(ctx context.Context, source *endpoint, client *net
 	}
 	host, _, _ := net.SplitHostPort(request.Host)
 	destination := current.endpointsByHost[host]
-	if request.Method != http.MethodConnect || destination == nil {
+	if request.Method != http.MethodConnect || destination == nil ||
+		source != destination && slices.Contains(current.BlockedAddresses, request.Host) {
 		_, _ = io.WriteString(client, "HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n")
 		return
 	}

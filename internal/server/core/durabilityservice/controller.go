@@ -154,6 +154,9 @@ func (c *controller) completeLeaves(ctx context.Context, table *durability.SiteT
 			}) {
 			continue
 		}
+		if c.checkLeave(ctx, table, site.Name) != nil {
+			continue // `status` gives the cause to the site's administrator.
+		}
 		command := membership.WrapCommand(&pb.MembershipCommand{
 			ActorSite: c.site, Command: &pb.MembershipCommand_CompleteLeave{CompleteLeave: &pb.SiteRequest{Site: site.Name}},
 		})

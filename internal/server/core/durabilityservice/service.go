@@ -20,6 +20,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/audit"
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/server/node"
@@ -41,6 +42,8 @@ type service struct {
 	counts     countCache
 	trust      *identity.Trust
 	auditLog   *audit.Log
+	dialer     *transport.Dialer
+	prober     prober
 	budgets    budgetTable
 	repairRate rateMeter
 	// addReleases completes a status with the releases of the sites.
@@ -62,6 +65,8 @@ func New(
 		loops.Go(func() { (&controller{service: s}).runLoop(ctx) })
 		loops.Go(func() { s.runScheduler(ctx) })
 		loops.Go(func() { s.runRetention(ctx) })
+		loops.Go(func() { s.runProbes(ctx) })
+		loops.Go(func() { s.runTallies(ctx) })
 		loops.Wait()
 		return nil
 	}, nil
@@ -69,8 +74,10 @@ func New(
 
 func registerService(runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyservice.Monitor, auditLog *audit.Log) *service {
 	s := &service{site: runtime.Principal.Site, replica: replica, keyMonitor: keyMonitor, logger: runtime.Logger,
-		trust: runtime.Trust, auditLog: auditLog}
+		trust: runtime.Trust, auditLog: auditLog, dialer: runtime.Dialer}
 	runtime.AddCollector(s.collectMetrics)
+	runtime.AddWarnings(s.prober.listWarnings)
+	pb.RegisterStoreProbesServer(runtime.Server, &s.prober)
 	pb.RegisterDurabilityServer(runtime.Server, s)
 	pb.RegisterRepairServer(runtime.Server, s)
 	pb.RegisterStorageMaintenanceServer(runtime.Server, s)

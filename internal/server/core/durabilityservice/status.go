@@ -94,6 +94,8 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 		return nil, err
 	}
 
+	status.LeaveBlocker = s.getLeaveBlocker(ctx, state.table, writerSite)
+
 	// Last, because the trial plan charges the table.
 	planner := placement.Planner{Table: state.table, Random: newRandom()}
 	region := getDefaultRegion(state.table, writerSite)

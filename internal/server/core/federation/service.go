@@ -241,7 +241,22 @@ func (s *service) ResumeSite(ctx context.Context, request *pb.SiteRequest) (*pb.
 	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_ResumeSite{ResumeSite: request}}, &pb.Directory{})
 }
 
+// LeaveSite counts the remaining sites itself, because Apply includes unreachable ones under version 1.
 func (s *service) LeaveSite(ctx context.Context, request *pb.SiteRequest) (*pb.Directory, error) {
+	admin, err := transport.RequirePeer(ctx, principal.RoleAdmin)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := s.getCurrentDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	site := membership.FindSite(directory, admin.Site)
+	if request.Site == admin.Site && !site.GetLeaving() && site.GetState() != pb.SiteState_SITE_STATE_LOST {
+		if err := membership.CheckRemainingSites(directory, request.Site); err != nil {
+			return nil, err
+		}
+	}
 	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_LeaveSite{LeaveSite: request}}, &pb.Directory{})
 }
 

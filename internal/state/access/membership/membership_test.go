@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/membership/membershiptest"
@@ -385,4 +386,17 @@ func TestLeavesKeepFiveSites(t *testing.T) {
 	require.Equal(t, errcode.Conflict, m.leaveSite("site05", "site05"))
 
 	require.Equal(t, errcode.OK, newMachine(t, 4).leaveSite("site04", "site04"), "four sites have no durable copies")
+}
+
+func TestLeavesDoNotCountUnreachableSites(t *testing.T) {
+	m := newMachine(t, 6)
+	m.entry.Version = version.Hashed
+	require.Equal(t, errcode.OK, m.setState("site04", unreachable))
+	require.Equal(t, errcode.Conflict, m.leaveSite("site06", "site06"))
+	require.Equal(t, errcode.OK, m.setState("site04", up))
+	require.Equal(t, errcode.OK, m.leaveSite("site06", "site06"))
+	require.Equal(t, errcode.OK, m.setState("site04", unreachable))
+	require.Equal(t, errcode.Conflict, m.completeLeave("site06"))
+	require.Equal(t, errcode.OK, m.setState("site04", up))
+	require.Equal(t, errcode.OK, m.completeLeave("site06"))
 }

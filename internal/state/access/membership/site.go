@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -174,6 +175,11 @@ func (t *transaction) leaveSite(name string) (*pb.Directory, error) {
 		site.Retired = true
 		return t.saveDirectory()
 	}
+	if !site.Leaving && t.entry.Version >= version.Hashed {
+		if err := CheckRemainingSites(t.directory, name); err != nil {
+			return nil, err
+		}
+	}
 	remainingCount := countSites(t.directory, func(other *pb.Site) bool { return other != site && isMember(other) && !other.Leaving })
 	mayHaveCopies := len(t.directory.Sites) >= placement.MinSiteCount // Former sites stay in the directory.
 	if !site.Leaving && mayHaveCopies && remainingCount < placement.MinSiteCount {
@@ -187,6 +193,33 @@ func (t *transaction) leaveSite(name string) (*pb.Directory, error) {
 	return t.refreshState(site)
 }
 
+// CheckRemainingSites returns errcode.Conflict if too few sites for durable copies would remain without
+// leavingSite. Sites that are unreachable, lost or leaving do not count.
+func CheckRemainingSites(directory *pb.Directory, leavingSite string) error {
+	var remainingCount int
+	var unreachableSites []string
+	for _, site := range directory.Sites {
+		switch {
+		case site.Name == leavingSite || site.Leaving || !isMember(site):
+		case site.State == pb.SiteState_SITE_STATE_UNREACHABLE:
+			unreachableSites = append(unreachableSites, site.Name)
+		default:
+			remainingCount++
+		}
+	}
+	// Former sites stay in the directory, so a shorter one never had durable copies.
+	if remainingCount >= placement.MinSiteCount || len(directory.Sites) < placement.MinSiteCount {
+		return nil
+	}
+	remedy := "admit a replacement first"
+	if len(unreachableSites) > 0 {
+		remedy = "wait for " + strings.Join(unreachableSites, ", ") + " to be reachable, or " + remedy
+	}
+	return errcode.New(errcode.Conflict,
+		"site %s cannot leave: %d sites would remain, and durable copies need %d to survive two site losses; %s",
+		leavingSite, remainingCount, placement.MinSiteCount, remedy)
+}
+
 func (t *transaction) completeLeave(name string) (*pb.Directory, error) {
 	site, err := t.getSite(name)
 	if err != nil {
@@ -194,6 +227,11 @@ func (t *transaction) completeLeave(name string) (*pb.Directory, error) {
 	}
 	if !site.Leaving {
 		return nil, errcode.New(errcode.Conflict, "site %s is not leaving", name)
+	}
+	if t.entry.Version >= version.Hashed {
+		if err := CheckRemainingSites(t.directory, name); err != nil {
+			return nil, err
+		}
 	}
 	site.Retired = true
 	return t.changeState(site, pb.SiteState_SITE_STATE_LOST)

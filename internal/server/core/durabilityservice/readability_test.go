@@ -1,0 +1,102 @@
+package durabilityservice
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// newTally has one character for each of site01 and the following sites: f for failing, s for a success
+// a minute ago, r for one a second ago, ? for no answer, and o for a core that does not probe.
+func newTally(store *pb.StorageStore, outcomes string) probeTally {
+	tally := probeTally{}
+	for i, outcome := range outcomes {
+		site := fmt.Sprintf("site%02d", i+1)
+		result := &pb.ProbeResult{StoreId: store.Id, Address: store.Address, IsFailing: outcome == 'f'}
+		if age, found := map[rune]time.Duration{'s': time.Minute, 'r': time.Second}[outcome]; found {
+			result.SuccessAgeNs = new(int64(age))
+		}
+		if outcome == '?' {
+			tally[site] = nil
+		} else if outcome != 'o' {
+			tally[site] = &pb.ProbeResults{Results: []*pb.ProbeResult{result}}
+		}
+	}
+	return tally
+}
+
+func TestStoreIsDownWhileMostSitesCannotReadIt(t *testing.T) {
+	f := newFixture(t)
+	const site = "site06"
+	applyOutcomes := func(outcomes string) (isOnline bool) {
+		store, _ := f.sendReport(site, f.newReport(site))
+		table, err := f.loadSiteTable()
+		require.NoError(t, err)
+		require.NoError(t, f.applyTally(f.getContext(), table, newTally(store, outcomes)))
+		require.NoError(t, f.catchUp(f.getContext()))
+		f.sendReport(site, f.newReport(site))
+		store, isLogged := f.sendReport(site, f.newReport(site))
+		require.False(t, isLogged, "a repeated heartbeat reached the log")
+		return placement.IsStoreOnline(table.GetSite(site), store)
+	}
+	require.True(t, applyOutcomes("ffsssf"), "a minority, and the store's own site")
+	require.True(t, applyOutcomes("ff????"), "cores that do not answer")
+	require.False(t, applyOutcomes("fffsss"))
+	require.False(t, applyOutcomes("ss???s"))
+	for range 10 {
+		response, err := f.reserveStripe(f.newClient("site01", "agent", "alice-agent"))
+		require.NoError(t, err)
+		for _, group := range response.Stripes[0].Groups {
+			require.NotEqual(t, site, group.Site)
+		}
+	}
+	require.True(t, applyOutcomes("ffsss?"))
+}
+
+func TestLeaveNeedsReadsAfterTheLastMove(t *testing.T) {
+	store := &pb.StorageStore{Id: 1, Name: "store", Address: "site06.invalid:7402", SharedStripeCounts: []uint64{0, 1}}
+	emptyStore := &pb.StorageStore{Id: 2, Name: "empty", Down: true}
+	table := placement.NewTable([]*pb.StorageSite{{Name: "site06", Stores: []*pb.StorageStore{store, emptyStore}}})
+	checkOutcomes := func(outcomes string) error {
+		return checkStoresWereRead(table, newTally(store, outcomes), 10*time.Second)
+	}
+	require.NoError(t, checkOutcomes("rrrff"))
+	require.NoError(t, checkOutcomes("roooo"))
+	require.ErrorContains(t, checkOutcomes("rrsssr"), "have yet to read")
+	require.ErrorContains(t, checkOutcomes("rr???"), "have yet to read")
+	store.Down = true
+	require.ErrorContains(t, checkOutcomes("rrrrr"), "down or unreadable")
+}
+
+func TestOnlyRepeatedFailuresCount(t *testing.T) {
+	var history probeHistory
+	now, failure := time.Now(), errors.New("connection refused")
+	runProbe := func(duration time.Duration, err error) (isFailing bool) {
+		history.recordProbe(now, now.Add(duration), err)
+		now = now.Add(duration)
+		return history.isFailing
+	}
+	require.False(t, runProbe(probeTimeout, failure), "one timeout")
+	require.False(t, runProbe(probeTimeout-time.Second, nil), "a slow response")
+	require.False(t, runProbe(time.Second, failure))
+	require.False(t, runProbe(time.Second, failure))
+	require.True(t, runProbe(minFailureDuration, failure))
+	require.False(t, runProbe(time.Second, nil))
+}
+
+func TestProbeRateIsBounded(t *testing.T) {
+	// maxProbeBytes is what TestProbeReadsACell permits. The budget is 0.1% of 1 Gbit/s.
+	const maxProbeBytes, budgetBytesPerSecond = 12_000, 125_000
+	for _, siteCount := range []int{2, 14, 100, 1000} {
+		for _, storeCount := range []int{1, 4, 64} {
+			interval := getProbeInterval(siteCount, storeCount) / probeRetryDivisor
+			require.Less(t, float64((siteCount-1)*storeCount*maxProbeBytes)/interval.Seconds(), float64(budgetBytesPerSecond))
+		}
+	}
+}

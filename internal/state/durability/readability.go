@@ -1,0 +1,51 @@
+package durability
+
+import (
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// maxSampleScanCount bounds the index entries that one pass of SampleStripe visits.
+const maxSampleScanCount = 64
+
+func (t *transaction) setStoreDown(store *pb.StorageStore, isDown bool) {
+	if isDown && !store.Down {
+		store.DownSinceNs = t.entry.TimeNanos
+	}
+	store.Down = isDown
+}
+
+// setStoreUnreadable records the result of the probes. A store that is readable again stays down
+// until its next heartbeat.
+func (t *transaction) setStoreUnreadable(site *pb.StorageSite, store *pb.StorageStore, command *pb.UpdateStoreCommand) error {
+	if store == nil || store.Address != command.Store.Address {
+		return errcode.New(errcode.Conflict, "site %q has no store %q at %q", site.Name, command.Store.Name, command.Store.Address)
+	}
+	t.changedSites[site.Name] = true
+	store.Unreadable = command.GetUnreadable()
+	t.setStoreDown(store, store.Down || store.Unreadable)
+	return nil
+}
+
+// SampleStripe returns a stripe whose group at store is not known to be damaged, preferably one with
+// an ID above startAfter. It returns 0 if it finds none, and its cost does not depend on the number of stripes.
+func SampleStripe(reader kv.Reader, table *SiteTable, store *pb.StorageStore, startAfter uint64) (uint64, error) {
+	var sampleID uint64
+	scanCount := 0
+	isSelected := func(_ *pb.StorageSite, other *pb.StorageStore) bool { return other.Id == store.Id }
+	err := ScanGroups(reader, table, isSelected, startAfter, func(stripeID uint64, groups []IndexedGroup) error {
+		scanCount++
+		if groups[0].isIntact() {
+			sampleID = stripeID
+		}
+		if sampleID != 0 || scanCount == maxSampleScanCount {
+			return kv.ErrStopScan
+		}
+		return nil
+	})
+	if err == nil && sampleID == 0 && startAfter > 0 {
+		return SampleStripe(reader, table, store, 0)
+	}
+	return sampleID, err
+}
