@@ -33,7 +33,9 @@ type GroupStatus struct {
 // PeerStatus describes the link to another site's core. Its fields are zero until that is heard.
 type PeerStatus struct {
 	LastHeard time.Time
-	RoundTrip time.Duration
+	// LastAnswered is when the core last showed that it receives from this one.
+	LastAnswered time.Time
+	RoundTrip    time.Duration
 	// MirrorCount is the number of disks that held the core's log and state when it was last heard.
 	MirrorCount int
 }
@@ -153,6 +155,9 @@ func (n *Node) GetPeers() map[string]PeerStatus {
 			status := PeerStatus{RoundTrip: peer.RoundTrip, MirrorCount: peer.MirrorCount}
 			if peer.HeardAt != 0 {
 				status.LastHeard = n.startedAt.Add(peer.HeardAt)
+			}
+			if peer.AnsweredAt != 0 {
+				status.LastAnswered = n.startedAt.Add(peer.AnsweredAt)
 			}
 			result[n.getSiteName(peer.SiteID)] = status
 		}

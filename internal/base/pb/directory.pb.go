@@ -103,7 +103,9 @@ type Site struct {
 	// Declared rate of the site's link in each direction; 0 is unknown.
 	LinkBytesPerSecond uint64 `protobuf:"varint,15,opt,name=link_bytes_per_second,json=linkBytesPerSecond,proto3" json:"link_bytes_per_second,omitempty"`
 	// At most one for each role and name.
-	Revocations   []*CredentialRevocation `protobuf:"bytes,16,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations []*CredentialRevocation `protobuf:"bytes,16,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// Its recent periods as UNREACHABLE or LOST that have ended.
+	Outages       []*Outage `protobuf:"bytes,40,rep,name=outages,proto3" json:"outages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +252,66 @@ func (x *Site) GetRevocations() []*CredentialRevocation {
 	return nil
 }
 
+func (x *Site) GetOutages() []*Outage {
+	if x != nil {
+		return x.Outages
+	}
+	return nil
+}
+
+// Outage is a period of unannounced downtime, in the time of the log.
+type Outage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartNs       int64                  `protobuf:"varint,1,opt,name=start_ns,json=startNs,proto3" json:"start_ns,omitempty"`
+	EndNs         int64                  `protobuf:"varint,2,opt,name=end_ns,json=endNs,proto3" json:"end_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outage) Reset() {
+	*x = Outage{}
+	mi := &file_fedstore_v1_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outage) ProtoMessage() {}
+
+func (x *Outage) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outage.ProtoReflect.Descriptor instead.
+func (*Outage) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Outage) GetStartNs() int64 {
+	if x != nil {
+		return x.StartNs
+	}
+	return 0
+}
+
+func (x *Outage) GetEndNs() int64 {
+	if x != nil {
+		return x.EndNs
+	}
+	return 0
+}
+
 // CredentialRevocation makes the credentials of a user, agent or administrator invalid if their
 // generation is below min_generation.
 type CredentialRevocation struct {
@@ -264,7 +326,7 @@ type CredentialRevocation struct {
 
 func (x *CredentialRevocation) Reset() {
 	*x = CredentialRevocation{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[1]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +338,7 @@ func (x *CredentialRevocation) String() string {
 func (*CredentialRevocation) ProtoMessage() {}
 
 func (x *CredentialRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[1]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +351,7 @@ func (x *CredentialRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialRevocation.ProtoReflect.Descriptor instead.
 func (*CredentialRevocation) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CredentialRevocation) GetRole() string {
@@ -338,7 +400,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[2]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +412,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[2]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +425,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Directory) GetFederationId() string {
@@ -453,7 +515,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[3]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +527,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[3]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +540,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *User) GetAddress() string {
@@ -532,7 +594,7 @@ type Publisher struct {
 
 func (x *Publisher) Reset() {
 	*x = Publisher{}
-	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +606,7 @@ func (x *Publisher) String() string {
 func (*Publisher) ProtoMessage() {}
 
 func (x *Publisher) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_directory_proto_msgTypes[4]
+	mi := &file_fedstore_v1_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +619,7 @@ func (x *Publisher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publisher.ProtoReflect.Descriptor instead.
 func (*Publisher) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Publisher) GetId() uint64 {
@@ -599,7 +661,7 @@ var File_fedstore_v1_directory_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\xd9\x04\n" +
+	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\x8e\x05\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12%\n" +
@@ -617,7 +679,11 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\aleaving\x18\r \x01(\bR\aleaving\x12\x18\n" +
 	"\aretired\x18\x0e \x01(\bR\aretired\x121\n" +
 	"\x15link_bytes_per_second\x18\x0f \x01(\x04R\x12linkBytesPerSecond\x12C\n" +
-	"\vrevocations\x18\x10 \x03(\v2!.fedstore.v1.CredentialRevocationR\vrevocations\"e\n" +
+	"\vrevocations\x18\x10 \x03(\v2!.fedstore.v1.CredentialRevocationR\vrevocations\x123\n" +
+	"\aoutages\x18( \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x02R\aoutages\":\n" +
+	"\x06Outage\x12\x19\n" +
+	"\bstart_ns\x18\x01 \x01(\x03R\astartNs\x12\x15\n" +
+	"\x06end_ns\x18\x02 \x01(\x03R\x05endNs\"e\n" +
 	"\x14CredentialRevocation\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
@@ -667,24 +733,26 @@ func file_fedstore_v1_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_fedstore_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_fedstore_v1_directory_proto_goTypes = []any{
 	(SiteState)(0),               // 0: fedstore.v1.SiteState
 	(*Site)(nil),                 // 1: fedstore.v1.Site
-	(*CredentialRevocation)(nil), // 2: fedstore.v1.CredentialRevocation
-	(*Directory)(nil),            // 3: fedstore.v1.Directory
-	(*User)(nil),                 // 4: fedstore.v1.User
-	(*Publisher)(nil),            // 5: fedstore.v1.Publisher
+	(*Outage)(nil),               // 2: fedstore.v1.Outage
+	(*CredentialRevocation)(nil), // 3: fedstore.v1.CredentialRevocation
+	(*Directory)(nil),            // 4: fedstore.v1.Directory
+	(*User)(nil),                 // 5: fedstore.v1.User
+	(*Publisher)(nil),            // 6: fedstore.v1.Publisher
 }
 var file_fedstore_v1_directory_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.Site.state:type_name -> fedstore.v1.SiteState
-	2, // 1: fedstore.v1.Site.revocations:type_name -> fedstore.v1.CredentialRevocation
-	1, // 2: fedstore.v1.Directory.sites:type_name -> fedstore.v1.Site
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 1: fedstore.v1.Site.revocations:type_name -> fedstore.v1.CredentialRevocation
+	2, // 2: fedstore.v1.Site.outages:type_name -> fedstore.v1.Outage
+	1, // 3: fedstore.v1.Directory.sites:type_name -> fedstore.v1.Site
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_directory_proto_init() }
@@ -699,7 +767,7 @@ func file_fedstore_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_directory_proto_rawDesc), len(file_fedstore_v1_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -464,7 +464,9 @@ type StorageStore struct {
 	// that of another instance, with other disks.
 	InstanceLogIndex uint64 `protobuf:"varint,41,opt,name=instance_log_index,json=instanceLogIndex,proto3" json:"instance_log_index,omitempty"`
 	// Most other sites cannot read from it. down is then set too.
-	Unreadable    bool `protobuf:"varint,50,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Unreadable bool `protobuf:"varint,50,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// Its recent periods as down that have ended.
+	Outages       []*Outage `protobuf:"bytes,51,rep,name=outages,proto3" json:"outages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +611,13 @@ func (x *StorageStore) GetUnreadable() bool {
 		return x.Unreadable
 	}
 	return false
+}
+
+func (x *StorageStore) GetOutages() []*Outage {
+	if x != nil {
+		return x.Outages
+	}
+	return nil
 }
 
 type RepairLoad struct {
@@ -2393,7 +2402,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"evacuating\x12\x18\n" +
 	"\x04slow\x18\x14 \x01(\bB\x04\x88\xb5\x18\x02R\x04slowJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"\xa3\x05\n" +
+	"\x10\v\"\xd8\x05\n" +
 	"\fStorageStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2414,7 +2423,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x12instance_log_index\x18) \x01(\x04B\x04\x88\xb5\x18\x02R\x10instanceLogIndex\x12$\n" +
 	"\n" +
 	"unreadable\x182 \x01(\bB\x04\x88\xb5\x18\x02R\n" +
-	"unreadable\"C\n" +
+	"unreadable\x123\n" +
+	"\aoutages\x183 \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x02R\aoutages\"C\n" +
 	"\n" +
 	"RepairLoad\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
@@ -2611,15 +2621,16 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*DurabilityResult)(nil),        // 29: fedstore.v1.DurabilityResult
 	nil,                             // 30: fedstore.v1.DurabilityResult.RetainUntilNsEntry
 	(*MetadataRestore)(nil),         // 31: fedstore.v1.MetadataRestore
-	(SiteState)(0),                  // 32: fedstore.v1.SiteState
-	(*Stripe)(nil),                  // 33: fedstore.v1.Stripe
-	(*FragmentDeletion)(nil),        // 34: fedstore.v1.FragmentDeletion
-	(*Group)(nil),                   // 35: fedstore.v1.Group
-	(*GroupPlacement)(nil),          // 36: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),    // 37: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),            // 38: fedstore.v1.DamagedGroup
-	(*AdoptGroupRequest)(nil),       // 39: fedstore.v1.AdoptGroupRequest
-	(*FileVersion)(nil),             // 40: fedstore.v1.FileVersion
+	(*Outage)(nil),                  // 32: fedstore.v1.Outage
+	(SiteState)(0),                  // 33: fedstore.v1.SiteState
+	(*Stripe)(nil),                  // 34: fedstore.v1.Stripe
+	(*FragmentDeletion)(nil),        // 35: fedstore.v1.FragmentDeletion
+	(*Group)(nil),                   // 36: fedstore.v1.Group
+	(*GroupPlacement)(nil),          // 37: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),    // 38: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),            // 39: fedstore.v1.DamagedGroup
+	(*AdoptGroupRequest)(nil),       // 40: fedstore.v1.AdoptGroupRequest
+	(*FileVersion)(nil),             // 41: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	31, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
@@ -2628,47 +2639,48 @@ var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	4,  // 3: fedstore.v1.StorageStore.removed_disks:type_name -> fedstore.v1.StorageDisk
 	6,  // 4: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
 	6,  // 5: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	32, // 6: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
-	5,  // 7: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
-	33, // 8: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
-	7,  // 9: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
-	5,  // 10: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	34, // 11: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	33, // 12: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
-	14, // 13: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
-	35, // 14: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
-	36, // 15: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	37, // 16: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	36, // 17: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
-	20, // 18: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
-	22, // 19: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	38, // 20: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	39, // 21: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
-	0,  // 22: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	1,  // 23: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	40, // 24: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	10, // 25: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	11, // 26: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	12, // 27: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	13, // 28: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	15, // 29: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	16, // 30: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	17, // 31: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	18, // 32: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	19, // 33: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	21, // 34: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	23, // 35: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	24, // 36: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	26, // 37: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	27, // 38: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	25, // 39: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
-	33, // 40: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	30, // 41: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	32, // 6: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
+	33, // 7: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	5,  // 8: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
+	34, // 9: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
+	7,  // 10: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
+	5,  // 11: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
+	35, // 12: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	34, // 13: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	14, // 14: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
+	36, // 15: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
+	37, // 16: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	38, // 17: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	37, // 18: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	20, // 19: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
+	22, // 20: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
+	39, // 21: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	40, // 22: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
+	0,  // 23: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	1,  // 24: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	41, // 25: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	10, // 26: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	11, // 27: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	12, // 28: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	13, // 29: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	15, // 30: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	16, // 31: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	17, // 32: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	18, // 33: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	19, // 34: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	21, // 35: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	23, // 36: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	24, // 37: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	26, // 38: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	27, // 39: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	25, // 40: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
+	34, // 41: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	30, // 42: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }

@@ -136,6 +136,61 @@ func (x *ProbeResults) GetResults() []*ProbeResult {
 	return nil
 }
 
+// ReachReport names sites by what the reporting core knows of its link to theirs. A site can be in neither list.
+type ReachReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Their cores have just answered it.
+	ReachedSites []string `protobuf:"bytes,1,rep,name=reached_sites,json=reachedSites,proto3" json:"reached_sites,omitempty"`
+	// Their cores have not answered for the timeout, during which it was connected to a majority.
+	SilentSites   []string `protobuf:"bytes,2,rep,name=silent_sites,json=silentSites,proto3" json:"silent_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReachReport) Reset() {
+	*x = ReachReport{}
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReachReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReachReport) ProtoMessage() {}
+
+func (x *ReachReport) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReachReport.ProtoReflect.Descriptor instead.
+func (*ReachReport) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_reachability_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReachReport) GetReachedSites() []string {
+	if x != nil {
+		return x.ReachedSites
+	}
+	return nil
+}
+
+func (x *ReachReport) GetSilentSites() []string {
+	if x != nil {
+		return x.SilentSites
+	}
+	return nil
+}
+
 var File_fedstore_v1_reachability_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_reachability_proto_rawDesc = "" +
@@ -149,9 +204,14 @@ const file_fedstore_v1_reachability_proto_rawDesc = "" +
 	"\x0esuccess_age_ns\x18\x04 \x01(\x03H\x00R\fsuccessAgeNs\x88\x01\x01B\x11\n" +
 	"\x0f_success_age_ns\"B\n" +
 	"\fProbeResults\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.fedstore.v1.ProbeResultR\aresults2P\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.fedstore.v1.ProbeResultR\aresults\"U\n" +
+	"\vReachReport\x12#\n" +
+	"\rreached_sites\x18\x01 \x03(\tR\freachedSites\x12!\n" +
+	"\fsilent_sites\x18\x02 \x03(\tR\vsilentSites2P\n" +
 	"\vStoreProbes\x12A\n" +
-	"\x10ListProbeResults\x12\x12.fedstore.v1.Empty\x1a\x19.fedstore.v1.ProbeResultsB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\x10ListProbeResults\x12\x12.fedstore.v1.Empty\x1a\x19.fedstore.v1.ProbeResults2N\n" +
+	"\fReachability\x12>\n" +
+	"\x0eGetReachReport\x12\x12.fedstore.v1.Empty\x1a\x18.fedstore.v1.ReachReportB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_reachability_proto_rawDescOnce sync.Once
@@ -165,18 +225,21 @@ func file_fedstore_v1_reachability_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_reachability_proto_rawDescData
 }
 
-var file_fedstore_v1_reachability_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_fedstore_v1_reachability_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_fedstore_v1_reachability_proto_goTypes = []any{
 	(*ProbeResult)(nil),  // 0: fedstore.v1.ProbeResult
 	(*ProbeResults)(nil), // 1: fedstore.v1.ProbeResults
-	(*Empty)(nil),        // 2: fedstore.v1.Empty
+	(*ReachReport)(nil),  // 2: fedstore.v1.ReachReport
+	(*Empty)(nil),        // 3: fedstore.v1.Empty
 }
 var file_fedstore_v1_reachability_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.ProbeResults.results:type_name -> fedstore.v1.ProbeResult
-	2, // 1: fedstore.v1.StoreProbes.ListProbeResults:input_type -> fedstore.v1.Empty
-	1, // 2: fedstore.v1.StoreProbes.ListProbeResults:output_type -> fedstore.v1.ProbeResults
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
+	3, // 1: fedstore.v1.StoreProbes.ListProbeResults:input_type -> fedstore.v1.Empty
+	3, // 2: fedstore.v1.Reachability.GetReachReport:input_type -> fedstore.v1.Empty
+	1, // 3: fedstore.v1.StoreProbes.ListProbeResults:output_type -> fedstore.v1.ProbeResults
+	2, // 4: fedstore.v1.Reachability.GetReachReport:output_type -> fedstore.v1.ReachReport
+	3, // [3:5] is the sub-list for method output_type
+	1, // [1:3] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -195,9 +258,9 @@ func file_fedstore_v1_reachability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_reachability_proto_rawDesc), len(file_fedstore_v1_reachability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_fedstore_v1_reachability_proto_goTypes,
 		DependencyIndexes: file_fedstore_v1_reachability_proto_depIdxs,

@@ -123,3 +123,109 @@ var StoreProbes_ServiceDesc = grpc.ServiceDesc{
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "fedstore/v1/reachability.proto",
 }
+
+const (
+	Reachability_GetReachReport_FullMethodName = "/fedstore.v1.Reachability/GetReachReport"
+)
+
+// ReachabilityClient is the client API for Reachability service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Reachability is served by every core, for cores.
+type ReachabilityClient interface {
+	GetReachReport(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ReachReport, error)
+}
+
+type reachabilityClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewReachabilityClient(cc grpc.ClientConnInterface) ReachabilityClient {
+	return &reachabilityClient{cc}
+}
+
+func (c *reachabilityClient) GetReachReport(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ReachReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReachReport)
+	err := c.cc.Invoke(ctx, Reachability_GetReachReport_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ReachabilityServer is the server API for Reachability service.
+// All implementations must embed UnimplementedReachabilityServer
+// for forward compatibility.
+//
+// Reachability is served by every core, for cores.
+type ReachabilityServer interface {
+	GetReachReport(context.Context, *Empty) (*ReachReport, error)
+	mustEmbedUnimplementedReachabilityServer()
+}
+
+// UnimplementedReachabilityServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedReachabilityServer struct{}
+
+func (UnimplementedReachabilityServer) GetReachReport(context.Context, *Empty) (*ReachReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetReachReport not implemented")
+}
+func (UnimplementedReachabilityServer) mustEmbedUnimplementedReachabilityServer() {}
+func (UnimplementedReachabilityServer) testEmbeddedByValue()                      {}
+
+// UnsafeReachabilityServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to ReachabilityServer will
+// result in compilation errors.
+type UnsafeReachabilityServer interface {
+	mustEmbedUnimplementedReachabilityServer()
+}
+
+func RegisterReachabilityServer(s grpc.ServiceRegistrar, srv ReachabilityServer) {
+	// If the following call panics, it indicates UnimplementedReachabilityServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Reachability_ServiceDesc, srv)
+}
+
+func _Reachability_GetReachReport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReachabilityServer).GetReachReport(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Reachability_GetReachReport_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReachabilityServer).GetReachReport(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Reachability_ServiceDesc is the grpc.ServiceDesc for Reachability service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Reachability_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "fedstore.v1.Reachability",
+	HandlerType: (*ReachabilityServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetReachReport",
+			Handler:    _Reachability_GetReachReport_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "fedstore/v1/reachability.proto",
+}

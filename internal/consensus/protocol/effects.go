@@ -121,5 +121,7 @@ type RecoveryStatus struct {
 type PeerStatus struct {
 	SiteID             uint32
 	HeardAt, RoundTrip time.Duration
-	MirrorCount        int
+	// AnsweredAt is when it last showed that it hears this core too, or 0.
+	AnsweredAt  time.Duration
+	MirrorCount int
 }

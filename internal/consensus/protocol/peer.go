@@ -27,6 +27,9 @@ type peer struct {
 	echoNanos                           int64 // the peer's clock in its last control envelope
 	echoReceivedAt                      time.Duration
 	clock                               peerClock
+	// answeredAt is when the peer last echoed a new reading of this clock, which was lastEchoNanos.
+	answeredAt    time.Duration
+	lastEchoNanos int64
 
 	outboxes [LaneCount]Send
 	// isControlDue states that the control outbox is sent by the next TakeEffects. Without it the
@@ -116,6 +119,7 @@ func (r *Replica) GetPeers() []PeerStatus {
 	statuses := make([]PeerStatus, len(r.peers))
 	for i, p := range r.peers {
 		statuses[i] = PeerStatus{SiteID: p.siteID, HeardAt: p.heardAt, RoundTrip: p.roundTrip, MirrorCount: int(p.mirrorCount)}
+		statuses[i].AnsweredAt = p.answeredAt
 	}
 	return statuses
 }
@@ -181,6 +185,9 @@ func (p *peer) recordPing(envelope *pb.RaftEnvelope, now time.Duration) {
 	p.quorumRoundTrip, p.mirrorCount = time.Duration(envelope.GetQuorumRoundTripNs()), envelope.GetMirrorCount()
 	if envelope.GetEchoNs() == 0 {
 		return
+	}
+	if envelope.GetEchoNs() != p.lastEchoNanos {
+		p.answeredAt, p.lastEchoNanos = now, envelope.GetEchoNs()
 	}
 	// The estimate falls at once and rises slowly, because queueing only adds to a sample.
 	sample := max(now-time.Duration(envelope.GetEchoNs()+envelope.GetEchoDelayNs()), time.Microsecond)

@@ -1,9 +1,13 @@
 package durability
 
 import (
+	"time"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/downtime"
 )
 
 // maxSampleScanCount bounds the index entries that one pass of SampleStripe visits.
@@ -12,6 +16,9 @@ const maxSampleScanCount = 64
 func (t *transaction) setStoreDown(store *pb.StorageStore, isDown bool) {
 	if isDown && !store.Down {
 		store.DownSinceNs = t.entry.TimeNanos
+	} else if !isDown && store.Down && t.entry.Version >= version.Hashed {
+		gracePeriod := time.Duration(t.header.RepairGracePeriodNs)
+		store.Outages = downtime.RecordOutage(store.Outages, store.DownSinceNs, t.entry.TimeNanos, gracePeriod)
 	}
 	store.Down = isDown
 }

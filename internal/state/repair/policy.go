@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/downtime"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
@@ -57,6 +58,7 @@ func (p policy) isOverdue(site *pb.StorageSite, store *pb.StorageStore, margin i
 		// The end of the grace period shows as the state LOST.
 		return margin <= 0 && p.hasElapsed(site.StateSinceNs, delay)
 	default:
+		delay = min(delay, downtime.GetRemainingGrace(store.Outages, store.DownSinceNs, p.gracePeriod))
 		return store.Down && p.hasElapsed(max(store.DownSinceNs, site.StateSinceNs), delay)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/downtime"
 )
 
 const (
@@ -19,8 +20,8 @@ const (
 	detectorInterval = 500 * time.Millisecond
 	// unreachableTimeout is the silence after which a site is unreachable. It exceeds a restart of
 	// its core and an election.
-	unreachableTimeout = 10 * time.Second
-	// reachableTimeout is how recently an unreachable site must have been heard to be up again.
+	unreachableTimeout = downtime.DetectionDelay
+	// reachableTimeout is how recently an unreachable site must have answered to be up again.
 	reachableTimeout = unreachableTimeout / 2
 	// voterReplacementTimeout is the silence after which a voter is replaced.
 	voterReplacementTimeout = 30 * time.Second
@@ -34,10 +35,9 @@ type observation struct {
 	// unixNanos is now in the time of the log, which this machine's clock may not show.
 	unixNanos int64
 	ownSite   string
-	// listeningSince begins the period in which this core has led without a pause. Earlier silence
-	// may have been its own fault, and does not count.
-	listeningSince time.Time
-	peers          map[string]consensus.PeerStatus
+	peers     map[string]consensus.PeerStatus
+	// reports has an element for each voter, which is nil if that has not reported recently.
+	reports []*pb.ReachReport
 	// stateStarts holds when this core first saw each site's current state.
 	stateStarts map[string]stateStart
 }
@@ -48,12 +48,35 @@ type stateStart struct {
 	localTime time.Time
 }
 
-func (o observation) isHeard(site *pb.Site) bool {
-	return site.Name == o.ownSite || o.now.Sub(o.peers[site.Name].LastHeard) < reachableTimeout
+func (o observation) countReports(matches func(*pb.ReachReport) bool) (count int) {
+	for _, report := range o.reports {
+		if report != nil && matches(report) {
+			count++
+		}
+	}
+	return count
 }
 
+// isReached reports whether so many voters reach site that no majority fails to.
+func (o observation) isReached(site *pb.Site) bool {
+	count := o.countReports(func(report *pb.ReachReport) bool { return slices.Contains(report.ReachedSites, site.Name) })
+	return 2*count >= len(o.reports)
+}
+
+// isSilent reports whether a majority of the voters cannot reach site.
 func (o observation) isSilent(site *pb.Site) bool {
-	return site.Name != o.ownSite && o.now.Sub(o.peers[site.Name].LastHeard) >= unreachableTimeout && o.now.Sub(o.listeningSince) >= unreachableTimeout
+	count := o.countReports(func(report *pb.ReachReport) bool { return slices.Contains(report.SilentSites, site.Name) })
+	return 2*count > len(o.reports)
+}
+
+// hasMajority reports whether most voters have reported.
+func (o observation) hasMajority() bool {
+	return 2*o.countReports(func(*pb.ReachReport) bool { return true }) > len(o.reports)
+}
+
+// canReplicateTo reports whether this core itself reaches site.
+func (o observation) canReplicateTo(site *pb.Site) bool {
+	return site.Name == o.ownSite || o.now.Sub(o.peers[site.Name].LastAnswered) < reachableTimeout
 }
 
 // getStateAge does not rely on the log's time alone, which an earlier leader with a fast clock may
@@ -77,10 +100,10 @@ func (o observation) planState(site *pb.Site, gracePeriod time.Duration) pb.Site
 	switch {
 	case site.State == pb.SiteState_SITE_STATE_LOST:
 		return site.State // Its core asks to return.
-	case present == pb.SiteState_SITE_STATE_AWAY || o.isHeard(site):
+	case present == pb.SiteState_SITE_STATE_AWAY || o.isReached(site):
 		return present
 	case site.State == pb.SiteState_SITE_STATE_UNREACHABLE:
-		if o.isSilent(site) && age >= gracePeriod {
+		if o.isSilent(site) && age >= downtime.GetRemainingGrace(site.Outages, site.StateSinceNs, gracePeriod) {
 			return pb.SiteState_SITE_STATE_LOST
 		}
 		return site.State
@@ -102,7 +125,7 @@ func (o observation) planVoters(directory *pb.Directory) []string {
 		switch {
 		case site.Leaving:
 		case !slices.Contains(directory.Voters, site.Name):
-			if isUp && o.isHeard(site) {
+			if isUp && o.canReplicateTo(site) {
 				candidates = append(candidates, site.Name)
 			}
 		case isUp || isBrieflySilent:
@@ -126,11 +149,14 @@ func (s *service) runDetector(ctx context.Context) {
 	for range timing.Repeat(ctx, detectorInterval, timing.Immediately, timing.FixedDelay) {
 		isLeading := s.replica.IsLeader(raftgroup.Access) && s.replica.GetStaleness(raftgroup.Access) < maxObservationGap
 		if !isLeading {
-			current.now = time.Time{}
 			continue
 		}
-		if time.Since(current.now) > maxObservationGap {
-			current.listeningSince = time.Now()
+		current.reports = nil
+		for _, voter := range s.replica.GetStatus(raftgroup.Access).Voters {
+			current.reports = append(current.reports, s.reach.getReport(voter))
+		}
+		if !current.hasMajority() {
+			continue
 		}
 		current.now, current.unixNanos, current.peers = time.Now(), s.replica.GetUnixNanos(), s.replica.GetPeers()
 		if err := s.applyPlan(ctx, current); err != nil && ctx.Err() == nil {

@@ -22,6 +22,47 @@ var testTime = time.Unix(1e9, 0)
 
 func getPastNanos(age time.Duration) int64 { return testTime.Add(-age).UnixNano() }
 
+func newObservation(reports ...*pb.ReachReport) observation {
+	return observation{
+		now: testTime, unixNanos: testTime.UnixNano(), ownSite: "leader", reports: reports, stateStarts: map[string]stateStart{},
+	}
+}
+
+func TestPlanStateFollowsTheMajorityOfVoters(t *testing.T) {
+	// Each character is one voter, beginning with the leader: it reaches the site, finds it silent, or does not report.
+	for _, test := range []struct {
+		reports         string
+		state, expected pb.SiteState
+	}{
+		{"srrrr", up, up},
+		{"ssrrr", up, up},
+		{"ss??r", up, up},
+		{"ssrr", up, up},
+		{"rsssr", up, unreachable},
+		{"sss??", up, unreachable},
+		{"srrr?", unreachable, up},
+		{"ssrr?", unreachable, unreachable},
+		{"rsssr", unreachable, lost},
+	} {
+		current := newObservation()
+		for _, kind := range test.reports {
+			reports := map[rune]*pb.ReachReport{'r': {ReachedSites: []string{"peer"}}, 's': {SilentSites: []string{"peer"}}}
+			current.reports = append(current.reports, reports[kind])
+		}
+		site := &pb.Site{Name: "peer", State: test.state, StateSinceNs: getPastNanos(2 * time.Hour)}
+		require.Equal(t, test.expected, current.planState(site, time.Hour), test.reports)
+	}
+}
+
+func TestPlanStateCountsEarlierOutages(t *testing.T) {
+	current := newObservation(&pb.ReachReport{SilentSites: []string{"peer"}})
+	site := &pb.Site{Name: "peer", State: unreachable, StateSinceNs: getPastNanos(10 * time.Minute)}
+	site.Outages = []*pb.Outage{{StartNs: getPastNanos(60 * time.Minute), EndNs: getPastNanos(11 * time.Minute)}}
+	require.Equal(t, unreachable, current.planState(site, time.Hour))
+	site.Outages[0].StartNs = getPastNanos(62 * time.Minute)
+	require.Equal(t, lost, current.planState(site, time.Hour))
+}
+
 func TestPlanState(t *testing.T) {
 	const long, short, gracePeriod = time.Minute, time.Second, time.Hour
 	for name, test := range map[string]struct {
@@ -45,17 +86,16 @@ func TestPlanState(t *testing.T) {
 		"silent after window":      {&pb.Site{State: away, AwayEndNs: getPastNanos(short)}, long, long, unreachable},
 	} {
 		test.site.Name = "peer"
-		current := observation{
-			now: testTime, unixNanos: testTime.UnixNano(), ownSite: "leader", listeningSince: testTime.Add(-test.listening), stateStarts: make(map[string]stateStart),
-			peers: map[string]consensus.PeerStatus{"peer": {LastHeard: testTime.Add(-test.silence)}},
-		}
+		// A core that is heard and does not answer is not reached.
+		peers := map[string]consensus.PeerStatus{"peer": {LastHeard: testTime, LastAnswered: testTime.Add(-test.silence)}}
+		current := newObservation(newReachReport("leader", peers, testTime.Add(-test.listening), testTime))
 		require.Equal(t, test.expected, current.planState(test.site, gracePeriod), name)
 	}
 }
 
 func TestPlanStateWhenLogTimeIsAhead(t *testing.T) {
 	site := &pb.Site{Name: "peer", StateSinceNs: getPastNanos(-10 * time.Minute)}
-	current := observation{now: testTime, unixNanos: testTime.UnixNano(), ownSite: "leader", stateStarts: make(map[string]stateStart)}
+	current := newObservation(&pb.ReachReport{SilentSites: []string{"peer"}})
 	require.Equal(t, up, current.planState(site, time.Hour))
 	current.now = current.now.Add(unreachableTimeout)
 	require.Equal(t, unreachable, current.planState(site, time.Hour))
@@ -84,7 +124,7 @@ func TestPlanVoters(t *testing.T) {
 			if kind == 'b' {
 				site.StateSinceNs = getPastNanos(time.Second)
 			}
-			current.peers[site.Name] = consensus.PeerStatus{LastHeard: testTime, RoundTrip: time.Duration(100 - i)}
+			current.peers[site.Name] = consensus.PeerStatus{LastAnswered: testTime, RoundTrip: time.Duration(100 - i)}
 			directory.Sites = append(directory.Sites, site)
 		}
 		var expected []string

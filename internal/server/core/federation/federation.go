@@ -31,10 +31,12 @@ const (
 // service implements pb.MembershipServer.
 type service struct {
 	pb.UnimplementedMembershipServer
+	pb.UnimplementedReachabilityServer
 	runtime     *node.Runtime
 	replica     *consensus.Node
 	releases    releaseTable
 	admissions  admissionRecord
+	reach       reachTable
 	nodeReports atomic.Pointer[[]nodeReport]
 	// getBackupTime returns the zero time while the core has no backup.
 	getBackupTime func() time.Time
@@ -46,6 +48,7 @@ func New(runtime *node.Runtime, replica *consensus.Node, getBackupTime func() ti
 ) (_ node.Service, addReleases func(*pb.FederationStatus)) {
 	s := &service{runtime: runtime, replica: replica, getBackupTime: getBackupTime}
 	pb.RegisterMembershipServer(runtime.Server, s)
+	pb.RegisterReachabilityServer(runtime.Server, s)
 	runtime.Server.SetPublic(pb.Membership_GetDirectory_FullMethodName, pb.Membership_JoinSite_FullMethodName, pb.Membership_ReturnSite_FullMethodName)
 	registerInstanceService(s)
 	runtime.AddCollector(s.collectMetrics)
@@ -67,6 +70,7 @@ func (s *service) runLoops(ctx context.Context) error {
 	defer cancel()
 	group.Go(func() { s.feedReplica(ctx) })
 	group.Go(func() { s.followPeers(ctx) })
+	group.Go(func() { s.runReachReports(ctx) })
 	group.Go(func() { s.runDetector(ctx) })
 	group.Go(func() { s.runUpgrades(ctx) })
 	group.Go(func() { s.runNodeProbes(ctx) })

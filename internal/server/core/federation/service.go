@@ -180,6 +180,9 @@ func (s *service) ReturnSite(ctx context.Context, _ *pb.Empty) (*pb.Directory, e
 	if declared, active := transport.GetCallerVersion(ctx), directory.FederationVersion; declared < active {
 		return nil, version.NewUpgradeError(errcode.Conflict, site.Name, declared, active)
 	}
+	if err := s.runtime.Dialer.CheckAddress(ctx, transport.GetCoreTarget(site)); err != nil {
+		return nil, err
+	}
 	return s.proposeState(ctx, site, pb.SiteState_SITE_STATE_UP)
 }
 
@@ -215,7 +218,7 @@ func (s *service) DeclareSiteLost(ctx context.Context, request *pb.SiteRequest) 
 		}
 		site := s.runtime.Trust.GetSite(request.Site)
 		isPresent := site.GetState() == pb.SiteState_SITE_STATE_UP || site.GetState() == pb.SiteState_SITE_STATE_DRAINING
-		if site == nil || !isPresent || site.Name == s.runtime.Principal.Site || s.replica.GetPeers()[site.Name].LastHeard.After(start) {
+		if site == nil || !isPresent || site.Name == s.runtime.Principal.Site || s.replica.GetPeers()[site.Name].LastAnswered.After(start) {
 			break
 		}
 	}

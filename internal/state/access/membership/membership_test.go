@@ -400,3 +400,15 @@ func TestLeavesDoNotCountUnreachableSites(t *testing.T) {
 	require.Equal(t, errcode.OK, m.setState("site04", up))
 	require.Equal(t, errcode.OK, m.completeLeave("site06"))
 }
+
+func TestOutagesAreRecordedFromVersion2(t *testing.T) {
+	for federationVersion, expectedCount := range map[uint32]int{version.Initial: 0, version.Hashed: 1} {
+		m := newMachine(t, 5)
+		m.entry.Version = federationVersion
+		require.Equal(t, errcode.OK, m.setState("site04", unreachable))
+		require.Equal(t, errcode.OK, m.setState("site04", up))
+		directory, err := membership.GetDirectory(m.state)
+		require.NoError(t, err)
+		require.Len(t, membership.FindSite(directory, "site04").Outages, expectedCount)
+	}
+}

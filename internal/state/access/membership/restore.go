@@ -29,7 +29,7 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, siteName string) error {
 		directory.Voters = append([]string{siteName}, directory.Voters[:min(len(directory.Voters), MaxVoterCount-1)]...)
 	}
 	for _, other := range directory.Sites {
-		other.StateSinceNs = entry.TimeNanos // Grace periods begin again.
+		other.StateSinceNs, other.Outages = entry.TimeNanos, nil // Grace periods begin again.
 	}
 	directory.LastSiteId = max(directory.LastSiteId, uint32(len(directory.Sites))) + maxSiteCount
 	_, err = t.changeState(site, pb.SiteState_SITE_STATE_UP)

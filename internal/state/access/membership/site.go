@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/downtime"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -58,6 +59,7 @@ func (t *transaction) getOwnSite(name string) (*pb.Site, error) {
 // changeState keeps a lost site out of the voter set.
 func (t *transaction) changeState(site *pb.Site, state pb.SiteState) (*pb.Directory, error) {
 	if site.State != state {
+		t.recordOutage(site)
 		site.State, site.StateSinceNs = state, t.entry.TimeNanos
 	}
 	if state == pb.SiteState_SITE_STATE_LOST {
@@ -68,6 +70,14 @@ func (t *transaction) changeState(site *pb.Site, state pb.SiteState) (*pb.Direct
 		}
 	}
 	return t.saveDirectory()
+}
+
+// recordOutage adds the state of site, which ends now, to its downtime.
+func (t *transaction) recordOutage(site *pb.Site) {
+	if t.entry.Version >= version.Hashed && (site.State == pb.SiteState_SITE_STATE_UNREACHABLE || !isMember(site)) {
+		gracePeriod := time.Duration(t.directory.RepairGracePeriodNs)
+		site.Outages = downtime.RecordOutage(site.Outages, site.StateSinceNs, t.entry.TimeNanos, gracePeriod)
+	}
 }
 
 // refreshState applies a change of site's plans. An unreachable site stays so unless it is away.
@@ -160,8 +170,9 @@ func (t *transaction) resumeSite(name string) (*pb.Directory, error) {
 	}
 	site.AwayStartNs, site.AwayEndNs, site.Retired = 0, 0, false
 	if !isMember(site) {
-		// It counts as present only once the failure detector has heard from it.
-		return t.changeState(site, pb.SiteState_SITE_STATE_UNREACHABLE)
+		// It counts as present only once the failure detector has heard from it, and has a whole grace period for that.
+		site.State, site.StateSinceNs, site.Outages = pb.SiteState_SITE_STATE_UNREACHABLE, t.entry.TimeNanos, nil
+		return t.saveDirectory()
 	}
 	return t.refreshState(site)
 }

@@ -1,0 +1,28 @@
+package sim
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+)
+
+// GetCoreMetrics returns the metrics page of site's core.
+func (f *Federation) GetCoreMetrics(ctx context.Context, site string) (string, error) {
+	current, err := f.loadState()
+	if err != nil {
+		return "", err
+	}
+	url := "http://" + net.JoinHostPort(current.getHost(site), coreMetricsPort) + "/metrics"
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return "", err
+	}
+	response, err := controlClient.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	return string(page), err
+}

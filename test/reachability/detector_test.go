@@ -1,0 +1,72 @@
+package reachability_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+)
+
+// getAccessLeader returns the site whose core leads the access group.
+func (f federation) getAccessLeader() (leader string) {
+	simtest.WaitUntil(f.t, func() error {
+		simulation, err := f.GetStatus()
+		require.NoError(f.t, err)
+		for _, site := range simulation.Sites {
+			metrics, _ := f.GetCoreMetrics(f.t.Context(), site.Name)
+			if strings.Contains(metrics, `fedstore_raft_is_leader{group="access"} 1`) {
+				leader = site.Name
+				return nil
+			}
+		}
+		return errors.New("the access group has no leader")
+	})
+	return leader
+}
+
+func TestBrokenLinkToTheLeaderChangesNothing(t *testing.T) {
+	t.Parallel()
+	f := startFederation(t, 6, "5s")
+	leader := f.getAccessLeader()
+	others := slices.DeleteFunc([]string{"site02", "site03", "site04"}, func(site string) bool { return site == leader })
+	separated, stopped := others[0], others[1]
+	require.NoError(t, f.AddPartition(sim.Partition{Sites: []string{separated}, Others: []string{leader}}))
+
+	// The stopped site is silent for less time than the separated one, so its loss dates the check.
+	require.NoError(t, f.KillTarget(t.Context(), stopped))
+	f.waitForStatus(stopped+" lost", func(s status) bool {
+		require.Equal(t, "up", s.getSite(separated).State, "one broken link changed a site's state")
+		return s.getSite(stopped).State == "lost"
+	})
+}
+
+func TestSiteThatSeldomRunsIsLost(t *testing.T) {
+	t.Parallel()
+	const site, maxOutageCount = "site05", 6
+	f := startFederation(t, 5, "25s")
+	// An outage is noticed after 10 s and ends 3 s later, so only their sum can exceed the grace period.
+	for outageCount := 1; outageCount <= maxOutageCount; outageCount++ {
+		require.NoError(t, f.PauseTarget(t.Context(), site))
+		f.waitForStatus(site+" down", func(s status) bool { return s.getSite(site).State != "up" })
+		time.Sleep(3 * time.Second)
+		if f.waitForStatus("an answer", func(status) bool { return true }).getSite(site).State == "lost" {
+			t.Logf("lost in outage %d", outageCount)
+			return
+		}
+		require.NoError(t, f.ResumeTarget(t.Context(), site))
+		f.waitForState(site, "up")
+		if outageCount == 1 {
+			leader := f.getAccessLeader() + "-core"
+			require.NoError(t, f.KillTarget(t.Context(), leader))
+			require.NoError(t, f.StartTarget(t.Context(), leader))
+			f.RunAsAdmin(t, owner, "user", "add", "after-election", "--timeout", simtest.Timeout.String())
+		}
+	}
+	require.Fail(t, "a site that is down most of the time is never lost")
+}
