@@ -1125,8 +1125,10 @@ type UpdateSiteRequest struct {
 	CoreAddress          *string                `protobuf:"bytes,4,opt,name=core_address,json=coreAddress,proto3,oneof" json:"core_address,omitempty"`
 	GatewayAddresses     []string               `protobuf:"bytes,5,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
 	LinkBytesPerSecond   *uint64                `protobuf:"varint,6,opt,name=link_bytes_per_second,json=linkBytesPerSecond,proto3,oneof" json:"link_bytes_per_second,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The last of gateway_addresses is of a gateway that has yet to start. The core clears it before it proposes.
+	IsAddingGateway bool `protobuf:"varint,7,opt,name=is_adding_gateway,json=isAddingGateway,proto3" json:"is_adding_gateway,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpdateSiteRequest) Reset() {
@@ -1199,6 +1201,13 @@ func (x *UpdateSiteRequest) GetLinkBytesPerSecond() uint64 {
 		return *x.LinkBytesPerSecond
 	}
 	return 0
+}
+
+func (x *UpdateSiteRequest) GetIsAddingGateway() bool {
+	if x != nil {
+		return x.IsAddingGateway
+	}
+	return false
 }
 
 // BookAbsenceRequest replaces the site's announced absence.
@@ -1859,14 +1868,15 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"admissions\x18\x01 \x03(\v2\x1a.fedstore.v1.SiteAdmissionR\n" +
 	"admissions\"!\n" +
 	"\vSiteRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"\xf0\x02\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"\xa2\x03\n" +
 	"\x11UpdateSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12&\n" +
 	"\fpledge_bytes\x18\x02 \x01(\x04H\x00R\vpledgeBytes\x88\x01\x01\x12:\n" +
 	"\x17repair_bytes_per_second\x18\x03 \x01(\x04H\x01R\x14repairBytesPerSecond\x88\x01\x01\x12&\n" +
 	"\fcore_address\x18\x04 \x01(\tH\x02R\vcoreAddress\x88\x01\x01\x12+\n" +
 	"\x11gateway_addresses\x18\x05 \x03(\tR\x10gatewayAddresses\x126\n" +
-	"\x15link_bytes_per_second\x18\x06 \x01(\x04H\x03R\x12linkBytesPerSecond\x88\x01\x01B\x0f\n" +
+	"\x15link_bytes_per_second\x18\x06 \x01(\x04H\x03R\x12linkBytesPerSecond\x88\x01\x01\x120\n" +
+	"\x11is_adding_gateway\x18\a \x01(\bB\x04\x88\xb5\x18\x02R\x0fisAddingGatewayB\x0f\n" +
 	"\r_pledge_bytesB\x1a\n" +
 	"\x18_repair_bytes_per_secondB\x0f\n" +
 	"\r_core_addressB\x18\n" +

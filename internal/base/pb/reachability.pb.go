@@ -191,6 +191,157 @@ func (x *ReachReport) GetSilentSites() []string {
 	return nil
 }
 
+// CoreAddresses holds addresses at which cores may answer, by site. The receiver tests them.
+type CoreAddresses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     map[string]string      `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CoreAddresses) Reset() {
+	*x = CoreAddresses{}
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CoreAddresses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CoreAddresses) ProtoMessage() {}
+
+func (x *CoreAddresses) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CoreAddresses.ProtoReflect.Descriptor instead.
+func (*CoreAddresses) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_reachability_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CoreAddresses) GetAddresses() map[string]string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+type CheckAddressRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// "core" or "gateway".
+	Role          string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckAddressRequest) Reset() {
+	*x = CheckAddressRequest{}
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckAddressRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckAddressRequest) ProtoMessage() {}
+
+func (x *CheckAddressRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckAddressRequest.ProtoReflect.Descriptor instead.
+func (*CheckAddressRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_reachability_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CheckAddressRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *CheckAddressRequest) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *CheckAddressRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type CheckAddressResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if that node of the site answered at the address.
+	Failure       string `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckAddressResponse) Reset() {
+	*x = CheckAddressResponse{}
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckAddressResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckAddressResponse) ProtoMessage() {}
+
+func (x *CheckAddressResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckAddressResponse.ProtoReflect.Descriptor instead.
+func (*CheckAddressResponse) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_reachability_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CheckAddressResponse) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 var File_fedstore_v1_reachability_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_reachability_proto_rawDesc = "" +
@@ -207,11 +358,24 @@ const file_fedstore_v1_reachability_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x18.fedstore.v1.ProbeResultR\aresults\"U\n" +
 	"\vReachReport\x12#\n" +
 	"\rreached_sites\x18\x01 \x03(\tR\freachedSites\x12!\n" +
-	"\fsilent_sites\x18\x02 \x03(\tR\vsilentSites2P\n" +
+	"\fsilent_sites\x18\x02 \x03(\tR\vsilentSites\"\x96\x01\n" +
+	"\rCoreAddresses\x12G\n" +
+	"\taddresses\x18\x01 \x03(\v2).fedstore.v1.CoreAddresses.AddressesEntryR\taddresses\x1a<\n" +
+	"\x0eAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"W\n" +
+	"\x13CheckAddressRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"0\n" +
+	"\x14CheckAddressResponse\x12\x18\n" +
+	"\afailure\x18\x01 \x01(\tR\afailure2P\n" +
 	"\vStoreProbes\x12A\n" +
-	"\x10ListProbeResults\x12\x12.fedstore.v1.Empty\x1a\x19.fedstore.v1.ProbeResults2N\n" +
+	"\x10ListProbeResults\x12\x12.fedstore.v1.Empty\x1a\x19.fedstore.v1.ProbeResults2\xf0\x01\n" +
 	"\fReachability\x12>\n" +
-	"\x0eGetReachReport\x12\x12.fedstore.v1.Empty\x1a\x18.fedstore.v1.ReachReportB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\x0eGetReachReport\x12\x12.fedstore.v1.Empty\x1a\x18.fedstore.v1.ReachReport\x12S\n" +
+	"\fCheckAddress\x12 .fedstore.v1.CheckAddressRequest\x1a!.fedstore.v1.CheckAddressResponse\x12K\n" +
+	"\x11ExchangeAddresses\x12\x1a.fedstore.v1.CoreAddresses\x1a\x1a.fedstore.v1.CoreAddressesB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_reachability_proto_rawDescOnce sync.Once
@@ -225,24 +389,33 @@ func file_fedstore_v1_reachability_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_reachability_proto_rawDescData
 }
 
-var file_fedstore_v1_reachability_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_fedstore_v1_reachability_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_fedstore_v1_reachability_proto_goTypes = []any{
-	(*ProbeResult)(nil),  // 0: fedstore.v1.ProbeResult
-	(*ProbeResults)(nil), // 1: fedstore.v1.ProbeResults
-	(*ReachReport)(nil),  // 2: fedstore.v1.ReachReport
-	(*Empty)(nil),        // 3: fedstore.v1.Empty
+	(*ProbeResult)(nil),          // 0: fedstore.v1.ProbeResult
+	(*ProbeResults)(nil),         // 1: fedstore.v1.ProbeResults
+	(*ReachReport)(nil),          // 2: fedstore.v1.ReachReport
+	(*CoreAddresses)(nil),        // 3: fedstore.v1.CoreAddresses
+	(*CheckAddressRequest)(nil),  // 4: fedstore.v1.CheckAddressRequest
+	(*CheckAddressResponse)(nil), // 5: fedstore.v1.CheckAddressResponse
+	nil,                          // 6: fedstore.v1.CoreAddresses.AddressesEntry
+	(*Empty)(nil),                // 7: fedstore.v1.Empty
 }
 var file_fedstore_v1_reachability_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.ProbeResults.results:type_name -> fedstore.v1.ProbeResult
-	3, // 1: fedstore.v1.StoreProbes.ListProbeResults:input_type -> fedstore.v1.Empty
-	3, // 2: fedstore.v1.Reachability.GetReachReport:input_type -> fedstore.v1.Empty
-	1, // 3: fedstore.v1.StoreProbes.ListProbeResults:output_type -> fedstore.v1.ProbeResults
-	2, // 4: fedstore.v1.Reachability.GetReachReport:output_type -> fedstore.v1.ReachReport
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	6, // 1: fedstore.v1.CoreAddresses.addresses:type_name -> fedstore.v1.CoreAddresses.AddressesEntry
+	7, // 2: fedstore.v1.StoreProbes.ListProbeResults:input_type -> fedstore.v1.Empty
+	7, // 3: fedstore.v1.Reachability.GetReachReport:input_type -> fedstore.v1.Empty
+	4, // 4: fedstore.v1.Reachability.CheckAddress:input_type -> fedstore.v1.CheckAddressRequest
+	3, // 5: fedstore.v1.Reachability.ExchangeAddresses:input_type -> fedstore.v1.CoreAddresses
+	1, // 6: fedstore.v1.StoreProbes.ListProbeResults:output_type -> fedstore.v1.ProbeResults
+	2, // 7: fedstore.v1.Reachability.GetReachReport:output_type -> fedstore.v1.ReachReport
+	5, // 8: fedstore.v1.Reachability.CheckAddress:output_type -> fedstore.v1.CheckAddressResponse
+	3, // 9: fedstore.v1.Reachability.ExchangeAddresses:output_type -> fedstore.v1.CoreAddresses
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_reachability_proto_init() }
@@ -258,7 +431,7 @@ func file_fedstore_v1_reachability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_reachability_proto_rawDesc), len(file_fedstore_v1_reachability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

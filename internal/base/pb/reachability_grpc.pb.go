@@ -125,7 +125,9 @@ var StoreProbes_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Reachability_GetReachReport_FullMethodName = "/fedstore.v1.Reachability/GetReachReport"
+	Reachability_GetReachReport_FullMethodName    = "/fedstore.v1.Reachability/GetReachReport"
+	Reachability_CheckAddress_FullMethodName      = "/fedstore.v1.Reachability/CheckAddress"
+	Reachability_ExchangeAddresses_FullMethodName = "/fedstore.v1.Reachability/ExchangeAddresses"
 )
 
 // ReachabilityClient is the client API for Reachability service.
@@ -135,6 +137,9 @@ const (
 // Reachability is served by every core, for cores.
 type ReachabilityClient interface {
 	GetReachReport(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ReachReport, error)
+	CheckAddress(ctx context.Context, in *CheckAddressRequest, opts ...grpc.CallOption) (*CheckAddressResponse, error)
+	// ExchangeAddresses needs no majority, and also serves the core of a lost site.
+	ExchangeAddresses(ctx context.Context, in *CoreAddresses, opts ...grpc.CallOption) (*CoreAddresses, error)
 }
 
 type reachabilityClient struct {
@@ -155,6 +160,26 @@ func (c *reachabilityClient) GetReachReport(ctx context.Context, in *Empty, opts
 	return out, nil
 }
 
+func (c *reachabilityClient) CheckAddress(ctx context.Context, in *CheckAddressRequest, opts ...grpc.CallOption) (*CheckAddressResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckAddressResponse)
+	err := c.cc.Invoke(ctx, Reachability_CheckAddress_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *reachabilityClient) ExchangeAddresses(ctx context.Context, in *CoreAddresses, opts ...grpc.CallOption) (*CoreAddresses, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CoreAddresses)
+	err := c.cc.Invoke(ctx, Reachability_ExchangeAddresses_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ReachabilityServer is the server API for Reachability service.
 // All implementations must embed UnimplementedReachabilityServer
 // for forward compatibility.
@@ -162,6 +187,9 @@ func (c *reachabilityClient) GetReachReport(ctx context.Context, in *Empty, opts
 // Reachability is served by every core, for cores.
 type ReachabilityServer interface {
 	GetReachReport(context.Context, *Empty) (*ReachReport, error)
+	CheckAddress(context.Context, *CheckAddressRequest) (*CheckAddressResponse, error)
+	// ExchangeAddresses needs no majority, and also serves the core of a lost site.
+	ExchangeAddresses(context.Context, *CoreAddresses) (*CoreAddresses, error)
 	mustEmbedUnimplementedReachabilityServer()
 }
 
@@ -174,6 +202,12 @@ type UnimplementedReachabilityServer struct{}
 
 func (UnimplementedReachabilityServer) GetReachReport(context.Context, *Empty) (*ReachReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReachReport not implemented")
+}
+func (UnimplementedReachabilityServer) CheckAddress(context.Context, *CheckAddressRequest) (*CheckAddressResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckAddress not implemented")
+}
+func (UnimplementedReachabilityServer) ExchangeAddresses(context.Context, *CoreAddresses) (*CoreAddresses, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeAddresses not implemented")
 }
 func (UnimplementedReachabilityServer) mustEmbedUnimplementedReachabilityServer() {}
 func (UnimplementedReachabilityServer) testEmbeddedByValue()                      {}
@@ -214,6 +248,42 @@ func _Reachability_GetReachReport_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Reachability_CheckAddress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckAddressRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReachabilityServer).CheckAddress(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Reachability_CheckAddress_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReachabilityServer).CheckAddress(ctx, req.(*CheckAddressRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Reachability_ExchangeAddresses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CoreAddresses)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReachabilityServer).ExchangeAddresses(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Reachability_ExchangeAddresses_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReachabilityServer).ExchangeAddresses(ctx, req.(*CoreAddresses))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Reachability_ServiceDesc is the grpc.ServiceDesc for Reachability service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -224,6 +294,14 @@ var Reachability_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetReachReport",
 			Handler:    _Reachability_GetReachReport_Handler,
+		},
+		{
+			MethodName: "CheckAddress",
+			Handler:    _Reachability_CheckAddress_Handler,
+		},
+		{
+			MethodName: "ExchangeAddresses",
+			Handler:    _Reachability_ExchangeAddresses_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

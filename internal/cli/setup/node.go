@@ -105,6 +105,7 @@ func addNode(ctx context.Context, admin *profile.Profile, configPath string, nod
 	directory := response.Directory
 	if !slices.Contains(site.GatewayAddresses, node.AdvertiseAddress) {
 		request := &pb.UpdateSiteRequest{Site: node.Site, GatewayAddresses: append(slices.Clone(site.GatewayAddresses), node.AdvertiseAddress)}
+		request.IsAddingGateway = true
 		if directory, err = pb.NewMembershipClient(admin.Core).UpdateSite(ctx, request); err != nil {
 			return err
 		}

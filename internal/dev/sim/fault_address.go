@@ -1,6 +1,12 @@
 package sim
 
-import "github.com/fedstore/fedstore/internal/network/config"
+import (
+	"context"
+	"errors"
+	"net"
+
+	"github.com/fedstore/fedstore/internal/network/config"
+)
 
 // BlockPort makes the port of site's node with role refuse new connections from other sites.
 func (f *Federation) BlockPort(site, role string) error {
@@ -20,4 +26,17 @@ func (f *Federation) UnblockPorts() error {
 		current.BlockedAddresses = nil
 		return nil
 	})
+}
+
+// MoveNode stops site's node with role and starts it on port. It returns the new address.
+func (f *Federation) MoveNode(ctx context.Context, site, role, port string) (address string, _ error) {
+	err := errors.Join(f.KillTarget(ctx, getProcessName(site, role)), config.UpdateNode(f.getConfigPath(site, role), func(node *config.Node) {
+		host, _, _ := net.SplitHostPort(node.AdvertiseAddress) // LoadNode has validated it.
+		address = net.JoinHostPort(host, port)
+		node.ListenAddress, node.AdvertiseAddress = address, address
+	}))
+	if err != nil {
+		return "", err
+	}
+	return address, f.startNode(site, role)
 }

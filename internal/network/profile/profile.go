@@ -136,6 +136,9 @@ func Open(directory string) (*Profile, error) {
 	}
 	profile := New(credentials, trust, proxy)
 	profile.Settings, profile.Directory = settings, directory
+	if err := profile.Dialer.SetRedirects(os.Getenv(transport.RedirectVariable)); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	profile.cancel = cancel
 	profile.background.Go(func() { profile.Core.WatchDirectory(ctx) })

@@ -60,6 +60,8 @@ type Dialer struct {
 	mutex          sync.RWMutex
 	rpcConnections map[laneKey]*grpc.ClientConn
 	bulkPools      map[Target]*http.Transport
+	// redirects holds, by site, where to connect in place of a core's address in the directory.
+	redirects map[string]redirect
 }
 
 type laneKey struct {
@@ -75,6 +77,7 @@ func NewDialer(credentials *identity.Credentials, trust *identity.Trust, proxy P
 		credentials: credentials, trust: trust, proxy: proxy, ctx: ctx, cancel: cancel,
 		rpcConnections: make(map[laneKey]*grpc.ClientConn),
 		bulkPools:      make(map[Target]*http.Transport),
+		redirects:      make(map[string]redirect),
 	}
 }
 
@@ -83,7 +86,7 @@ func (d *Dialer) Clone() *Dialer { return NewDialer(d.credentials, d.trust, d.pr
 
 // CheckAddress returns errcode.Unavailable unless a new connection to target.Address reaches target.Peer.
 func (d *Dialer) CheckAddress(ctx context.Context, target Target) error {
-	connection, err := d.dialTLS(ctx, target, protocolRPC)
+	connection, err := d.dialAddress(ctx, target, protocolRPC)
 	if err == nil {
 		_ = connection.Close()
 	}
@@ -181,9 +184,14 @@ func (d *Dialer) Close() error {
 	return nil
 }
 
-// dialTLS returns a verified connection. Every failure is errcode.Unavailable, since another node or
-// a later attempt may succeed.
+// dialTLS is dialAddress after ResolveTarget.
 func (d *Dialer) dialTLS(ctx context.Context, target Target, protocol string) (*secureConnection, error) {
+	return d.dialAddress(ctx, d.ResolveTarget(target), protocol)
+}
+
+// dialAddress returns a verified connection. Every failure is errcode.Unavailable, since another node or
+// a later attempt may succeed.
+func (d *Dialer) dialAddress(ctx context.Context, target Target, protocol string) (*secureConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	raw, err := d.proxy.Dial(ctx, target.Address)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -82,6 +83,9 @@ func NewRuntime(configuration *config.Node, credentials *identity.Credentials, t
 		return nil, err
 	}
 	dialer := transport.NewDialer(credentials, trust, proxy)
+	if err := dialer.SetRedirects(os.Getenv(transport.RedirectVariable)); err != nil {
+		return nil, err
+	}
 	return &Runtime{
 		Config:      configuration,
 		Principal:   credentials.GetPrincipal(),

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/statedir"
@@ -63,6 +64,8 @@ type server struct {
 	markReady   func()
 	// instanceEpoch is that of the last report.
 	instanceEpoch atomic.Uint64
+	// reportRefusal is set while a core refuses the heartbeats.
+	reportRefusal atomic.Pointer[pb.Warning]
 	// deletionsPending receives a value when the core may have fragments to delete.
 	deletionsPending chan struct{}
 	corrections      correctionQueue
@@ -112,6 +115,7 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 	s.initializeMaintenance(runtime)
 	runtime.ServeReports(nil)
 	runtime.AddWarnings(s.disks.listWarnings)
+	runtime.AddWarnings(s.listReportWarnings)
 	return s, nil
 }
 
@@ -140,6 +144,11 @@ func (s *server) runReports(ctx context.Context) {
 			s.logger.Warn("reporting to the core failed; retrying", "error", err)
 		}
 		wasFailing = err != nil
+		var refusal *pb.Warning
+		if errcode.Get(err) == errcode.Conflict {
+			refusal = &pb.Warning{Kind: "store_refused", Message: "the store counts as down: " + err.Error(), IsCritical: true}
+		}
+		s.reportRefusal.Store(refusal)
 		select {
 		case <-ctx.Done():
 			return
@@ -147,6 +156,13 @@ func (s *server) runReports(ctx context.Context) {
 		case <-s.disks.changed:
 		}
 	}
+}
+
+func (s *server) listReportWarnings() []*pb.Warning {
+	if refusal := s.reportRefusal.Load(); refusal != nil {
+		return []*pb.Warning{refusal}
+	}
+	return nil
 }
 
 // reloadDisks applies changes to the list of disks in the configuration file. It keeps the present

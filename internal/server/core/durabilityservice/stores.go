@@ -57,9 +57,6 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 	if err := validateReport(request); err != nil {
 		return nil, err
 	}
-	if caller.Site == s.site {
-		s.heartbeats.recordHeartbeat(caller.Name)
-	}
 	state, err := s.openSnapshot()
 	if err != nil {
 		return nil, err
@@ -69,6 +66,12 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 	state.Close()
 	if err != nil {
 		return nil, err
+	}
+	if err := s.checkStoreAddress(ctx, caller, known, request.Address); err != nil {
+		return nil, err
+	}
+	if caller.Site == s.site {
+		s.heartbeats.recordHeartbeat(caller.Name)
 	}
 	update := newStoreUpdate(caller.Name, known, request)
 	for _, disk := range update.Disks {

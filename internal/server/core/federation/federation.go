@@ -49,6 +49,8 @@ func New(runtime *node.Runtime, replica *consensus.Node, getBackupTime func() ti
 	s := &service{runtime: runtime, replica: replica, getBackupTime: getBackupTime}
 	pb.RegisterMembershipServer(runtime.Server, s)
 	pb.RegisterReachabilityServer(runtime.Server, s)
+	runtime.Server.SetPublic(pb.Reachability_ExchangeAddresses_FullMethodName)
+	runtime.AddWarnings(s.listAddressWarnings)
 	runtime.Server.SetPublic(pb.Membership_GetDirectory_FullMethodName, pb.Membership_JoinSite_FullMethodName, pb.Membership_ReturnSite_FullMethodName)
 	registerInstanceService(s)
 	runtime.AddCollector(s.collectMetrics)
@@ -71,6 +73,7 @@ func (s *service) runLoops(ctx context.Context) error {
 	group.Go(func() { s.feedReplica(ctx) })
 	group.Go(func() { s.followPeers(ctx) })
 	group.Go(func() { s.runReachReports(ctx) })
+	group.Go(func() { s.runAddressExchanges(ctx) })
 	group.Go(func() { s.runDetector(ctx) })
 	group.Go(func() { s.runUpgrades(ctx) })
 	group.Go(func() { s.runNodeProbes(ctx) })

@@ -103,12 +103,12 @@ func (s *service) runReachReports(ctx context.Context) {
 func (s *service) fetchReachReport(ctx context.Context, site *pb.Site, ownReport *pb.ReachReport) {
 	ctx, cancel := context.WithTimeout(ctx, maxObservationGap)
 	defer cancel()
-	connection, err := s.runtime.Dialer.GetConnection(transport.GetCoreTarget(site), "")
+	client, err := s.getReachabilityClient(site)
 	if err != nil {
 		return
 	}
 	start := time.Now()
-	report, err := pb.NewReachabilityClient(connection).GetReachReport(ctx, &pb.Empty{})
+	report, err := client.GetReachReport(ctx, &pb.Empty{})
 	if status.Code(err) == codes.Unimplemented {
 		report, err = ownReport, nil
 	}

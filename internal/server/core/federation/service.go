@@ -180,7 +180,7 @@ func (s *service) ReturnSite(ctx context.Context, _ *pb.Empty) (*pb.Directory, e
 	if declared, active := transport.GetCallerVersion(ctx), directory.FederationVersion; declared < active {
 		return nil, version.NewUpgradeError(errcode.Conflict, site.Name, declared, active)
 	}
-	if err := s.runtime.Dialer.CheckAddress(ctx, transport.GetCoreTarget(site)); err != nil {
+	if err := s.checkTarget(ctx, s.getCurrentTarget(site)); err != nil {
 		return nil, err
 	}
 	return s.proposeState(ctx, site, pb.SiteState_SITE_STATE_UP)
@@ -226,6 +226,10 @@ func (s *service) DeclareSiteLost(ctx context.Context, request *pb.SiteRequest) 
 }
 
 func (s *service) UpdateSite(ctx context.Context, request *pb.UpdateSiteRequest) (*pb.Directory, error) {
+	admin, err := transport.RequirePeer(ctx, principal.RoleAdmin)
+	if err != nil {
+		return nil, err
+	}
 	addresses := request.GatewayAddresses
 	if request.CoreAddress != nil {
 		addresses = append([]string{*request.CoreAddress}, addresses...)
@@ -233,6 +237,16 @@ func (s *service) UpdateSite(ctx context.Context, request *pb.UpdateSiteRequest)
 	if err := validateAddresses(addresses); err != nil {
 		return nil, err
 	}
+	if len(addresses) > 0 && request.Site == admin.Site { // Apply refuses a change of another site.
+		directory, err := s.getCurrentDirectory(ctx)
+		if err == nil {
+			err = s.checkNewAddresses(ctx, membership.FindSite(directory, admin.Site), request)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	request.IsAddingGateway = false
 	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_UpdateSite{UpdateSite: request}}, &pb.Directory{})
 }
 
