@@ -65,7 +65,9 @@ func TestMistypedAddressIsNotRecorded(t *testing.T) {
 
 	require.NoError(t, f.KillTarget(t.Context(), "site02-store"))
 	storeConfig := filepath.Join(f.Directory, "sites", "site02", "config", "store.toml")
-	require.NoError(t, config.UpdateNode(storeConfig, func(node *config.Node) { node.AdvertiseAddress = f.getAddress(1, "7555") }))
+	require.NoError(t, config.UpdateNode(storeConfig, func(node *config.Node) {
+		node.AdvertiseAddress = f.getAddress(1, "7555")
+	}))
 	require.NoError(t, f.StartTarget(t.Context(), "site02-store"))
 	f.waitForStatus("a store that is down", func(s status) bool {
 		return s.getSite("site02").DiskCount == 0 && len(s.listWarnedNodes("store_refused")) == 1
@@ -81,7 +83,9 @@ func TestMostSitesMoveTogether(t *testing.T) {
 	f.saveFile("before")
 	addresses := f.moveCores("7550", "site02", "site03", "site04")
 	f.RunAsAdmin(t, owner, "user", "add", "after-move", "--timeout", "2m")
-	f.waitForStatus("a warning", func(s status) bool { return slices.Contains(s.listWarnedNodes("address_outdated"), "core@"+owner) })
+	f.waitForStatus("a warning", func(s status) bool {
+		return slices.Contains(s.listWarnedNodes("address_outdated"), "core@"+owner)
+	})
 	for site, address := range addresses {
 		f.setCoreAddress(site, address)
 	}

@@ -19,7 +19,8 @@ func TestLeaveNeedsReadableStoresAndReachableSites(t *testing.T) {
 	require.NoError(t, f.AddSite(t.Context(), sim.SiteTopology{Name: target, DiskCount: new(3)}))
 	waitForLeaveError := func(expected string) {
 		simtest.WaitUntil(t, func() error {
-			result, err := f.RunCommand(t.Context(), f.GetAdminProfile(leaving), "site", "leave", leaving, "--timeout", "3s")
+			result, err := f.RunCommand(t.Context(), f.GetAdminProfile(leaving),
+				"site", "leave", leaving, "--timeout", "3s")
 			require.Error(t, err, "site leave says that the disks can be erased")
 			if strings.Contains(string(result.Stderr), expected) {
 				return nil
@@ -39,7 +40,8 @@ func TestLeaveNeedsReadableStoresAndReachableSites(t *testing.T) {
 	require.Equal(t, 3, current.getSite(slow).DiskCount, "a slow store counts as down")
 	require.NoError(t, f.SetLinkRate(slow, 1000))
 	waitForLeaveError(leaving + " holds")
-	require.Zero(t, f.waitForState(leaving, "draining").getSite(target).UsedBytes, "an unreadable store received a group")
+	require.Zero(t, f.waitForState(leaving, "draining").getSite(target).UsedBytes,
+		"an unreadable store received a group")
 
 	require.NoError(t, f.UnblockPorts())
 	require.NoError(t, f.BlockPort(holder, "store"))

@@ -75,7 +75,8 @@ func (f federation) waitForStatus(description string, condition func(status) boo
 	f.t.Helper()
 	simtest.WaitUntil(f.t, func() error {
 		current = status{}
-		if err := f.RunJSON(f.t.Context(), f.GetAdminProfile(owner), &current, "status"); err != nil || condition(current) {
+		err := f.RunJSON(f.t.Context(), f.GetAdminProfile(owner), &current, "status")
+		if err != nil || condition(current) {
 			return err
 		}
 		return fmt.Errorf("expected %s, actual %+v", description, current)

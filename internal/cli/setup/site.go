@@ -102,7 +102,8 @@ func newSiteSetCommand(environment *command.Environment) *cobra.Command {
 	flags.Var(&pledge, "pledge", "capacity for other sites' fragments; lowering it moves fragments and never drops them")
 	flags.Var(&linkRate, "link-mbit", linkRateUsage)
 	flags.Uint64Var(&repairMegabits, "repair-mbit", 0, "budget of repair traffic on the site's link, in Mbit/s each way (default: a quarter of --link-mbit, else 250)")
-	flags.StringVar(&coreAddress, "core-address", "", "HOST:PORT at which other sites reach the core, which must already answer there")
+	flags.StringVar(&coreAddress, "core-address", "",
+		"HOST:PORT at which other sites reach the core, which must already answer there")
 	flags.StringSliceVar(&request.GatewayAddresses, "gateway-address", nil, "advertise_address of a gateway; replaces the list, whose first entry holds the key share (repeatable)")
 	subcommand.MarkFlagsOneRequired("pledge", "link-mbit", "repair-mbit", "core-address", "gateway-address")
 	return subcommand

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"net"
 
 	"github.com/fedstore/fedstore/internal/network/config"
@@ -30,11 +29,14 @@ func (f *Federation) UnblockPorts() error {
 
 // MoveNode stops site's node with role and starts it on port. It returns the new address.
 func (f *Federation) MoveNode(ctx context.Context, site, role, port string) (address string, _ error) {
-	err := errors.Join(f.KillTarget(ctx, getProcessName(site, role)), config.UpdateNode(f.getConfigPath(site, role), func(node *config.Node) {
+	if err := f.KillTarget(ctx, getProcessName(site, role)); err != nil {
+		return "", err
+	}
+	err := config.UpdateNode(f.getConfigPath(site, role), func(node *config.Node) {
 		host, _, _ := net.SplitHostPort(node.AdvertiseAddress) // LoadNode has validated it.
 		address = net.JoinHostPort(host, port)
 		node.ListenAddress, node.AdvertiseAddress = address, address
-	}))
+	})
 	if err != nil {
 		return "", err
 	}

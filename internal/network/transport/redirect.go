@@ -26,7 +26,8 @@ func (d *Dialer) SetRedirects(list string) error {
 	for element := range strings.FieldsFuncSeq(list, func(character rune) bool { return character == ',' }) {
 		site, address, _ := strings.Cut(strings.TrimSpace(element), "=")
 		if _, _, err := net.SplitHostPort(address); err != nil || principal.ValidateName("site", site) != nil {
-			return errcode.New(errcode.Invalid, "%s has the element %.300q, expected SITE=HOST:PORT", RedirectVariable, element)
+			return errcode.New(errcode.Invalid, "%s has the element %.300q, expected SITE=HOST:PORT",
+				RedirectVariable, element)
 		}
 		d.SetRedirect(site, address)
 	}

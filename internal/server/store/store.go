@@ -146,7 +146,8 @@ func (s *server) runReports(ctx context.Context) {
 		wasFailing = err != nil
 		var refusal *pb.Warning
 		if errcode.Get(err) == errcode.Conflict {
-			refusal = &pb.Warning{Kind: "store_refused", Message: "the store counts as down: " + err.Error(), IsCritical: true}
+			message := "the store counts as down: " + err.Error()
+			refusal = &pb.Warning{Kind: "store_refused", Message: message, IsCritical: true}
 		}
 		s.reportRefusal.Store(refusal)
 		select {

@@ -44,7 +44,8 @@ func GetRemainingGrace(outages []*pb.Outage, noticedNanos int64, gracePeriod tim
 
 // sumRecentOutages adds up outages, from the latest back to firstIndex, until they total gracePeriod or
 // more than gracePeriod of uptime separates them from nowNanos. Those fit in one window of two grace periods.
-func sumRecentOutages(outages []*pb.Outage, nowNanos int64, gracePeriod time.Duration) (firstIndex int, total time.Duration) {
+func sumRecentOutages(outages []*pb.Outage, nowNanos int64, gracePeriod time.Duration,
+) (firstIndex int, total time.Duration) {
 	for firstIndex = len(outages); firstIndex > 0 && total < gracePeriod; firstIndex-- {
 		outage := outages[firstIndex-1]
 		if uptime := time.Duration(nowNanos-outage.EndNs) - total; uptime > gracePeriod {

@@ -25,9 +25,11 @@ func (t *transaction) setStoreDown(store *pb.StorageStore, isDown bool) {
 
 // setStoreUnreadable records the result of the probes. A store that is readable again stays down
 // until its next heartbeat.
-func (t *transaction) setStoreUnreadable(site *pb.StorageSite, store *pb.StorageStore, command *pb.UpdateStoreCommand) error {
+func (t *transaction) setStoreUnreadable(site *pb.StorageSite, store *pb.StorageStore, command *pb.UpdateStoreCommand,
+) error {
 	if store == nil || store.Address != command.Store.Address {
-		return errcode.New(errcode.Conflict, "site %q has no store %q at %q", site.Name, command.Store.Name, command.Store.Address)
+		return errcode.New(errcode.Conflict, "site %q has no store %q at %q",
+			site.Name, command.Store.Name, command.Store.Address)
 	}
 	t.changedSites[site.Name] = true
 	store.Unreadable = command.GetUnreadable()

@@ -125,7 +125,8 @@ func (s *service) startDueProbes(ctx context.Context, probes *sync.WaitGroup) er
 			s.prober.mutex.Lock()
 			history.isRunning = true
 			s.prober.mutex.Unlock()
-			probes.Go(func() { s.probeStore(ctx, getStoreTarget(site.Name, store.Name, store.Address), stripeID, history) })
+			target := getStoreTarget(site.Name, store.Name, store.Address)
+			probes.Go(func() { s.probeStore(ctx, target, stripeID, history) })
 		}
 	}
 	return nil
@@ -161,7 +162,8 @@ func (p *prober) recordTable(table *durability.SiteTable, ownSite string) {
 			} else if site.Name == ownSite && store.Unreadable && len(store.Disks) > 0 {
 				message := fmt.Sprintf("most other sites cannot read from %s, so it counts as down; check its firewall",
 					getStoreTarget(site.Name, store.Name, store.Address))
-				p.warnings = append(p.warnings, &pb.Warning{Kind: "store_unreadable", Message: message, IsCritical: true})
+				p.warnings = append(p.warnings,
+					&pb.Warning{Kind: "store_unreadable", Message: message, IsCritical: true})
 			}
 		}
 	}

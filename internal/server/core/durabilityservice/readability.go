@@ -33,7 +33,8 @@ type probeTally map[string]*pb.ProbeResults
 
 // countSites returns the number of sites that probe store, which belongs to ownerSite, and the number
 // whose result satisfies matches.
-func (t probeTally) countSites(ownerSite string, store *pb.StorageStore, matches func(*pb.ProbeResult) bool) (matchCount, siteCount int) {
+func (t probeTally) countSites(ownerSite string, store *pb.StorageStore, matches func(*pb.ProbeResult) bool,
+) (matchCount, siteCount int) {
 	for site, response := range t {
 		if site == ownerSite {
 			continue
@@ -119,13 +120,15 @@ func (s *service) applyTally(ctx context.Context, table *durability.SiteTable, t
 				continue
 			}
 			update := &pb.UpdateStoreCommand{
-				Site: site.Name, Store: &pb.StorageStore{Name: store.Name, Address: store.Address}, Unreadable: new(!store.Unreadable),
+				Site: site.Name, Store: &pb.StorageStore{Name: store.Name, Address: store.Address},
+				Unreadable: new(!store.Unreadable),
 			}
 			command := &pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateStore{UpdateStore: update}}
 			if _, _, err := s.proposeCommand(ctx, command); err != nil {
 				return err
 			}
-			s.logger.Info("store readability changed", "peer", site.Name, "store", store.Name, "is_readable", store.Unreadable)
+			s.logger.Info("store readability changed",
+				"peer", site.Name, "store", store.Name, "is_readable", store.Unreadable)
 		}
 	}
 	return nil
@@ -156,7 +159,8 @@ func checkStoresWereRead(table *durability.SiteTable, tally probeTally, maxAge t
 			case !placement.IsStoreOnline(site, store):
 				return errcode.New(errcode.Unavailable, "%s may hold moved groups, and is down or unreadable", target)
 			case unproven == nil && !tally.wasRead(site.Name, store, maxAge):
-				unproven = errcode.New(errcode.Unavailable, "%s may hold moved groups, and most sites have yet to read from it", target)
+				unproven = errcode.New(errcode.Unavailable,
+					"%s may hold moved groups, and most sites have yet to read from it", target)
 			}
 		}
 	}

@@ -96,7 +96,8 @@ func TestProbeRateIsBounded(t *testing.T) {
 	for _, siteCount := range []int{2, 14, 100, 1000} {
 		for _, storeCount := range []int{1, 4, 64} {
 			interval := getProbeInterval(siteCount, storeCount) / probeRetryDivisor
-			require.Less(t, float64((siteCount-1)*storeCount*maxProbeBytes)/interval.Seconds(), float64(budgetBytesPerSecond))
+			bytesPerSecond := float64((siteCount-1)*storeCount*maxProbeBytes) / interval.Seconds()
+			require.Less(t, bytesPerSecond, float64(budgetBytesPerSecond))
 		}
 	}
 }

@@ -13,7 +13,8 @@ import (
 const addressCheckTimeout = 3 * time.Second
 
 // checkStoreAddress refuses to replace the address of known by one at which the store does not answer.
-func (s *service) checkStoreAddress(ctx context.Context, store principal.Principal, known *pb.StorageStore, address string) error {
+func (s *service) checkStoreAddress(ctx context.Context, store principal.Principal, known *pb.StorageStore, address string,
+) error {
 	if known == nil || known.Address == address {
 		return nil
 	}

@@ -177,7 +177,8 @@ func newStoreUpdate(name string, known *pb.StorageStore, request *pb.ReportStore
 }
 
 func isStoreChanged(known, update *pb.StorageStore) bool {
-	if known == nil || known.Down && !known.Unreadable || known.Address != update.Address || !slices.Equal(known.PublicKey, update.PublicKey) {
+	if known == nil || known.Down && !known.Unreadable ||
+		known.Address != update.Address || !slices.Equal(known.PublicKey, update.PublicKey) {
 		return true
 	}
 	for _, disk := range update.Disks {

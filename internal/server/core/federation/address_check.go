@@ -82,8 +82,9 @@ func (s *service) checkAddressFromSites(ctx context.Context, check *pb.CheckAddr
 	if 2*failureCount <= len(responses) {
 		return nil
 	}
-	return errcode.New(errcode.Conflict, "address %q was not recorded, because %d of %d sites do not reach the %s there (%s); "+
-		"start the node at that address first", check.Address, failureCount, len(responses), check.Role, firstFailure)
+	return errcode.New(errcode.Conflict,
+		"address %q was not recorded, because %d of %d sites do not reach the %s there (%s); "+
+			"start the node at that address first", check.Address, failureCount, len(responses), check.Role, firstFailure)
 }
 
 // CheckAddress implements pb.ReachabilityServer.
@@ -98,8 +99,8 @@ func (s *service) CheckAddress(ctx context.Context, request *pb.CheckAddressRequ
 }
 
 func (s *service) runAddressCheck(ctx context.Context, check *pb.CheckAddressRequest) *pb.CheckAddressResponse {
-	target := transport.Target{Address: check.Address, Peer: principal.Principal{Site: check.Site, Role: principal.Role(check.Role)}}
-	if err := s.checkTarget(ctx, target); err != nil {
+	peer := principal.Principal{Site: check.Site, Role: principal.Role(check.Role)}
+	if err := s.checkTarget(ctx, transport.Target{Address: check.Address, Peer: peer}); err != nil {
 		return &pb.CheckAddressResponse{Failure: string([]rune(err.Error()))}
 	}
 	return &pb.CheckAddressResponse{}

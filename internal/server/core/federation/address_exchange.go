@@ -110,8 +110,10 @@ func (s *service) exchangeAddresses(ctx context.Context, site *pb.Site) {
 // listAddressWarnings names the cores that this one reaches only at another address than the recorded one.
 func (s *service) listAddressWarnings() (warnings []*pb.Warning) {
 	for _, site := range s.runtime.Trust.GetDirectory().Sites {
-		if address := s.getCurrentTarget(site).Address; address != site.CoreAddress && site.Name != s.runtime.Principal.Site {
-			message := fmt.Sprintf("the core of %s is at %s, not at %s; its administrator runs 'fedstore site set %[1]s --core-address %[2]s'",
+		address := s.getCurrentTarget(site).Address
+		if address != site.CoreAddress && site.Name != s.runtime.Principal.Site {
+			message := fmt.Sprintf("the core of %s is at %s, not at %s; "+
+				"its administrator runs 'fedstore site set %[1]s --core-address %[2]s'",
 				site.Name, address, site.CoreAddress)
 			warnings = append(warnings, &pb.Warning{Kind: "address_outdated", Message: message})
 		}

@@ -24,7 +24,8 @@ func getPastNanos(age time.Duration) int64 { return testTime.Add(-age).UnixNano(
 
 func newObservation(reports ...*pb.ReachReport) observation {
 	return observation{
-		now: testTime, unixNanos: testTime.UnixNano(), ownSite: "leader", reports: reports, stateStarts: map[string]stateStart{},
+		now: testTime, unixNanos: testTime.UnixNano(), ownSite: "leader", reports: reports,
+		stateStarts: map[string]stateStart{},
 	}
 }
 
@@ -46,7 +47,8 @@ func TestPlanStateFollowsTheMajorityOfVoters(t *testing.T) {
 	} {
 		current := newObservation()
 		for _, kind := range test.reports {
-			reports := map[rune]*pb.ReachReport{'r': {ReachedSites: []string{"peer"}}, 's': {SilentSites: []string{"peer"}}}
+			sites := []string{"peer"}
+			reports := map[rune]*pb.ReachReport{'r': {ReachedSites: sites}, 's': {SilentSites: sites}}
 			current.reports = append(current.reports, reports[kind])
 		}
 		site := &pb.Site{Name: "peer", State: test.state, StateSinceNs: getPastNanos(2 * time.Hour)}
@@ -87,7 +89,8 @@ func TestPlanState(t *testing.T) {
 	} {
 		test.site.Name = "peer"
 		// A core that is heard and does not answer is not reached.
-		peers := map[string]consensus.PeerStatus{"peer": {LastHeard: testTime, LastAnswered: testTime.Add(-test.silence)}}
+		peer := consensus.PeerStatus{LastHeard: testTime, LastAnswered: testTime.Add(-test.silence)}
+		peers := map[string]consensus.PeerStatus{"peer": peer}
 		current := newObservation(newReachReport("leader", peers, testTime.Add(-test.listening), testTime))
 		require.Equal(t, test.expected, current.planState(test.site, gracePeriod), name)
 	}

@@ -32,7 +32,8 @@ type timedReport struct {
 }
 
 // newReachReport counts no silence before listeningSince, which may have been this core's own fault.
-func newReachReport(ownSite string, peers map[string]consensus.PeerStatus, listeningSince, now time.Time) *pb.ReachReport {
+func newReachReport(ownSite string, peers map[string]consensus.PeerStatus, listeningSince, now time.Time,
+) *pb.ReachReport {
 	report := &pb.ReachReport{ReachedSites: []string{ownSite}}
 	for site, peer := range peers {
 		if silence := now.Sub(peer.LastAnswered); silence < reachableTimeout {

@@ -218,7 +218,8 @@ func (s *service) DeclareSiteLost(ctx context.Context, request *pb.SiteRequest) 
 		}
 		site := s.runtime.Trust.GetSite(request.Site)
 		isPresent := site.GetState() == pb.SiteState_SITE_STATE_UP || site.GetState() == pb.SiteState_SITE_STATE_DRAINING
-		if site == nil || !isPresent || site.Name == s.runtime.Principal.Site || s.replica.GetPeers()[site.Name].LastAnswered.After(start) {
+		if site == nil || !isPresent || site.Name == s.runtime.Principal.Site ||
+			s.replica.GetPeers()[site.Name].LastAnswered.After(start) {
 			break
 		}
 	}
