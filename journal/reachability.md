@@ -6,7 +6,9 @@
 |---|---|
 | `TestLeaveNeedsReadableStoresAndReachableSites`, without its wait for the warning | `site leave` moves the group to a blocked store and exits 0 |
 | `TestBrokenLinkToTheLeaderChangesNothing` | The separated site stops being `up` |
+| `TestSiteThatSeldomRunsIsLost` | Not lost after six outages; now lost in the third |
 | `TestMistypedAddressIsNotRecorded` | `site set` exits 0 |
+| `TestMostSitesMoveTogether` | The majority does not return |
 
 ## Store probes
 

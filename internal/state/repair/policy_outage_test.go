@@ -12,7 +12,7 @@ import (
 func TestOutagesOfAStoreAddUp(t *testing.T) {
 	const hour = int64(time.Hour)
 	p := policy{nowNanos: 25 * hour, gracePeriod: 24 * time.Hour}
-	store := &pb.StorageStore{Down: true, DownSinceNs: 23 * hour}
+	store := &pb.StorageStore{Address: "site01.invalid:7402", Down: true, DownSinceNs: 23 * hour}
 	require.False(t, p.isOverdue(&pb.StorageSite{}, store, 1))
 	store.Outages = []*pb.Outage{{StartNs: 0, EndNs: 22 * hour}}
 	require.True(t, p.isOverdue(&pb.StorageSite{}, store, 1))

@@ -84,7 +84,8 @@ func getProbeInterval(siteCount, siteStoreCount int) time.Duration {
 
 // isProbeTarget leaves out the stores that are down for another reason than their probes.
 func isProbeTarget(site *pb.StorageSite, store *pb.StorageStore) bool {
-	return placement.IsStoreOnline(site, store) || placement.IsOnline(site.State) && store.Unreadable
+	return !placement.IsStoreLost(store) &&
+		(placement.IsStoreOnline(site, store) || placement.IsOnline(site.State) && store.Unreadable)
 }
 
 func getStoreTarget(site, store, address string) transport.Target {
@@ -159,7 +160,7 @@ func (p *prober) recordTable(table *durability.SiteTable, ownSite string) {
 		for _, store := range site.Stores {
 			if site.Name != ownSite && isProbeTarget(site, store) {
 				histories[getProbeKey(store)] = cmp.Or(p.histories[getProbeKey(store)], &probeHistory{})
-			} else if site.Name == ownSite && store.Unreadable && len(store.Disks) > 0 {
+			} else if site.Name == ownSite && store.Unreadable && len(store.Disks) > 0 && !placement.IsStoreLost(store) {
 				message := fmt.Sprintf("most other sites cannot read from %s, so it counts as down; check its firewall",
 					getStoreTarget(site.Name, store.Name, store.Address))
 				p.warnings = append(p.warnings,
