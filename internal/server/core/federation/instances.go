@@ -118,7 +118,10 @@ func (s *instanceService) isHolderAlive(
 	} else if holder == nil {
 		return false
 	}
-	if holder != nil && !principal.IsSameInstallation(holder, claim.Instance) {
+	// Another boot may be the clone of a virtual machine. A rebooted store or gateway does not wait for
+	// that, because it answers the probe itself.
+	mayBeClone := node.Role.IsSiteNode() && holder.GetBootId() != claim.Instance.BootId
+	if holder != nil && (mayBeClone || !principal.IsSameInstallation(holder, claim.Instance)) {
 		deadline = deadline.Add(takeoverTimeout)
 	}
 	for range timing.Repeat(ctx, detectorInterval, timing.Immediately, timing.FixedDelay) {
