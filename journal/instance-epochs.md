@@ -27,6 +27,12 @@ node again, which closes the connections that clients have cached to it.
 | An acknowledgement from before a takeover | A linearizable read before each acknowledgement adds a round trip to every upload | The commit finds a group stale if it was placed before the store's last new epoch. A restart therefore costs the groups in flight a second upload |
 | Is an enrolment the same agent? | A host name, which is the fault itself | The machine has its configuration or key, or the user passes `--replace` |
 
+## Cost of a restart
+
+From the start of the process after a SIGKILL to its epoch, at five sites with round trips of 40 ms, five
+times each on a heavily loaded machine: a store took 183 to 258 ms, a gateway 182 to 209 ms and an agent
+161 to 174 ms. That includes starting the process, one linearizable read, one probe and one commit.
+
 ## What failed
 
 The administrator first selected a copy by its process's random ID. A refused store opens itself again
