@@ -15,6 +15,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -35,7 +37,13 @@ type Options struct {
 	// as a linearizable read. Another user's grant is then visible at once, at the cost of a round
 	// trip to the leader for each refusal.
 	ConfirmRefusals bool
+	// ReadAheadMemory, if not nil, bounds the bytes that File.WriteRange calls buffer, and clients can
+	// share it. A call that finds it in use continues with a buffer of MinReadAheadSize.
+	ReadAheadMemory *semaphore.Weighted
 }
+
+// MinReadAheadSize is in bytes. See Options.ReadAheadMemory.
+const MinReadAheadSize = fetch.UnreservedSize
 
 // Client acts as one user. It is safe for concurrent use.
 type Client struct {
@@ -68,9 +76,13 @@ func NewFromProfile(user *profile.Profile, options Options) *Client {
 	}
 	catalog := pb.NewCatalogClient(user.Core)
 	remote := &federation{Client: keyclient.New(user.Dialer, user.Trust), profile: user, catalog: catalog}
+	engine := fetch.NewEngine(remote, options.Timeout)
+	if options.ReadAheadMemory != nil {
+		engine.SetReadAheadMemory(options.ReadAheadMemory)
+	}
 	return &Client{
 		profile: user, options: options, catalog: catalog, lookups: statclient.New(user.Core),
-		engine: fetch.NewEngine(remote, options.Timeout), positions: newPositionStore(user.Directory),
+		engine: engine, positions: newPositionStore(user.Directory),
 	}
 }
 

@@ -12,6 +12,7 @@ package fetch
 import (
 	"context"
 	"io"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,6 +68,8 @@ type Engine struct {
 	stripes *stripereader.Reader
 	// smallReads bounds the weight, in bytes, of the reads that bypass the windows.
 	smallReads *semaphore.Weighted
+	// readAheadMemory bounds the buffers of range reads, in bytes.
+	readAheadMemory *semaphore.Weighted
 	// seedRequests holds the requests for pack seeds that are in progress.
 	seedRequests singleflight.Group
 	// seedGrantedName is the name of the latest request for a pack seed, or nil if it was refused.
@@ -80,7 +83,8 @@ type Engine struct {
 func NewEngine(federation Federation, timeout time.Duration) *Engine {
 	return &Engine{
 		federation: federation, timeout: timeout, stripes: stripereader.New(),
-		smallReads: semaphore.NewWeighted(smallReadCapacity), agents: map[agentID]*agentState{},
+		readAheadMemory: semaphore.NewWeighted(math.MaxInt64),
+		smallReads:      semaphore.NewWeighted(smallReadCapacity), agents: map[agentID]*agentState{},
 	}
 }
 
@@ -121,3 +125,7 @@ type transfer struct {
 	// file. Like seeds, it bypasses no revocation.
 	fileKeys *sync.Map
 }
+
+// SetReadAheadMemory makes range reads take their buffers, in bytes, from memory, which engines can
+// share. It must precede the first read.
+func (e *Engine) SetReadAheadMemory(memory *semaphore.Weighted) { e.readAheadMemory = memory }

@@ -77,7 +77,7 @@ func (e *Engine) ReadRange(ctx context.Context, version *Version, source Source,
 		defer e.smallReads.Release(weight)
 		blocks.bypassesWindows = true
 	}
-	defer blocks.running.Wait()
+	defer blocks.releaseParts()
 	defer abort(nil)
 	if end-offset > minBatchSize {
 		// Concurrent reads, such as the ranges of one S3 download, divide the agent's streams among them.

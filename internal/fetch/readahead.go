@@ -26,6 +26,8 @@ const (
 	// maxPendingBlockCount allows, within these bounds. With only two parts, a long fast path is partly idle.
 	minFragmentPartBlockCount = maxOriginPartBlockCount
 	maxFragmentPartBlockCount = maxPendingBlockCount / 3
+	// UnreservedSize is what a range read buffers, in bytes, when the shared read-ahead memory is in use.
+	UnreservedSize = 2 << 20
 	// backlogFactor defers the next part while the writer needs this many times longer for the blocks
 	// that are ready than the slowest pending part took.
 	backlogFactor = 2
@@ -63,6 +65,8 @@ type part struct {
 	// failure receives the job's error, after which no more blocks arrive.
 	failure   chan error
 	startTime time.Time
+	// reservedSize is the part's share of Engine.readAheadMemory.
+	reservedSize int64
 	// duration is 0 until the job has ended.
 	duration atomic.Int64
 }
@@ -92,10 +96,23 @@ func (r *readAhead) waitForBlock(ctx context.Context) ([]byte, error) {
 			first.failure <- err
 		case data := <-block:
 			if r.nextBlock++; r.nextBlock == first.endBlock {
-				r.parts = r.parts[1:]
+				r.releaseFirstPart()
 			}
 			return data, nil
 		}
+	}
+}
+
+func (r *readAhead) releaseFirstPart() {
+	r.readAheadMemory.Release(r.parts[0].reservedSize)
+	r.parts = r.parts[1:]
+}
+
+// releaseParts waits for the jobs, which must have been canceled, and releases their memory.
+func (r *readAhead) releaseParts() {
+	r.running.Wait()
+	for len(r.parts) > 0 {
+		r.releaseFirstPart()
 	}
 }
 
@@ -122,7 +139,15 @@ func (r *readAhead) startParts(ctx context.Context) <-chan struct{} {
 		if endBlock-r.nextBlock > maxPendingBlockCount {
 			break
 		}
-		r.startPart(ctx, endBlock)
+		reservedSize := int64(endBlock-r.plannedBlock) * content.BlockSize
+		if !r.readAheadMemory.TryAcquire(reservedSize) {
+			if len(r.parts) > 0 {
+				break
+			}
+			// Other reads can slow this one, but not block it.
+			reservedSize, endBlock = 0, min(endBlock, r.plannedBlock+UnreservedSize/content.BlockSize)
+		}
+		r.startPart(ctx, endBlock, reservedSize)
 	}
 	return nil
 }
@@ -183,10 +208,10 @@ func (v *Version) getRowStart(extent *pb.Extent, blockIndex uint64) uint64 {
 	return blockIndex - min(precedingCount, blockIndex-extent.GetFirstBlock())
 }
 
-func (r *readAhead) startPart(ctx context.Context, endBlock uint64) {
+func (r *readAhead) startPart(ctx context.Context, endBlock uint64, reservedSize int64) {
 	next := &part{
 		firstBlock: r.plannedBlock, endBlock: endBlock, blocks: make([]chan []byte, endBlock-r.plannedBlock),
-		admitted: make(chan struct{}), failure: make(chan error, 1), startTime: time.Now(),
+		admitted: make(chan struct{}), failure: make(chan error, 1), startTime: time.Now(), reservedSize: reservedSize,
 	}
 	for i := range next.blocks {
 		next.blocks[i] = make(chan []byte, 1)

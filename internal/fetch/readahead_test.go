@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -88,6 +89,31 @@ func TestReadAhead(t *testing.T) {
 				}
 			}))
 		}
+	})
+
+	runCase("a read continues while another holds the shared memory", func(t *testing.T) {
+		const memorySize = 48 << 20
+		for _, source := range []Source{SourceOrigin, SourceDurable} {
+			engine, memory := NewEngine(f, testTimeout), semaphore.NewWeighted(memorySize)
+			engine.SetReadAheadMemory(memory)
+			require.NoError(t, readFile(t, engine, source, func(writtenSize int) {
+				if writtenSize == 0 {
+					require.False(t, memory.TryAcquire(memorySize), "the read has reserved no memory")
+					require.NoError(t, readFile(t, engine, source, nil))
+				}
+			}))
+			_, err := engine.ReadRange(t.Context(), resolveFile(t, engine, "large"), source, 0, size, &checkingWriter{})
+			require.ErrorContains(t, err, "wrong data")
+			require.True(t, memory.TryAcquire(memorySize), "a read has not released its memory")
+		}
+
+		origin := &delayedOrigin{fakeFederation: f}
+		engine := NewEngine(origin, testTimeout)
+		engine.SetReadAheadMemory(semaphore.NewWeighted(0))
+		require.NoError(t, readFile(t, engine, SourceOrigin, func(writtenSize int) {
+			synctest.Wait()
+			require.LessOrEqual(t, int(origin.endBlock)*content.BlockSize-writtenSize, UnreservedSize)
+		}))
 	})
 
 	runCase("concurrent ranges are split less", func(t *testing.T) {

@@ -42,8 +42,12 @@ func newS3Client(t *testing.T, federation *simtest.Federation, site string, flag
 	return client
 }
 
-// sendRequest takes an encoded target, and header names alternating with their values.
 func (c *s3Client) sendRequest(t require.TestingT, method, target string, headers ...string) reply {
+	return sendRequest(t, c.http, c.signRequest(t, method, target, headers...))
+}
+
+// signRequest takes an encoded target, and header names alternating with their values.
+func (c *s3Client) signRequest(t require.TestingT, method, target string, headers ...string) *http.Request {
 	request, err := http.NewRequest(method, c.Endpoint+target, nil)
 	require.NoError(t, err)
 	for header := range slices.Chunk(headers, 2) {
@@ -56,7 +60,7 @@ func (c *s3Client) sendRequest(t require.TestingT, method, target string, header
 		Request: request, Service: "s3", Region: "anywhere", Time: time.Now().Add(c.clockSkew),
 		Credentials: credentials.Credentials{AccessKeyID: c.AccessKeyID, SecretAccessKey: c.SecretAccessKey},
 	}))
-	return sendRequest(t, c.http, request)
+	return request
 }
 
 func requireError(t *testing.T, actual reply, expectedStatus int, expectedCode string) {

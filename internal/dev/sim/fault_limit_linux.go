@@ -14,18 +14,27 @@ import (
 // LimitFileSize makes every write of a process fail beyond sizeBytes of a file, as on full disks but
 // without using any space. The error is EFBIG instead of ENOSPC. A restart ends the limit.
 func (f *Federation) LimitFileSize(process string, sizeBytes uint64) error {
+	return f.setResourceLimit(process, unix.RLIMIT_FSIZE, sizeBytes)
+}
+
+// LimitDescriptors lowers a process's limit on open descriptors until it restarts.
+func (f *Federation) LimitDescriptors(process string, count uint64) error {
+	return f.setResourceLimit(process, unix.RLIMIT_NOFILE, count)
+}
+
+func (f *Federation) setResourceLimit(process string, resource int, value uint64) error {
 	pid, _ := f.findProcess(process)
 	if pid == 0 {
 		return nil
 	}
 	var limit unix.Rlimit
-	err := unix.Prlimit(pid, unix.RLIMIT_FSIZE, nil, &limit)
+	err := unix.Prlimit(pid, resource, nil, &limit)
 	if err == nil {
-		limit.Cur = min(sizeBytes, limit.Max)
-		err = unix.Prlimit(pid, unix.RLIMIT_FSIZE, &limit, nil)
+		limit.Cur = min(value, limit.Max)
+		err = unix.Prlimit(pid, resource, &limit, nil)
 	}
 	if err != nil && !errors.Is(err, unix.ESRCH) {
-		return fmt.Errorf("limit the file size of %s to %d bytes: %w", process, sizeBytes, err)
+		return fmt.Errorf("set resource limit %d of %s to %d: %w", resource, process, value, err)
 	}
 	return nil
 }

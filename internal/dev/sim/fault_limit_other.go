@@ -12,3 +12,6 @@ func (f *Federation) LimitFileSize(string, uint64) error { return errors.ErrUnsu
 
 // SuspendSite needs Linux.
 func (f *Federation) SuspendSite(context.Context, string) error { return errors.ErrUnsupported }
+
+// LimitDescriptors needs Linux.
+func (f *Federation) LimitDescriptors(string, uint64) error { return errors.ErrUnsupported }

@@ -6,6 +6,8 @@ import (
 	"net"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 // copyStream splices source to destination inside the kernel until either fails or source ends.
@@ -13,7 +15,7 @@ import (
 // A plain io.Copy would hold a 1 MiB pipe while it waits. Linux gives an unprivileged user 64 of
 // those and then only 8 KiB pipes, so this function takes a pipe only for bytes that have arrived.
 func copyStream(destination, source net.Conn) {
-	socket, isTCP := source.(*net.TCPConn)
+	socket, isTCP := transport.GetTCPConnection(source)
 	if !isTCP {
 		_, _ = io.Copy(destination, source)
 		return

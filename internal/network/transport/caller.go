@@ -17,7 +17,7 @@ import (
 )
 
 // caller is the other end of one connection, usually its client. The handshake proves only that it holds the key of its
-// certificate. The issuer is verified at the first call, so a refusal reaches the client as an
+// certificate. The issuer is verified again at each call until it is valid, so a refusal reaches the client as an
 // error with a cause, and a connection from a site that is not yet admitted starts to work later.
 type caller struct {
 	trust            *identity.Trust
@@ -26,6 +26,8 @@ type caller struct {
 	isVerified       atomic.Bool
 	// sharedVersion is the highest federation version that both ends declared.
 	sharedVersion uint32
+	// owner is zero unless the certificate was valid at the handshake.
+	owner owner
 }
 
 func newCaller(trust *identity.Trust, state tls.ConnectionState) *caller {

@@ -17,7 +17,7 @@ const expiredConnectionLifetime = time.Minute
 
 // dispatchConnection completes the handshake and passes the connection to the server of its
 // protocol, or forwards it to an agent without answering.
-func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueue, bulkQueue *ConnectionQueue) {
+func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueues []*ConnectionQueue, bulkQueue *ConnectionQueue) {
 	recorder := &helloRecorder{Conn: raw, isRecording: s.relay != nil, web: s.web}
 	socket := &socket{Conn: recorder, traffic: &s.Traffic}
 	config := &tls.Config{
@@ -40,6 +40,9 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueue,
 	handshakeContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	err := secure.HandshakeContext(handshakeContext)
 	cancel()
+	if recorder.agentName != "" || err == nil && recorder.isWeb {
+		s.connections.setOwner(raw, getHostOwner(kindExternal, raw))
+	}
 	if recorder.agentName != "" {
 		s.relay.Forward(ctx, recorder.agentName, raw, recorder.recorded)
 		return
@@ -54,11 +57,12 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueue,
 		if certificate != nil && certificate.VerifyTime(s.trust.Clock.GetTime()) != nil {
 			time.AfterFunc(expiredConnectionLifetime, func() { _ = raw.Close() })
 		}
+		s.identifyCaller(ctx, connection.caller, raw)
 		socket.Conn = newRawConnection(raw)
 		protocol, _ := splitVersion(secure.ConnectionState().NegotiatedProtocol)
 		switch protocol {
 		case protocolRPC:
-			rpcQueue.Add(connection)
+			rpcQueues[getLimitsIndex(connection.caller.owner.kind)].Add(connection)
 			return
 		case protocolLookup:
 			s.serveLookups(ctx, connection)
@@ -76,6 +80,18 @@ func (s *Server) dispatchConnection(ctx context.Context, raw net.Conn, rpcQueue,
 	}
 	s.logger.Debug("connection refused", "address", raw.RemoteAddr(), "error", err)
 	_ = raw.Close()
+}
+
+// identifyCaller gives a connection the limits of its caller's role. It does not wait for a site
+// that is unknown, because that site may be asking to join.
+func (s *Server) identifyCaller(ctx context.Context, remote *caller, raw net.Conn) {
+	if remote.certificate == nil || s.trust.GetSite(remote.certificate.Principal.Site) == nil {
+		return
+	}
+	if subject, err := remote.authenticateCaller(ctx); err == nil {
+		remote.owner = getPrincipalOwner(subject)
+		s.connections.setOwner(raw, remote.owner)
+	}
 }
 
 // helloRecorder keeps the bytes of a ClientHello, in case it is meant for an agent.

@@ -29,6 +29,8 @@ const (
 	streamWorkerCount = 64
 	// serverKeepaliveInterval is the silence after which the server pings a gRPC client.
 	serverKeepaliveInterval = 30 * time.Second
+	// maxHeaderSize bounds the headers of a gRPC or bulk request, in bytes.
+	maxHeaderSize = 64 << 10
 	// acceptRetryDelay follows a failed accept, such as one that lacks a file descriptor.
 	acceptRetryDelay = 100 * time.Millisecond
 )
@@ -51,7 +53,8 @@ type Server struct {
 	credentials   *identity.Credentials
 	trust         *identity.Trust
 	logger        *slog.Logger
-	rpcServer     *grpc.Server
+	connections   connectionTable
+	rpcServers    [len(allRPCLimits)]*grpc.Server
 	bulkRoutes    *http.ServeMux
 	publicMethods map[string]bool
 	checkServing  func(fullMethodName string) error
@@ -69,16 +72,30 @@ func NewServer(credentials *identity.Credentials, trust *identity.Trust, logger 
 	s.observer = func(string, errcode.Code, time.Duration) {}
 	s.checkServing = func(string) error { return nil }
 	s.checkCaller = func(context.Context, principal.Principal, string) error { return nil }
-	s.rpcServer = grpc.NewServer(
+	s.connections.getCapacity = getConnectionCapacity
+	for index, limits := range allRPCLimits {
+		s.rpcServers[index] = s.newRPCServer(limits)
+	}
+	grpc_health_v1.RegisterHealthServer(s, health.NewServer())
+	s.SetPublic(grpc_health_v1.Health_Check_FullMethodName)
+	return s
+}
+
+func (s *Server) newRPCServer(limits rpcLimits) *grpc.Server {
+	options := []grpc.ServerOption{
 		grpc.Creds(establishedCredentials{}),
-		grpc.StaticStreamWindowSize(streamWindowSize),
+		grpc.StaticStreamWindowSize(int32(limits.windowSize)),
 		grpc.StaticConnWindowSize(connectionWindowSize),
-		grpc.MaxRecvMsgSize(MaxMessageSize),
+		grpc.MaxRecvMsgSize(limits.maxMessageSize),
 		grpc.MaxSendMsgSize(MaxMessageSize),
-		grpc.NumStreamWorkers(streamWorkerCount),
+		grpc.MaxHeaderListSize(maxHeaderSize),
+		grpc.NumStreamWorkers(limits.workerCount),
 		grpc.ConnectionTimeout(connectTimeout),
 		grpc.WaitForHandlers(true),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: serverKeepaliveInterval, Timeout: serverKeepaliveInterval}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{
+			Time: serverKeepaliveInterval, Timeout: serverKeepaliveInterval,
+			MaxConnectionAge: limits.maxConnectionAge, MaxConnectionAgeGrace: connectionAgeGrace,
+		}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
 			defer s.observeCall(info.FullMethod, time.Now(), &err)
@@ -94,15 +111,19 @@ func NewServer(credentials *identity.Credentials, trust *identity.Trust, logger 
 			}
 			return handler(service, stream)
 		}),
-	)
-	grpc_health_v1.RegisterHealthServer(s, health.NewServer())
-	s.SetPublic(grpc_health_v1.Health_Check_FullMethodName)
-	return s
+	}
+	if limits.maxCallCount > 0 {
+		calls := &callCounter{maxCallCount: limits.maxCallCount, counts: map[owner]int{}}
+		options = append(options, grpc.InTapHandle(calls.admitStream), grpc.ForceServerCodecV2(newCountingCodec()))
+	}
+	return grpc.NewServer(options...)
 }
 
 // RegisterService implements grpc.ServiceRegistrar.
 func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation any) {
-	s.rpcServer.RegisterService(description, implementation)
+	for _, server := range s.rpcServers {
+		server.RegisterService(description, implementation)
+	}
 }
 
 // SetPublic lets callers reach gRPC methods without a valid certificate. Their handlers must
@@ -165,12 +186,13 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string) error {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	rpcQueue, bulkQueue := NewConnectionQueue(listener.Addr()), NewConnectionQueue(listener.Addr())
+	bulkQueue := NewConnectionQueue(listener.Addr())
 	var dispatchers, servers, bulkConnections sync.WaitGroup
 	bulkServer := &http.Server{
 		Handler:           s.bulkRoutes,
 		ReadHeaderTimeout: 2 * bulkIdleTimeout, // It also covers the wait for a first request.
 		IdleTimeout:       2 * bulkIdleTimeout,
+		MaxHeaderBytes:    maxHeaderSize,
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelError),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
@@ -186,12 +208,18 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			}
 		},
 	}
-	servers.Go(func() { _ = s.rpcServer.Serve(rpcQueue) })
+	rpcQueues := make([]*ConnectionQueue, len(s.rpcServers))
+	for index, server := range s.rpcServers {
+		rpcQueues[index] = NewConnectionQueue(listener.Addr())
+		servers.Go(func() { _ = server.Serve(rpcQueues[index]) })
+	}
 	servers.Go(func() { _ = bulkServer.Serve(bulkQueue) })
 	defer func() {
 		cancel()
 		_ = bulkServer.Close()
-		s.rpcServer.Stop()
+		for _, server := range s.rpcServers {
+			servers.Go(server.Stop)
+		}
 		servers.Wait()
 		dispatchers.Wait()
 		bulkConnections.Wait()
@@ -201,7 +229,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		connection, err := listener.Accept()
 		switch {
 		case err == nil:
-			dispatchers.Go(func() { s.dispatchConnection(ctx, connection, rpcQueue, bulkQueue) })
+			connection = s.connections.addConnection(connection)
+			dispatchers.Go(func() { s.dispatchConnection(ctx, connection, rpcQueues, bulkQueue) })
 		case ctx.Err() != nil:
 			return nil //nolint:nilerr // The listener was closed on request.
 		case errors.Is(err, net.ErrClosed):

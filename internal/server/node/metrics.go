@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
 	"google.golang.org/grpc/codes"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -24,6 +25,8 @@ import (
 const (
 	// metricsHeaderTimeout bounds the arrival of a request to the metrics server.
 	metricsHeaderTimeout = 10 * time.Second
+	// maxMetricsConnectionCount keeps the metrics port from using up the descriptors.
+	maxMetricsConnectionCount = 64
 	// collectionTimeout is half of Prometheus's default timeout of a scrape.
 	collectionTimeout = 5 * time.Second
 )
@@ -48,8 +51,11 @@ func (r *Runtime) startMetricsServer() (stop func(), _ error) {
 	routes.HandleFunc("GET /debug/pprof/", pprof.Index)
 	routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: routes, ReadHeaderTimeout: metricsHeaderTimeout, ErrorLog: slog.NewLogLogger(r.Logger.Handler(), slog.LevelWarn)}
-	go func() { _ = server.Serve(listener) }()
+	server := &http.Server{
+		Handler: routes, ReadHeaderTimeout: metricsHeaderTimeout, IdleTimeout: metricsHeaderTimeout,
+		ErrorLog: slog.NewLogLogger(r.Logger.Handler(), slog.LevelWarn),
+	}
+	go func() { _ = server.Serve(netutil.LimitListener(listener, maxMetricsConnectionCount)) }()
 	return func() { _ = server.Close() }, nil
 }
 

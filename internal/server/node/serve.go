@@ -53,6 +53,7 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
 	background.Go(func() { r.repairMirrors(ctx) })
 
 	r.AddWarnings(r.listClockWarnings)
+	r.AddWarnings(r.Server.ListWarnings)
 	firstClockQuery, finishClockQuery := context.WithCancel(ctx)
 	background.Go(func() { r.keepCertificateCurrent(ctx, finishClockQuery) })
 	if r.Principal.Role == principal.RoleGateway {

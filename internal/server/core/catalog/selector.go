@@ -34,10 +34,16 @@ func (s *selector) countFile(file *pb.FileVersion) {
 	}
 }
 
+// maxRequestPathCount is eight times what package client sends in one request.
+const maxRequestPathCount = 1 << 16
+
 // parseSelectors validates paths and returns them without duplicates, by collection and path.
 func parseSelectors(paths []*pb.ProjectPath) ([]*selector, error) {
 	if len(paths) == 0 {
 		return nil, errcode.New(errcode.Invalid, "the request has no paths, expected at least one")
+	}
+	if len(paths) > maxRequestPathCount {
+		return nil, errcode.New(errcode.Invalid, "the request has %d paths, expected at most %d", len(paths), maxRequestPathCount)
 	}
 	var selectors []*selector
 	selectorsByPath := make(map[string]*selector, len(paths))

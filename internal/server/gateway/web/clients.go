@@ -36,8 +36,8 @@ const (
 type Clients struct {
 	authority   *identity.Authority
 	openProfile func(*identity.Credentials) *profile.Profile
-	// downloadMemory is in bytes.
-	downloadMemory *semaphore.Weighted
+	// The semaphores count the bytes of downloads' buffers.
+	reservedMemory, readAheadMemory *semaphore.Weighted
 
 	mutex   sync.Mutex
 	current map[principal.Principal]*Client
@@ -50,6 +50,8 @@ type Client struct {
 
 	pool         *Clients
 	creationTime time.Time
+	// reservedMemory is this client's share of pool.reservedMemory.
+	reservedMemory *semaphore.Weighted
 	// pool.mutex guards useCount and releaseTime.
 	useCount    int
 	releaseTime time.Time
@@ -58,7 +60,10 @@ type Client struct {
 
 // NewClients returns a pool that certifies principals with authority.
 func NewClients(authority *identity.Authority, openProfile func(*identity.Credentials) *profile.Profile) *Clients {
-	return &Clients{authority: authority, openProfile: openProfile, downloadMemory: semaphore.NewWeighted(maxDownloadMemory), current: map[principal.Principal]*Client{}}
+	return &Clients{
+		authority: authority, openProfile: openProfile, current: map[principal.Principal]*Client{},
+		reservedMemory: semaphore.NewWeighted(maxReservedMemory), readAheadMemory: semaphore.NewWeighted(maxReadAheadMemory),
+	}
 }
 
 // Acquire returns the client of principal, whom the caller has authenticated. It stays open until
@@ -72,8 +77,13 @@ func (p *Clients) Acquire(principal principal.Principal) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		c = &Client{Profile: p.openProfile(credentials), pool: p, creationTime: time.Now()}
-		c.Client = client.NewFromProfile(c.Profile, client.Options{Timeout: progressTimeout, ConfirmRefusals: true})
+		c = &Client{
+			Profile: p.openProfile(credentials), pool: p, creationTime: time.Now(),
+			reservedMemory: semaphore.NewWeighted(maxUserReservedMemory),
+		}
+		c.Client = client.NewFromProfile(c.Profile, client.Options{
+			Timeout: progressTimeout, ConfirmRefusals: true, ReadAheadMemory: p.readAheadMemory,
+		})
 		c.idleTimer = time.AfterFunc(clientIdleTimeout, c.closeIfIdle)
 		p.current[principal] = c
 	}

@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// A download buffers at most maxReadAheadSize bytes, and all together maxDownloadMemory.
-	maxReadAheadSize  = 128 << 20
-	maxDownloadMemory = 4 << 30
+	// Each download reserves its first client.MinReadAheadSize bytes of buffers, which admits 1,024
+	// large ones, and 256 of one user. Beyond that they compete for maxReadAheadMemory.
+	maxReservedMemory     = 2 << 30
+	maxUserReservedMemory = maxReservedMemory / 4
+	maxReadAheadMemory    = 2 << 30
 	// stallTimeout ends the download of a client that has stopped reading.
 	stallTimeout = 2 * time.Minute
 )
@@ -133,13 +135,17 @@ func (r Reply) WriteHeader(response http.ResponseWriter) {
 // SendFile sends reply. It returns an error, and sends nothing, if the first block cannot be read.
 // After that an error aborts the connection, so that the download is visibly short.
 func (c *Client) SendFile(ctx context.Context, response http.ResponseWriter, file *client.File, reply Reply) error {
-	memorySize := int64(min(reply.Length, maxReadAheadSize))
+	memorySize := int64(min(reply.Length, client.MinReadAheadSize))
 	waitContext, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
-	if c.pool.downloadMemory.Acquire(waitContext, memorySize) != nil {
+	if c.reservedMemory.Acquire(waitContext, memorySize) != nil {
+		return errcode.New(errcode.Unavailable, "%s has too many downloads at this gateway", c.Profile.Principal)
+	}
+	defer c.reservedMemory.Release(memorySize)
+	if c.pool.reservedMemory.Acquire(waitContext, memorySize) != nil {
 		return errcode.New(errcode.Unavailable, "the gateway is serving too many downloads")
 	}
-	defer c.pool.downloadMemory.Release(memorySize)
+	defer c.pool.reservedMemory.Release(memorySize)
 	body := &bodyWriter{response: response, controller: http.NewResponseController(response), reply: reply}
 	_, err := file.WriteRange(ctx, body, reply.Offset, reply.Length)
 	if err != nil && body.isStarted {
