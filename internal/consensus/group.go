@@ -97,10 +97,6 @@ func (g *groupState) runApplyTasks(tasks []protocol.ApplyTask) error {
 			task.Entries = append(task.Entries, merged.Entries...)
 		}
 		state, outcomes, err := run(task)
-		if raftstore.IsRetryable(err) && task.Snapshot == nil {
-			g.applier = protocol.NewApplier(g.node.config.Machines[g.id], g.state)
-			state, outcomes, err = run(task)
-		}
 		if err != nil {
 			return err
 		}
@@ -119,9 +115,15 @@ func (g *groupState) runApplyTasks(tasks []protocol.ApplyTask) error {
 }
 
 func (g *groupState) applyEntries(task protocol.ApplyTask) (state *pb.RaftAppliedState, outcomes []*pb.RaftOutcome, err error) {
-	err = g.node.store.UpdateState(g.id, func(spaces protocol.Spaces) (*pb.RaftAppliedState, error) {
-		state, outcomes, err = g.applier.Apply(spaces, task.Entries)
-		return state, err
+	err = raftstore.RetryAfterRepair(func() error {
+		if err != nil {
+			g.applier = protocol.NewApplier(g.node.config.Machines[g.id], g.state)
+		}
+		err = g.node.store.UpdateState(g.id, func(spaces protocol.Spaces) (*pb.RaftAppliedState, error) {
+			state, outcomes, err = g.applier.Apply(spaces, task.Entries)
+			return state, err
+		})
+		return err
 	})
 	return state, outcomes, err
 }

@@ -20,7 +20,9 @@ type Reader interface {
 	NewIterator(lower, upper []byte) (Iterator, error)
 }
 
-// Iterator visits keys in byte order. Key and Value are valid until it moves.
+// Iterator visits keys in byte order. Key and Value are valid until it moves, and cannot fail.
+// An error is permanent: that move and every later one return false. So false means the end of the
+// data only if GetError, or Close, returns nil.
 type Iterator interface {
 	First() bool
 	Last() bool
@@ -28,7 +30,9 @@ type Iterator interface {
 	Next() bool
 	Key() []byte
 	Value() []byte
-	// Close returns the error, if any, that ended the iteration.
+	// GetError returns the error, if any, that ended the iteration.
+	GetError() error
+	// Close also returns that error.
 	Close() error
 }
 

@@ -88,7 +88,8 @@ func (it *memoryIterator) Next() bool {
 	return it.valid && it.SeekGE(append(bytes.Clone(it.current.key), 0))
 }
 
-func (it *memoryIterator) First() bool   { return it.SeekGE(it.lower) }
-func (it *memoryIterator) Key() []byte   { return it.current.key }
-func (it *memoryIterator) Value() []byte { return it.current.value }
-func (it *memoryIterator) Close() error  { return nil }
+func (it *memoryIterator) First() bool     { return it.SeekGE(it.lower) }
+func (it *memoryIterator) Key() []byte     { return it.current.key }
+func (it *memoryIterator) Value() []byte   { return it.current.value }
+func (it *memoryIterator) Close() error    { return nil }
+func (it *memoryIterator) GetError() error { return nil }

@@ -61,6 +61,8 @@ func (a *Applier) Apply(spaces Spaces, entries []*raftpb.Entry) (*pb.RaftApplied
 		FederationVersion: previous.GetFederationVersion(), RunningHash: previous.GetRunningHash(),
 		DigestCursor: previous.GetDigestCursor(), DigestEndIndex: previous.GetDigestEndIndex(),
 	}
+	machine, requests := kv.NewCheckedWriter(spaces.Machine), kv.NewCheckedWriter(spaces.Requests)
+	spaces = Spaces{Machine: machine, Requests: requests}
 	var outcomes []*pb.RaftOutcome
 	for _, entry := range entries {
 		if entry.GetIndex() != a.state.GetIndex()+1 {
@@ -75,6 +77,8 @@ func (a *Applier) Apply(spaces Spaces, entries []*raftpb.Entry) (*pb.RaftApplied
 			outcome, err = a.applyCommand(spaces, entry.GetData())
 			outcomes = append(outcomes, outcome)
 		}
+		// A storage error is local, so whatever the machine made of it must not become a result.
+		err = cmp.Or(machine.GetError(), requests.GetError(), err)
 		if err != nil {
 			return nil, nil, fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 		}

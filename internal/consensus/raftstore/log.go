@@ -58,11 +58,11 @@ func (s *Store) WriteLog(writes []protocol.LogWrite) error {
 }
 
 // ReadEntries implements protocol.LogReader.
-func (s *Store) ReadEntries(group uint32, low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	entries, err := s.scanEntries(group, low, high, maxBytes)
-	if IsRetryable(err) {
-		return s.scanEntries(group, low, high, maxBytes)
-	}
+func (s *Store) ReadEntries(group uint32, low, high, maxBytes uint64) (entries []*raftpb.Entry, err error) {
+	err = RetryAfterRepair(func() error {
+		entries, err = s.scanEntries(group, low, high, maxBytes)
+		return err
+	})
 	return entries, err
 }
 

@@ -38,7 +38,12 @@ func (v *View) ScanChunks(visit func(chunk []byte) error) error {
 	}
 	var chunk []byte
 	for valid := iterator.First(); valid && err == nil; {
-		chunk = appendPair(chunk, iterator.Key()[groupNumberSize:], iterator.Value())
+		var value []byte
+		value, err = iterator.ValueAndErr()
+		if err != nil {
+			break
+		}
+		chunk = appendPair(chunk, iterator.Key()[groupNumberSize:], value)
 		if valid = iterator.Next(); !valid || len(chunk) >= snapshotChunkBytes {
 			err = visit(chunk)
 			if valid {

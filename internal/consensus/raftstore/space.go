@@ -2,6 +2,7 @@ package raftstore
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,27 +10,42 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 )
 
-// IsRetryable reports whether err is a corruption, after which reads use another disk.
-func IsRetryable(err error) bool {
-	// IsCorruptionError formats its argument, which costs more than the read of an absent key.
-	return err != nil && !errors.Is(err, pebble.ErrNotFound) && pebble.IsCorruptionError(err)
+// maxReadAttemptCount bounds the damaged tables that one operation can meet and still succeed.
+const maxReadAttemptCount = 8
+
+// RetryAfterRepair calls read again while it fails on a corrupt table, because each such failure
+// repairs that table from another disk.
+func RetryAfterRepair(read func() error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		err := read()
+		if err == nil || attemptCount == maxReadAttemptCount || !pebble.IsCorruptionError(err) {
+			return err
+		}
+	}
 }
 
-func getValue(source pebble.Reader, key []byte) ([]byte, bool, error) {
-	value, closer, err := source.Get(key)
-	if IsRetryable(err) {
-		value, closer, err = source.Get(key)
-	}
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false, nil
-	} else if err != nil {
+func getValue(source pebble.Reader, key []byte) (value []byte, found bool, err error) {
+	err = RetryAfterRepair(func() error {
+		borrowed, closer, err := source.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		// Only Close reports that the value could not be read.
+		value = bytes.Clone(borrowed)
+		err = closer.Close()
+		found = err == nil
+		return err
+	})
+	if !found {
 		return nil, false, err
 	}
-	value = bytes.Clone(value)
-	return value, true, closer.Close()
+	return value, true, nil
 }
 
 // getMessage returns the decoded value of key, or nil if there is none.
@@ -54,8 +70,18 @@ type spaceReader struct {
 	prefix []byte
 }
 
+// classifyError lets the caller of a request try again, here or at another core. An error in a
+// transaction gets no code, which would make it a rejection.
+func (r *spaceReader) classifyError(err error) error {
+	if _, isTransaction := r.source.(*pebble.Batch); err == nil || isTransaction {
+		return err
+	}
+	return errcode.New(errcode.Unavailable, "read the metadata: %w", err)
+}
+
 func (r *spaceReader) Get(key []byte) ([]byte, bool, error) {
-	return getValue(r.source, slices.Concat(r.prefix, key))
+	value, found, err := getValue(r.source, slices.Concat(r.prefix, key))
+	return value, found, r.classifyError(err)
 }
 
 // getBounds returns the prefixed form of [lower, upper).
@@ -76,19 +102,43 @@ func (r *spaceReader) NewIterator(lower, upper []byte) (kv.Iterator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &spaceIterator{Iterator: iterator, seekKey: slices.Clip(r.prefix)}, nil
+	return &spaceIterator{reader: r, iterator: iterator, seekKey: slices.Clip(r.prefix)}, nil
 }
 
+// spaceIterator implements kv.Iterator. Pebble's own forgets its error at the next seek, and returns
+// nil for a value that it cannot read.
 type spaceIterator struct {
-	*pebble.Iterator
-	seekKey []byte // starts with the prefix
+	reader   *spaceReader
+	iterator *pebble.Iterator
+	seekKey  []byte // starts with the prefix
+	value    []byte
+	err      error
 }
 
-func (it *spaceIterator) Key() []byte { return it.Iterator.Key()[prefixSize:] }
+func (it *spaceIterator) finishMove(isValid bool) bool {
+	if isValid {
+		it.value, it.err = it.iterator.ValueAndErr()
+	} else {
+		it.value, it.err = nil, it.iterator.Error()
+	}
+	return isValid && it.err == nil
+}
+
+func (it *spaceIterator) First() bool { return it.err == nil && it.finishMove(it.iterator.First()) }
+func (it *spaceIterator) Last() bool  { return it.err == nil && it.finishMove(it.iterator.Last()) }
+func (it *spaceIterator) Next() bool  { return it.err == nil && it.finishMove(it.iterator.Next()) }
 
 func (it *spaceIterator) SeekGE(key []byte) bool {
 	it.seekKey = append(it.seekKey[:prefixSize], key...)
-	return it.Iterator.SeekGE(it.seekKey)
+	return it.err == nil && it.finishMove(it.iterator.SeekGE(it.seekKey))
+}
+
+func (it *spaceIterator) Key() []byte     { return it.iterator.Key()[prefixSize:] }
+func (it *spaceIterator) Value() []byte   { return it.value }
+func (it *spaceIterator) GetError() error { return it.reader.classifyError(it.err) }
+
+func (it *spaceIterator) Close() error {
+	return it.reader.classifyError(cmp.Or(it.err, it.iterator.Close()))
 }
 
 // spaceWriter implements kv.Writer for the keys with one prefix in an indexed batch.

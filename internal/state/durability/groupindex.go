@@ -163,6 +163,10 @@ func ScanGroups(reader kv.Reader, table *SiteTable, include func(*pb.StorageSite
 	for {
 		var stripeID uint64
 		for _, cursor := range cursors {
+			// A stripe must not be visited without the group of a cursor that has failed.
+			if cursor.stripeID == 0 && cursor.iterator.GetError() != nil {
+				return cursor.iterator.GetError()
+			}
 			if cursor.stripeID != 0 && (stripeID == 0 || cursor.stripeID < stripeID) {
 				stripeID, groups = cursor.stripeID, groups[:0]
 			}

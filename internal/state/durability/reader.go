@@ -114,5 +114,8 @@ func (c *CopyCursor) GetCopy() (*pb.DurableCopy, error) {
 	return decodeCopy(bytes.Clone(c.iterator.Key()), c.iterator.Value())
 }
 
-// Close returns the error, if any, that ended the iteration.
+// GetError returns the error, if any, that ended the iteration.
+func (c *CopyCursor) GetError() error { return c.iterator.GetError() }
+
+// Close also returns that error.
 func (c *CopyCursor) Close() error { return c.iterator.Close() }

@@ -87,7 +87,7 @@ func (c *EntryCursor) GetFile() (*pb.FileVersion, error) {
 // FindHash returns the current hash of path, or nil. It is valid until the cursor moves.
 func (c *EntryCursor) FindHash(path []byte) ([]byte, error) {
 	if actual, found := c.seekKey(path); !found || !bytes.Equal(actual, path) {
-		return nil, nil
+		return nil, c.iterator.GetError()
 	}
 	return getHash(c.iterator.Value())
 }
@@ -148,7 +148,7 @@ func (c *ItemCursor) GetVersion() uint64 { return c.version }
 // FindHash returns the pinned hash of path, or nil. It is valid until the cursor moves.
 func (c *ItemCursor) FindHash(path []byte) ([]byte, error) {
 	if key, found := c.seekKey(path); !found || !bytes.Equal(key[:len(key)-itemSuffixSize], path) || !c.readStages() {
-		return nil, nil
+		return nil, c.iterator.GetError()
 	}
 	return getHash(c.value)
 }
@@ -165,5 +165,6 @@ func (c *ItemCursor) readStages() bool {
 			c.version, c.value = version, append(c.value[:0], c.iterator.Value()...)
 		}
 	}
-	return c.version != 0
+	// An unread stage may be the latest.
+	return c.version != 0 && (c.valid || c.iterator.GetError() == nil)
 }

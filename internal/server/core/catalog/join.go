@@ -58,7 +58,7 @@ func (c *copyCursor) appendCopies(copies []*pb.DurableCopy, path, hash []byte) (
 			copies = append(copies, durableCopy)
 		}
 	}
-	return copies, nil
+	return copies, c.cursor.GetError()
 }
 
 // joinCursor is the merge join of one collection's project items, current entries and durable
