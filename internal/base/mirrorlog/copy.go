@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/fedstore/fedstore/internal/base/diskguard"
 	"github.com/fedstore/fedstore/internal/base/statedir"
 )
 
@@ -63,23 +64,47 @@ func appendAndSync(file *os.File, data io.Reader) (fs.FileInfo, error) {
 	return info, err
 }
 
+// extendStepSize bounds one call of extendCopy, so that a working disk never seems to hang.
+const extendStepSize = 4 << 20
+
 // extendCopy appends to the copy at path the bytes of source that follow its end.
-func extendCopy(path string, source Copy) error {
-	if info, err := os.Stat(path); err == nil && info.Size() >= source.Size {
-		return nil
-	}
-	sourceFile, err := os.Open(source.Path)
-	if err != nil {
-		return err
-	}
-	defer sourceFile.Close()
-	file, err := openCopy(path, OpenOrCreate)
-	if err != nil {
-		return err
-	}
-	size, err := file.Seek(0, io.SeekEnd)
+func extendCopy(disk diskguard.Directory, path string, source Copy) error {
+	var size int64
+	info, err := diskguard.CallIn(disk, func() (fs.FileInfo, error) { return os.Stat(path) })
 	if err == nil {
-		_, err = appendAndSync(file, io.NewSectionReader(sourceFile, size, max(0, source.Size-size)))
+		size = info.Size()
 	}
-	return errors.Join(err, file.Close())
+	if err == nil && size >= source.Size || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for {
+		data := make([]byte, min(source.Size-size, extendStepSize))
+		if _, err := source.ReadAt(data, size); err != nil {
+			return err
+		}
+		err := disk.RunCall(func() error {
+			_, err := AppendToCopy(path, OpenOrCreate, data)
+			return err
+		})
+		size += int64(len(data))
+		if err != nil || size == source.Size {
+			return err
+		}
+	}
+}
+
+// ReadAt implements io.ReaderAt.
+func (c Copy) ReadAt(buffer []byte, offset int64) (int, error) {
+	size := len(buffer)
+	data, err := diskguard.CallIn(c.disk, func() ([]byte, error) {
+		file, err := os.Open(c.Path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		data := make([]byte, size) // An abandoned call must not write to buffer.
+		count, err := file.ReadAt(data, offset)
+		return data[:count], err
+	})
+	return copy(buffer, data), err
 }

@@ -1,6 +1,6 @@
 // Package mirrorlog stores append-only files with one copy on each of a node's metadata disks. An
-// append is durable once one disk has synced it, and a failed disk costs only its own copy. Nothing is
-// truncated or overwritten, so a crash can tear only the end of a copy.
+// append is durable once one disk has synced it, and a failed or hung disk costs only its own copy.
+// Nothing is truncated or overwritten, so a crash can tear only the end of a copy.
 //
 // A log appends in one of two ways:
 //   - With a Writer. Each copy of a file is a prefix of the longest one, so Format.ReadFile can
@@ -11,16 +11,20 @@ package mirrorlog
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"github.com/fedstore/fedstore/internal/base/diskguard"
 )
 
 // Log is a directory of the same name on each disk. It is safe for concurrent use.
 type Log struct {
 	directories []string
+	disks       []diskguard.Directory
 }
 
 // File is one file of a Log.
@@ -34,6 +38,7 @@ type File struct {
 type Copy struct {
 	Path string
 	Size int64
+	disk diskguard.Directory
 }
 
 // New returns the log in the subdirectory name of each of stateDirectories, without touching them. An
@@ -42,13 +47,21 @@ func New(stateDirectories []string, name string) *Log {
 	log := &Log{}
 	for _, directory := range stateDirectories {
 		log.directories = append(log.directories, filepath.Join(directory, name))
+		log.disks = append(log.disks, diskguard.Directory{Path: directory, Alternatives: stateDirectories})
 	}
 	return log
 }
 
 // ApplyToDisks calls operation for all disks concurrently. It returns the number of calls that
-// succeeded, and the errors of the others.
+// succeeded, and the errors of the others. A call on a hung disk may outlive it.
 func (l *Log) ApplyToDisks(operation func(diskIndex int, directory string) error) (successCount int, _ error) {
+	return l.runConcurrently(func(diskIndex int, directory string) error {
+		return l.disks[diskIndex].RunCall(func() error { return operation(diskIndex, directory) })
+	})
+}
+
+// runConcurrently is ApplyToDisks for an operation that guards its own calls.
+func (l *Log) runConcurrently(operation func(diskIndex int, directory string) error) (successCount int, _ error) {
 	failures := make([]error, len(l.directories))
 	var group sync.WaitGroup
 	for diskIndex, directory := range l.directories {
@@ -62,13 +75,21 @@ func (l *Log) ApplyToDisks(operation func(diskIndex int, directory string) error
 // ListFiles returns the files of the readable disks, in order of name.
 func (l *Log) ListFiles() []File {
 	copiesByName := map[string][]Copy{}
-	for _, directory := range l.directories {
-		entries, _ := os.ReadDir(directory) // A failed disk contributes nothing.
-		for _, entry := range entries {
-			if info, err := entry.Info(); err == nil {
-				name := entry.Name()
-				copiesByName[name] = append(copiesByName[name], Copy{filepath.Join(directory, name), info.Size()})
+	for diskIndex, directory := range l.directories {
+		disk := l.disks[diskIndex]
+		// A failed disk contributes nothing.
+		infos, _ := diskguard.CallIn(disk, func() (infos []fs.FileInfo, _ error) {
+			entries, err := os.ReadDir(directory)
+			for _, entry := range entries {
+				if info, err := entry.Info(); err == nil {
+					infos = append(infos, info)
+				}
 			}
+			return infos, err
+		})
+		for _, info := range infos {
+			name := info.Name()
+			copiesByName[name] = append(copiesByName[name], Copy{filepath.Join(directory, name), info.Size(), disk})
 		}
 	}
 	var files []File
@@ -88,7 +109,7 @@ func (l *Log) RemoveFilesBefore(firstRetainedName string) error {
 			break
 		}
 		for _, fileCopy := range file.Copies {
-			failures = append(failures, os.Remove(fileCopy.Path))
+			failures = append(failures, fileCopy.disk.RunCall(func() error { return os.Remove(fileCopy.Path) }))
 		}
 	}
 	return errors.Join(failures...)
@@ -98,9 +119,9 @@ func (l *Log) RemoveFilesBefore(firstRetainedName string) error {
 // existing bytes, which may be the only intact ones, and skips the rest of a disk after its first error.
 // It may run beside a Writer, provided that files omits the Writer's file.
 func (l *Log) ExtendCopies(files []File) error {
-	_, err := l.ApplyToDisks(func(_ int, directory string) error {
+	_, err := l.runConcurrently(func(diskIndex int, directory string) error {
 		for _, file := range files {
-			if err := extendCopy(filepath.Join(directory, file.Name), file.Copies[0]); err != nil {
+			if err := extendCopy(l.disks[diskIndex], filepath.Join(directory, file.Name), file.Copies[0]); err != nil {
 				return err
 			}
 		}

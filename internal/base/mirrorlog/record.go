@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"os"
+	"math"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -53,7 +53,8 @@ func (f Format) ReadFile(file File, yield func(payload []byte) bool) error {
 	var readErr error
 	for _, fileCopy := range file.Copies {
 		readCount := 0
-		err := f.readCopy(fileCopy.Path, func(payload []byte) bool {
+		reader := bufio.NewReaderSize(io.NewSectionReader(fileCopy, 0, math.MaxInt64), readBufferSize)
+		err := f.readRecords(reader, func(payload []byte) bool {
 			readCount++
 			if readCount > yieldedCount {
 				yieldedCount, isStopped = readCount, !yield(payload)
@@ -73,15 +74,6 @@ func (f Format) ReadFile(file File, yield func(payload []byte) bool) error {
 		return nil
 	}
 	return readErr
-}
-
-func (f Format) readCopy(path string, yield func(payload []byte) bool) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return f.readRecords(bufio.NewReaderSize(file, readBufferSize), yield)
 }
 
 // readRecords returns io.ErrUnexpectedEOF if reader ends inside the header or a record, as it does after a

@@ -19,8 +19,10 @@ type Writer struct {
 // Writer, and the errors of the other disks. The header is durable after the first append.
 func (l *Log) CreateFile(name string, header []byte) (*Writer, error) {
 	w := &Writer{log: l, copies: make([]*os.File, len(l.directories))}
-	_, err := l.ApplyToDisks(func(diskIndex int, directory string) (err error) {
-		w.copies[diskIndex], err = openCopy(filepath.Join(directory, name), createNew)
+	_, err := l.runConcurrently(func(diskIndex int, directory string) (err error) {
+		w.copies[diskIndex], err = l.disks[diskIndex].OpenFile(func() (*os.File, error) {
+			return openCopy(filepath.Join(directory, name), createNew)
+		})
 		return err
 	})
 	return w, errors.Join(err, w.applyToCopies(func(file *os.File) error {
@@ -30,6 +32,7 @@ func (l *Log) CreateFile(name string, header []byte) (*Writer, error) {
 }
 
 // Append returns the errors of the disks that it dropped. Afterwards, data is durable on GetCopyCount disks.
+// A hung disk may write data later, so the caller must not modify it.
 func (w *Writer) Append(data []byte) error {
 	return w.applyToCopies(func(file *os.File) error {
 		_, err := appendAndSync(file, bytes.NewReader(data))
@@ -39,11 +42,12 @@ func (w *Writer) Append(data []byte) error {
 
 // applyToCopies drops the copies on which operation fails.
 func (w *Writer) applyToCopies(operation func(*os.File) error) error {
-	_, err := w.log.ApplyToDisks(func(diskIndex int, _ string) error {
-		if w.copies[diskIndex] == nil {
+	_, err := w.log.runConcurrently(func(diskIndex int, _ string) error {
+		file := w.copies[diskIndex]
+		if file == nil {
 			return nil
 		}
-		err := operation(w.copies[diskIndex])
+		err := w.log.disks[diskIndex].RunCall(func() error { return operation(file) })
 		if err != nil {
 			w.closeCopy(diskIndex)
 		}
@@ -86,7 +90,7 @@ func (w *Writer) Close() {
 
 func (w *Writer) closeCopy(diskIndex int) {
 	if file := w.copies[diskIndex]; file != nil {
-		_ = file.Close() // Every successful append has been synced.
+		_ = w.log.disks[diskIndex].CloseFile(file) // Every successful append has been synced.
 		w.copies[diskIndex] = nil
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/diskguard"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 )
 
@@ -87,10 +88,19 @@ func (s *Store) updateSpares() {
 	}
 }
 
+// getDisk returns the guard of one of s.directories. It requires s.mutex.
+func (s *Store) getDisk(directory string) diskguard.Directory {
+	disk := diskguard.Directory{Path: filepath.Dir(directory)}
+	for _, other := range s.directories {
+		disk.Alternatives = append(disk.Alternatives, filepath.Dir(other))
+	}
+	return disk
+}
+
 // IsUsableSpare reports whether the parent of directory has any content. An empty parent is a
 // failed disk or an absent mount.
 func IsUsableSpare(directory string) bool {
-	names, _ := CallWithTimeout(directory, func() ([]string, error) {
+	names, _ := diskguard.CallIn(diskguard.Directory{Path: directory, IsOptional: true}, func() ([]string, error) {
 		parent, err := os.Open(filepath.Dir(directory))
 		if err != nil {
 			return nil, err
@@ -142,7 +152,7 @@ func (s *Store) Repair() (copyCount int, _ error) {
 	var names []string
 	for _, directory := range s.directories {
 		// An unreadable directory fails in distributeRecord.
-		entries, _ := CallWithTimeout(filepath.Dir(directory), func() ([]fs.DirEntry, error) {
+		entries, _ := diskguard.CallIn(s.getDisk(directory), func() ([]fs.DirEntry, error) {
 			entries, err := os.ReadDir(directory)
 			for _, entry := range entries {
 				removeIfAbandoned(directory, entry)
@@ -198,7 +208,7 @@ func (s *Store) findNewest(name string) (newest record, generations []uint64, _ 
 	generations = make([]uint64, len(s.directories))
 	failure := fs.ErrNotExist
 	for i, directory := range s.directories {
-		current, err := CallWithTimeout(filepath.Dir(directory), func() (record, error) {
+		current, err := diskguard.CallIn(s.getDisk(directory), func() (record, error) {
 			return readRecord(filepath.Join(directory, name))
 		})
 		if errors.Is(err, errNewerVersion) {
@@ -230,25 +240,25 @@ func (s *Store) distributeRecord(name string, content record, generations []uint
 	for i, directory := range s.directories {
 		if generations[i] == content.generation {
 			copyCount++
-		} else if i < s.primaryCount || isPresent(directory) {
+		} else if i < s.primaryCount || s.isPresent(directory) {
 			outdated = append(outdated, directory)
 		} else {
 			unusedSpares = append(unusedSpares, directory)
 		}
 	}
-	writtenCount, err := writeCopies(outdated, name, content)
+	writtenCount, err := s.writeCopies(outdated, name, content)
 	copyCount += writtenCount
 	for _, spare := range unusedSpares {
 		if copyCount <= s.primaryCount && IsUsableSpare(filepath.Dir(spare)) {
-			writtenCount, _ = writeCopies([]string{spare}, name, content) // The next spare is tried.
+			writtenCount, _ = s.writeCopies([]string{spare}, name, content) // The next spare is tried.
 			copyCount += writtenCount
 		}
 	}
 	return copyCount, err
 }
 
-func isPresent(directory string) bool {
-	_, err := CallWithTimeout(filepath.Dir(directory), func() (fs.FileInfo, error) { return os.Stat(directory) })
+func (s *Store) isPresent(directory string) bool {
+	_, err := diskguard.CallIn(s.getDisk(directory), func() (fs.FileInfo, error) { return os.Stat(directory) })
 	return err == nil
 }
 
@@ -277,7 +287,7 @@ func readRecord(path string) (record, error) {
 }
 
 // writeCopies writes to all directories in parallel and returns how many succeeded.
-func writeCopies(directories []string, name string, content record) (int, error) {
+func (s *Store) writeCopies(directories []string, name string, content record) (int, error) {
 	encoded := append([]byte(magic), formatVersion, 0)
 	if content.removed {
 		encoded[len(magic)+1] = 1
@@ -289,9 +299,7 @@ func writeCopies(directories []string, name string, content record) (int, error)
 	var group sync.WaitGroup
 	for i, directory := range directories {
 		group.Go(func() {
-			_, failures[i] = CallWithTimeout(filepath.Dir(directory), func() (struct{}, error) {
-				return struct{}{}, writeCopy(directory, name, encoded)
-			})
+			failures[i] = s.getDisk(directory).RunCall(func() error { return writeCopy(directory, name, encoded) })
 		})
 	}
 	group.Wait()

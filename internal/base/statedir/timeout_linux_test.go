@@ -17,20 +17,15 @@ func TestHungDirectoryBlocksOneCall(t *testing.T) {
 	path := filepath.Join(hung, subdirectory, "key")
 	require.NoError(t, os.Remove(path))
 	require.NoError(t, syscall.Mkfifo(path, 0o600))
-	original := operationTimeout
-	operationTimeout = time.Second
-	defer func() { operationTimeout = original }()
 
 	for range 3 {
 		data, err := store.Read("key")
 		require.NoError(t, err)
 		require.Equal(t, "old", string(data))
 	}
-	require.Equal(t, 1, addOverdueCount(hung, 0))
-	operationTimeout = original
 	require.NoError(t, store.Write("key", []byte("new")))
 	copyCount, err := store.Repair()
-	require.ErrorContains(t, err, "has not responded")
+	require.ErrorContains(t, err, "does not respond")
 	require.Equal(t, 1, copyCount)
 
 	require.NoError(t, os.WriteFile(path, nil, 0o600)) // ends the blocked read

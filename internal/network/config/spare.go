@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/base/diskguard"
 	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/network/identity"
@@ -33,7 +34,7 @@ func readFederationID(directory string) string {
 }
 
 func (n *Node) readSpareOwner(spare string) spareOwner {
-	owner, err := statedir.CallWithTimeout(spare, func() (spareOwner, error) {
+	owner, err := diskguard.CallIn(diskguard.Directory{Path: spare, IsOptional: true}, func() (spareOwner, error) {
 		diskPath := filepath.Dir(spare)
 		label, err := disklabel.Read(diskPath)
 		owner := spareOwner{federation: readFederationID(spare), isExcluded: err == nil && label.Site != n.Site}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -50,6 +51,8 @@ type Runtime struct {
 	// servingMutex guards isServing. A collector or health check holds it for reading, so that none
 	// outlives the role.
 	servingMutex sync.RWMutex
+	// stateFailure is the error of the last repair of State.
+	stateFailure atomic.Pointer[error]
 }
 
 // Open loads the node's credentials and cached directory. It opens no connection.

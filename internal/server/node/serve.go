@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/version"
@@ -52,6 +54,7 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
 	defer stop(nil)
 	background.Go(func() { r.repairMirrors(ctx) })
 
+	r.AddWarnings(r.listStateWarnings)
 	r.AddWarnings(r.listClockWarnings)
 	r.AddWarnings(r.Server.ListWarnings)
 	firstClockQuery, finishClockQuery := context.WithCancel(ctx)
@@ -125,6 +128,13 @@ func (r *Runtime) waitForAdmission(ctx context.Context) bool {
 	return false
 }
 
+func (r *Runtime) listStateWarnings() []*pb.Warning {
+	if failure := r.stateFailure.Load(); failure != nil && *failure != nil {
+		return []*pb.Warning{{Kind: "state_directory", Message: "a state directory has failed: " + errcode.FormatLine(*failure)}}
+	}
+	return nil
+}
+
 func (r *Runtime) repairMirrors(ctx context.Context) {
 	metrics := promauto.With(r.Metrics)
 	copies := metrics.NewGauge(prometheus.GaugeOpts{Name: "fedstore_key_copies", Help: "Number of disks that hold the node's keys."})
@@ -141,5 +151,6 @@ func (r *Runtime) repairMirrors(ctx context.Context) {
 			r.Logger.Info("every state directory works again")
 		}
 		wasFailing = err != nil
+		r.stateFailure.Store(&err)
 	}
 }
