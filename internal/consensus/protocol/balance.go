@@ -24,6 +24,9 @@ func (r *Replica) measureQuorumRoundTrip() time.Duration {
 	if !slices.Contains(r.targetVoters, r.siteID) || slices.ContainsFunc(r.groups, func(g *group) bool { return g.recovery.isActive }) {
 		return 0
 	}
+	if r.isStalled() {
+		return 0
+	}
 	voters := r.groups[0].getVoterSet().GetVoters()
 	var roundTrips []time.Duration
 	for _, id := range voters {

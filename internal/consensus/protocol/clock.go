@@ -51,6 +51,7 @@ func (r *Replica) runTick() {
 			g.maintainPulls()
 		}
 	}
+	r.tickStall()
 	if isHeartbeatTick {
 		r.quorumRoundTrip = r.measureQuorumRoundTrip()
 	}

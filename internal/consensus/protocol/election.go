@@ -55,7 +55,7 @@ func (g *group) tickElection() {
 		return
 	}
 	// Raft refuses to campaign before it has applied every committed membership change.
-	if !isOwnVoter || g.recovery.isActive || g.snapshots.installingIndex != 0 {
+	if !isOwnVoter || g.recovery.isActive || g.snapshots.installingIndex != 0 || g.replica.isStalled() {
 		return
 	}
 	if e.campaignDelay == unscheduled {

@@ -80,6 +80,8 @@ type Replica struct {
 
 	// writes holds what follows each LogWrite that has not been reported, in order.
 	writes []*pendingWrite
+	// pendingWriteTicks counts the ticks with a pending write since the last ReportWritten.
+	pendingWriteTicks int
 }
 
 // MakeRaftID returns the Raft ID of a site's core whose disk was empty when it drew incarnation.

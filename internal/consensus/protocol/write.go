@@ -98,7 +98,7 @@ func (g *group) deliverResponse(queued response) {
 // ReportWritten states that the oldest count unreported writes are durable.
 func (r *Replica) ReportWritten(count int) {
 	written := r.writes[:count]
-	r.writes = r.writes[count:]
+	r.writes, r.pendingWriteTicks = r.writes[count:], 0
 	for _, pending := range written {
 		if pending.write.BootTable != nil {
 			r.durableBootTable = pending.write.BootTable

@@ -57,6 +57,15 @@ func (w *World) DelayApplies(siteID uint32, duration time.Duration) {
 	}
 }
 
+// DelayWrites keeps a running core from finishing further log writes for duration, like a hung disk.
+func (w *World) DelayWrites(siteID uint32, duration time.Duration) {
+	if w.IsRunning(siteID) {
+		w.Counts["fault: writes delayed"]++
+		c := w.getSite(siteID).core
+		c.writesDoneAt = max(c.writesDoneAt, w.now+duration)
+	}
+}
+
 // BackUpDisk copies a site's disk for RestoreDisk.
 func (w *World) BackUpDisk(siteID uint32) {
 	w.getSite(siteID).backup = w.getSite(siteID).disk.makeCopy()
