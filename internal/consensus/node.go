@@ -172,9 +172,7 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	workers.Go(func() error {
 		for range timing.Repeat(ctx, scrubInterval, timing.Immediately) {
-			if err := n.store.Mirror.Scrub(ctx); err != nil {
-				return err
-			}
+			n.store.Mirror.Scrub(ctx)
 		}
 		return nil
 	})

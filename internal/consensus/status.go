@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 )
@@ -106,6 +108,19 @@ func (n *Node) GetLag(group raftgroup.ID) time.Duration {
 
 // GetMirrorCount returns the number of disks that currently hold this node's log and state.
 func (n *Node) GetMirrorCount() int { return n.store.Mirror.GetMemberCount() }
+
+// ListDiskWarnings names the metadata disks that hang or hold no copy, and the files that are lost.
+func (n *Node) ListDiskWarnings() (warnings []*pb.Warning) {
+	for _, failure := range n.store.Mirror.ListFailures() {
+		warnings = append(warnings, &pb.Warning{
+			Kind: "metadata_disk", Message: "metadata disk " + errcode.FormatLine(failure), IsCritical: n.GetMirrorCount() < 2,
+		})
+	}
+	for _, failure := range n.store.ListCorruptFiles() {
+		warnings = append(warnings, &pb.Warning{Kind: "metadata_corrupt", Message: errcode.FormatLine(failure), IsCritical: true})
+	}
+	return warnings
+}
 
 // GetStatus returns the status of group.
 func (n *Node) GetStatus(group raftgroup.ID) GroupStatus {

@@ -20,6 +20,9 @@ const (
 	copyEverything                 // the source must not change
 )
 
+// copySyncBytes keeps each sync of a copy much shorter than that of a disk that counts as hung.
+const copySyncBytes = 16 << 20
+
 func isTable(name string) bool      { return strings.HasSuffix(name, ".sst") }
 func isMirrorFile(name string) bool { return strings.HasPrefix(name, labelName) }
 
@@ -97,8 +100,8 @@ func (f *FS) linkTables(source, target string) error {
 	return err
 }
 
-// rebuildMember adds root to the mirror. Changes wait only while the write-ahead logs and the
-// tables of the last moments are copied.
+// rebuildMember adds root to the mirror. It erases root only once the source needs nothing from it.
+// Changes wait only while the write-ahead logs and the tables of the last moments are copied.
 func (f *FS) rebuildMember(root string) (err error) {
 	target, err := f.lockMember(root)
 	if err != nil {
@@ -110,9 +113,20 @@ func (f *FS) rebuildMember(root string) (err error) {
 		}
 	}()
 	source := f.getMembers()[0]
+	if err := f.salvageTree(source.root, root, func(name string) bool { return isTable(name) || isLog(name) }); err != nil {
+		return err
+	}
+	if err := f.checkMember(source); err != nil {
+		return err
+	}
 	if err := f.clearRoot(root); err != nil {
 		return err
 	}
+	defer func() {
+		if err != nil {
+			_ = f.clearRoot(root) // returns the space of a partial copy, if the disk allows
+		}
+	}()
 	for range 2 {
 		if err := f.copyTree(source.root, root, copyOnlyTables); err != nil {
 			return err
@@ -172,7 +186,15 @@ func (f *FS) copyEntry(source, target string, mode copyMode) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(output, sourceReader{input})
+	for err == nil {
+		_, err = io.CopyN(output, sourceReader{input}, copySyncBytes)
+		if err == nil {
+			err = output.SyncData()
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
 	return errors.Join(err, output.Sync(), output.Close())
 }
 

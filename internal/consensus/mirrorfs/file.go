@@ -2,6 +2,7 @@ package mirrorfs
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"math"
@@ -13,7 +14,8 @@ import (
 
 // file implements vfs.File. It keeps its own offset, so that a member can join at any time.
 type file struct {
-	fs *FS
+	fs   *FS
+	name string
 	// reopen opens the existing file on a member that has no handle yet.
 	reopen func(*member) (vfs.File, error)
 	offset int64
@@ -70,25 +72,59 @@ func (f *file) bindHandle(operation func(vfs.File) error) func(*member) error {
 	}
 }
 
-// ReadAt treats a short read as a failure of the member if another member has the bytes.
+// tableMagic ends a table's footer.
+var tableMagic = []byte("\xf0\x9f\xaa\xb3\xf0\x9f\xaa\xb3")
+
+// ReadAt repairs a table if no member can read it, as when each has lost other sectors, or if the
+// members' footers differ. A footer has no checksum, and Pebble may panic on a damaged one.
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.readFromMembers(buffer, offset)
+	if !isTable(f.name) {
+		return count, err
+	}
+	isDamaged := err != nil && !errors.Is(err, io.EOF) ||
+		bytes.HasSuffix(buffer[:count], tableMagic) && f.hasOtherContent(buffer[:count], offset)
+	if isDamaged && f.fs.RepairFile(f.name) == nil {
+		return f.readFromMembers(buffer, offset)
+	}
+	return count, err
+}
+
+// hasOtherContent reports whether a member has anything but data at offset.
+func (f *file) hasOtherContent(data []byte, offset int64) bool {
+	return slices.ContainsFunc(f.fs.getMembers(), func(m *member) bool {
+		actual := make([]byte, len(data))
+		err := f.bindHandle(func(opened vfs.File) error { _, err := opened.ReadAt(actual, offset); return err })(m)
+		return err == nil && !bytes.Equal(actual, data)
+	})
+}
+
+// readFromMembers treats a short read as a failure of the member if another member has the bytes.
+func (f *file) readFromMembers(buffer []byte, offset int64) (int, error) {
 	// When the read passes the end of the file on every member, the longest result counts.
-	longestCount, longestErr := -1, error(nil)
-	count, err := readAny(f.fs, func(m *member) (int, error) {
+	longestCount, failure := -1, error(nil)
+	count, err := readAny(f.fs, func(m *member) (count int, err error) {
 		opened, err := f.getHandle(m)
-		if err != nil {
-			return 0, err
+		if err == nil {
+			count, err = opened.ReadAt(buffer, offset)
 		}
-		count, err := opened.ReadAt(buffer, offset)
-		if errors.Is(err, io.EOF) && count > longestCount {
-			longestCount, longestErr = count, err
+		if errors.Is(err, io.EOF) {
+			longestCount = max(longestCount, count)
+		} else if err != nil {
+			failure = err
 		}
 		return count, err
 	})
-	if err != nil && longestErr != nil {
-		return longestCount, longestErr
+	if err == nil || longestCount < 0 {
+		return count, err
 	}
-	return count, err
+	if failure != nil {
+		// The member that failed may have the rest.
+		if info, err := f.Stat(); err != nil || info.Size() > offset+int64(longestCount) {
+			return 0, failure
+		}
+	}
+	return longestCount, io.EOF
 }
 
 func (f *file) Read(buffer []byte) (int, error) {
@@ -147,13 +183,13 @@ func (f *file) Preallocate(int64, int64) error { return nil }
 func (f *file) Prefetch(int64, int64) error    { return nil }
 func (f *file) Fd() uintptr                    { return vfs.InvalidFd }
 
-// Close reports only errors of current members.
+// Close drops a member on which it fails, and reports only an error of the last one.
 func (f *file) Close() (err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, h := range f.handles {
-		if closeErr := h.file.Close(); slices.Contains(f.fs.getMembers(), h.member) {
-			err = errors.Join(err, closeErr)
+		if closeErr := h.file.Close(); closeErr != nil && slices.Contains(f.fs.getMembers(), h.member) {
+			err = errors.Join(err, f.fs.dropMember(h.member, closeErr))
 		}
 	}
 	f.handles = nil

@@ -2,12 +2,15 @@ package mirrorfs
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"os"
 	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fedstore/fedstore/internal/base/diskguard"
 )
 
 var _ vfs.FS = (*FS)(nil)
@@ -39,24 +42,29 @@ func (f *FS) syncAll(operation func(*member) error) error {
 	return f.dropFailed(members, errs)
 }
 
-// dropFailed drops the members that failed where another succeeded. An operation that fails on
-// all of them is the caller's error.
-func (f *FS) dropFailed(members []*member, errs []error) error {
-	if !slices.Contains(errs, nil) {
-		return errs[0]
-	}
+func isHung(err error) bool { return errors.Is(err, diskguard.ErrHung) }
+
+// dropFailed drops the members that hang, and those that failed where another succeeded. An
+// operation that fails on all the others is the caller's error.
+func (f *FS) dropFailed(members []*member, errs []error) (result error) {
+	hasSucceeded := slices.Contains(errs, nil)
 	for i, err := range errs {
-		if err != nil {
+		if err != nil && (hasSucceeded || isHung(err)) {
 			if err = f.dropMember(members[i], err); err != nil {
 				return err
 			}
+		} else if result == nil {
+			result = err
 		}
 	}
-	return nil
+	if !hasSucceeded && result == nil {
+		return errs[0]
+	}
+	return result
 }
 
 // readAny returns the result of the first member on which operation succeeds, and drops those
-// before it. If all fail, it returns the result of the last.
+// before it. If all fail, it returns the result of the last that does not hang.
 func readAny[T any](f *FS, operation func(*member) (T, error)) (T, error) {
 	members := f.getMembers()
 	result, err := operation(members[0])
@@ -69,10 +77,12 @@ func readAny[T any](f *FS, operation func(*member) (T, error)) (T, error) {
 	members = f.getMembers()
 	errs := make([]error, 0, len(members))
 	for _, m := range members {
-		result, err = operation(m)
-		errs = append(errs, err)
-		if err == nil {
-			return result, f.dropFailed(members, errs)
+		memberResult, memberErr := operation(m)
+		errs = append(errs, memberErr)
+		if memberErr == nil {
+			return memberResult, f.dropFailed(members, errs)
+		} else if !isHung(memberErr) {
+			result, err = memberResult, memberErr
 		}
 	}
 	return result, err
@@ -82,7 +92,7 @@ func (f *FS) getPath(m *member, name string) string { return f.base.PathJoin(m.r
 
 // openForWriting opens a file on every member with open.
 func (f *FS) openForWriting(name string, category vfs.DiskWriteCategory, open func(*member) (vfs.File, error)) (vfs.File, error) {
-	result := &file{fs: f, reopen: func(m *member) (vfs.File, error) { return f.base.OpenReadWrite(f.getPath(m, name), category) }}
+	result := &file{fs: f, name: name, reopen: func(m *member) (vfs.File, error) { return f.base.OpenReadWrite(f.getPath(m, name), category) }}
 	if err := f.changeAll(func(m *member) error { _, err := result.openHandle(m, open); return err }); err != nil {
 		_ = result.Close()
 		return nil, err
@@ -91,8 +101,8 @@ func (f *FS) openForWriting(name string, category vfs.DiskWriteCategory, open fu
 }
 
 // openForReading opens a file on one member; the others follow when they are needed.
-func (f *FS) openForReading(open func(*member) (vfs.File, error)) (vfs.File, error) {
-	result := &file{fs: f, reopen: open}
+func (f *FS) openForReading(name string, open func(*member) (vfs.File, error)) (vfs.File, error) {
+	result := &file{fs: f, name: name, reopen: open}
 	if _, err := readAny(f, result.getHandle); err != nil {
 		_ = result.Close()
 		return nil, err
@@ -125,12 +135,12 @@ func (f *FS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCatego
 
 // Open implements vfs.FS.
 func (f *FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.openForReading(func(m *member) (vfs.File, error) { return f.base.Open(f.getPath(m, name), options...) })
+	return f.openForReading(name, func(m *member) (vfs.File, error) { return f.base.Open(f.getPath(m, name), options...) })
 }
 
 // OpenDir implements vfs.FS.
 func (f *FS) OpenDir(name string) (vfs.File, error) {
-	return f.openForReading(func(m *member) (vfs.File, error) { return f.base.OpenDir(f.getPath(m, name)) })
+	return f.openForReading(name, func(m *member) (vfs.File, error) { return f.base.OpenDir(f.getPath(m, name)) })
 }
 
 // Link implements vfs.FS.

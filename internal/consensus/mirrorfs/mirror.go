@@ -1,9 +1,9 @@
 // Package mirrorfs is a Pebble file system that keeps every file in one directory per disk.
 //
-// A write, sync or rename returns once every member has done it. A member that fails while another
-// succeeds is dropped, and the change is recorded on the remaining members before the operation
-// returns, so the directory with the newest label always has everything that was synced. Check
-// replaces a dropped member, on its own disk or a spare, while the file system is in use.
+// A write, sync or rename returns once every member has done it. A member that fails or hangs while
+// another succeeds is dropped, and the change is recorded on the remaining members before the
+// operation returns, so the directory with the newest label always has everything that was synced.
+// Check replaces a dropped member, on its own disk or a spare, while the file system is in use.
 package mirrorfs
 
 import (
@@ -60,6 +60,9 @@ type FS struct {
 	isSpareUsable func(string) bool
 	isStale       bool
 	logger        *slog.Logger
+	disks         []*disk
+	// failures holds, by root, the last error that kept it out of the mirror.
+	failures sync.Map
 	// members is never empty and is replaced on a change. Reads use the first.
 	members atomic.Pointer[[]*member]
 	// changeMutex is held for reading by operations that change files, and for writing to add a member.
@@ -89,7 +92,7 @@ func (f *FS) readLabelFile(root, name string) (label, error) {
 	}
 	result.Checksum = 0
 	if err != nil {
-		return label{}, fmt.Errorf("%w in %q; 'fedstore core reset' lets the core rejoin from other sites: %w", errUnreadableLabel, root, err)
+		return label{}, fmt.Errorf("%w in %q: %w", errUnreadableLabel, root, err)
 	}
 	return result, nil
 }
@@ -143,6 +146,7 @@ func (f *FS) setMembersExcept(members []*member, failedIndex int, cause error) e
 // directories if it finds no label, and a full disk permits a removal but no new label.
 func (f *FS) releaseMember(m *member, cause error) {
 	f.logger.Error("a metadata disk failed; continuing on the others", "directory", m.root, "error", cause)
+	f.failures.Store(m.root, cause)
 	_ = f.base.Remove(f.base.PathJoin(m.root, labelName)) // the newer labels supersede it anyway
 	_ = m.lock.Close()
 }
@@ -169,9 +173,6 @@ func (f *FS) dropMember(failed *member, cause error) error {
 	}
 	return f.setMembers(remaining)
 }
-
-// DropReadMember removes the member that serves reads, because it returned corrupt data.
-func (f *FS) DropReadMember(cause error) error { return f.dropMember(f.getMembers()[0], cause) }
 
 // GetMemberCount returns the number of disks that hold every file.
 func (f *FS) GetMemberCount() int { return len(f.getMembers()) }

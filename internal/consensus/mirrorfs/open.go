@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fedstore/fedstore/internal/base/diskguard"
 )
 
 // candidate is a locked root with the label that it had at Open.
@@ -36,6 +38,7 @@ type Options struct {
 // it; Check adds the others. If none has a label, the file system starts empty.
 func Open(options Options) (*FS, error) {
 	f := &FS{base: options.Base, roots: options.Roots, spares: options.Spares, isSpareUsable: options.IsSpareUsable, logger: options.Logger}
+	f.guardDisks()
 	f.label.Stamp = f.readWitnesses()
 	witnessedGeneration := f.label.Stamp
 	candidates, err := f.lockCandidates()
@@ -96,7 +99,8 @@ func (f *FS) lockCandidates() (candidates []candidate, err error) {
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.label.Stamp, a.label.Stamp) })
 	// Files without a label are an incomplete copy, but an unreadable label may hide a complete one.
 	if len(candidates) == 0 || candidates[0].label.Stamp == 0 && errors.Is(failures, errUnreadableLabel) {
-		return candidates, fmt.Errorf("none of the metadata directories %q is usable: %w", f.roots, failures)
+		return candidates, fmt.Errorf("none of the metadata directories %q is usable; "+
+			"mount them, or let the core rejoin from other sites with 'fedstore core reset': %w", f.roots, failures)
 	}
 	return candidates, nil
 }
@@ -114,6 +118,10 @@ func (f *FS) adoptSource(source candidate, targets []candidate, failures map[*me
 	for _, target := range targets {
 		if target.label.Generation != source.label.Generation {
 			defer target.lock.Close()
+			// Pebble reads the logs at once. A table is repaired when it is read, or before the rebuild.
+			if err := f.salvageTree(source.root, target.root, isLog); err != nil {
+				return markSourceError(err)
+			}
 			continue
 		}
 		var err error
@@ -150,7 +158,7 @@ func (f *FS) lockMember(root string) (*member, error) {
 		return nil, err
 	}
 	lock, err := f.base.Lock(f.base.PathJoin(root, lockName))
-	if _, isPathError := errors.AsType[*fs.PathError](err); err != nil && !isPathError {
+	if _, isPathError := errors.AsType[*fs.PathError](err); err != nil && !isPathError && !errors.Is(err, diskguard.ErrHung) {
 		return nil, fmt.Errorf("lock %q: %w: %w", root, ErrLocked, err)
 	}
 	return &member{root: root, lock: &onceCloser{closer: lock}}, err

@@ -2,8 +2,11 @@ package mirrorfs
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
+
+	"github.com/fedstore/fedstore/internal/base/diskguard"
 )
 
 const (
@@ -20,9 +23,30 @@ func (f *FS) IsStale() bool { return f.isStale }
 // GetTargetCount returns the number of members that Check aims for.
 func (f *FS) GetTargetCount() int { return max(len(f.roots), min(len(f.roots)+len(f.spares), 2)) }
 
-func (f *FS) lacksLabel(root string) bool {
-	_, err := f.base.Stat(f.base.PathJoin(root, labelName))
-	return err != nil
+func (f *FS) exists(path string) bool {
+	_, err := f.base.Stat(path)
+	return err == nil
+}
+
+func (f *FS) lacksLabel(root string) bool { return !f.exists(f.base.PathJoin(root, labelName)) }
+
+// ListFailures returns one error, which names the directory, for each root that is not a member and
+// for each member that does not respond. It does not block.
+func (f *FS) ListFailures() (failures []error) {
+	for _, d := range f.disks {
+		isMember := f.isMember(d.root)
+		if !isMember && !slices.Contains(f.roots, d.root) {
+			continue
+		}
+		if !d.IsResponding() {
+			failures = append(failures, fmt.Errorf("%q: %w", d.root, diskguard.ErrHung))
+		} else if cause, hasFailed := f.failures.Load(d.root); !isMember && hasFailed {
+			failures = append(failures, fmt.Errorf("%q is not in use: %w", d.root, cause.(error)))
+		} else if !isMember {
+			failures = append(failures, fmt.Errorf("%q is not in use: it is absent or outdated", d.root))
+		}
+	}
+	return failures
 }
 
 func (f *FS) isMember(root string) bool {
@@ -71,7 +95,7 @@ func (f *FS) tryRebuild(root string) {
 		f.failedAt = map[string]time.Time{}
 	}
 	f.failedAt[root] = time.Now()
-	_ = f.clearRoot(root) // returns the space of a partial copy, if the disk allows
+	f.failures.Store(root, err)
 }
 
 func (f *FS) createSpare(spare string) error {

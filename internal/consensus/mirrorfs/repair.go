@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/record"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 )
@@ -29,23 +28,19 @@ const (
 // countIntactParts returns the number of intact records at the start of a log or manifest, 1 for an
 // intact table or any other file, and -1 for a file that is corrupt or cannot be opened.
 func (f *FS) countIntactParts(path string) (count int) {
+	name := f.base.PathBase(path)
+	if isTable(name) && !f.isTableIntact(path) {
+		return -1
+	}
 	file, err := f.base.Open(path)
 	if err != nil {
 		return -1
 	}
-	name := f.base.PathBase(path)
-	if isTable(name) {
-		if validateTable(file) != nil {
-			return -1
-		}
-		return 1
-	}
 	defer file.Close()
-	number, isLog := strings.CutSuffix(name, ".log")
-	if !isLog && !strings.HasPrefix(name, "MANIFEST") {
+	if !isLog(name) {
 		return 1
 	}
-	logNumber, _ := strconv.ParseUint(number, 10, 64) // 0 for a manifest, as Pebble reads it
+	logNumber, _ := strconv.ParseUint(strings.TrimSuffix(name, ".log"), 10, 64) // 0 for a manifest, as Pebble reads it
 	for reader := newRecordReader(record.NewReader, file, logNumber); ; count++ {
 		content, err := reader.Next()
 		if err == nil {
@@ -60,19 +55,6 @@ func (f *FS) countIntactParts(path string) (count int) {
 // newRecordReader converts logNumber to a type that Pebble does not export.
 func newRecordReader[Number ~uint64](construct func(io.Reader, Number) *record.Reader, file io.Reader, logNumber uint64) *record.Reader {
 	return construct(file, Number(logNumber))
-}
-
-// validateTable closes file.
-func validateTable(file vfs.File) error {
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
-	if err != nil {
-		return errors.Join(err, readable.Close())
-	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
 }
 
 // areEqual reports whether both files can be read and have the same content. It calls pace before
@@ -135,8 +117,8 @@ func (f *FS) repairFile(source, target string, size int64, remainingBytes *int64
 	if f.areEqual([2]string{source, target}, func() error { return nil }) {
 		return nil
 	}
-	if strings.HasPrefix(f.base.PathBase(source), "OPTIONS") { // has no checksum, and Pebble writes it anew
-		return markSourceError(f.base.RemoveAll(source))
+	if isTable(source) || isLog(source) {
+		_ = f.mergeCopies(source, target, true) // What remains is decided below.
 	}
 	if f.countIntactParts(source) >= f.countIntactParts(target) {
 		if isTable(target) {
@@ -155,34 +137,85 @@ func (f *FS) repairFile(source, target string, size int64, remainingBytes *int64
 	return markSourceError(err)
 }
 
-// Scrub compares the members' tables at a limited rate, and drops a member that has a corrupt one,
-// which Check then rebuilds.
-func (f *FS) Scrub(ctx context.Context) error {
-	limiter := rate.NewLimiter(scrubBytesPerSecond, compareChunkSize)
-	return f.scrubDirectory(ctx, "", func() error { return limiter.WaitN(ctx, compareChunkSize) })
+// salvageTree repairs the files of source that isSelected from the copies in former, which is not
+// a member. It fails if erasing former would still lose the only intact copy of a block.
+func (f *FS) salvageTree(source, former string, isSelected func(name string) bool) error {
+	names, _ := f.base.List(former) // What cannot be listed repairs nothing.
+	for _, name := range slices.DeleteFunc(names, isMirrorFile) {
+		sourcePath, formerPath := f.base.PathJoin(source, name), f.base.PathJoin(former, name)
+		info, err := f.base.Stat(sourcePath)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			err = nil
+		case err != nil:
+		case info.IsDir():
+			err = f.salvageTree(sourcePath, formerPath, isSelected)
+		case isSelected(name):
+			err = f.salvageFile(sourcePath, formerPath)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (f *FS) scrubDirectory(ctx context.Context, directory string, pace func() error) error {
+func (f *FS) salvageFile(source, former string) error {
+	if isTable(source) && f.isTableIntact(source) {
+		return nil
+	}
+	err := f.mergeCopies(source, former, false)
+	if errors.Is(err, errNotWritten) || err != nil && isTable(source) && f.isTableIntact(former) && f.exists(source) {
+		return fmt.Errorf("%q is damaged or incomplete, and was not repaired from %q: %w", source, former, err)
+	}
+	return nil
+}
+
+// RepairFile repairs the damaged blocks of a table or log in place, from the other members or else
+// from a former one. It drops a member whose copy of a table stays damaged while another is intact.
+func (f *FS) RepairFile(name string) (err error) {
+	members := f.getMembers()
+	path := f.getPath(members[0], name)
+	err = errNoIntactCopy
+	for _, other := range members[1:] {
+		err = f.mergeCopies(path, f.getPath(other, name), true)
+		if err != nil && isTable(name) {
+			if dropErr := f.dropCorruptMember(name, members[0], other); dropErr != nil || len(f.getMembers()) < len(members) {
+				return dropErr
+			}
+		}
+	}
+	for _, d := range f.disks {
+		if err != nil && !f.isMember(d.root) && f.mergeCopies(path, f.base.PathJoin(d.root, name), false) == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+// Scrub compares the members' tables and logs at a limited rate, and repairs those that differ.
+func (f *FS) Scrub(ctx context.Context) {
+	limiter := rate.NewLimiter(scrubBytesPerSecond, compareChunkSize)
+	f.scrubDirectory(ctx, "", func() error { return limiter.WaitN(ctx, compareChunkSize) })
+}
+
+func (f *FS) scrubDirectory(ctx context.Context, directory string, pace func() error) {
 	names, _ := f.List(directory) // what cannot be listed is not a directory, or Check reports it
 	for _, name := range slices.DeleteFunc(names, isMirrorFile) {
 		path, members := f.base.PathJoin(directory, name), f.getMembers()
 		if len(members) < 2 || ctx.Err() != nil {
 			break
 		}
-		var err error
 		if directory == "" {
-			err = f.scrubDirectory(ctx, path, pace)
+			f.scrubDirectory(ctx, path, pace)
 		}
-		for _, other := range members[1:] {
-			if err == nil && isTable(name) && !f.areEqual([2]string{f.getPath(members[0], path), f.getPath(other, path)}, pace) {
-				err = f.dropCorruptMember(path, members[0], other)
-			}
+		isDifferent := func(other *member) bool {
+			return !f.areEqual([2]string{f.getPath(members[0], path), f.getPath(other, path)}, pace)
 		}
-		if err != nil {
-			return err
+		if (isTable(name) || isLog(name)) && slices.ContainsFunc(members[1:], isDifferent) {
+			_ = f.RepairFile(path) // It fails for a file that is being written or deleted.
 		}
 	}
-	return nil //nolint:nilerr // A cancelled scrub has not failed.
 }
 
 // dropCorruptMember drops the member whose copy of a table is corrupt while the other's is intact.

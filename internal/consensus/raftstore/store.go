@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -95,6 +96,7 @@ type Store struct {
 	stateOptions  *pebble.Options
 	incomingCount atomic.Uint64
 	readCaches    sync.Map // group -> *readCache
+	corruptFiles  sync.Map // path -> error of its repair
 }
 
 func addSubdirectory(directories []string) (roots []string) {
@@ -149,6 +151,9 @@ func Open(options Options) (*Store, error) {
 }
 
 func (s *Store) openDatabases() (err error) {
+	if err := s.removeOptionsFiles(); err != nil {
+		return err
+	}
 	cache := pebble.NewCache(s.options.CacheBytes)
 	defer cache.Unref()
 	logOptions := s.makeDatabaseOptions(cache, logMemtableBytes, 1)
@@ -174,6 +179,24 @@ func (s *Store) openDatabases() (err error) {
 	return errors.Join(s.Mirror.RemoveAll(incomingDirectory), s.Mirror.MkdirAll(incomingDirectory, 0o700))
 }
 
+// removeOptionsFiles removes the only files that have no checksum. Pebble refuses a damaged one, and
+// writes them anew.
+func (s *Store) removeOptionsFiles() (err error) {
+	directories := []string{logDirectory}
+	for _, database := range stateDatabases {
+		directories = append(directories, database.name)
+	}
+	for _, directory := range directories {
+		names, _ := s.Mirror.List(directory) // Pebble creates it, or reports the error.
+		for _, name := range names {
+			if strings.HasPrefix(name, "OPTIONS-") {
+				err = errors.Join(err, s.Mirror.Remove(s.Mirror.PathJoin(directory, name)))
+			}
+		}
+	}
+	return err
+}
+
 func (s *Store) makeDatabaseOptions(cache *pebble.Cache, memtableBytes uint64, maxCompactionCount int) *pebble.Options {
 	logger := s.options.Logger
 	options := &pebble.Options{
@@ -188,13 +211,25 @@ func (s *Store) makeDatabaseOptions(cache *pebble.Cache, memtableBytes uint64, m
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { logger.Error("metadata storage failed", "error", err) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				// The retry and later reads use another disk.
-				logger.Error("corrupt metadata file", "path", info.Path, "error", errors.Join(info.Details, s.Mirror.DropReadMember(info.Details)))
+				if err := s.Mirror.RepairFile(info.Path); err != nil {
+					logger.Error("corrupt metadata file", "path", info.Path, "error", errors.Join(info.Details, err))
+					s.corruptFiles.Store(info.Path, err)
+				} else {
+					s.corruptFiles.Delete(info.Path)
+				}
 			},
 		},
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	return options
+}
+
+// ListCorruptFiles returns an error for each file that a read found damaged, and that no disk could repair.
+func (s *Store) ListCorruptFiles() (failures []error) {
+	for path, cause := range s.corruptFiles.Range {
+		failures = append(failures, fmt.Errorf("metadata file %q is corrupt on every disk: %w", path, cause.(error)))
+	}
+	return failures
 }
 
 // LoadBootTable returns the last boot table written, or nil.

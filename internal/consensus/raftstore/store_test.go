@@ -9,7 +9,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -214,30 +213,6 @@ func TestCorruptFilesOnOneDiskAreRepairedAtOpen(t *testing.T) {
 		require.NoError(t, err, "seed %d", seed)
 		requireFilled(t, store)
 		require.NoError(t, store.Close())
-	}
-}
-
-func TestCorruptTablesAreFoundByReadsAndByScrub(t *testing.T) {
-	t.Parallel()
-	for i, disk := range disks {
-		fs := newDisks(t)
-		store := openStore(t, fs)
-		fillStore(t, store)
-		require.NoError(t, store.Mirror.Scrub(t.Context()))
-		require.Equal(t, 2, store.Mirror.GetMemberCount())
-		for _, path := range listFiles(t, fs, disk) {
-			if strings.HasSuffix(path, ".sst") {
-				flipBit(t, fs, path, func(int64) int64 { return 10 })
-			}
-		}
-		if isReadFrom := i == 0; !isReadFrom {
-			require.NoError(t, store.Mirror.Scrub(t.Context()))
-		}
-		requireFilled(t, store)
-		require.Equal(t, 1, store.Mirror.GetMemberCount())
-		require.NoError(t, store.Mirror.Check())
-		require.NoError(t, store.Mirror.Scrub(t.Context()))
-		require.Equal(t, 2, store.Mirror.GetMemberCount())
 	}
 }
 

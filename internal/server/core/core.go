@@ -59,6 +59,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 		return nil, err
 	}
 	replica.Register(runtime.Server)
+	runtime.AddWarnings(replica.ListDiskWarnings)
 	runtime.ServeReports(func() (staleness time.Duration) {
 		for group := range config.Machines {
 			staleness = max(staleness, replica.GetStaleness(raftgroup.ID(group)))
