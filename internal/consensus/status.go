@@ -113,11 +113,14 @@ func (n *Node) GetMirrorCount() int { return n.store.Mirror.GetMemberCount() }
 func (n *Node) ListDiskWarnings() (warnings []*pb.Warning) {
 	for _, failure := range n.store.Mirror.ListFailures() {
 		warnings = append(warnings, &pb.Warning{
-			Kind: "metadata_disk", Message: "metadata disk " + errcode.FormatLine(failure), IsCritical: n.GetMirrorCount() < 2,
+			Kind: "metadata_disk", Message: "metadata disk " + errcode.FormatLine(failure),
+			IsCritical: n.GetMirrorCount() < 2,
 		})
 	}
 	for _, failure := range n.store.ListCorruptFiles() {
-		warnings = append(warnings, &pb.Warning{Kind: "metadata_corrupt", Message: errcode.FormatLine(failure), IsCritical: true})
+		warnings = append(warnings, &pb.Warning{
+			Kind: "metadata_corrupt", Message: errcode.FormatLine(failure), IsCritical: true,
+		})
 	}
 	return warnings
 }

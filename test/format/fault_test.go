@@ -105,7 +105,9 @@ func (it *faultyIterator) Close() error {
 func (r *replica) applyWithFault(t *testing.T, encoded []byte, injector *faultInjector) error {
 	entry, branch := &pb.RaftEntry{}, r.cloneReplica()
 	require.NoError(t, proto.Unmarshal(encoded, entry))
-	spaces := protocol.Spaces{Machine: faultyWriter{injector, branch.machine}, Requests: faultyWriter{injector, branch.requests}}
+	spaces := protocol.Spaces{
+		Machine: faultyWriter{injector, branch.machine}, Requests: faultyWriter{injector, branch.requests},
+	}
 	_, _, err := branch.applier.Apply(spaces, []*raftpb.Entry{protocol.DecodeEntry(r.state.GetIndex()+1, entry)})
 	return err
 }

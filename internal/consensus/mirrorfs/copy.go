@@ -113,7 +113,7 @@ func (f *FS) rebuildMember(root string) (err error) {
 		}
 	}()
 	source := f.getMembers()[0]
-	if err := f.salvageTree(source.root, root, func(name string) bool { return isTable(name) || isLog(name) }); err != nil {
+	if err := f.salvageTree(source.root, root, isMergeable); err != nil {
 		return err
 	}
 	if err := f.checkMember(source); err != nil {

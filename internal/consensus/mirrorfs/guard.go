@@ -43,7 +43,8 @@ func (f *FS) guardDisks() {
 func (f *FS) probeOtherDisks(root string) bool {
 	isOpening := f.members.Load() == nil
 	return slices.ContainsFunc(f.disks, func(other *disk) bool {
-		if other.root == root || !other.IsResponding() || !isOpening && !f.isMember(other.root) || f.lacksLabel(other.root) {
+		isCandidate := other.root != root && (isOpening || f.isMember(other.root))
+		if !isCandidate || !other.IsResponding() || f.lacksLabel(other.root) {
 			return false
 		}
 		probe, err := f.base.Create(f.base.PathJoin(other.root, probeName), vfs.WriteCategoryUnspecified)
@@ -95,7 +96,9 @@ func (g *guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 	return g.openFile(path, func() (vfs.File, error) { return g.FS.Open(path, options...) })
 }
 
-func (g *guardedFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (g *guardedFS) OpenReadWrite(
+	path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
 	return g.openFile(path, func() (vfs.File, error) { return g.FS.OpenReadWrite(path, category, options...) })
 }
 

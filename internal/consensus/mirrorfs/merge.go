@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,6 +21,7 @@ import (
 // copies of a file can so repair each other in place, unless the same part is damaged in both.
 const (
 	checksumSize = 4
+	footerSize   = 53
 	// logBlockSize is the unit of a log that no chunk crosses.
 	logBlockSize = 32 << 10
 )
@@ -36,6 +38,8 @@ var (
 func isLog(name string) bool {
 	return strings.HasSuffix(name, ".log") || strings.Contains(name, "MANIFEST-")
 }
+
+func isMergeable(name string) bool { return isTable(name) || isLog(name) }
 
 // hasChecksum reports whether checksum is the masked CRC-32C of data.
 func hasChecksum(data, checksum []byte) bool {
@@ -142,7 +146,10 @@ func (m *merge) readBlock(offset int64, size int) ([]byte, error) {
 
 // mergeTable succeeds if every byte of the table is intact in some copy.
 func (m *merge) mergeTable() (err error) {
-	for _, m.base = range m.copies {
+	// Damage that leaves a footer valid sets bits in its padding or lengthens a varint, so the least is first.
+	readFooter := func(c *fileCopy) []byte { return c.readPart(max(c.size-footerSize, 0), footerSize) }
+	compareFooters := func(a, b *fileCopy) int { return bytes.Compare(readFooter(a), readFooter(b)) }
+	for _, m.base = range slices.SortedStableFunc(slices.Values(m.copies), compareFooters) {
 		for _, c := range m.copies {
 			clear(c.patches)
 		}

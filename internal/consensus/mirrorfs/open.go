@@ -12,8 +12,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/fedstore/fedstore/internal/base/diskguard"
 )
 
 // candidate is a locked root with the label that it had at Open.
@@ -158,7 +156,7 @@ func (f *FS) lockMember(root string) (*member, error) {
 		return nil, err
 	}
 	lock, err := f.base.Lock(f.base.PathJoin(root, lockName))
-	if _, isPathError := errors.AsType[*fs.PathError](err); err != nil && !isPathError && !errors.Is(err, diskguard.ErrHung) {
+	if _, isPathError := errors.AsType[*fs.PathError](err); err != nil && !isPathError && !isHung(err) {
 		return nil, fmt.Errorf("lock %q: %w: %w", root, ErrLocked, err)
 	}
 	return &member{root: root, lock: &onceCloser{closer: lock}}, err

@@ -117,7 +117,7 @@ func (f *FS) repairFile(source, target string, size int64, remainingBytes *int64
 	if f.areEqual([2]string{source, target}, func() error { return nil }) {
 		return nil
 	}
-	if isTable(source) || isLog(source) {
+	if isMergeable(source) {
 		_ = f.mergeCopies(source, target, true) // What remains is decided below.
 	}
 	if f.countIntactParts(source) >= f.countIntactParts(target) {
@@ -180,7 +180,8 @@ func (f *FS) RepairFile(name string) (err error) {
 	for _, other := range members[1:] {
 		err = f.mergeCopies(path, f.getPath(other, name), true)
 		if err != nil && isTable(name) {
-			if dropErr := f.dropCorruptMember(name, members[0], other); dropErr != nil || len(f.getMembers()) < len(members) {
+			dropErr := f.dropCorruptMember(name, members[0], other)
+			if dropErr != nil || len(f.getMembers()) < len(members) {
 				return dropErr
 			}
 		}
@@ -212,7 +213,7 @@ func (f *FS) scrubDirectory(ctx context.Context, directory string, pace func() e
 		isDifferent := func(other *member) bool {
 			return !f.areEqual([2]string{f.getPath(members[0], path), f.getPath(other, path)}, pace)
 		}
-		if (isTable(name) || isLog(name)) && slices.ContainsFunc(members[1:], isDifferent) {
+		if isMergeable(name) && slices.ContainsFunc(members[1:], isDifferent) {
 			_ = f.RepairFile(path) // It fails for a file that is being written or deleted.
 		}
 	}

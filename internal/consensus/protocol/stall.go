@@ -26,7 +26,8 @@ func (r *Replica) tickStall() {
 		}
 		successorID, bestMatch := raft.None, g.getProgress(r.options.RaftID).Match
 		for _, id := range g.getVoterSet().GetVoters() {
-			if match := g.getProgress(id).Match; match > bestMatch && g.isCaughtUp(id) && r.getMember(id).quorumRoundTrip != 0 {
+			match := g.getProgress(id).Match
+			if match > bestMatch && g.isCaughtUp(id) && r.getMember(id).quorumRoundTrip != 0 {
 				successorID, bestMatch = id, match
 			}
 		}

@@ -233,23 +233,17 @@ func findTable(t *testing.T, fs vfs.FS, directory string) string {
 
 func TestEveryBitOfAFooterIsRepaired(t *testing.T) {
 	t.Parallel()
-	const footerSize, versionAndMagicSize = 53, 12
+	const footerSize = 53
 	fs := newDisks(t)
 	store := openStore(t, fs)
 	fillStore(t, store)
 	path := findTable(t, fs, "/disk0/raft/index")
 	expected := readFile(t, fs, path)
-	// Pebble reads nothing of the zeros between the footer's block handles and its version.
-	paddingEnd := len(expected) - versionAndMagicSize
-	paddingStart := len(bytes.TrimRight(expected[:paddingEnd], "\x00"))
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	defer file.Close()
 	for bit := range footerSize * 8 {
 		offset := len(expected) - 1 - bit/8
-		if offset >= paddingStart && offset < paddingEnd {
-			continue
-		}
 		_, err := file.WriteAt([]byte{expected[offset] ^ 1<<(bit%8)}, int64(offset))
 		require.NoError(t, err)
 		require.NoError(t, store.Mirror.RepairFile(strings.TrimPrefix(path, "/disk0/raft/")))
@@ -280,7 +274,7 @@ func TestIteratorKeepsItsErrorAcrossSeeks(t *testing.T) {
 	iterator, err := store.GetReader(2).NewIterator(nil, nil)
 	require.NoError(t, err)
 	closeIterator := sync.OnceValue(iterator.Close)
-	defer closeIterator()
+	t.Cleanup(func() { _ = closeIterator() })
 	lastKey := []byte(makeDamageKey(damageKeyCount - 1))
 	require.True(t, iterator.SeekGE(lastKey))
 	require.False(t, iterator.First())

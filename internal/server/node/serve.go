@@ -130,7 +130,8 @@ func (r *Runtime) waitForAdmission(ctx context.Context) bool {
 
 func (r *Runtime) listStateWarnings() []*pb.Warning {
 	if failure := r.stateFailure.Load(); failure != nil && *failure != nil {
-		return []*pb.Warning{{Kind: "state_directory", Message: "a state directory has failed: " + errcode.FormatLine(*failure)}}
+		message := "a state directory has failed: " + errcode.FormatLine(*failure)
+		return []*pb.Warning{{Kind: "state_directory", Message: message}}
 	}
 	return nil
 }
