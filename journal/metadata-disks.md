@@ -52,6 +52,9 @@ What went wrong on the way:
 - The first test on real processes flipped bits at different offsets of every table. In tables of 1 KB
   those were in one block, which nothing repairs. The core then answered "unavailable" and only logged
   the cause, so that case got a warning.
+- One run failed while the compaction that follows a start was still writing the table that the test
+  damaged, just as the other member was dropped. A former member's incomplete table is not used, which
+  remains a limit. The test now damages complete tables.
 
 ## Hangs
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -111,10 +112,7 @@ func TestBitFlipInAnyFileCostsAtMostItsDisk(t *testing.T) {
 						var store *Store
 						if isRunning {
 							store = mustOpen(t, fs)
-							store.log.TestOnlyWaitForCleaning()
-							for _, database := range store.states {
-								database.TestOnlyWaitForCleaning()
-							}
+							waitForCompactions(t, store)
 						}
 						paths := listFiles(t, fs, disk)
 						if fileIndex < len(paths) {
@@ -132,6 +130,14 @@ func TestBitFlipInAnyFileCostsAtMostItsDisk(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// waitForCompactions returns once every table is complete, so that offsets are fractions of its final size.
+func waitForCompactions(t *testing.T, store *Store) {
+	for _, database := range append(store.states[:], store.log) {
+		require.Eventually(t, func() bool { return database.Metrics().Compact.NumInProgress == 0 }, time.Minute, time.Millisecond)
+		database.TestOnlyWaitForCleaning()
 	}
 }
 
@@ -168,11 +174,13 @@ func TestDifferentBadBlocksOnBothDisksAreRepaired(t *testing.T) {
 		},
 		"read": func(t *testing.T, fs *vfs.MemFS) *Store {
 			store := mustOpen(t, fs)
+			waitForCompactions(t, store)
 			damageBothDisks(t, fs, ".sst")
 			return store
 		},
 		"rebuild": func(t *testing.T, fs *vfs.MemFS) *Store {
 			store := mustOpen(t, fs)
+			waitForCompactions(t, store)
 			damageBothDisks(t, fs, ".sst")
 			dropSecondDisk(t, fs)
 			require.NoError(t, store.Mirror.Check())
@@ -202,6 +210,7 @@ func TestUnreadableSectorsOnBothDisksAreRepaired(t *testing.T) {
 		}
 		return nil
 	})))
+	waitForCompactions(t, store)
 	for i, database := range []string{"log", "index"} {
 		for _, path := range listFiles(t, fs, disks[i]+"/raft/"+database) {
 			if strings.HasSuffix(path, ".sst") {
