@@ -39,8 +39,9 @@ version 2, and a second rule for drains that began before it. So every store tha
 after the leaving site became empty. The cost is that an unrelated store that is down delays a leave, as a
 key holder that is down already does.
 
-A source fragment is still deleted when its move commits. A store whose port closes less than about 35 s
-before a drain can therefore receive groups, which are rebuilt after the grace period.
+That check alone came too late. A move deletes its source, and a store whose port had closed in the 35 s
+before a drain still received groups. So during a drain the scheduler also withholds every store that has not been
+read since its start. That delays the drain, and any repair at that moment, by one probe interval.
 
 ## Who decides that a site is down
 

@@ -32,6 +32,7 @@ func TestLeaveNeedsReadableStoresAndReachableSites(t *testing.T) {
 	require.NoError(t, f.SetLinkRate(slow, 1))
 	require.NoError(t, f.BlockPort(target, "store"))
 	require.NoError(t, f.BlockPort(holder, "store"))
+	waitForLeaveError(leaving + " holds") // The drain begins before the stores are known to be unreadable.
 	current := f.waitForStatus("two unreadable stores", func(s status) bool {
 		nodes := s.listWarnedNodes("store_unreadable")
 		return slices.Contains(nodes, "core@"+target) && slices.Contains(nodes, "core@"+holder)
@@ -39,7 +40,6 @@ func TestLeaveNeedsReadableStoresAndReachableSites(t *testing.T) {
 	require.Equal(t, 1, current.Stripes.Degraded)
 	require.Equal(t, 3, current.getSite(slow).DiskCount, "a slow store counts as down")
 	require.NoError(t, f.SetLinkRate(slow, 1000))
-	waitForLeaveError(leaving + " holds")
 	require.Zero(t, f.waitForState(leaving, "draining").getSite(target).UsedBytes,
 		"an unreadable store received a group")
 

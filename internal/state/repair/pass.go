@@ -54,6 +54,13 @@ func newPass(input Input, random *rand.Rand) (*pass, error) {
 	if err != nil {
 		return nil, err
 	}
+	if input.ListWithheldStores != nil {
+		for _, store := range input.ListWithheldStores(table) {
+			for _, disk := range store.Disks {
+				disk.Full = true // table is a private copy.
+			}
+		}
+	}
 	return &pass{
 		policy: policy{nowNanos: input.NowNanos, gracePeriod: time.Duration(header.RepairGracePeriodNs)},
 		input:  input, header: header, table: table, planner: placement.Planner{Table: table, Random: random},

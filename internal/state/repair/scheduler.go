@@ -90,6 +90,8 @@ type Input struct {
 	LeaderSite string
 	// GetOwnerSite returns the site of a collection's agent, and whether the agent still publishes it.
 	GetOwnerSite func(collectionID uint64) (site string, isPublished bool)
+	// ListWithheldStores, if set, returns the stores of table that are to receive no group in this pass.
+	ListWithheldStores func(table *durability.SiteTable) []*pb.StorageStore
 }
 
 // Plan is the output of one pass.

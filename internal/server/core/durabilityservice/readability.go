@@ -93,17 +93,26 @@ func (s *service) collectProbeResults(ctx context.Context, table *durability.Sit
 // runTallies records, on the group's leader, which stores most other sites cannot read from.
 func (s *service) runTallies(ctx context.Context) {
 	for timing.Sleep(ctx, getProbeInterval(len(s.trust.GetDirectory().GetSites()), 1)/talliesPerProbeInterval) == nil {
-		if !s.replica.IsLeader(raftgroup.Durability) || s.replica.GetVersion(raftgroup.Durability) < version.Hashed {
-			continue
-		}
-		table, err := s.loadSiteTable()
-		if err == nil {
-			err = s.applyTally(ctx, table, s.collectProbeResults(ctx, table))
-		}
-		if err != nil && ctx.Err() == nil {
+		if !s.replica.IsLeader(raftgroup.Durability) {
+			s.drainTargets.clearTargets()
+		} else if err := s.runTally(ctx); err != nil && ctx.Err() == nil {
 			s.logger.Warn("the results of store probes were not recorded", "error", err)
 		}
 	}
+}
+
+func (s *service) runTally(ctx context.Context) error {
+	table, err := s.loadSiteTable()
+	if err != nil {
+		return err
+	}
+	start := time.Now()
+	tally := s.collectProbeResults(ctx, table)
+	s.drainTargets.recordTally(table, tally, start)
+	if s.replica.GetVersion(raftgroup.Durability) < version.Hashed {
+		return nil
+	}
+	return s.applyTally(ctx, table, tally)
 }
 
 // applyTally changes a store's flag only on evidence, so cores that do not answer change nothing.

@@ -101,3 +101,23 @@ func TestProbeRateIsBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainUsesOnlyStoresThatWereReadSinceItBegan(t *testing.T) {
+	store := &pb.StorageStore{Id: 1, Name: "store", Address: "site06.invalid:7402"}
+	leaving := &pb.StorageSite{Name: "site01", UsedBytes: 1}
+	table := placement.NewTable([]*pb.StorageSite{leaving, {Name: "site06", Stores: []*pb.StorageStore{store}}})
+	var targets drainTargets
+	now := time.Now()
+	isWithheldAfter := func(outcomes string) bool {
+		now = now.Add(2 * time.Second)
+		targets.recordTally(table, newTally(store, outcomes), now)
+		return len(targets.listWithheldStores(table)) > 0
+	}
+	require.False(t, isWithheldAfter("?????"), "no site drains")
+	leaving.State = pb.SiteState_SITE_STATE_DRAINING
+	require.NotEmpty(t, targets.listWithheldStores(table))
+	require.True(t, isWithheldAfter("rrrrr"), "these reads precede the drain")
+	require.True(t, isWithheldAfter("rrsss"))
+	require.False(t, isWithheldAfter("rrrss"))
+	require.True(t, isWithheldAfter("rrfff"))
+}

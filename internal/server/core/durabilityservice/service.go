@@ -34,18 +34,19 @@ type service struct {
 	pb.UnimplementedDurabilityServer
 	pb.UnimplementedRepairServer
 	pb.UnimplementedStorageMaintenanceServer
-	site       string
-	replica    *consensus.Node
-	keyMonitor *keyservice.Monitor
-	logger     *slog.Logger
-	heartbeats heartbeatTable
-	counts     countCache
-	trust      *identity.Trust
-	auditLog   *audit.Log
-	dialer     *transport.Dialer
-	prober     prober
-	budgets    budgetTable
-	repairRate rateMeter
+	site         string
+	replica      *consensus.Node
+	keyMonitor   *keyservice.Monitor
+	logger       *slog.Logger
+	heartbeats   heartbeatTable
+	counts       countCache
+	trust        *identity.Trust
+	auditLog     *audit.Log
+	dialer       *transport.Dialer
+	prober       prober
+	drainTargets drainTargets
+	budgets      budgetTable
+	repairRate   rateMeter
 	// addReleases completes a status with the releases of the sites.
 	addReleases func(*pb.FederationStatus)
 }
