@@ -104,6 +104,12 @@ type Site struct {
 	LinkBytesPerSecond uint64 `protobuf:"varint,15,opt,name=link_bytes_per_second,json=linkBytesPerSecond,proto3" json:"link_bytes_per_second,omitempty"`
 	// At most one for each role and name.
 	Revocations []*CredentialRevocation `protobuf:"bytes,16,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// Index of the access entry that recorded the last approval of the site's expulsion, or 0. The site
+	// is leaving from then on, and cannot cancel that.
+	ExpulsionIndex     uint64   `protobuf:"varint,60,opt,name=expulsion_index,json=expulsionIndex,proto3" json:"expulsion_index,omitempty"`
+	ExpulsionApprovals []string `protobuf:"bytes,61,rep,name=expulsion_approvals,json=expulsionApprovals,proto3" json:"expulsion_approvals,omitempty"`
+	// The expulsion has taken effect: the site is LOST for good, and all its certificates are refused.
+	Expelled bool `protobuf:"varint,62,opt,name=expelled,proto3" json:"expelled,omitempty"`
 	// Its recent periods as UNREACHABLE or LOST that have ended.
 	Outages       []*Outage `protobuf:"bytes,40,rep,name=outages,proto3" json:"outages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -250,6 +256,27 @@ func (x *Site) GetRevocations() []*CredentialRevocation {
 		return x.Revocations
 	}
 	return nil
+}
+
+func (x *Site) GetExpulsionIndex() uint64 {
+	if x != nil {
+		return x.ExpulsionIndex
+	}
+	return 0
+}
+
+func (x *Site) GetExpulsionApprovals() []string {
+	if x != nil {
+		return x.ExpulsionApprovals
+	}
+	return nil
+}
+
+func (x *Site) GetExpelled() bool {
+	if x != nil {
+		return x.Expelled
+	}
+	return false
 }
 
 func (x *Site) GetOutages() []*Outage {
@@ -661,7 +688,7 @@ var File_fedstore_v1_directory_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\x8e\x05\n" +
+	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\x96\x06\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12%\n" +
@@ -679,7 +706,10 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\aleaving\x18\r \x01(\bR\aleaving\x12\x18\n" +
 	"\aretired\x18\x0e \x01(\bR\aretired\x121\n" +
 	"\x15link_bytes_per_second\x18\x0f \x01(\x04R\x12linkBytesPerSecond\x12C\n" +
-	"\vrevocations\x18\x10 \x03(\v2!.fedstore.v1.CredentialRevocationR\vrevocations\x123\n" +
+	"\vrevocations\x18\x10 \x03(\v2!.fedstore.v1.CredentialRevocationR\vrevocations\x12-\n" +
+	"\x0fexpulsion_index\x18< \x01(\x04B\x04\x88\xb5\x18\x02R\x0eexpulsionIndex\x125\n" +
+	"\x13expulsion_approvals\x18= \x03(\tB\x04\x88\xb5\x18\x02R\x12expulsionApprovals\x12 \n" +
+	"\bexpelled\x18> \x01(\bB\x04\x88\xb5\x18\x02R\bexpelled\x123\n" +
 	"\aoutages\x18( \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x02R\aoutages\":\n" +
 	"\x06Outage\x12\x19\n" +
 	"\bstart_ns\x18\x01 \x01(\x03R\astartNs\x12\x15\n" +

@@ -151,8 +151,10 @@ type KeyEpoch struct {
 	KeyId uint64 `protobuf:"varint,7,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	// The lowest threshold of any epoch of this key; 0 if version 1 did not record it.
 	LowestThreshold uint32 `protobuf:"varint,8,opt,name=lowest_threshold,json=lowestThreshold,proto3" json:"lowest_threshold,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The latest Site.expulsion_index when the key was generated.
+	ExpulsionIndex uint64 `protobuf:"varint,20,opt,name=expulsion_index,json=expulsionIndex,proto3" json:"expulsion_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeyEpoch) Reset() {
@@ -237,6 +239,13 @@ func (x *KeyEpoch) GetKeyId() uint64 {
 func (x *KeyEpoch) GetLowestThreshold() uint32 {
 	if x != nil {
 		return x.LowestThreshold
+	}
+	return 0
+}
+
+func (x *KeyEpoch) GetExpulsionIndex() uint64 {
+	if x != nil {
+		return x.ExpulsionIndex
 	}
 	return 0
 }
@@ -396,6 +405,8 @@ type KeyAttempt struct {
 	KeyId       uint64   `protobuf:"varint,6,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	// Set from KEY_PHASE_DEAL on.
 	LowestThreshold uint32 `protobuf:"varint,7,opt,name=lowest_threshold,json=lowestThreshold,proto3" json:"lowest_threshold,omitempty"`
+	// That of the new KeyEpoch.
+	ExpulsionIndex uint64 `protobuf:"varint,20,opt,name=expulsion_index,json=expulsionIndex,proto3" json:"expulsion_index,omitempty"`
 	// The epoch whose shares are dealt, if that is not the key's current one.
 	Source        *KeyEpoch `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -477,6 +488,13 @@ func (x *KeyAttempt) GetKeyId() uint64 {
 func (x *KeyAttempt) GetLowestThreshold() uint32 {
 	if x != nil {
 		return x.LowestThreshold
+	}
+	return 0
+}
+
+func (x *KeyAttempt) GetExpulsionIndex() uint64 {
+	if x != nil {
+		return x.ExpulsionIndex
 	}
 	return 0
 }
@@ -1632,7 +1650,7 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
 	"\vshare_index\x18\x02 \x01(\rR\n" +
 	"shareIndex\x12#\n" +
-	"\rshare_missing\x18\x03 \x01(\bR\fshareMissing\"\xa6\x02\n" +
+	"\rshare_missing\x18\x03 \x01(\bR\fshareMissing\"\xd5\x02\n" +
 	"\bKeyEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -1642,7 +1660,8 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\vcommitments\x18\x05 \x03(\fR\vcommitments\x12!\n" +
 	"\factivated_ns\x18\x06 \x01(\x03R\vactivatedNs\x12\x1b\n" +
 	"\x06key_id\x18\a \x01(\x04B\x04\x88\xb5\x18\x02R\x05keyId\x12/\n" +
-	"\x10lowest_threshold\x18\b \x01(\rB\x04\x88\xb5\x18\x02R\x0flowestThreshold\"z\n" +
+	"\x10lowest_threshold\x18\b \x01(\rB\x04\x88\xb5\x18\x02R\x0flowestThreshold\x12-\n" +
+	"\x0fexpulsion_index\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x02R\x0eexpulsionIndex\"z\n" +
 	"\rKeyDealBundle\x12 \n" +
 	"\vcommitments\x18\x01 \x03(\fR\vcommitments\x12)\n" +
 	"\x10encrypted_shares\x18\x02 \x03(\fR\x0fencryptedShares\x12\x1c\n" +
@@ -1653,7 +1672,7 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"sessionKey\x12\x16\n" +
 	"\x06dealer\x18\x03 \x01(\bR\x06dealer\x122\n" +
 	"\x06bundle\x18\x04 \x01(\v2\x1a.fedstore.v1.KeyDealBundleR\x06bundle\x12\x1c\n" +
-	"\tconfirmed\x18\x05 \x01(\bR\tconfirmed\"\xc1\x02\n" +
+	"\tconfirmed\x18\x05 \x01(\bR\tconfirmed\"\xea\x02\n" +
 	"\n" +
 	"KeyAttempt\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
@@ -1662,7 +1681,8 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\tthreshold\x18\x04 \x01(\rR\tthreshold\x12 \n" +
 	"\vcommitments\x18\x05 \x03(\fR\vcommitments\x12\x15\n" +
 	"\x06key_id\x18\x06 \x01(\x04R\x05keyId\x12)\n" +
-	"\x10lowest_threshold\x18\a \x01(\rR\x0flowestThreshold\x12-\n" +
+	"\x10lowest_threshold\x18\a \x01(\rR\x0flowestThreshold\x12'\n" +
+	"\x0fexpulsion_index\x18\x14 \x01(\x04R\x0eexpulsionIndex\x12-\n" +
 	"\x06source\x18\b \x01(\v2\x15.fedstore.v1.KeyEpochR\x06source\"\x84\x02\n" +
 	"\bKeyState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +

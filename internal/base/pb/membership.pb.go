@@ -348,7 +348,7 @@ type MembershipCommand_DeclareSiteLost struct {
 }
 
 type MembershipCommand_CompleteLeave struct {
-	// Sent by repair when a draining site holds nothing more.
+	// Sent by repair when a draining site holds nothing more, or nothing depends on a site being expelled.
 	CompleteLeave *SiteRequest `protobuf:"bytes,11,opt,name=complete_leave,json=completeLeave,proto3,oneof"`
 }
 
@@ -668,7 +668,69 @@ func (x *TokenRecord) GetRedeemedDigest() []byte {
 	return nil
 }
 
-// SiteAdmission follows one site from its invitation to its admission.
+// SiteApproval is one site's approval of a membership.Change.
+type SiteApproval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Approver      string                 `protobuf:"bytes,2,opt,name=approver,proto3" json:"approver,omitempty"`
+	TimeNs        int64                  `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteApproval) Reset() {
+	*x = SiteApproval{}
+	mi := &file_fedstore_v1_membership_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteApproval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteApproval) ProtoMessage() {}
+
+func (x *SiteApproval) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_membership_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteApproval.ProtoReflect.Descriptor instead.
+func (*SiteApproval) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SiteApproval) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *SiteApproval) GetApprover() string {
+	if x != nil {
+		return x.Approver
+	}
+	return ""
+}
+
+func (x *SiteApproval) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+// SiteAdmission follows one site from its invitation to its admission. In replies it also reports the
+// approvals of a membership.Change, with admitted set once they suffice.
 type SiteAdmission struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -689,7 +751,7 @@ type SiteAdmission struct {
 
 func (x *SiteAdmission) Reset() {
 	*x = SiteAdmission{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[5]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +763,7 @@ func (x *SiteAdmission) String() string {
 func (*SiteAdmission) ProtoMessage() {}
 
 func (x *SiteAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[5]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +776,7 @@ func (x *SiteAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteAdmission.ProtoReflect.Descriptor instead.
 func (*SiteAdmission) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SiteAdmission) GetSite() string {
@@ -783,7 +845,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[6]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +857,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[6]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +870,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetDirectoryRequest) GetAfterVersion() uint64 {
@@ -829,7 +891,7 @@ type InviteSiteRequest struct {
 
 func (x *InviteSiteRequest) Reset() {
 	*x = InviteSiteRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[7]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +903,7 @@ func (x *InviteSiteRequest) String() string {
 func (*InviteSiteRequest) ProtoMessage() {}
 
 func (x *InviteSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[7]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +916,7 @@ func (x *InviteSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteSiteRequest.ProtoReflect.Descriptor instead.
 func (*InviteSiteRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InviteSiteRequest) GetSite() string {
@@ -890,7 +952,7 @@ type JoinSiteRequest struct {
 
 func (x *JoinSiteRequest) Reset() {
 	*x = JoinSiteRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[8]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +964,7 @@ func (x *JoinSiteRequest) String() string {
 func (*JoinSiteRequest) ProtoMessage() {}
 
 func (x *JoinSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[8]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +977,7 @@ func (x *JoinSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinSiteRequest.ProtoReflect.Descriptor instead.
 func (*JoinSiteRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JoinSiteRequest) GetCandidate() *Site {
@@ -942,7 +1004,7 @@ type JoinSiteResponse struct {
 
 func (x *JoinSiteResponse) Reset() {
 	*x = JoinSiteResponse{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[9]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1016,7 @@ func (x *JoinSiteResponse) String() string {
 func (*JoinSiteResponse) ProtoMessage() {}
 
 func (x *JoinSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[9]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1029,7 @@ func (x *JoinSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinSiteResponse.ProtoReflect.Descriptor instead.
 func (*JoinSiteResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinSiteResponse) GetAdmission() *SiteAdmission {
@@ -993,7 +1055,7 @@ type ApproveSiteRequest struct {
 
 func (x *ApproveSiteRequest) Reset() {
 	*x = ApproveSiteRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[10]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1067,7 @@ func (x *ApproveSiteRequest) String() string {
 func (*ApproveSiteRequest) ProtoMessage() {}
 
 func (x *ApproveSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[10]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1080,7 @@ func (x *ApproveSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveSiteRequest.ProtoReflect.Descriptor instead.
 func (*ApproveSiteRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ApproveSiteRequest) GetRequestId() string {
@@ -1037,7 +1099,7 @@ type ListAdmissionsResponse struct {
 
 func (x *ListAdmissionsResponse) Reset() {
 	*x = ListAdmissionsResponse{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[11]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1111,7 @@ func (x *ListAdmissionsResponse) String() string {
 func (*ListAdmissionsResponse) ProtoMessage() {}
 
 func (x *ListAdmissionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[11]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1124,7 @@ func (x *ListAdmissionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAdmissionsResponse.ProtoReflect.Descriptor instead.
 func (*ListAdmissionsResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListAdmissionsResponse) GetAdmissions() []*SiteAdmission {
@@ -1081,7 +1143,7 @@ type SiteRequest struct {
 
 func (x *SiteRequest) Reset() {
 	*x = SiteRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[12]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1155,7 @@ func (x *SiteRequest) String() string {
 func (*SiteRequest) ProtoMessage() {}
 
 func (x *SiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[12]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1168,7 @@ func (x *SiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRequest.ProtoReflect.Descriptor instead.
 func (*SiteRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SiteRequest) GetSite() string {
@@ -1133,7 +1195,7 @@ type UpdateSiteRequest struct {
 
 func (x *UpdateSiteRequest) Reset() {
 	*x = UpdateSiteRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[13]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1207,7 @@ func (x *UpdateSiteRequest) String() string {
 func (*UpdateSiteRequest) ProtoMessage() {}
 
 func (x *UpdateSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[13]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1220,7 @@ func (x *UpdateSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSiteRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSiteRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpdateSiteRequest) GetSite() string {
@@ -1223,7 +1285,7 @@ type BookAbsenceRequest struct {
 
 func (x *BookAbsenceRequest) Reset() {
 	*x = BookAbsenceRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[14]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1297,7 @@ func (x *BookAbsenceRequest) String() string {
 func (*BookAbsenceRequest) ProtoMessage() {}
 
 func (x *BookAbsenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[14]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1310,7 @@ func (x *BookAbsenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookAbsenceRequest.ProtoReflect.Descriptor instead.
 func (*BookAbsenceRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BookAbsenceRequest) GetSite() string {
@@ -1287,7 +1349,7 @@ type AddUserRequest struct {
 
 func (x *AddUserRequest) Reset() {
 	*x = AddUserRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[15]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1361,7 @@ func (x *AddUserRequest) String() string {
 func (*AddUserRequest) ProtoMessage() {}
 
 func (x *AddUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[15]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1374,7 @@ func (x *AddUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddUserRequest.ProtoReflect.Descriptor instead.
 func (*AddUserRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddUserRequest) GetName() string {
@@ -1355,7 +1417,7 @@ type SetUserDisabledRequest struct {
 
 func (x *SetUserDisabledRequest) Reset() {
 	*x = SetUserDisabledRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1429,7 @@ func (x *SetUserDisabledRequest) String() string {
 func (*SetUserDisabledRequest) ProtoMessage() {}
 
 func (x *SetUserDisabledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[16]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1442,7 @@ func (x *SetUserDisabledRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserDisabledRequest.ProtoReflect.Descriptor instead.
 func (*SetUserDisabledRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetUserDisabledRequest) GetName() string {
@@ -1415,7 +1477,7 @@ type RevokeCredentialsRequest struct {
 
 func (x *RevokeCredentialsRequest) Reset() {
 	*x = RevokeCredentialsRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1489,7 @@ func (x *RevokeCredentialsRequest) String() string {
 func (*RevokeCredentialsRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[17]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1502,7 @@ func (x *RevokeCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokeCredentialsRequest) GetName() string {
@@ -1460,7 +1522,7 @@ type GetUserRequest struct {
 
 func (x *GetUserRequest) Reset() {
 	*x = GetUserRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1534,7 @@ func (x *GetUserRequest) String() string {
 func (*GetUserRequest) ProtoMessage() {}
 
 func (x *GetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[18]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1547,7 @@ func (x *GetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUserRequest.ProtoReflect.Descriptor instead.
 func (*GetUserRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetUserRequest) GetName() string {
@@ -1508,7 +1570,7 @@ type RedeemTokenRequest struct {
 
 func (x *RedeemTokenRequest) Reset() {
 	*x = RedeemTokenRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1582,7 @@ func (x *RedeemTokenRequest) String() string {
 func (*RedeemTokenRequest) ProtoMessage() {}
 
 func (x *RedeemTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[19]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1595,7 @@ func (x *RedeemTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedeemTokenRequest.ProtoReflect.Descriptor instead.
 func (*RedeemTokenRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RedeemTokenRequest) GetName() string {
@@ -1570,7 +1632,7 @@ type SignInUserRequest struct {
 
 func (x *SignInUserRequest) Reset() {
 	*x = SignInUserRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[20]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1644,7 @@ func (x *SignInUserRequest) String() string {
 func (*SignInUserRequest) ProtoMessage() {}
 
 func (x *SignInUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[20]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1657,7 @@ func (x *SignInUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignInUserRequest.ProtoReflect.Descriptor instead.
 func (*SignInUserRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SignInUserRequest) GetName() string {
@@ -1632,7 +1694,7 @@ type RegisterPublisherRequest struct {
 
 func (x *RegisterPublisherRequest) Reset() {
 	*x = RegisterPublisherRequest{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[21]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1706,7 @@ func (x *RegisterPublisherRequest) String() string {
 func (*RegisterPublisherRequest) ProtoMessage() {}
 
 func (x *RegisterPublisherRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[21]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1719,7 @@ func (x *RegisterPublisherRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterPublisherRequest.ProtoReflect.Descriptor instead.
 func (*RegisterPublisherRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RegisterPublisherRequest) GetName() string {
@@ -1704,7 +1766,7 @@ type SiteRelease struct {
 
 func (x *SiteRelease) Reset() {
 	*x = SiteRelease{}
-	mi := &file_fedstore_v1_membership_proto_msgTypes[22]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1778,7 @@ func (x *SiteRelease) String() string {
 func (*SiteRelease) ProtoMessage() {}
 
 func (x *SiteRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_membership_proto_msgTypes[22]
+	mi := &file_fedstore_v1_membership_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1791,7 @@ func (x *SiteRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRelease.ProtoReflect.Descriptor instead.
 func (*SiteRelease) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_membership_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SiteRelease) GetRelease() string {
@@ -1836,7 +1898,12 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1d\n" +
 	"\n" +
 	"expires_ns\x18\x02 \x01(\x03R\texpiresNs\x12'\n" +
-	"\x0fredeemed_digest\x18\x03 \x01(\fR\x0eredeemedDigest\"\xc0\x02\n" +
+	"\x0fredeemed_digest\x18\x03 \x01(\fR\x0eredeemedDigest\"b\n" +
+	"\fSiteApproval\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
+	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x17\n" +
+	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\"\xc0\x02\n" +
 	"\rSiteAdmission\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12.\n" +
 	"\x05token\x18\x02 \x01(\v2\x18.fedstore.v1.TokenRecordR\x05token\x12\x1d\n" +
@@ -1963,119 +2030,120 @@ func file_fedstore_v1_membership_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_membership_proto_rawDescData
 }
 
-var file_fedstore_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_fedstore_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_fedstore_v1_membership_proto_goTypes = []any{
 	(*MembershipCommand)(nil),        // 0: fedstore.v1.MembershipCommand
 	(*ActivateVersionCommand)(nil),   // 1: fedstore.v1.ActivateVersionCommand
 	(*SetSiteStateCommand)(nil),      // 2: fedstore.v1.SetSiteStateCommand
 	(*SetVotersCommand)(nil),         // 3: fedstore.v1.SetVotersCommand
 	(*TokenRecord)(nil),              // 4: fedstore.v1.TokenRecord
-	(*SiteAdmission)(nil),            // 5: fedstore.v1.SiteAdmission
-	(*GetDirectoryRequest)(nil),      // 6: fedstore.v1.GetDirectoryRequest
-	(*InviteSiteRequest)(nil),        // 7: fedstore.v1.InviteSiteRequest
-	(*JoinSiteRequest)(nil),          // 8: fedstore.v1.JoinSiteRequest
-	(*JoinSiteResponse)(nil),         // 9: fedstore.v1.JoinSiteResponse
-	(*ApproveSiteRequest)(nil),       // 10: fedstore.v1.ApproveSiteRequest
-	(*ListAdmissionsResponse)(nil),   // 11: fedstore.v1.ListAdmissionsResponse
-	(*SiteRequest)(nil),              // 12: fedstore.v1.SiteRequest
-	(*UpdateSiteRequest)(nil),        // 13: fedstore.v1.UpdateSiteRequest
-	(*BookAbsenceRequest)(nil),       // 14: fedstore.v1.BookAbsenceRequest
-	(*AddUserRequest)(nil),           // 15: fedstore.v1.AddUserRequest
-	(*SetUserDisabledRequest)(nil),   // 16: fedstore.v1.SetUserDisabledRequest
-	(*RevokeCredentialsRequest)(nil), // 17: fedstore.v1.RevokeCredentialsRequest
-	(*GetUserRequest)(nil),           // 18: fedstore.v1.GetUserRequest
-	(*RedeemTokenRequest)(nil),       // 19: fedstore.v1.RedeemTokenRequest
-	(*SignInUserRequest)(nil),        // 20: fedstore.v1.SignInUserRequest
-	(*RegisterPublisherRequest)(nil), // 21: fedstore.v1.RegisterPublisherRequest
-	(*SiteRelease)(nil),              // 22: fedstore.v1.SiteRelease
-	(*Directory)(nil),                // 23: fedstore.v1.Directory
-	(*ClaimEpochCommand)(nil),        // 24: fedstore.v1.ClaimEpochCommand
-	(*SelectInstanceRequest)(nil),    // 25: fedstore.v1.SelectInstanceRequest
-	(*RegisterNodeRequest)(nil),      // 26: fedstore.v1.RegisterNodeRequest
-	(*Subject)(nil),                  // 27: fedstore.v1.Subject
-	(SiteState)(0),                   // 28: fedstore.v1.SiteState
-	(*Site)(nil),                     // 29: fedstore.v1.Site
-	(*Warning)(nil),                  // 30: fedstore.v1.Warning
-	(*MaintenanceTimes)(nil),         // 31: fedstore.v1.MaintenanceTimes
-	(*Empty)(nil),                    // 32: fedstore.v1.Empty
-	(*Publisher)(nil),                // 33: fedstore.v1.Publisher
-	(*User)(nil),                     // 34: fedstore.v1.User
+	(*SiteApproval)(nil),             // 5: fedstore.v1.SiteApproval
+	(*SiteAdmission)(nil),            // 6: fedstore.v1.SiteAdmission
+	(*GetDirectoryRequest)(nil),      // 7: fedstore.v1.GetDirectoryRequest
+	(*InviteSiteRequest)(nil),        // 8: fedstore.v1.InviteSiteRequest
+	(*JoinSiteRequest)(nil),          // 9: fedstore.v1.JoinSiteRequest
+	(*JoinSiteResponse)(nil),         // 10: fedstore.v1.JoinSiteResponse
+	(*ApproveSiteRequest)(nil),       // 11: fedstore.v1.ApproveSiteRequest
+	(*ListAdmissionsResponse)(nil),   // 12: fedstore.v1.ListAdmissionsResponse
+	(*SiteRequest)(nil),              // 13: fedstore.v1.SiteRequest
+	(*UpdateSiteRequest)(nil),        // 14: fedstore.v1.UpdateSiteRequest
+	(*BookAbsenceRequest)(nil),       // 15: fedstore.v1.BookAbsenceRequest
+	(*AddUserRequest)(nil),           // 16: fedstore.v1.AddUserRequest
+	(*SetUserDisabledRequest)(nil),   // 17: fedstore.v1.SetUserDisabledRequest
+	(*RevokeCredentialsRequest)(nil), // 18: fedstore.v1.RevokeCredentialsRequest
+	(*GetUserRequest)(nil),           // 19: fedstore.v1.GetUserRequest
+	(*RedeemTokenRequest)(nil),       // 20: fedstore.v1.RedeemTokenRequest
+	(*SignInUserRequest)(nil),        // 21: fedstore.v1.SignInUserRequest
+	(*RegisterPublisherRequest)(nil), // 22: fedstore.v1.RegisterPublisherRequest
+	(*SiteRelease)(nil),              // 23: fedstore.v1.SiteRelease
+	(*Directory)(nil),                // 24: fedstore.v1.Directory
+	(*ClaimEpochCommand)(nil),        // 25: fedstore.v1.ClaimEpochCommand
+	(*SelectInstanceRequest)(nil),    // 26: fedstore.v1.SelectInstanceRequest
+	(*RegisterNodeRequest)(nil),      // 27: fedstore.v1.RegisterNodeRequest
+	(*Subject)(nil),                  // 28: fedstore.v1.Subject
+	(SiteState)(0),                   // 29: fedstore.v1.SiteState
+	(*Site)(nil),                     // 30: fedstore.v1.Site
+	(*Warning)(nil),                  // 31: fedstore.v1.Warning
+	(*MaintenanceTimes)(nil),         // 32: fedstore.v1.MaintenanceTimes
+	(*Empty)(nil),                    // 33: fedstore.v1.Empty
+	(*Publisher)(nil),                // 34: fedstore.v1.Publisher
+	(*User)(nil),                     // 35: fedstore.v1.User
 }
 var file_fedstore_v1_membership_proto_depIdxs = []int32{
-	23, // 0: fedstore.v1.MembershipCommand.create_federation:type_name -> fedstore.v1.Directory
-	7,  // 1: fedstore.v1.MembershipCommand.invite_site:type_name -> fedstore.v1.InviteSiteRequest
-	8,  // 2: fedstore.v1.MembershipCommand.join_site:type_name -> fedstore.v1.JoinSiteRequest
-	10, // 3: fedstore.v1.MembershipCommand.approve_site:type_name -> fedstore.v1.ApproveSiteRequest
-	13, // 4: fedstore.v1.MembershipCommand.update_site:type_name -> fedstore.v1.UpdateSiteRequest
-	14, // 5: fedstore.v1.MembershipCommand.book_absence:type_name -> fedstore.v1.BookAbsenceRequest
-	12, // 6: fedstore.v1.MembershipCommand.resume_site:type_name -> fedstore.v1.SiteRequest
-	12, // 7: fedstore.v1.MembershipCommand.leave_site:type_name -> fedstore.v1.SiteRequest
-	12, // 8: fedstore.v1.MembershipCommand.declare_site_lost:type_name -> fedstore.v1.SiteRequest
-	12, // 9: fedstore.v1.MembershipCommand.complete_leave:type_name -> fedstore.v1.SiteRequest
+	24, // 0: fedstore.v1.MembershipCommand.create_federation:type_name -> fedstore.v1.Directory
+	8,  // 1: fedstore.v1.MembershipCommand.invite_site:type_name -> fedstore.v1.InviteSiteRequest
+	9,  // 2: fedstore.v1.MembershipCommand.join_site:type_name -> fedstore.v1.JoinSiteRequest
+	11, // 3: fedstore.v1.MembershipCommand.approve_site:type_name -> fedstore.v1.ApproveSiteRequest
+	14, // 4: fedstore.v1.MembershipCommand.update_site:type_name -> fedstore.v1.UpdateSiteRequest
+	15, // 5: fedstore.v1.MembershipCommand.book_absence:type_name -> fedstore.v1.BookAbsenceRequest
+	13, // 6: fedstore.v1.MembershipCommand.resume_site:type_name -> fedstore.v1.SiteRequest
+	13, // 7: fedstore.v1.MembershipCommand.leave_site:type_name -> fedstore.v1.SiteRequest
+	13, // 8: fedstore.v1.MembershipCommand.declare_site_lost:type_name -> fedstore.v1.SiteRequest
+	13, // 9: fedstore.v1.MembershipCommand.complete_leave:type_name -> fedstore.v1.SiteRequest
 	2,  // 10: fedstore.v1.MembershipCommand.set_site_state:type_name -> fedstore.v1.SetSiteStateCommand
 	3,  // 11: fedstore.v1.MembershipCommand.set_voters:type_name -> fedstore.v1.SetVotersCommand
-	15, // 12: fedstore.v1.MembershipCommand.add_user:type_name -> fedstore.v1.AddUserRequest
-	16, // 13: fedstore.v1.MembershipCommand.set_user_disabled:type_name -> fedstore.v1.SetUserDisabledRequest
-	19, // 14: fedstore.v1.MembershipCommand.redeem_token:type_name -> fedstore.v1.RedeemTokenRequest
-	21, // 15: fedstore.v1.MembershipCommand.register_publisher:type_name -> fedstore.v1.RegisterPublisherRequest
-	20, // 16: fedstore.v1.MembershipCommand.sign_in_user:type_name -> fedstore.v1.SignInUserRequest
-	17, // 17: fedstore.v1.MembershipCommand.revoke_credentials:type_name -> fedstore.v1.RevokeCredentialsRequest
-	24, // 18: fedstore.v1.MembershipCommand.claim_epoch:type_name -> fedstore.v1.ClaimEpochCommand
-	25, // 19: fedstore.v1.MembershipCommand.select_instance:type_name -> fedstore.v1.SelectInstanceRequest
-	26, // 20: fedstore.v1.MembershipCommand.register_node:type_name -> fedstore.v1.RegisterNodeRequest
-	27, // 21: fedstore.v1.MembershipCommand.actor:type_name -> fedstore.v1.Subject
-	28, // 22: fedstore.v1.SetSiteStateCommand.expected_state:type_name -> fedstore.v1.SiteState
-	28, // 23: fedstore.v1.SetSiteStateCommand.state:type_name -> fedstore.v1.SiteState
+	16, // 12: fedstore.v1.MembershipCommand.add_user:type_name -> fedstore.v1.AddUserRequest
+	17, // 13: fedstore.v1.MembershipCommand.set_user_disabled:type_name -> fedstore.v1.SetUserDisabledRequest
+	20, // 14: fedstore.v1.MembershipCommand.redeem_token:type_name -> fedstore.v1.RedeemTokenRequest
+	22, // 15: fedstore.v1.MembershipCommand.register_publisher:type_name -> fedstore.v1.RegisterPublisherRequest
+	21, // 16: fedstore.v1.MembershipCommand.sign_in_user:type_name -> fedstore.v1.SignInUserRequest
+	18, // 17: fedstore.v1.MembershipCommand.revoke_credentials:type_name -> fedstore.v1.RevokeCredentialsRequest
+	25, // 18: fedstore.v1.MembershipCommand.claim_epoch:type_name -> fedstore.v1.ClaimEpochCommand
+	26, // 19: fedstore.v1.MembershipCommand.select_instance:type_name -> fedstore.v1.SelectInstanceRequest
+	27, // 20: fedstore.v1.MembershipCommand.register_node:type_name -> fedstore.v1.RegisterNodeRequest
+	28, // 21: fedstore.v1.MembershipCommand.actor:type_name -> fedstore.v1.Subject
+	29, // 22: fedstore.v1.SetSiteStateCommand.expected_state:type_name -> fedstore.v1.SiteState
+	29, // 23: fedstore.v1.SetSiteStateCommand.state:type_name -> fedstore.v1.SiteState
 	4,  // 24: fedstore.v1.SiteAdmission.token:type_name -> fedstore.v1.TokenRecord
-	29, // 25: fedstore.v1.SiteAdmission.candidate:type_name -> fedstore.v1.Site
-	29, // 26: fedstore.v1.JoinSiteRequest.candidate:type_name -> fedstore.v1.Site
-	5,  // 27: fedstore.v1.JoinSiteResponse.admission:type_name -> fedstore.v1.SiteAdmission
-	23, // 28: fedstore.v1.JoinSiteResponse.directory:type_name -> fedstore.v1.Directory
-	5,  // 29: fedstore.v1.ListAdmissionsResponse.admissions:type_name -> fedstore.v1.SiteAdmission
-	30, // 30: fedstore.v1.SiteRelease.warnings:type_name -> fedstore.v1.Warning
-	31, // 31: fedstore.v1.SiteRelease.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	6,  // 32: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
-	32, // 33: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
-	8,  // 34: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
-	32, // 35: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
-	32, // 36: fedstore.v1.Membership.GetSiteRelease:input_type -> fedstore.v1.Empty
-	7,  // 37: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
-	10, // 38: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
-	32, // 39: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
-	12, // 40: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
-	13, // 41: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
-	14, // 42: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
-	12, // 43: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
-	12, // 44: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
-	15, // 45: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
-	16, // 46: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
-	17, // 47: fedstore.v1.Membership.RevokeCredentials:input_type -> fedstore.v1.RevokeCredentialsRequest
-	32, // 48: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
-	18, // 49: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
-	19, // 50: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
-	20, // 51: fedstore.v1.Membership.SignInUser:input_type -> fedstore.v1.SignInUserRequest
-	21, // 52: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
-	23, // 53: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
-	33, // 54: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
-	9,  // 55: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
-	23, // 56: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
-	22, // 57: fedstore.v1.Membership.GetSiteRelease:output_type -> fedstore.v1.SiteRelease
-	5,  // 58: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
-	5,  // 59: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
-	11, // 60: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
-	23, // 61: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
-	23, // 62: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
-	23, // 63: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
-	23, // 64: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
-	23, // 65: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
-	34, // 66: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
-	34, // 67: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
-	23, // 68: fedstore.v1.Membership.RevokeCredentials:output_type -> fedstore.v1.Directory
-	34, // 69: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
-	34, // 70: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
-	34, // 71: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
-	34, // 72: fedstore.v1.Membership.SignInUser:output_type -> fedstore.v1.User
-	33, // 73: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
+	30, // 25: fedstore.v1.SiteAdmission.candidate:type_name -> fedstore.v1.Site
+	30, // 26: fedstore.v1.JoinSiteRequest.candidate:type_name -> fedstore.v1.Site
+	6,  // 27: fedstore.v1.JoinSiteResponse.admission:type_name -> fedstore.v1.SiteAdmission
+	24, // 28: fedstore.v1.JoinSiteResponse.directory:type_name -> fedstore.v1.Directory
+	6,  // 29: fedstore.v1.ListAdmissionsResponse.admissions:type_name -> fedstore.v1.SiteAdmission
+	31, // 30: fedstore.v1.SiteRelease.warnings:type_name -> fedstore.v1.Warning
+	32, // 31: fedstore.v1.SiteRelease.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	7,  // 32: fedstore.v1.Membership.GetDirectory:input_type -> fedstore.v1.GetDirectoryRequest
+	33, // 33: fedstore.v1.Membership.GetPublisher:input_type -> fedstore.v1.Empty
+	9,  // 34: fedstore.v1.Membership.JoinSite:input_type -> fedstore.v1.JoinSiteRequest
+	33, // 35: fedstore.v1.Membership.ReturnSite:input_type -> fedstore.v1.Empty
+	33, // 36: fedstore.v1.Membership.GetSiteRelease:input_type -> fedstore.v1.Empty
+	8,  // 37: fedstore.v1.Membership.InviteSite:input_type -> fedstore.v1.InviteSiteRequest
+	11, // 38: fedstore.v1.Membership.ApproveSite:input_type -> fedstore.v1.ApproveSiteRequest
+	33, // 39: fedstore.v1.Membership.ListAdmissions:input_type -> fedstore.v1.Empty
+	13, // 40: fedstore.v1.Membership.DeclareSiteLost:input_type -> fedstore.v1.SiteRequest
+	14, // 41: fedstore.v1.Membership.UpdateSite:input_type -> fedstore.v1.UpdateSiteRequest
+	15, // 42: fedstore.v1.Membership.BookAbsence:input_type -> fedstore.v1.BookAbsenceRequest
+	13, // 43: fedstore.v1.Membership.ResumeSite:input_type -> fedstore.v1.SiteRequest
+	13, // 44: fedstore.v1.Membership.LeaveSite:input_type -> fedstore.v1.SiteRequest
+	16, // 45: fedstore.v1.Membership.AddUser:input_type -> fedstore.v1.AddUserRequest
+	17, // 46: fedstore.v1.Membership.SetUserDisabled:input_type -> fedstore.v1.SetUserDisabledRequest
+	18, // 47: fedstore.v1.Membership.RevokeCredentials:input_type -> fedstore.v1.RevokeCredentialsRequest
+	33, // 48: fedstore.v1.Membership.ListUsers:input_type -> fedstore.v1.Empty
+	19, // 49: fedstore.v1.Membership.GetUser:input_type -> fedstore.v1.GetUserRequest
+	20, // 50: fedstore.v1.Membership.RedeemToken:input_type -> fedstore.v1.RedeemTokenRequest
+	21, // 51: fedstore.v1.Membership.SignInUser:input_type -> fedstore.v1.SignInUserRequest
+	22, // 52: fedstore.v1.Membership.RegisterPublisher:input_type -> fedstore.v1.RegisterPublisherRequest
+	24, // 53: fedstore.v1.Membership.GetDirectory:output_type -> fedstore.v1.Directory
+	34, // 54: fedstore.v1.Membership.GetPublisher:output_type -> fedstore.v1.Publisher
+	10, // 55: fedstore.v1.Membership.JoinSite:output_type -> fedstore.v1.JoinSiteResponse
+	24, // 56: fedstore.v1.Membership.ReturnSite:output_type -> fedstore.v1.Directory
+	23, // 57: fedstore.v1.Membership.GetSiteRelease:output_type -> fedstore.v1.SiteRelease
+	6,  // 58: fedstore.v1.Membership.InviteSite:output_type -> fedstore.v1.SiteAdmission
+	6,  // 59: fedstore.v1.Membership.ApproveSite:output_type -> fedstore.v1.SiteAdmission
+	12, // 60: fedstore.v1.Membership.ListAdmissions:output_type -> fedstore.v1.ListAdmissionsResponse
+	24, // 61: fedstore.v1.Membership.DeclareSiteLost:output_type -> fedstore.v1.Directory
+	24, // 62: fedstore.v1.Membership.UpdateSite:output_type -> fedstore.v1.Directory
+	24, // 63: fedstore.v1.Membership.BookAbsence:output_type -> fedstore.v1.Directory
+	24, // 64: fedstore.v1.Membership.ResumeSite:output_type -> fedstore.v1.Directory
+	24, // 65: fedstore.v1.Membership.LeaveSite:output_type -> fedstore.v1.Directory
+	35, // 66: fedstore.v1.Membership.AddUser:output_type -> fedstore.v1.User
+	35, // 67: fedstore.v1.Membership.SetUserDisabled:output_type -> fedstore.v1.User
+	24, // 68: fedstore.v1.Membership.RevokeCredentials:output_type -> fedstore.v1.Directory
+	35, // 69: fedstore.v1.Membership.ListUsers:output_type -> fedstore.v1.User
+	35, // 70: fedstore.v1.Membership.GetUser:output_type -> fedstore.v1.User
+	35, // 71: fedstore.v1.Membership.RedeemToken:output_type -> fedstore.v1.User
+	35, // 72: fedstore.v1.Membership.SignInUser:output_type -> fedstore.v1.User
+	34, // 73: fedstore.v1.Membership.RegisterPublisher:output_type -> fedstore.v1.Publisher
 	53, // [53:74] is the sub-list for method output_type
 	32, // [32:53] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
@@ -2115,14 +2183,14 @@ func file_fedstore_v1_membership_proto_init() {
 		(*MembershipCommand_SelectInstance)(nil),
 		(*MembershipCommand_RegisterNode)(nil),
 	}
-	file_fedstore_v1_membership_proto_msgTypes[13].OneofWrappers = []any{}
+	file_fedstore_v1_membership_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_membership_proto_rawDesc), len(file_fedstore_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

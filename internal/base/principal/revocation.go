@@ -12,8 +12,11 @@ var revocationHints = map[Role]string{
 }
 
 // VerifyNotRevoked returns errcode.Denied if site, the principal's own, has revoked the
-// principal's credentials.
+// principal's credentials or was expelled.
 func VerifyNotRevoked(site *pb.Site, principal Principal) error {
+	if site.GetExpelled() {
+		return errcode.New(errcode.Denied, "%s is refused, because its site was expelled", principal)
+	}
 	for _, revocation := range site.GetRevocations() {
 		if principal.Generation < revocation.MinGeneration && principal.Name == revocation.Name && principal.Role == Role(revocation.Role) {
 			return errcode.New(errcode.Denied, "the credentials of %s were revoked; %s", principal, revocationHints[principal.Role])

@@ -157,12 +157,12 @@ func joinFederation(ctx context.Context, plan *installation, token *enrollment.T
 func newRequestsCommand(environment *command.Environment) *cobra.Command {
 	return &cobra.Command{
 		Use:   "requests",
-		Short: "List the invitations and the requests to join that await approval",
+		Short: "List the invitations and the requests that await approval",
 		Args:  cobra.NoArgs,
 		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, _ []string) error {
 			response, err := pb.NewMembershipClient(admin.Core).ListAdmissions(ctx, &pb.Empty{})
 			for _, admission := range response.GetAdmissions() {
-				if err := environment.PrintResult(newAdmissionOutput(admission), formatAdmission(admission)); err != nil {
+				if err := printRequest(environment, admin.Trust.GetDirectory(), admission); err != nil {
 					return err
 				}
 			}
@@ -174,14 +174,10 @@ func newRequestsCommand(environment *command.Environment) *cobra.Command {
 func newApproveCommand(environment *command.Environment) *cobra.Command {
 	return &cobra.Command{
 		Use:   "approve REQUEST_ID",
-		Short: "Approve a site's request to join, on behalf of your site",
+		Short: "Approve a site's request, such as one to join or return, on behalf of your site",
 		Args:  cobra.ExactArgs(1),
 		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, arguments []string) error {
-			admission, err := pb.NewMembershipClient(admin.Core).ApproveSite(ctx, &pb.ApproveSiteRequest{RequestId: strings.ToValidUTF8(arguments[0], "?")})
-			if err != nil {
-				return err
-			}
-			return environment.PrintResult(newAdmissionOutput(admission), formatAdmission(admission))
+			return approveRequest(ctx, environment, admin, strings.ToValidUTF8(arguments[0], "?"))
 		}),
 	}
 }

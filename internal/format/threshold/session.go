@@ -174,6 +174,7 @@ func NewEpoch(attempt *pb.KeyAttempt, commitments [][]byte) *pb.KeyEpoch {
 	epoch := &pb.KeyEpoch{
 		Epoch: attempt.GetEpoch(), PublicKey: commitments[0], Threshold: attempt.GetThreshold(),
 		Commitments: commitments, KeyId: attempt.GetKeyId(), LowestThreshold: attempt.GetLowestThreshold(),
+		ExpulsionIndex: attempt.GetExpulsionIndex(),
 	}
 	for i, participant := range attempt.GetParticipants() {
 		epoch.Holders = append(epoch.Holders, &pb.KeyHolderInfo{Site: participant.GetSite(), ShareIndex: uint32(i)})

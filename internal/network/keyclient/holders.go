@@ -37,6 +37,9 @@ func (c *Client) listCandidates(epoch *pb.KeyEpoch) []*candidate {
 		if index := slices.IndexFunc(sites, func(site *pb.Site) bool { return site.GetName() == name }); index >= 0 {
 			site = sites[index]
 		}
+		if site.GetExpelled() {
+			continue
+		}
 		candidates = append(candidates, &candidate{
 			shareIndex: holder.GetShareIndex(), site: site, health: c.holders.GetPeer(name),
 		})

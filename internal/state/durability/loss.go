@@ -22,15 +22,18 @@ const (
 
 // CanHaveUnreadableCopies reports whether more sites of table are impaired than a stripe tolerates.
 func CanHaveUnreadableCopies(table *SiteTable) bool {
-	impairedCount := 0
+	return countImpairedSites(table, "") > placement.ParityGroupCount
+}
+
+func countImpairedSites(table *SiteTable, excludedSite string) (impairedCount int) {
 	for _, site := range table.Sites {
-		if slices.ContainsFunc(site.Stores, func(store *pb.StorageStore) bool {
+		if site.Name != excludedSite && slices.ContainsFunc(site.Stores, func(store *pb.StorageStore) bool {
 			return GetSharedStripeCount(store, store) > 0 && isImpaired(site, store)
 		}) {
 			impairedCount++
 		}
 	}
-	return impairedCount > placement.ParityGroupCount
+	return impairedCount
 }
 
 // LossDetector finds durable copies that cannot be read. It reads each stripe once.
@@ -90,4 +93,34 @@ func (d *LossDetector) getStripeHealth(stripeID uint64) (CopyHealth, error) {
 	default:
 		return CopyReadable, nil
 	}
+}
+
+// FindDependentStripe returns a stripe that is not lost and would be unreadable without siteName, or 0.
+func FindDependentStripe(reader kv.Reader, table *SiteTable, siteName string) (dependentID uint64, _ error) {
+	if countImpairedSites(table, siteName) < placement.ParityGroupCount {
+		return 0, nil
+	}
+	include := func(site *pb.StorageSite, store *pb.StorageStore) bool {
+		return site.Name == siteName || isImpaired(site, store)
+	}
+	detector := &LossDetector{Reader: reader, Table: table}
+	err := ScanGroups(reader, table, include, 0, func(stripeID uint64, groups []IndexedGroup) error {
+		hasGroup, unreadableCount := false, 0
+		for _, group := range groups {
+			if group.Site.Name == siteName {
+				hasGroup = true
+			} else if !group.IsReadable() {
+				unreadableCount++
+			}
+		}
+		if !hasGroup || unreadableCount < placement.ParityGroupCount {
+			return nil
+		}
+		if health, err := detector.getStripeHealth(stripeID); err != nil || health == CopyLost {
+			return err
+		}
+		dependentID = stripeID
+		return kv.ErrStopScan
+	})
+	return dependentID, err
 }

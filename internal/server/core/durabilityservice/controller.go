@@ -36,6 +36,9 @@ type controller struct {
 	observingSince, lastPass time.Time
 	// renewals holds, on the leader, when it first saw each open session's latest renewal.
 	renewals map[uint64]renewal
+	// expulsionIndex is that of the latest approved expulsion, which this core first saw at expulsionSeenAt.
+	expulsionIndex  uint64
+	expulsionSeenAt time.Time
 }
 
 type renewal struct {
@@ -67,6 +70,9 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 		c.observingSince, c.renewals = now, nil
 	}
 	c.lastPass = now
+	if index := membership.GetLastExpulsionIndex(c.trust.GetDirectory()); index != c.expulsionIndex {
+		c.expulsionIndex, c.expulsionSeenAt = index, now
+	}
 	c.chargeConsensusTraffic(now)
 	state, err := c.openSnapshot()
 	if err != nil {
@@ -76,9 +82,11 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 	err = errors.Join(c.markSilentStores(ctx, state.table, now), c.repairRate.addSample(state, now))
 	if !c.replica.IsLeader(raftgroup.Durability) {
 		c.renewals = nil
+		c.expulsionWarnings.Store(nil)
 		return err
 	}
-	return errors.Join(err, c.syncSites(ctx), c.expireSessions(ctx, now), c.removeEmptyDisks(ctx, state), c.completeLeaves(ctx, state.table))
+	return errors.Join(err, c.syncSites(ctx), c.expireSessions(ctx, now), c.removeEmptyDisks(ctx, state),
+		c.completeLeaves(ctx, state.table), c.completeExpulsions(ctx, state))
 }
 
 // syncSites copies the local directory into the durability group if it is newer, and waits for the
@@ -157,14 +165,23 @@ func (c *controller) completeLeaves(ctx context.Context, table *durability.SiteT
 		if c.checkLeave(ctx, table, site.Name) != nil {
 			continue // `status` gives the cause to the site's administrator.
 		}
-		command := membership.WrapCommand(&pb.MembershipCommand{
-			ActorSite: c.site, Command: &pb.MembershipCommand_CompleteLeave{CompleteLeave: &pb.SiteRequest{Site: site.Name}},
-		})
-		if _, err := c.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Access, Message: command}); err != nil {
+		if err := c.completeLeave(ctx, site.Name); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// completeLeave waits for the local replica, so that the next pass sees the site as lost.
+func (c *controller) completeLeave(ctx context.Context, site string) error {
+	command := membership.WrapCommand(&pb.MembershipCommand{
+		ActorSite: c.site, Command: &pb.MembershipCommand_CompleteLeave{CompleteLeave: &pb.SiteRequest{Site: site}},
+	})
+	outcome, err := c.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Access, Message: command})
+	if err != nil {
+		return err
+	}
+	return c.replica.WaitApplied(ctx, raftgroup.Access, outcome.Index)
 }
 
 func (c *controller) expireSessions(ctx context.Context, now time.Time) error {

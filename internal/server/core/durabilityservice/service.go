@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -47,6 +48,8 @@ type service struct {
 	drainTargets drainTargets
 	budgets      budgetTable
 	repairRate   rateMeter
+	// expulsionWarnings is set on the leader.
+	expulsionWarnings atomic.Pointer[[]*pb.Warning]
 	// addReleases completes a status with the releases of the sites.
 	addReleases func(*pb.FederationStatus)
 }
@@ -77,6 +80,7 @@ func registerService(runtime *node.Runtime, replica *consensus.Node, keyMonitor 
 	s := &service{site: runtime.Principal.Site, replica: replica, keyMonitor: keyMonitor, logger: runtime.Logger,
 		trust: runtime.Trust, auditLog: auditLog, dialer: runtime.Dialer}
 	runtime.AddCollector(s.collectMetrics)
+	runtime.AddWarnings(s.listExpulsionWarnings)
 	runtime.AddWarnings(s.prober.listWarnings)
 	pb.RegisterStoreProbesServer(runtime.Server, &s.prober)
 	pb.RegisterDurabilityServer(runtime.Server, s)

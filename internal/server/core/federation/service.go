@@ -191,7 +191,25 @@ func (s *service) InviteSite(ctx context.Context, request *pb.InviteSiteRequest)
 }
 
 func (s *service) ApproveSite(ctx context.Context, request *pb.ApproveSiteRequest) (*pb.SiteAdmission, error) {
+	if _, isChange := membership.ParseChange(request.RequestId); isChange {
+		if err := s.requireVersion(ctx, version.Hashed); err != nil {
+			return nil, err
+		}
+	}
 	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_ApproveSite{ApproveSite: request}}, &pb.SiteAdmission{})
+}
+
+// requireVersion explains to an administrator why the state machine would not know a request.
+func (s *service) requireVersion(ctx context.Context, required uint32) error {
+	if _, err := transport.RequirePeer(ctx, principal.RoleAdmin); err != nil {
+		return err
+	}
+	directory, err := s.getCurrentDirectory(ctx)
+	if err == nil && version.Decode(directory.FederationVersion) < required {
+		return errcode.New(errcode.Conflict,
+			"this needs federation version %d; 'fedstore status' names the nodes that must be upgraded", required)
+	}
+	return err
 }
 
 func (s *service) ListAdmissions(ctx context.Context, _ *pb.Empty) (*pb.ListAdmissionsResponse, error) {
@@ -203,7 +221,11 @@ func (s *service) ListAdmissions(ctx context.Context, _ *pb.Empty) (*pb.ListAdmi
 		return nil, err
 	}
 	admissions, err := membership.ListPendingAdmissions(state)
-	return &pb.ListAdmissionsResponse{Admissions: admissions}, err
+	if err != nil {
+		return nil, err
+	}
+	changes, err := membership.ListPendingChanges(state, s.replica.GetUnixNanos())
+	return &pb.ListAdmissionsResponse{Admissions: append(admissions, changes...)}, err
 }
 
 // DeclareSiteLost gives the failure detector time to notice a site that has only just gone silent.

@@ -72,7 +72,7 @@ func applyStep(state *pb.KeyState, directory *pb.Directory, entry kv.LogEntry, c
 		if attempt.GetPhase() != pb.KeyPhase_KEY_PHASE_JOIN {
 			return nil
 		}
-		return startDealing(state, RemoveSites(GetEligibleSites(directory), command.GetExcludedSites()), entry)
+		return startDealing(state, directory, command.GetExcludedSites(), entry)
 	case *pb.KeyCommand_Deal:
 		return addBundle(attempt, site, step.Deal)
 	case *pb.KeyCommand_Confirm:
@@ -109,15 +109,15 @@ func openAttempt(state *pb.KeyState, command *pb.KeyCommand) error {
 	return nil
 }
 
-func startDealing(state *pb.KeyState, sites []string, entry kv.LogEntry) error {
-	plan, err := PlanDealing(state, sites, entry.TimeNanos)
+func startDealing(state *pb.KeyState, directory *pb.Directory, excludedSites []string, entry kv.LogEntry) error {
+	plan, err := PlanDealing(state, RemoveSites(GetEligibleSites(directory), excludedSites), entry.TimeNanos)
 	if err != nil {
 		return err
 	}
 	if entry.Version >= version.Hashed {
-		plan.LowestThreshold = plan.GetThreshold()
+		plan.LowestThreshold, plan.ExpulsionIndex = plan.GetThreshold(), membership.GetLastExpulsionIndex(directory)
 		if current := getAttemptKey(state); current != nil {
-			plan.LowestThreshold = GetLowestThreshold(current)
+			plan.LowestThreshold, plan.ExpulsionIndex = GetLowestThreshold(current), current.GetExpulsionIndex()
 		}
 	}
 	state.Attempt = plan

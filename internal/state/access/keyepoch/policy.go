@@ -60,6 +60,8 @@ func GetNewKeyReason(keys Keys, directory *pb.Directory) string {
 	switch {
 	case key == nil || version.Decode(directory.GetFederationVersion()) < version.Hashed:
 		return ""
+	case key.GetExpulsionIndex() < membership.GetLastExpulsionIndex(directory):
+		return fmt.Sprintf("an expelled site may have kept a share of key %d", key.GetKeyId())
 	case GetLowestThreshold(key) < key.GetThreshold():
 		return fmt.Sprintf("the threshold is %d, but %d old shares open key %d",
 			key.GetThreshold(), GetLowestThreshold(key), key.GetKeyId())

@@ -156,6 +156,14 @@ func (t *transaction) requireActorIsMember() error {
 	if !isMember(FindSite(t.directory, t.actorSite)) {
 		return errcode.New(errcode.Denied, "site %s is lost, so its administrators cannot decide for the federation", t.actorSite)
 	}
+	return requireNotExpelled(FindSite(t.directory, t.actorSite))
+}
+
+// requireNotExpelled also refuses a site whose expulsion is approved and has yet to take effect.
+func requireNotExpelled(site *pb.Site) error {
+	if site.ExpulsionIndex != 0 {
+		return errcode.New(errcode.Denied, "the expulsion of site %s is approved, and is permanent", site.Name)
+	}
 	return nil
 }
 
@@ -212,6 +220,9 @@ func (t *transaction) approveSite(request *pb.ApproveSiteRequest) (*pb.SiteAdmis
 	if err := t.requireActorIsMember(); err != nil {
 		return nil, err
 	}
+	if change, isChange := ParseChange(request.RequestId); isChange && t.entry.Version >= version.Hashed {
+		return t.approveChange(change)
+	}
 	admission, err := GetAdmission(t, request.RequestId[:max(0, strings.LastIndex(request.RequestId, "-"))])
 	if err != nil {
 		return nil, err
@@ -228,8 +239,7 @@ func (t *transaction) approveSite(request *pb.ApproveSiteRequest) (*pb.SiteAdmis
 // saveAdmission admits the candidate if enough sites that are not lost have approved it.
 func (t *transaction) saveAdmission(admission *pb.SiteAdmission) (*pb.SiteAdmission, error) {
 	requiredCount := GetRequiredApprovalCount(t.directory)
-	approvalCount := countSites(t.directory, func(site *pb.Site) bool { return isMember(site) && slices.Contains(admission.Approvals, site.Name) })
-	if !admission.Admitted && admission.Candidate != nil && approvalCount >= max(1, requiredCount) {
+	if !admission.Admitted && admission.Candidate != nil && hasEnoughApprovals(t.directory, admission.Approvals) {
 		if version.Decode(admission.DeclaredVersion) < t.entry.Version {
 			return nil, errcode.New(errcode.Conflict, "site %s asked to join before federation version %d was active; "+
 				"it must upgrade if it has not, and join with a new invitation", admission.Site, t.entry.Version)

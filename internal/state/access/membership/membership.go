@@ -2,7 +2,7 @@
 // and the target voter set. It is deterministic, and a rejected command writes nothing.
 //
 // A command names the authenticated site that it acts for, and changes only that site's records,
-// except for admission, the failure detector's commands and declaring a silent site lost.
+// except for approvals, the failure detector's commands and declaring a silent site lost.
 package membership
 
 import (
@@ -22,6 +22,7 @@ const (
 	directoryKey      = "md" // Directory
 	publisherCountKey = "mn" // last publisher ID, 8 bytes
 	admissionPrefix   = "ma" // + site: SiteAdmission
+	approvalPrefix    = "mr" // + site@kind/approver: SiteApproval
 	userPrefix        = "mu" // + site@name: User
 	userTokenPrefix   = "mt" // + site@name: TokenRecord
 	publisherPrefix   = "mp" // + site@name: Publisher
@@ -60,7 +61,7 @@ func GetKeyThreshold(siteCount int) int { return max(2, (siteCount+2)/3) }
 // GetRequiredApprovalCount returns how many sites' administrators must approve an admission: the
 // key threshold at the federation's largest size, or all sites that are not lost if they are fewer.
 func GetRequiredApprovalCount(directory *pb.Directory) int {
-	return min(countSites(directory, isMember), GetKeyThreshold(int(directory.GetPeakSiteCount())))
+	return min(countSites(directory, CanApprove), GetKeyThreshold(int(directory.GetPeakSiteCount())))
 }
 
 func isMember(site *pb.Site) bool {

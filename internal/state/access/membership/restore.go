@@ -24,6 +24,9 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, siteName string) error {
 	if err != nil {
 		return err
 	}
+	if err := requireNotExpelled(site); err != nil {
+		return err
+	}
 	site.Leaving, site.Retired, site.AwayStartNs, site.AwayEndNs = false, false, 0, 0
 	if !slices.Contains(directory.Voters, siteName) {
 		directory.Voters = append([]string{siteName}, directory.Voters[:min(len(directory.Voters), MaxVoterCount-1)]...)

@@ -124,6 +124,9 @@ func (t *transaction) bookAbsence(request *pb.BookAbsenceRequest) (*pb.Directory
 	if !isMember(site) {
 		return nil, errcode.New(errcode.Conflict, "site %s is lost; run 'fedstore site resume %[1]s' first", site.Name)
 	}
+	if err := requireNotExpelled(site); err != nil {
+		return nil, err
+	}
 	if duration := time.Duration(request.DurationNs); duration <= 0 || duration > maxAbsenceDuration {
 		return nil, errcode.New(errcode.Invalid, "absence of %s must be positive and at most %s", duration, maxAbsenceDuration)
 	}
@@ -164,8 +167,17 @@ func (t *transaction) resumeSite(name string) (*pb.Directory, error) {
 			return nil, err
 		}
 	}
-	// Ending an absence does not also cancel a request to leave.
-	if site.AwayEndNs <= t.entry.TimeNanos {
+	if HasLeft(site) && t.entry.Version >= version.Hashed {
+		err = t.consumeReturnApprovals(site)
+	} else {
+		err = requireNotExpelled(site)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Ending an absence does not also cancel a request to leave. A site whose expulsion waits for its
+	// fragments returns only to drain.
+	if site.AwayEndNs <= t.entry.TimeNanos && site.ExpulsionIndex == 0 {
 		site.Leaving = false
 	}
 	site.AwayStartNs, site.AwayEndNs, site.Retired = 0, 0, false
@@ -183,7 +195,7 @@ func (t *transaction) leaveSite(name string) (*pb.Directory, error) {
 		return nil, err
 	}
 	if !isMember(site) {
-		site.Retired = true
+		site.Retired, site.Leaving = true, site.Leaving || t.entry.Version >= version.Hashed
 		return t.saveDirectory()
 	}
 	if !site.Leaving && t.entry.Version >= version.Hashed {
@@ -238,6 +250,10 @@ func (t *transaction) completeLeave(name string) (*pb.Directory, error) {
 	}
 	if !site.Leaving {
 		return nil, errcode.New(errcode.Conflict, "site %s is not leaving", name)
+	}
+	if site.ExpulsionIndex != 0 {
+		site.Retired, site.Expelled = true, true
+		return t.changeState(site, pb.SiteState_SITE_STATE_LOST)
 	}
 	if t.entry.Version >= version.Hashed {
 		if err := CheckRemainingSites(t.directory, name); err != nil {

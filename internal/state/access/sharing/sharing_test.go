@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/membership/membershiptest"
 )
 
@@ -276,7 +277,7 @@ func TestAdministratorsTransferOnlyWhatAnAbsentOwnerLeft(t *testing.T) {
 	require.EqualValues(t, 1, approve(errcode.OK, "site01", reader))
 	require.EqualValues(t, 1, approve(errcode.OK, "site01", reader))
 	require.EqualValues(t, 1, approve(errcode.OK, "site02", outsider))
-	f.entry.TimeNanos += int64(approvalLifetime)
+	f.entry.TimeNanos += int64(membership.ApprovalLifetime)
 	require.EqualValues(t, 1, approve(errcode.OK, "site02", reader))
 	require.Equal(t, RoleReader, f.getRole(reader))
 	require.Zero(t, approve(errcode.OK, "site01", reader))

@@ -3,7 +3,6 @@ package sharing
 import (
 	"cmp"
 	"strings"
-	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -11,9 +10,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
-
-// approvalLifetime is how long a site's approval of a transfer counts.
-const approvalLifetime = 7 * 24 * time.Hour
 
 func (m *mutation) transferName(newOwner string) (*pb.SharingResult, error) {
 	access, err := GetAccess(m.tx, m.command.User, m.command.Name)
@@ -57,11 +53,15 @@ func isSiteLost(directory *pb.Directory, siteName string) bool {
 	return membership.FindSite(directory, siteName).GetState() == pb.SiteState_SITE_STATE_LOST
 }
 
+func isApprover(directory *pb.Directory, siteName string) bool {
+	return !isSiteLost(directory, siteName) && membership.FindSite(directory, siteName).GetExpulsionIndex() == 0
+}
+
 // GetAbandonedName returns name if the administrators of adminSite may act for its owner: that site is not
 // lost, and the owner is disabled or at a lost site.
 func GetAbandonedName(reader kv.Reader, directory *pb.Directory, adminSite, name string) (*Access, error) {
-	if isSiteLost(directory, adminSite) {
-		return nil, errcode.New(errcode.Denied, "site %s is lost and cannot act for an absent owner", adminSite)
+	if !isApprover(directory, adminSite) {
+		return nil, errcode.New(errcode.Denied, "site %s is lost or expelled and cannot act for an owner", adminSite)
 	}
 	refusal := errcode.New(errcode.Denied, "%q does not exist, or its owner is neither disabled nor at a lost site", name)
 	access, err := findAccess(reader, "", name)
@@ -100,9 +100,9 @@ func (m *mutation) approveTransfer(approval *pb.TransferApproval) (*pb.SharingRe
 	err = kv.ScanPrefix(m.tx, prefix, func(key, value []byte) error {
 		var other pb.TransferApproval
 		err := decodeValue(key, value, &other)
-		isExpired := m.entry.TimeNanos-other.TimeNs >= int64(approvalLifetime) ||
+		isExpired := m.entry.TimeNanos-other.TimeNs >= int64(membership.ApprovalLifetime) ||
 			m.entry.Version >= version.Hashed && kv.IsFutureTime(other.TimeNs, m.entry.TimeNanos)
-		if other.NewOwner == approval.NewOwner && !isExpired && !isSiteLost(directory, other.Site) {
+		if other.NewOwner == approval.NewOwner && !isExpired && isApprover(directory, other.Site) {
 			missingCount--
 		}
 		return err

@@ -1,0 +1,85 @@
+package durabilityservice
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// failureDetectionDelay exceeds the time in which a silent site or store is recorded as such.
+const failureDetectionDelay = storeTimeout + maxObservationGap
+
+// completeExpulsions expels each site whose expulsion is approved, as soon as no stripe, majority or key
+// depends on it. Until then the site drains, and a warning says what it waits for.
+func (c *controller) completeExpulsions(ctx context.Context, state snapshot) error {
+	var warnings []*pb.Warning
+	defer func() { c.expulsionWarnings.Store(&warnings) }()
+	for _, site := range c.trust.GetDirectory().GetSites() {
+		if site.ExpulsionIndex == 0 || site.Expelled {
+			continue
+		}
+		blocker, err := c.findExpulsionBlocker(state, site)
+		if err != nil {
+			return err
+		}
+		if blocker == "" {
+			c.logger.Warn("expelling a site", "peer", site.Name, "approvals", site.ExpulsionApprovals)
+			return c.completeLeave(ctx, site.Name) // state is outdated for any other site.
+		}
+		message := fmt.Sprintf("the expulsion of site %s waits, because %s", site.Name, blocker)
+		warnings = append(warnings, &pb.Warning{Kind: "expulsion_pending", Message: message})
+	}
+	return nil
+}
+
+func (s *service) listExpulsionWarnings() []*pb.Warning {
+	if warnings := s.expulsionWarnings.Load(); warnings != nil {
+		return *warnings
+	}
+	return nil
+}
+
+// findExpulsionBlocker describes what depends on site, or returns "".
+func (c *controller) findExpulsionBlocker(state snapshot, site *pb.Site) (string, error) {
+	header, err := durability.GetHeader(state)
+	if err != nil || header.DirectoryVersion < c.trust.GetDirectory().GetVersion() {
+		return "the durability group lacks the latest directory", err
+	}
+	keys, evidence, err := c.keyMonitor.GetKeys()
+	if err != nil {
+		return "", err
+	}
+	maps.DeleteFunc(evidence, func(holder string, _ []*pb.KeyEpoch) bool { return holder == site.Name })
+	for _, key := range keys {
+		if evidence.GetMargin(evidence.SelectEpoch(key)) < 0 {
+			return fmt.Sprintf("fewer than %d other sites prove a share of key %d", key.Threshold, key.KeyId), nil
+		}
+	}
+	for _, group := range c.getGroupStatuses() {
+		remaining := slices.DeleteFunc(slices.Clone(group.Voters), func(voter string) bool {
+			return voter == site.Name || !c.isVoterHeard(voter)
+		})
+		if group.IsChanging || 2*len(remaining) <= len(group.Voters) {
+			return fmt.Sprintf("the voters %q are changing, or have no majority without it", group.Voters), nil
+		}
+	}
+	if state.table.GetSite(site.Name).GetUsedBytes() > 0 && time.Since(c.expulsionSeenAt) < failureDetectionDelay {
+		return "a site or store that failed just before the approval may not be known as failed yet", nil
+	}
+	stripeID, err := durability.FindDependentStripe(state, state.table, site.Name)
+	if stripeID != 0 {
+		return fmt.Sprintf("stripe %d is unreadable without it until repair has finished", stripeID), err
+	}
+	return "", err
+}
+
+// isVoterHeard does not wait for the failure detector, which takes 10 s to notice a silent site.
+func (c *controller) isVoterHeard(voter string) bool {
+	lastHeard := c.replica.GetPeers()[voter].LastHeard
+	return voter == c.site || lastHeard.After(c.expulsionSeenAt) && time.Since(lastHeard) < maxObservationGap
+}

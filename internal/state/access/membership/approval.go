@@ -1,0 +1,180 @@
+package membership
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// ApprovalLifetime is how long a site's approval of a Change or of a transfer counts.
+const ApprovalLifetime = 7 * 24 * time.Hour
+
+// ChangeKind selects what a Change does.
+type ChangeKind string
+
+// The changes of an existing site that need approvals, from federation version 2.
+const (
+	ChangeReturn    ChangeKind = "return"
+	ChangeExpulsion ChangeKind = "expel"
+)
+
+// Change is a decision of the federation about a site. Its request ID describes it completely, so the
+// first approval opens the request.
+type Change struct {
+	Site string
+	Kind ChangeKind
+}
+
+// FormatRequestID returns the argument of `site approve`.
+func (c Change) FormatRequestID() string { return c.Site + "-" + string(c.Kind) }
+
+// ParseChange returns false for the ID of a request to join, which ends in hexadecimal digits.
+func ParseChange(requestID string) (Change, bool) {
+	index := strings.LastIndex(requestID, "-")
+	change := Change{Site: requestID[:max(0, index)], Kind: ChangeKind(requestID[index+1:])}
+	return change, change.Kind == ChangeReturn || change.Kind == ChangeExpulsion
+}
+
+func (c Change) getKeyPrefix() []byte {
+	return getMemberKey(approvalPrefix, c.Site, string(c.Kind)+"/")
+}
+
+// CanApprove reports whether the administrators of site have a say in the federation's decisions.
+func CanApprove(site *pb.Site) bool { return isMember(site) && site.GetExpulsionIndex() == 0 }
+
+// hasEnoughApprovals is the rule for admissions and for every Change.
+func hasEnoughApprovals(directory *pb.Directory, approvals []string) bool {
+	isApprover := func(site *pb.Site) bool { return CanApprove(site) && slices.Contains(approvals, site.Name) }
+	return countSites(directory, isApprover) >= max(1, GetRequiredApprovalCount(directory))
+}
+
+// listRequests returns the requests that have valid approvals under prefix.
+func listRequests(
+	reader kv.Reader, directory *pb.Directory, prefix []byte, nowNanos int64,
+) (requests []*pb.SiteAdmission, _ error) {
+	err := kv.ScanPrefix(reader, prefix, func(_, value []byte) error {
+		approval := &pb.SiteApproval{}
+		if err := proto.Unmarshal(value, approval); err != nil {
+			return err
+		}
+		if nowNanos-approval.TimeNs >= int64(ApprovalLifetime) || kv.IsFutureTime(approval.TimeNs, nowNanos) ||
+			!CanApprove(FindSite(directory, approval.Approver)) {
+			return nil
+		}
+		index := slices.IndexFunc(requests, func(r *pb.SiteAdmission) bool { return r.RequestId == approval.RequestId })
+		if index < 0 {
+			change, _ := ParseChange(approval.RequestId)
+			index, requests = len(requests), append(requests, change.newRequest(directory))
+		}
+		requests[index].Approvals = append(requests[index].Approvals, approval.Approver)
+		requests[index].Admitted = hasEnoughApprovals(directory, requests[index].Approvals)
+		return nil
+	})
+	return requests, err
+}
+
+func (c Change) newRequest(directory *pb.Directory) *pb.SiteAdmission {
+	return &pb.SiteAdmission{
+		Site: c.Site, RequestId: c.FormatRequestID(), RequiredApprovalCount: uint32(GetRequiredApprovalCount(directory)),
+	}
+}
+
+// ListPendingChanges returns the changes that have an approval and have not taken effect.
+func ListPendingChanges(reader kv.Reader, nowNanos int64) ([]*pb.SiteAdmission, error) {
+	directory, err := GetDirectory(reader)
+	if err != nil {
+		return nil, err
+	}
+	return listRequests(reader, directory, []byte(approvalPrefix), nowNanos)
+}
+
+func (t *transaction) getRequest(change Change) (*pb.SiteAdmission, error) {
+	requests, err := listRequests(t, t.directory, change.getKeyPrefix(), t.entry.TimeNanos)
+	for _, request := range requests {
+		if request.RequestId == change.FormatRequestID() {
+			return request, err
+		}
+	}
+	return change.newRequest(t.directory), err
+}
+
+func (t *transaction) deleteApprovals(prefix []byte) error {
+	return t.DeleteRange(prefix, kv.GetPrefixEnd(prefix))
+}
+
+// approveChange records the approval of the actor's site, and executes change if that was the last one
+// needed. A return also needs the site's own resumeSite.
+func (t *transaction) approveChange(change Change) (*pb.SiteAdmission, error) {
+	site, err := t.getSite(change.Site)
+	switch {
+	case err != nil:
+		return nil, err
+	case change.Kind == ChangeExpulsion && site.ExpulsionIndex != 0:
+		request := change.newRequest(t.directory)
+		request.Approvals, request.Admitted = site.ExpulsionApprovals, true
+		request.RequiredApprovalCount = uint32(len(site.ExpulsionApprovals))
+		return request, nil
+	case site.Expelled:
+		return nil, errcode.New(errcode.Conflict, "site %s was expelled, which is permanent", site.Name)
+	case change.Kind == ChangeExpulsion && site.Name == t.actorSite:
+		return nil, errcode.New(errcode.Invalid, "site %s cannot expel itself; it can leave", site.Name)
+	case change.Kind == ChangeReturn && !HasLeft(site):
+		return nil, errcode.New(errcode.Conflict, "site %s has not left, so its return needs no approval", site.Name)
+	}
+	approval := &pb.SiteApproval{RequestId: change.FormatRequestID(), Approver: t.actorSite, TimeNs: t.entry.TimeNanos}
+	if err := kv.SetMessage(t, append(change.getKeyPrefix(), t.actorSite...), approval); err != nil {
+		return nil, err
+	}
+	request, err := t.getRequest(change)
+	if err != nil || !request.Admitted || change.Kind == ChangeReturn {
+		return request, err
+	}
+	return request, t.beginExpulsion(site, request.Approvals)
+}
+
+// HasLeft reports whether site has left the federation, as opposed to being lost.
+func HasLeft(site *pb.Site) bool { return site.GetRetired() && site.GetLeaving() }
+
+// consumeReturnApprovals returns errcode.Denied unless enough sites have approved the return of site.
+func (t *transaction) consumeReturnApprovals(site *pb.Site) error {
+	change := Change{Site: site.Name, Kind: ChangeReturn}
+	request, err := t.getRequest(change)
+	if err != nil {
+		return err
+	}
+	if !request.Admitted {
+		return errcode.New(errcode.Denied, "site %s has left, so its return needs the approval of %d sites and has %d; "+
+			"their administrators run 'fedstore site approve %s', and then this command works",
+			site.Name, request.RequiredApprovalCount, len(request.Approvals), request.RequestId)
+	}
+	return t.deleteApprovals(change.getKeyPrefix())
+}
+
+// beginExpulsion makes site leave irrevocably. completeLeave then expels it, once nothing depends on it.
+func (t *transaction) beginExpulsion(site *pb.Site, approvals []string) (err error) {
+	site.ExpulsionIndex, site.ExpulsionApprovals = t.entry.Index, approvals
+	site.Leaving, site.AwayStartNs, site.AwayEndNs = true, 0, 0
+	if err := t.deleteApprovals(getMemberKey(approvalPrefix, site.Name, "")); err != nil {
+		return err
+	}
+	if isMember(site) {
+		_, err = t.refreshState(site)
+	} else {
+		_, err = t.saveDirectory()
+	}
+	return err
+}
+
+// GetLastExpulsionIndex returns the log index at which the latest expulsion was approved, or 0.
+func GetLastExpulsionIndex(directory *pb.Directory) (index uint64) {
+	for _, site := range directory.GetSites() {
+		index = max(index, site.GetExpulsionIndex())
+	}
+	return index
+}
