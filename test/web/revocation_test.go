@@ -1,6 +1,7 @@
 package web
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/cookiejar"
 	"os"
@@ -93,9 +94,18 @@ func TestRevokedCredentialsAreRefusedAndNewOnesWork(t *testing.T) {
 
 	admin := federation.GetAdminProfile(ownerSite)
 	oldAdmin, unusedToken := copyProfile(t, admin), createTokenFile(t, federation, ownerSite, "visitor")
+	link, _ = requestLink(t, federation, admin)
+	require.Equal(t, http.StatusOK, getPage(link.URL).status)
+	require.Contains(t, string(getPage(baseURL+"/sites").body), "Stripes")
 	federation.RunAsAdmin(t, ownerSite, "site", "create-admin", "--config", getConfigPath(federation, ownerSite, "gateway"), "--revoke-others")
 	require.Contains(t, string(federation.RequireExit(t, 3, oldAdmin, "user", "add", "visitor").Stderr), "were revoked")
 	federation.RequireExit(t, 3, oldAdmin, "status")
+	simtest.WaitUntil(t, func() error {
+		if status := getPage(baseURL + "/sites").status; status != http.StatusForbidden {
+			return fmt.Errorf("the revoked administrator's console page has status %d, expected 403", status)
+		}
+		return nil
+	})
 	federation.RequireExit(t, 3, t.TempDir(), append(login, unusedToken)...)
 	federation.RunAsAdmin(t, readerSite, "status")
 	federation.RunAsUser(t, ownerSite, "cat", "data:saved")

@@ -1470,7 +1470,9 @@ func (x *SetUserDisabledRequest) GetExpectedVersion() uint64 {
 type RevokeCredentialsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A user of the actor's site, or "admin" for its administrators.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// "gateway" or "store" makes name that of a node of the actor's site, and revokes that name for good.
+	NodeRole      string `protobuf:"bytes,2,opt,name=node_role,json=nodeRole,proto3" json:"node_role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1508,6 +1510,13 @@ func (*RevokeCredentialsRequest) Descriptor() ([]byte, []int) {
 func (x *RevokeCredentialsRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *RevokeCredentialsRequest) GetNodeRole() string {
+	if x != nil {
+		return x.NodeRole
 	}
 	return ""
 }
@@ -1962,9 +1971,10 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x16SetUserDisabledRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bdisabled\x18\x02 \x01(\bR\bdisabled\x12)\n" +
-	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\".\n" +
+	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\"Q\n" +
 	"\x18RevokeCredentialsRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"$\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\tnode_role\x18\x02 \x01(\tB\x04\x88\xb5\x18\x02R\bnodeRole\"$\n" +
 	"\x0eGetUserRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"p\n" +
 	"\x12RedeemTokenRequest\x12\x12\n" +

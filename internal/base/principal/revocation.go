@@ -6,9 +6,11 @@ import (
 )
 
 var revocationHints = map[Role]string{
-	RoleUser:  "ask the site's administrator for a token, and run 'fedstore login --replace'",
-	RoleAgent: "run 'fedstore agent enroll' again with the same options, and restart the agent",
-	RoleAdmin: "create a profile with 'fedstore site create-admin'",
+	RoleUser:    "ask the site's administrator for a token, and run 'fedstore login --replace'",
+	RoleAgent:   "run 'fedstore agent enroll' again with the same options, and restart the agent",
+	RoleAdmin:   "create a profile with 'fedstore site create-admin'",
+	RoleGateway: "add a gateway of another name with 'fedstore site add-node'",
+	RoleStore:   "add a store of another name with 'fedstore site add-node'",
 }
 
 // VerifyNotRevoked returns errcode.Denied if site, the principal's own, has revoked the

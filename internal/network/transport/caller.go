@@ -44,17 +44,22 @@ func newCaller(trust *identity.Trust, state tls.ConnectionState) *caller {
 // AuthType implements credentials.AuthInfo.
 func (*caller) AuthType() string { return "fedstore" }
 
+// verifyCertificate checks the issuer and the validity period once, and revocations each time.
+func (c *caller) verifyCertificate(ctx context.Context) error {
+	subject := c.certificate.Principal
+	if c.isVerified.Load() {
+		return principal.VerifyNotRevoked(c.trust.GetSite(subject.Site), subject)
+	}
+	err := c.trust.Verify(ctx, c.certificate)
+	c.isVerified.Store(err == nil)
+	return err
+}
+
 func (c *caller) authenticateCaller(ctx context.Context) (principal.Principal, error) {
 	if c.certificate == nil {
 		return principal.Principal{}, c.certificateError
 	}
-	var err error
-	subject := c.certificate.Principal
-	if c.isVerified.Load() {
-		err = principal.VerifyNotRevoked(c.trust.GetSite(subject.Site), subject)
-	} else if err = c.trust.Verify(ctx, c.certificate); err == nil {
-		c.isVerified.Store(true)
-	}
+	subject, err := c.certificate.Principal, c.verifyCertificate(ctx)
 	switch {
 	case err == nil:
 		return subject, nil

@@ -224,7 +224,9 @@ func (d *Dialer) dialAddress(ctx context.Context, target Target, protocol string
 	if protocol != protocolRelay {
 		socket.Conn = newRawConnection(raw)
 	}
-	return &secureConnection{Conn: secure, socket: socket, caller: newCaller(d.trust, secure.ConnectionState())}, nil
+	server := newCaller(d.trust, secure.ConnectionState())
+	server.isVerified.Store(true)
+	return &secureConnection{Conn: secure, socket: socket, caller: server, isOutbound: true}, nil
 }
 
 func (d *Dialer) verifyServer(ctx context.Context, target Target, state tls.ConnectionState) error {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
@@ -141,8 +142,9 @@ type secureConnection struct {
 	// Conn is a *tls.Conn. The interface type hides it from net/http, which would otherwise
 	// negotiate the protocol again.
 	net.Conn
-	socket *socket
-	caller *caller // the other end
+	socket     *socket
+	caller     *caller // the other end
+	isOutbound bool
 }
 
 func (c *secureConnection) Write(p []byte) (int, error) {
@@ -166,4 +168,16 @@ func copyInBatches(destination io.Writer, source io.Reader) (int64, error) {
 	scratch := bufferPool.Get().(*buffer)
 	defer bufferPool.Put(scratch)
 	return io.CopyBuffer(struct{ io.Writer }{destination}, source, scratch[:copySize])
+}
+
+// Read fails once the certificate of a dialled node is revoked, so that no pooled connection outlives
+// that. A server checks its caller at each call instead, and can return the cause.
+func (c *secureConnection) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.isOutbound && c.caller.certificate.Principal.Role.IsSiteNode() {
+		if refusal := c.caller.verifyCertificate(context.Background()); refusal != nil {
+			return 0, refusal
+		}
+	}
+	return n, err
 }

@@ -70,6 +70,11 @@ func (e *enrollment) EnrollNode(ctx context.Context, request *pb.EnrollNodeReque
 	if err := principal.ValidateName(request.Role, enrolled.Name); err != nil {
 		return nil, err
 	}
+	if enrolled.Role.IsSiteNode() {
+		if err := principal.VerifyNotRevoked(e.runtime.Trust.GetSite(enrolled.Site), enrolled); err != nil {
+			return nil, err
+		}
+	}
 	if err := e.verifyKeyProof(enrolled, request.PublicKey, request.KeySignature); err != nil {
 		return nil, err
 	}

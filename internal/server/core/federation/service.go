@@ -309,6 +309,11 @@ func (s *service) SetUserDisabled(ctx context.Context, request *pb.SetUserDisabl
 }
 
 func (s *service) RevokeCredentials(ctx context.Context, request *pb.RevokeCredentialsRequest) (*pb.Directory, error) {
+	if request.NodeRole != "" {
+		if err := s.requireVersion(ctx, version.Hashed); err != nil {
+			return nil, err
+		}
+	}
 	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_RevokeCredentials{RevokeCredentials: request}}, &pb.Directory{})
 }
 

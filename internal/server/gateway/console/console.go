@@ -132,6 +132,10 @@ func (c *Console) requireSession(handler pageHandler) http.HandlerFunc {
 		viewer, err := c.clients.Acquire(principal)
 		if err == nil {
 			defer viewer.Release()
+			// Some pages make no call that a core could refuse.
+			err = viewer.VerifyNotRevoked()
+		}
+		if err == nil {
 			err = handler(response, request, viewer)
 		}
 		if err != nil {

@@ -48,6 +48,8 @@ type history struct {
 	mutex    sync.Mutex
 	samples  []sample
 	viewTime time.Time
+	// viewer is the latest one, as whom the sampler acts. An earlier one may have been revoked.
+	viewer principal.Principal
 	// started is nil while no sampler runs, and closed after its first sample.
 	started chan struct{}
 }
@@ -61,10 +63,10 @@ func newHistory(clients *web.Clients) *history {
 // getSamples returns the recent samples, oldest first, and keeps sampling as administrator.
 func (h *history) getSamples(ctx context.Context, administrator principal.Principal) []sample {
 	h.mutex.Lock()
-	h.viewTime = time.Now()
+	h.viewTime, h.viewer = time.Now(), administrator
 	if h.started == nil {
 		h.started = make(chan struct{})
-		go h.runSampler(administrator, h.started)
+		go h.runSampler(h.started)
 	}
 	started := h.started
 	h.mutex.Unlock()
@@ -77,11 +79,14 @@ func (h *history) getSamples(ctx context.Context, administrator principal.Princi
 	return slices.Clone(h.samples)
 }
 
-func (h *history) runSampler(administrator principal.Principal, started chan struct{}) {
+func (h *history) runSampler(started chan struct{}) {
 	markStarted := sync.OnceFunc(func() { close(started) })
 	defer markStarted()
-	current := sampler{clients: h.clients, administrator: administrator}
+	current := sampler{clients: h.clients}
 	for range timing.Repeat(h.lifetime, sampleInterval, timing.Immediately) {
+		h.mutex.Lock()
+		current.administrator = h.viewer
+		h.mutex.Unlock()
 		if !h.addSample(current.takeSample(h.lifetime)) {
 			return
 		}

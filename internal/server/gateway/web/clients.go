@@ -102,6 +102,11 @@ func (p *Clients) Close() {
 	clear(p.current)
 }
 
+// VerifyNotRevoked returns errcode.Denied if the cached directory revokes the client's principal.
+func (c *Client) VerifyNotRevoked() error {
+	return principal.VerifyNotRevoked(c.Profile.Trust.GetSite(c.Profile.Principal.Site), c.Profile.Principal)
+}
+
 // Release ends the use that Acquire began.
 func (c *Client) Release() {
 	c.pool.mutex.Lock()

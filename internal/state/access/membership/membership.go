@@ -164,6 +164,9 @@ func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Mes
 	case *pb.MembershipCommand_RegisterPublisher:
 		return t.registerPublisher(command.RegisterPublisher)
 	case *pb.MembershipCommand_RevokeCredentials:
+		if request := command.RevokeCredentials; request.GetNodeRole() != "" && t.entry.Version >= version.Hashed {
+			return t.revokeNode(principal.Role(request.NodeRole), request.Name)
+		}
 		return t.revokeCredentials(command.RevokeCredentials.GetName())
 	default:
 		return nil, errcode.New(errcode.Invalid, "unknown membership command")

@@ -2,10 +2,12 @@ package membership
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -74,10 +76,24 @@ func (t *transaction) revokeUser(name string) error {
 	return t.Delete(getMemberKey(userTokenPrefix, t.actorSite, name))
 }
 
-func (t *transaction) addRevocation(role principal.Role, name string) {
+// revokeNode refuses every generation, so a replacement of the node needs another name.
+func (t *transaction) revokeNode(role principal.Role, name string) (*pb.Directory, error) {
+	if role != principal.RoleGateway && role != principal.RoleStore {
+		return nil, errcode.New(errcode.Invalid, "role %.80q is not gateway or store", role)
+	}
+	if err := principal.ValidateName(string(role), name); err != nil {
+		return nil, err
+	}
+	t.addRevocation(role, name).MinGeneration = math.MaxUint64
+	return t.saveDirectory()
+}
+
+func (t *transaction) addRevocation(role principal.Role, name string) *pb.CredentialRevocation {
 	site := FindSite(t.directory, t.actorSite)
 	site.Revocations = slices.DeleteFunc(site.Revocations, func(previous *pb.CredentialRevocation) bool {
 		return previous.Role == string(role) && previous.Name == name
 	})
-	site.Revocations = append(site.Revocations, &pb.CredentialRevocation{Role: string(role), Name: name, MinGeneration: t.entry.Index})
+	revocation := &pb.CredentialRevocation{Role: string(role), Name: name, MinGeneration: t.entry.Index}
+	site.Revocations = append(site.Revocations, revocation)
+	return revocation
 }

@@ -1,0 +1,42 @@
+package setup
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/network/profile"
+)
+
+func newRevokeNodeCommand(environment *command.Environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "revoke-node gateway|store NAME",
+		Short: "Refuse the certificates of a gateway or store of your site for good",
+		Long: "Refuse the certificates of a gateway or store of your site for good. NAME is the name in its\n" +
+			"configuration; a site's first nodes are named after their roles. A replacement needs another name.",
+		Args: cobra.ExactArgs(2),
+		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, arguments []string) error {
+			node := principal.Principal{Site: admin.Principal.Site, Role: principal.Role(arguments[0]), Name: arguments[1]}
+			if node.Role != principal.RoleGateway && node.Role != principal.RoleStore {
+				return errcode.New(errcode.Invalid, "role %.80q is not gateway or store", node.Role)
+			}
+			if err := principal.ValidateName(arguments[0], node.Name); err != nil {
+				return err
+			}
+			request := &pb.RevokeCredentialsRequest{NodeRole: arguments[0], Name: node.Name}
+			if _, err := pb.NewMembershipClient(admin.Core).RevokeCredentials(ctx, request); err != nil {
+				return err
+			}
+			text := fmt.Sprintf("Revoked the %s.", node)
+			if node.Role == principal.RoleGateway {
+				text += " It holds the site's certificate authority, which this does not revoke."
+			}
+			return environment.PrintResult(map[string]string{"role": arguments[0], "name": node.Name}, text)
+		}),
+	}
+}

@@ -1,0 +1,25 @@
+package expulsion
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+)
+
+func TestRevokedNodesAreRefused(t *testing.T) {
+	t.Parallel()
+	f := simtest.Start(t, sim.NewTopology(5))
+	data := protectFile(t, f, origin, "data")
+	f.RequireExit(t, 2, f.GetAdminProfile("site02"), "site", "revoke-node", "core", "core")
+	f.RequireExit(t, 3, f.GetUserProfile("site02"), "site", "revoke-node", "store", "store")
+	f.RunAsAdmin(t, "site02", "site", "revoke-node", "store", "store")
+	f.RunAsAdmin(t, "site03", "site", "revoke-node", "gateway", "gateway")
+	waitForStatus(t, f, func(s status) bool {
+		return s.Stripes.ByMargin[1] > 0 && len(s.KeyHolders) == 4 && !slices.Contains(s.KeyHolders, "site03")
+	})
+	require.Equal(t, data, f.RunAsUser(t, origin, "cat", "--source", "durable", "data:file").Stdout)
+}
