@@ -24,6 +24,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/dev/chaos"
 	"github.com/fedstore/fedstore/internal/dev/chaos/history"
+	"github.com/fedstore/fedstore/internal/dev/sim"
 )
 
 // maxSeedCount is several days of runs.
@@ -143,6 +144,14 @@ func checkHistory(path string) (isPassed bool, err error) {
 	return summary.Passed, err
 }
 
+func buildClockExecutable(directory string) error {
+	directory, err := filepath.Abs(directory)
+	if err = errors.Join(err, os.MkdirAll(directory, 0o755)); err == nil {
+		_, err = sim.BuildClockExecutable(context.Background(), ".", directory)
+	}
+	return err
+}
+
 func exitOnError(err error, exitCode int) {
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "chaos:", err)
@@ -162,6 +171,12 @@ func main() {
 	flag.DurationVar(&options.FaultDuration, "fault-duration", 50*time.Second, "time during which faults start")
 	flag.BoolVar(&options.KeepsAll, "keep", false, "keep the histories and logs of passed seeds too")
 	flag.BoolVar(&options.MountsTmpfs, "mount-tmpfs", false, "add the fault fill-site (ENOSPC); without root, run this program under 'unshare -Urm'")
+	flag.BoolVar(&options.ExtendsFaults, "extended-faults", false,
+		"add clock steps, hung, moved and foreign disks, bit flips, images, dead roles, clones and blocked ports")
+	flag.BoolVar(&options.HasNoOperator, "no-operator", false,
+		"run no fsck, and inject the worst promised failure once status has shown full margin for 60 s")
+	buildPath := flag.String("build-fedstore", "",
+		"only build, in this `directory`, the fedstore binary that -extended-faults needs; run it in the source tree")
 	flag.Func("exclude-fault", "leave out a fault `kind` (repeatable), to narrow down a cause", func(kind string) error {
 		options.ExcludedFaults = append(options.ExcludedFaults, kind)
 		return nil
@@ -170,7 +185,9 @@ func main() {
 
 	var isPassed bool
 	var err error
-	if *historyPath != "" {
+	if *buildPath != "" {
+		isPassed, err = true, buildClockExecutable(*buildPath)
+	} else if *historyPath != "" {
 		isPassed, err = checkHistory(*historyPath)
 	} else {
 		if flag.NArg() > 0 || *parallelism < 1 {

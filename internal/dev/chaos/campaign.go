@@ -67,6 +67,8 @@ type campaign struct {
 	damage           damage
 	// siteLocks are held by the fault that has stopped a site's processes.
 	siteLocks map[string]*sync.Mutex
+	// mountMutex keeps a scan of the disks from overlapping an exchange of mount points.
+	mountMutex sync.Mutex
 	// backgroundTasks outlive the fault phase: waits for grants, and changes of membership.
 	backgroundTasks sync.WaitGroup
 	// leaveError is the result of removing the leaving site; read it after backgroundTasks have ended.
@@ -85,7 +87,7 @@ func (c *campaign) getDataRoot() string    { return filepath.Join(c.directory, "
 
 // isImmediateFailure reports whether the promised failure directly follows the load, without time for
 // recovery. Such a seed has no other fault that destroys data.
-func (c *campaign) isImmediateFailure() bool { return c.seed%4 == 0 }
+func (c *campaign) isImmediateFailure() bool { return c.seed%4 == 0 && !c.options.HasNoOperator }
 
 func (c *campaign) runPhases(ctx context.Context) error {
 	setupContext, cancel := context.WithTimeout(ctx, setupTimeout)
@@ -132,6 +134,12 @@ func (c *campaign) runPhases(ctx context.Context) error {
 func (c *campaign) startFederation(ctx context.Context) error {
 	topology := sim.NewTopology(siteCount)
 	topology.RetentionPeriod = retentionPeriod
+	if c.options.HasNoOperator {
+		topology.RepairGracePeriod = shortGracePeriod
+	}
+	if c.hasShortScrubInterval() {
+		topology.ScrubInterval = shortScrubInterval
+	}
 	for _, site := range topology.Sites {
 		c.sites = append(c.sites, site.Name)
 	}
@@ -156,6 +164,9 @@ func (c *campaign) startFederation(ctx context.Context) error {
 		return err
 	}
 	if err := c.federation.Start(ctx, topology, c.getDataRoot()); err != nil {
+		return err
+	}
+	if err := c.requireClockExecutable(); err != nil && c.options.ExtendsFaults {
 		return err
 	}
 	for _, site := range c.getTmpfsSites() {

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/dev/chaos/check"
 	"github.com/fedstore/fedstore/internal/dev/chaos/history"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 )
@@ -45,7 +48,7 @@ func (c *campaign) damageDisk(ctx context.Context, random *rand.Rand, event *his
 
 func (c *campaign) wipeFragmentDisk(ctx context.Context, random *rand.Rand, event *history.Event) error {
 	return c.damageDisk(ctx, random, event, sim.HoldsFragments, func(site string, disk sim.Disk) error {
-		c.damage.wipedDisks[site] = disk
+		c.damage.failedDisks.Store(site, disk)
 		return c.federation.WipeDisk(site, disk.ID)
 	})
 }
@@ -57,7 +60,8 @@ func (c *campaign) wipeMetadataDisk(ctx context.Context, random *rand.Rand, even
 }
 
 func (c *campaign) corruptFragmentDisk(ctx context.Context, random *rand.Rand, event *history.Event) error {
-	return c.damageDisk(ctx, random, event, sim.HoldsFragments, func(_ string, disk sim.Disk) error {
+	return c.damageDisk(ctx, random, event, sim.HoldsFragments, func(site string, disk sim.Disk) error {
+		c.damage.corruptedDisks.Store(site, disk)
 		return corruptFiles(filepath.Join(disk.Path, "fragments"), random)
 	})
 }
@@ -160,5 +164,47 @@ func (c *campaign) eraseReplica(ctx context.Context, random *rand.Rand, event *h
 			err = errors.Join(err, os.RemoveAll(filepath.Join(disk.Path, "core", "raft")))
 		}
 		return errors.Join(err, c.federation.StartTarget(ctx, site+"-core"))
+	})
+}
+
+// newBitFlipFault flips bits in any file of one disk under the running nodes, and restarts them later.
+// A disk whose label was hit is replaced in the recovery phase.
+func newBitFlipFault(holds string) injectFunc {
+	return func(c *campaign, ctx context.Context, random *rand.Rand, event *history.Event) error {
+		return c.damageDisk(ctx, random, event, holds, func(site string, disk sim.Disk) error {
+			label := readLabel(disk.Path)
+			err := corruptFiles(disk.Path, random)
+			if !bytes.Equal(label, readLabel(disk.Path)) {
+				c.damage.failedDisks.Store(site, disk)
+			} else if holds == sim.HoldsFragments {
+				c.damage.corruptedDisks.Store(site, disk)
+			}
+			waitDuringFault(ctx, random)
+			return errors.Join(err, c.restartTarget(ctx, site))
+		})
+	}
+}
+
+// revertSite takes an image of all disks of a site, during an upload if it sees one, and later reverts to it.
+func (c *campaign) revertSite(ctx context.Context, random *rand.Rand, event *history.Event) error {
+	return c.damageSite(shuffleItems(random, c.sites), event, func(site string) error {
+		event.Disk = check.AllDisks
+		disks, err := c.getDisks(site, "")
+		if err != nil {
+			return err
+		}
+		uploadContext, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		isIncomplete := func(file fragmentFile) bool { return !file.isComplete() }
+		for range timing.Repeat(uploadContext, fragmentPollInterval, timing.Immediately) {
+			if slices.ContainsFunc(readFragmentFiles(disks[0].Path), isIncomplete) {
+				break
+			}
+		}
+		if err := c.snapshotDisks(ctx, site, disks); err != nil {
+			return err
+		}
+		sleepFor(ctx, drawDuration(random, 5*time.Second, 20*time.Second))
+		return errors.Join(c.federation.KillTarget(ctx, site), c.restoreDisks(disks), c.federation.StartTarget(ctx, site))
 	})
 }

@@ -48,16 +48,18 @@ func (c *campaign) removeSite(ctx context.Context, _ *rand.Rand, event *history.
 	return nil
 }
 
-// destroySite erases a site, which another site's administrator then declares lost.
+// destroySite erases a site, which another site's administrator then declares lost if there is an operator.
 func (c *campaign) destroySite(ctx context.Context, random *rand.Rand, event *history.Event) error {
 	return c.damageSite(shuffleItems(random, c.sites), event, func(site string) error {
 		event.Disk = check.AllDisks
 		c.damage.markGone(site)
-		c.backgroundTasks.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, c.options.FaultDuration+check.RedundancyRecoveryLimit)
-			defer cancel()
-			_ = c.declareSiteLost(ctx, site) // If this never succeeds, the recovery check fails.
-		})
+		if !c.options.HasNoOperator {
+			c.backgroundTasks.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, c.options.FaultDuration+check.RedundancyRecoveryLimit)
+				defer cancel()
+				_ = c.declareSiteLost(ctx, site) // If this never succeeds, the recovery check fails.
+			})
+		}
 		return c.federation.DestroyTarget(ctx, site)
 	})
 }

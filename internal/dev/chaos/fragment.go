@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/fedstore/fedstore/internal/dev/chaos/history"
 )
@@ -47,12 +48,32 @@ func (f fragmentFile) getKey() string {
 	return fmt.Sprintln(f.Disk, f.stripeID, f.Group, f.Index, f.Generation)
 }
 
+// openWithoutBlocking fails on a hung disk, so that the observers continue with the others.
+func openWithoutBlocking(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+}
+
+// readAvailableFile returns nil if the file cannot be opened at once.
+func readAvailableFile(path string) []byte {
+	file, err := openWithoutBlocking(path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	data, _ := io.ReadAll(file) // A partial result matches no hash.
+	return data
+}
+
+func readLabel(diskPath string) []byte {
+	return readAvailableFile(filepath.Join(diskPath, "fedstore-disk.json"))
+}
+
 // readDiskID returns the ID in the label of the disk mounted at diskPath, or "" if it has none.
 func readDiskID(diskPath string) string {
 	var label struct {
 		ID uint64 `json:"id"`
 	}
-	if text, err := os.ReadFile(filepath.Join(diskPath, "fedstore-disk.json")); err != nil || json.Unmarshal(text, &label) != nil {
+	if json.Unmarshal(readLabel(diskPath), &label) != nil {
 		return ""
 	}
 	return fmt.Sprint(label.ID)
@@ -73,7 +94,7 @@ func readFragmentFiles(diskPath string) []fragmentFile {
 }
 
 func readFragmentHeader(path string) (fragmentFile, bool) {
-	file, err := os.Open(path)
+	file, err := openWithoutBlocking(path)
 	if err != nil {
 		return fragmentFile{}, false
 	}
@@ -96,8 +117,8 @@ func readFragmentHeader(path string) (fragmentFile, bool) {
 
 // computeCellHash returns the hash of the bytes after the header, or "" if they cannot be read.
 func (f fragmentFile) computeCellHash() string {
-	data, err := os.ReadFile(f.path)
-	if err != nil || len(data) < f.headerSize {
+	data := readAvailableFile(f.path)
+	if len(data) < f.headerSize {
 		return ""
 	}
 	return computeHash(data[f.headerSize:])

@@ -45,8 +45,9 @@ func (c *campaign) findStoppedProcesses() map[string][]string {
 	status, _ := c.federation.GetStatus()
 	processes := map[string][]string{}
 	for _, site := range status.Sites {
+		fault, _ := c.damage.getLastingFault(site.Name)
 		for _, process := range site.Processes {
-			if process.PID == 0 && !site.Destroyed {
+			if process.PID == 0 && !site.Destroyed && process.Name != fault.deadProcess {
 				processes[site.Name] = append(processes[site.Name], process.Name)
 			}
 		}
@@ -59,7 +60,7 @@ func (c *campaign) observeProcesses(ctx context.Context) {
 	crashedProcesses := map[string]bool{}
 	for range timing.Repeat(ctx, sampleInterval, timing.FixedDelay) {
 		for site := range c.findStoppedProcesses() {
-			if lockedSites, unlock := c.lockSites([]string{site}, 1); len(lockedSites) > 0 {
+			if lockedSites, unlock := c.lockMatchingSites([]string{site}, 1, c.damage.isRunning); len(lockedSites) > 0 {
 				for _, process := range c.findStoppedProcesses()[site] {
 					if !crashedProcesses[process] {
 						crashedProcesses[process] = true

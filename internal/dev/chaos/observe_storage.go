@@ -101,6 +101,8 @@ func (o *storageObserver) listManifests(ctx context.Context, site string) []hist
 // scanDisks records each site's fragments by stripe, and returns all files by disk and stripe.
 func (o *storageObserver) scanDisks() map[string][]fragmentFile {
 	status, _ := o.federation.GetStatus()
+	o.mountMutex.Lock()
+	defer o.mountMutex.Unlock()
 	filesByLocation := map[string][]fragmentFile{}
 	for _, site := range status.Sites {
 		start, filesByStripe := o.recorder.GetTime(), map[uint64][]fragmentFile{}

@@ -98,6 +98,9 @@ func (p *project) removeItem(ctx context.Context, managerSite, path string) erro
 
 func (p *project) grantAccess(ctx context.Context, managerSite, projectName, userSite string) error {
 	grant := client.Grant{User: sim.GetUser(userSite), Role: client.RoleReader}
+	if p.options.ExtendsFaults {
+		grant.Expiry = time.Now().Add(grantLifetime)
+	}
 	if slices.Contains(p.managers, userSite) {
 		grant.Role = client.RoleManager
 	}

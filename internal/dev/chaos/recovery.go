@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/dev/chaos/check"
 	"github.com/fedstore/fedstore/internal/dev/chaos/history"
+	"github.com/fedstore/fedstore/internal/dev/sim"
 )
 
 const (
@@ -36,7 +37,7 @@ func (c *campaign) awaitCondition(ctx context.Context, event history.Event, limi
 	})
 }
 
-// awaitRecovery does what an operator would, which is to replace the wiped fragment disks, and
+// awaitRecovery does what an operator would, which is to replace the failed fragment disks, and
 // records when service and full redundancy have returned.
 func (c *campaign) awaitRecovery(ctx context.Context, faultEndTime time.Duration) {
 	var group sync.WaitGroup
@@ -46,14 +47,31 @@ func (c *campaign) awaitRecovery(ctx context.Context, faultEndTime time.Duration
 		})
 	}
 	c.awaitService(await)
-	for site, disk := range c.damage.wipedDisks {
+	for key, value := range c.damage.failedDisks.Range {
+		site, disk := key.(string), value.(sim.Disk)
+		// A disk with a damaged label is still mounted.
+		wipeDisk := sync.OnceValue(func() error {
+			if readLabel(disk.Path) == nil {
+				return nil
+			}
+			return c.federation.WipeDisk(site, disk.ID)
+		})
 		await("disk replacement", site, check.RedundancyRecoveryLimit, func(ctx context.Context) error {
+			if err := wipeDisk(); err != nil {
+				return err
+			}
 			_, err := c.runAdminCommand(ctx, site, "disk", "replace", disk.ID)
 			return err
 		})
 	}
 	group.Wait()
 	c.backgroundTasks.Wait()
+	if c.options.HasNoOperator {
+		event := history.Event{Kind: history.AwaitRecovery, Start: faultEndTime, Detail: "departure"}
+		_ = c.recordOperation(event, func(*history.Event) error { return c.leaveError })
+		c.awaitFullMargin(ctx, faultEndTime)
+		return
+	}
 	await("redundancy", "", check.RedundancyRecoveryLimit, c.verifyRedundancy)
 	group.Wait()
 	await("equal log positions", "", check.RedundancyRecoveryLimit, c.recordDigests)
@@ -154,6 +172,7 @@ func (c *campaign) compareDisksWithManifests(ctx context.Context, site string) e
 }
 
 // injectPromisedFailure destroys two sites, a publisher and a voter, and one disk at every other site.
+// Without an operator it selects the sites and disks that cost most.
 func (c *campaign) injectPromisedFailure(ctx context.Context) error {
 	random := c.newRandom("promised failure")
 	publisherSite := drawItem(random, c.damage.selectRunningSites(c.sites[:collectionCount]))
@@ -161,6 +180,13 @@ func (c *campaign) injectPromisedFailure(ctx context.Context) error {
 	status, err := c.federation.GetStatus()
 	if err != nil {
 		return err
+	}
+	var costs exposure
+	if c.options.HasNoOperator {
+		if costs, err = c.measureExposure(ctx, status); err != nil {
+			return err
+		}
+		destroyedSites = costs.selectWorstSites(c.getSitesByInfluence(ctx, random))
 	}
 	var group errgroup.Group
 	for _, site := range status.Sites {
@@ -171,6 +197,11 @@ func (c *campaign) injectPromisedFailure(ctx context.Context) error {
 		disk := site.Disks[random.IntN(len(site.Disks)-2)]
 		if random.IntN(2) == 0 {
 			disk = site.Disks[len(site.Disks)-1-random.IntN(2)]
+		}
+		disk = costs.selectWorstDisk(site.Disks, disk)
+		corrupted, isCorrupted := c.damage.corruptedDisks.Load(site.Name)
+		if isCorrupted && c.options.HasNoOperator && !c.hasShortScrubInterval() {
+			disk = corrupted.(sim.Disk)
 		}
 		event := history.Event{Kind: history.Fault, Detail: "promised-failure", Sites: []string{site.Name}, Disk: readDiskID(disk.Path)}
 		group.Go(func() error {

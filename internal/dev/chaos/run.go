@@ -33,6 +33,11 @@ type Options struct {
 	ExcludedFaults []string
 	// MountsTmpfs enables the fault fill-site. The process must be permitted to mount file systems.
 	MountsTmpfs bool
+	// ExtendsFaults adds extendedSequences. Executable must come from sim.BuildClockExecutable.
+	ExtendsFaults bool
+	// HasNoOperator lets the promised failure follow a minute of full margin in 'status', without 'fsck'
+	// or a declaration of a destroyed site's loss, and aims it at the sites and disks that cost most.
+	HasNoOperator bool
 	// KeepsAll keeps the history and logs of passed seeds too.
 	KeepsAll bool
 }
@@ -70,7 +75,7 @@ func RunSeed(ctx context.Context, options Options, seed uint64) (Summary, error)
 		return Summary{}, err
 	}
 	run := &campaign{
-		options: options, seed: seed, directory: directory, recorder: recorder, damage: damage{wipedDisks: map[string]sim.Disk{}},
+		options: options, seed: seed, directory: directory, recorder: recorder,
 		federation: &sim.Federation{Directory: filepath.Join(directory, "sim"), Executable: options.Executable, Attached: true},
 	}
 	runContext, cancel := context.WithCancel(ctx)

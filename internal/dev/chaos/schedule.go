@@ -18,10 +18,12 @@ import (
 // affected sites in the event, and leaves them empty if it found no eligible target.
 type faultKind struct {
 	name   string
-	inject func(c *campaign, ctx context.Context, random *rand.Rand, event *history.Event) error
+	inject injectFunc
 	// isDestructive is set for faults that use up part of the promised tolerance.
 	isDestructive bool
 }
+
+type injectFunc func(c *campaign, ctx context.Context, random *rand.Rand, event *history.Event) error
 
 // faultSequence runs its kinds one at a time in a seeded order, concurrently with other sequences.
 type faultSequence struct {
@@ -79,16 +81,53 @@ var faultSequences = []faultSequence{
 	}},
 }
 
+// extendedSequences run beside faultSequences with Options.ExtendsFaults.
+var extendedSequences = []faultSequence{
+	{name: "clocks", minGap: 2 * time.Second, maxGap: 10 * time.Second, kinds: []faultKind{
+		{"clock-ahead", newClockFault(1, false), false},
+		{"clock-behind", newClockFault(-1, false), false},
+		{"leader-clock-ahead", newClockFault(1, true), false},
+		{"leader-clock-behind", newClockFault(-1, true), false},
+	}},
+	{name: "hangs", minGap: 5 * time.Second, maxGap: 20 * time.Second, kinds: []faultKind{
+		{"hang-fragment-disk", (*campaign).hangFragmentDisk, false},
+		{"hang-metadata-disk", (*campaign).hangMetadataDisk, false},
+	}},
+	{name: "damage", minGap: time.Second, maxGap: 4 * time.Second, runsOnce: true, kinds: []faultKind{
+		{"flip-fragment-disk", newBitFlipFault(sim.HoldsFragments), true},
+		{"flip-metadata-disk", newBitFlipFault(sim.HoldsMetadata), true},
+		{"revert-site", (*campaign).revertSite, true},
+	}},
+	{name: "roles", minGap: time.Second, maxGap: 4 * time.Second, runsOnce: true, kinds: []faultKind{
+		{"dead-gateway", newDeadRoleFault("-gateway"), true},
+		{"dead-store", newDeadRoleFault("-store"), true},
+		{"dead-core", newDeadRoleFault("-core"), true},
+		{"block-store", (*campaign).blockStore, true},
+	}},
+	{name: "identities", minGap: time.Second, maxGap: 4 * time.Second, kinds: []faultKind{
+		{"move-disks", (*campaign).moveDisks, false},
+		{"foreign-disk", (*campaign).mountForeignDisk, false},
+		{"clone-store", newCloneFault("-store"), false},
+		{"clone-gateway", newCloneFault("-gateway"), false},
+		{"clone-agent", newCloneFault("-agent"), false},
+		{"block-port", (*campaign).blockPort, false},
+	}},
+}
+
 // runFaultSchedule starts faults for Options.FaultDuration, and returns when all have ended.
 func (c *campaign) runFaultSchedule(ctx context.Context) error {
 	scheduleContext, cancel := context.WithTimeout(ctx, c.options.FaultDuration)
 	defer cancel()
 	var group errgroup.Group
-	for _, sequence := range faultSequences {
+	sequences, skippedKinds := faultSequences, c.getSkippedKinds()
+	if c.options.ExtendsFaults {
+		sequences = slices.Concat(sequences, extendedSequences)
+	}
+	for _, sequence := range sequences {
 		group.Go(func() error {
 			random := c.newRandom("faults " + sequence.name)
 			kinds := slices.DeleteFunc(shuffleItems(random, sequence.kinds), func(kind faultKind) bool {
-				return (kind.isDestructive && c.isImmediateFailure()) || slices.Contains(c.options.ExcludedFaults, kind.name)
+				return (kind.isDestructive && c.isImmediateFailure()) || slices.Contains(skippedKinds, kind.name)
 			})
 			for index := 0; index < len(kinds) || (len(kinds) > 0 && !sequence.runsOnce); index++ {
 				if !sleepFor(scheduleContext, drawDuration(random, sequence.minGap, sequence.maxGap)) {
@@ -106,7 +145,10 @@ func (c *campaign) runFaultSchedule(ctx context.Context) error {
 			return nil
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil || c.options.HasNoOperator {
+		return err
+	}
+	return c.endLastingFaults(ctx)
 }
 
 // waitDuringFault lets a fault last from below an election timeout to above requestTimeout.
@@ -121,7 +163,10 @@ type damage struct {
 	// damagedSites have had a destructive fault; goneSites no longer run.
 	damagedSites, goneSites []string
 	usedKinds               []string
-	wipedDisks              map[string]sim.Disk
+	// failedDisks and corruptedDisks map a site to its fragment disk that needs replacement or has flipped bits.
+	failedDisks, corruptedDisks sync.Map
+	// lastingFaults maps a site to its lastingFault.
+	lastingFaults sync.Map
 	// restoredFiles are the fragment files that a rollback put back, which the product did not place.
 	restoredFiles sync.Map
 }
@@ -147,11 +192,21 @@ func (d *damage) selectRunningSites(sites []string) []string {
 	return excludeItems(sites, d.goneSites...)
 }
 
+func (d *damage) isRunning(site string) bool { return len(d.selectRunningSites([]string{site})) > 0 }
+
 // lockSites locks up to count of the candidates, in order, that run and that no other fault has locked.
 func (c *campaign) lockSites(candidates []string, count int) (sites []string, unlock func()) {
+	return c.lockMatchingSites(candidates, count, func(site string) bool {
+		_, hasLastingFault := c.damage.getLastingFault(site)
+		return c.damage.isRunning(site) && !hasLastingFault
+	})
+}
+
+func (c *campaign) lockMatchingSites(candidates []string, count int, isMatch func(string) bool) ([]string, func()) {
+	var sites []string
 	for _, site := range candidates {
 		if len(sites) < count && c.siteLocks[site].TryLock() {
-			if len(c.damage.selectRunningSites([]string{site})) == 0 {
+			if !isMatch(site) {
 				c.siteLocks[site].Unlock()
 				continue
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/dev/sim/wan"
+	"github.com/fedstore/fedstore/internal/network/config"
 )
 
 const (
@@ -79,6 +80,9 @@ func (f *Federation) prepareSite(current *state, site string) ([]string, error) 
 // startSiteServers records the IDs of site's new disks and starts its core, gateway and store.
 func (f *Federation) startSiteServers(site string) error {
 	_, err := f.updateState(func(current *state) (err error) {
+		if interval := current.Topology.ScrubInterval; interval != "" {
+			err = config.UpdateNode(f.getConfigPath(site, "store"), func(node *config.Node) { node.ScrubInterval = interval })
+		}
 		for _, disk := range f.getDisks(current, site) {
 			if disk.Holds == HoldsFragments && err == nil {
 				var label disklabel.Label

@@ -30,6 +30,8 @@ type Topology struct {
 	LinkMbit          *float64 `toml:"link_mbit"`
 	RepairGracePeriod string   `toml:"repair_grace_period"`
 	RetentionPeriod   string   `toml:"retention_period"`
+	// ScrubInterval is the scrub_interval of every store.
+	ScrubInterval string `toml:"scrub_interval"`
 	// HideLinkRates sets up the sites without --link-mbit, so that writers must discover slow links.
 	HideLinkRates bool           `toml:"hide_link_rates"`
 	Sites         []SiteTopology `toml:"site"`

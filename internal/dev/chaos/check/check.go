@@ -36,6 +36,7 @@ var checkers = []struct {
 	{"placement", checkPlacement},
 	{"manifest-forks", checkManifestForks},
 	{"fragment-presence", checkFragmentPresence},
+	{"foreign-disks", checkForeignDisks},
 	{"replicas", checkReplicas},
 	{"recovery", checkRecovery},
 	{"crashes", checkCrashes},

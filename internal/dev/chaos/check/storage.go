@@ -132,6 +132,15 @@ func checkFragmentPresence(events []history.Event) []Violation {
 	return violations
 }
 
+// checkForeignDisks permits no change to a disk of another federation.
+func checkForeignDisks(events []history.Event) []Violation {
+	var violations []Violation
+	for event := range selectEvents(events, history.ForeignWrite) {
+		violations = append(violations, newEventViolation(event, "%s changed a disk of another federation", event.Site))
+	}
+	return violations
+}
+
 // AllDisks is the Disk of a fault that damages a whole site.
 const AllDisks = "all"
 
