@@ -9,7 +9,7 @@ SCRIPTS = .ci/run $(wildcard bench/*.sh bench/*/*.sh test/*/*.sh) test/planted/r
 SEEDS = 1-4
 PARALLEL = 1
 
-.PHONY: build chaos dist generate help planted race skew test test-short verify
+.PHONY: build chaos chaos-extended dist generate help planted race skew test test-short verify
 
 build: ## Build bin/fedstore
 	CGO_ENABLED=0 go build -o bin/fedstore ./cmd/fedstore
@@ -59,8 +59,14 @@ chaos: ## Run the fault campaign of docs/promises.md, such as: make chaos SEEDS=
 	CGO_ENABLED=0 go build -o bin/ ./cmd/fedstore ./test/chaos
 	bin/chaos -fedstore bin/fedstore -seeds $(SEEDS) -parallel $(PARALLEL) -output bin/chaos-results
 
+chaos-extended: ## Run the fault campaign with the extended faults and without an operator
+	CGO_ENABLED=0 go build -o bin/ ./test/chaos
+	CGO_ENABLED=0 bin/chaos -build-fedstore bin/clock
+	bin/chaos -fedstore bin/clock/fedstore -extended-faults -no-operator -fault-duration 90s \
+		-seeds $(SEEDS) -parallel $(PARALLEL) -output bin/chaos-results
+
 planted: ## Show that the checkers catch each bug in test/planted, or those named in BUGS
 	test/planted/run $(BUGS)
 
 help: ## List the targets
-	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 12
+	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 16

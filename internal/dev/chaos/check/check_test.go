@@ -117,6 +117,7 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 		"deleted stripe returns":       {checkManifestForks, events{manifest, deletion}, events{deletion, manifest}},
 		"missing fragment":             {checkFragmentPresence, events{diskFault, missing}, events{missing, diskFault}},
 		"diverged replicas":            {checkReplicas, events{newDigest(1, "x"), newDigest(2, "y")}, events{newDigest(1, "x"), newDigest(1, "y")}},
+		"changed foreign disk":         {checkForeignDisks, events{diskFault}, events{{Kind: history.ForeignWrite}}},
 		"late grant":                   {checkGrantVisibility, events{withInterval(grantWait, 1, 31)}, events{withInterval(grantWait, 1, 32)}},
 		"late recovery":                {checkRecovery, events{withInterval(serviceWait, 1, 61)}, events{withInterval(serviceWait, 1, 62)}},
 		"core crash on full disks":     {checkCrashes, events{fill}, events{fill, coreCrash}},
