@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/dev/chaos/history"
@@ -41,8 +42,9 @@ func (c *campaign) mountForeignDisk(ctx context.Context, random *rand.Rand, even
 			}
 			actual, err := hashFiles(foreignPath)
 			if err == nil && !maps.Equal(actual, expected) {
+				maps.DeleteFunc(actual, func(path, hash string) bool { return expected[path] == hash })
 				c.recorder.Record(history.Event{Kind: history.ForeignWrite, Start: event.Start, Site: site,
-					Error: fmt.Sprintf("%d files before, %d after", len(expected), len(actual)), Files: actual})
+					Error: fmt.Sprint("new or changed files: ", slices.Sorted(maps.Keys(actual)))})
 			}
 			return err
 		})

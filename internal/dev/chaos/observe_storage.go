@@ -54,7 +54,9 @@ func (c *campaign) observeStorage(ctx context.Context) {
 	random := c.newRandom("storage observer")
 	for range timing.Repeat(ctx, sampleInterval, timing.FixedDelay) {
 		stripes := observer.listManifests(ctx, drawItem(random, c.damage.selectRunningSites(c.sites)))
+		c.mountMutex.Lock()
 		observer.findMissingFragments(stripes, observer.scanDisks())
+		c.mountMutex.Unlock()
 	}
 }
 
@@ -101,8 +103,6 @@ func (o *storageObserver) listManifests(ctx context.Context, site string) []hist
 // scanDisks records each site's fragments by stripe, and returns all files by disk and stripe.
 func (o *storageObserver) scanDisks() map[string][]fragmentFile {
 	status, _ := o.federation.GetStatus()
-	o.mountMutex.Lock()
-	defer o.mountMutex.Unlock()
 	filesByLocation := map[string][]fragmentFile{}
 	for _, site := range status.Sites {
 		start, filesByStripe := o.recorder.GetTime(), map[uint64][]fragmentFile{}

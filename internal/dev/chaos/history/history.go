@@ -50,7 +50,7 @@ const (
 	SiteUsage       Kind = "site-usage"       // one listing of the manifests put UsedBytes on Site
 	DiskSample      Kind = "disk-sample"      // the disks of Site held the fragments of Stripe at one instant
 	MissingFragment Kind = "missing-fragment" // Disk lacked a fragment that manifests listed before and after
-	ForeignWrite    Kind = "foreign-write"    // Site changed a disk of another federation, which then held Files
+	ForeignWrite    Kind = "foreign-write"    // Site changed a disk of another federation
 	ReplicaDigest   Kind = "replica-digest"   // Site's replica of group Name had the digest Hash at LogIndex
 )
 
