@@ -36,5 +36,47 @@ lost, in a region filled to a share of what it accepts.
 | 640 down to 32 MiB | 75% | 58 of 232 | 173 | 0 of 217 | 13 |
 | 640 down to 32 MiB | 100% | 285 of 310 | 293 | 0 of 290 | 143 |
 
-The cost is up to 12% of the accepted bytes. What remains after a double loss needs moves that make room, or a
-stricter admission; neither is built. Stripes that were already written too wide stay as they are.
+The cost is up to 12% of the accepted bytes. Stripes that were already written too wide stay as they are.
+
+`TestLossOfALargeSiteIsRepairedWithUnevenPledges` loses one of five sites of 64 MiB beside two of 1 MiB, on real
+processes. On 35c7da3, 8 of its 14 stripes stay degraded; now none does.
+
+## Evictions
+
+After a double loss, some lost groups had only full legal sites, while sites that already held a group of
+their stripe had room. The scheduler now copies a group of a healthy stripe from such a full site to one with
+room. That is the copy that a drain uses: the old group stays until the new one is acknowledged, the windows
+and budgets apply, and there is no new command or federation version.
+
+- Only a repeated scan evicts, so the first attempt at a rebuild with a target never waits for an eviction.
+- The rebuild waits while enough bytes are leaving one of its legal sites. That is read from `releasing_bytes`,
+  so a new leader needs no state. A site therefore frees about one group's room at a time.
+- A cursor per store considers each group once per scan, so failing copies cannot hold a scan forever.
+- A site that has evicted takes no evicted group until a site, disk or pledge changes, or the number of stripes
+  falls. Without that rule, groups of mixed sizes move back and forth between sites that each free too little:
+  `TestEvictionsOfMixedSizesTerminate` then reaches its limit of passes. The price is that one of its regions
+  keeps one stripe degraded that further moves would have repaired.
+- Not built: planning all evictions for a group before starting one. It would avoid useless copies, but the
+  set can exceed a window and a batch when small groups make room for a large one.
+
+The lower bound holds for any placement: a site holds at most one group of each stripe, within its pledge.
+Two sites are lost in each row.
+
+| Pledges | Filled | Degraded before | After | Missing groups before | After | Lower bound | Evicted |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Equal | 100% | 11 of 681 | 6 | 11 | 6 | 6 | 5 |
+| Six large | 100% | 4 of 156 | 0 | 4 | 0 | 0 | 4 |
+| Ten large | 100% | 10 of 436 | 4 | 10 | 4 | 4 | 6 |
+| One very large | 100% | 7 of 340 | 4 | 7 | 4 | 4 | 3 |
+| 640 down to 32 MiB | 75% | 13 of 217 | 0 | 13 | 0 | 0 | 13 |
+| 640 down to 32 MiB | 100% | 143 of 290 | 143 | 224 | 223 | 223 | 1 |
+| Equal, 0.5 to 64 MiB stripes, 4 seeds | 100% | 10 of 725 | 1 | 10 | 1 | 0 | 84 |
+| 640 down to 32 MiB, the same | 100% | 49 of 311 | 44 | 78 | 67 | 47 | 187 |
+
+With stripes of one size, evictions reach the bound. The guess that they would repair most of the 143 was
+wrong: those groups fit nowhere, because admission counts free bytes at sites that cannot hold a second group
+of a stripe. A stricter admission is not built. 80 of the 143 have no margin, although fewer groups
+are missing than there are stripes, because both groups of a stripe are rebuilt together while room lasts.
+With mixed sizes the bound is not known to be tight, and many evictions free too little to be of use.
+
+Nothing is evicted from a store with too few disks that do not report themselves full, nor for a drain.

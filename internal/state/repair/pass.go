@@ -43,6 +43,9 @@ type pass struct {
 	changedStripes map[uint64]*pb.Stripe
 	// candidateCounts has, by store ID, the number of groups for which a store was a legal target.
 	candidateCounts map[uint32]uint64
+	// evictingSites is that of the scheduler, and evictionCursors that of the scan being advanced.
+	evictingSites   map[string]bool
+	evictionCursors map[uint32]uint64
 }
 
 func newPass(input Input, random *rand.Rand) (*pass, error) {
@@ -107,16 +110,20 @@ func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []durabili
 	groupIndexes = slices.DeleteFunc(groupIndexes, func(groupIndex int) bool { return placement.GetPendingGroup(job.stripe, uint32(groupIndex)) != nil })
 	switch level {
 	case priorityNoMargin, priorityOneMargin:
-		isBlocked = p.scheduleRebuilds(job, groupIndexes, margin)
+		isBlocked, err = p.scheduleRebuilds(job, groupIndexes, margin)
 	case priorityMove:
 		isBlocked = p.scheduleMoves(job, groupIndexes)
 	default:
 		isBlocked = p.scheduleLocalMoves(job, groupIndexes)
 	}
+	p.addProposal(job)
+	return isBlocked, err
+}
+
+func (p *pass) addProposal(job *job) {
 	if len(job.placements) > 0 {
-		p.proposals = append(p.proposals, &pb.RepairProposal{StripeId: stripeID, Placements: job.placements})
+		p.proposals = append(p.proposals, &pb.RepairProposal{StripeId: job.stripe.Id, Placements: job.placements})
 	}
-	return isBlocked, nil
 }
 
 // isServedBy reports whether the scan of level serves group. A drain can take days or have no target,
@@ -183,16 +190,16 @@ func (p *pass) reservePlacement(job *job, pending *pb.GroupPlacement) bool {
 
 // scheduleRebuilds prefers regeneration by the owner. Otherwise the first target decodes, and
 // supplies the second group of a double loss from the same read.
-func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlocked bool) {
+func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlocked bool, err error) {
 	method, maxLoad := pb.RepairMethod_REPAIR_METHOD_DECODE, 1.0
 	switch {
 	case len(groupIndexes) == 0 || job.ownerSite == nil && margin < 0:
-		return false
+		return false, nil
 	case job.ownerSite == nil:
 	case canSend(job.ownerSite):
 		method = pb.RepairMethod_REPAIR_METHOD_REGENERATE
 	case !p.mayDecodeInstead || margin < 0:
-		return true
+		return true, nil
 	case margin > 0:
 		maxLoad = 0.25
 	}
@@ -200,12 +207,18 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 	for _, groupIndex := range groupIndexes {
 		target, load := p.selectTarget(job, groupIndex)
 		if target == nil {
-			isBlocked = p.scheduleExchange(job, groupIndex) || isBlocked
+			isWaiting := p.scheduleExchange(job, groupIndex)
+			if !isWaiting {
+				if isWaiting, err = p.scheduleEvictions(job, groupIndex); err != nil {
+					return false, err
+				}
+			}
+			isBlocked = isBlocked || isWaiting
 			continue
 		}
 		// The groups of a stripe are scheduled together, so only the first waits for a window.
 		if load >= maxLoad && len(job.placements) == 0 {
-			return true
+			return true, nil
 		}
 		pending := &pb.GroupPlacement{GroupIndex: uint32(groupIndex), Group: target, Method: method, SupplierGroupIndex: supplierGroupIndex}
 		if method == pb.RepairMethod_REPAIR_METHOD_REGENERATE {
@@ -215,7 +228,7 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 			method, supplierGroupIndex = pb.RepairMethod_REPAIR_METHOD_SUPPLIED, pending.GroupIndex
 		}
 	}
-	return isBlocked
+	return isBlocked, nil
 }
 
 func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool) {

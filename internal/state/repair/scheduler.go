@@ -59,7 +59,11 @@ type Scheduler struct {
 	conditions string
 	// candidateCounts is that of the passes, since conditions changed.
 	candidateCounts map[uint32]uint64
-	scans           [priorityCount]scan
+	// evictingSites have evicted a group, and take no evicted one, so evictions cannot cycle. The set is
+	// cleared when conditions change, or stripeCount falls, since either may have made room there.
+	evictingSites map[string]bool
+	stripeCount   uint64
+	scans         [priorityCount]scan
 	// No repair inside a site is reserved between these times. The first covers a clock that is set back.
 	lastLocalBatchNanos, nextLocalBatchNanos int64
 }
@@ -70,6 +74,9 @@ type scan struct {
 	cost           int64
 	delay          time.Duration
 	nextStartNanos int64
+	// evictionCursors has, by store ID, the last stripe that was considered for eviction. It is nil in
+	// the first scan, so that the rebuilds that have a target never wait for an eviction.
+	evictionCursors map[uint32]uint64
 }
 
 // segment is the range (startAfter, lastID] of stripe IDs that remains to be visited.
@@ -136,11 +143,16 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 		plan.Commands = append(plan.Commands, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_FinishRepairs{FinishRepairs: &pb.FinishRepairsCommand{Outcomes: aborts}}})
 		plan.HasMore = true
 	}
-	if conditions := p.describeConditions(); conditions != s.conditions || len(aborts) > 0 {
+	conditions := p.describeConditions()
+	if conditions != s.conditions || p.header.CommittedStripeCount < s.stripeCount {
+		s.evictingSites = map[string]bool{}
+	}
+	s.stripeCount = p.header.CommittedStripeCount
+	if conditions != s.conditions || len(aborts) > 0 {
 		s.conditions, s.candidateCounts = conditions, map[uint32]uint64{}
 		s.RestartScans()
 	}
-	p.candidateCounts = s.candidateCounts
+	p.candidateCounts, p.evictingSites = s.candidateCounts, s.evictingSites
 	for level := range priorityCount {
 		// A scan that is still searching may find stripes that should go before those of the next.
 		if plan.HasMore && level != priorityLocal {
@@ -233,7 +245,7 @@ func (s *scan) advanceScan(p *pass, level priority) (hasMore bool, err error) {
 		}
 		s.segments, s.cost = splitStripeIDs(p.header), 0
 	}
-	p.cost = 0
+	p.cost, p.evictionCursors = 0, s.evictionCursors
 	defer func() { s.cost += p.cost }()
 	// Decoding costs k times the traffic of regeneration, so it gets only what regeneration leaves.
 	for _, p.mayDecodeInstead = range p.getDecodingRounds(level) {
@@ -258,6 +270,7 @@ func (s *scan) advanceScan(p *pass, level priority) (hasMore bool, err error) {
 		}
 	}
 	if len(s.segments) == 0 {
+		s.evictionCursors = map[uint32]uint64{}
 		s.delay = min(max(2*s.delay, minScanDelay), maxScanDelay)
 		s.nextStartNanos = p.nowNanos + int64(s.delay) + (s.cost+p.cost)*delayPerCostNs
 	}

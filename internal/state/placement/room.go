@@ -1,0 +1,48 @@
+package placement
+
+import "github.com/fedstore/fedstore/internal/base/pb"
+
+// FullStore is a legal target for a group, but lacks the room for it.
+type FullStore struct {
+	Site  *pb.StorageSite
+	Store *pb.StorageStore
+	// requiredBytes is how much must leave the site. If disks are the limit, it is an estimate.
+	requiredBytes uint64
+}
+
+// ListFullStores returns the stores that could take a group of stripe, which has no replacement, if
+// groups of other stripes left them. It omits sites over their pledge, which are already moving groups.
+func ListFullStores(table *Table, stripe *pb.Stripe, groupIndex int, fragmentBytes uint64) (stores []FullStore) {
+	placements, groupBytes := listPlacements(stripe, table), GetGroupBytes(stripe.Groups[groupIndex], fragmentBytes)
+	for _, site := range table.Sites {
+		if site.State != pb.SiteState_SITE_STATE_UP || !isInRegion(site, stripe) ||
+			site.UsedBytes > site.PledgeBytes || GetCapacity(site) < groupBytes {
+			continue
+		}
+		store, diskIDs, _ := selectReplacementStore(site, placements, groupIndex, 0)
+		usableCount := 0
+		for _, disk := range store.GetDisks() {
+			if canStore(disk, 0) && disk.CapacityBytes >= fragmentBytes {
+				usableCount++
+			}
+		}
+		if store == nil || store.Down || usableCount < len(diskIDs) {
+			continue
+		}
+		full := FullStore{Site: site, Store: store, requiredBytes: groupBytes}
+		if freeBytes := getFreeBytes(site); freeBytes < groupBytes {
+			full.requiredBytes -= freeBytes
+		}
+		stores = append(stores, full)
+	}
+	return stores
+}
+
+// IsRoomPending reports whether enough bytes are already being moved to other sites.
+func (f FullStore) IsRoomPending() bool {
+	leavingBytes := f.Site.ReleasingBytes
+	for _, store := range f.Site.Stores {
+		leavingBytes -= store.LocalRepairs.GetBytes()
+	}
+	return leavingBytes >= f.requiredBytes
+}

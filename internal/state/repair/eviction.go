@@ -1,0 +1,82 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// An eviction copies a group of a healthy stripe from a full site to one with room, so that the full site
+// can take a lost group for which every site with room is illegal. See journal/repair-room.md.
+
+// scheduleEvictions makes room for a group with no target, and reports whether its rebuild must wait for that.
+func (p *pass) scheduleEvictions(job *job, groupIndex int) (isBlocked bool, err error) {
+	if p.evictionCursors == nil {
+		return false, nil
+	}
+	stores := placement.ListFullStores(p.table, job.stripe, groupIndex, job.fragmentBytes)
+	if slices.ContainsFunc(stores, placement.FullStore.IsRoomPending) {
+		return true, nil
+	}
+	defer func(ownerSite string) { p.planner.OwnerSite = ownerSite }(p.planner.OwnerSite)
+	for _, full := range stores {
+		if isBlocked, err = p.evictFromStore(full); isBlocked || err != nil {
+			break
+		}
+	}
+	return isBlocked, err
+}
+
+// evictFromStore advances the cursor of full until enough of its groups are leaving. It reports false if
+// the store has no more groups to offer in this scan.
+func (p *pass) evictFromStore(full placement.FullStore) (isBlocked bool, err error) {
+	storeID := full.Store.Id
+	include := func(_ *pb.StorageSite, store *pb.StorageStore) bool { return store == full.Store }
+	visit := func(stripeID uint64, groups []durability.IndexedGroup) (err error) {
+		// The last proposal of the batch is left for the stripe that is being rebuilt.
+		isBlocked = p.isExhausted() || len(p.proposals)+1 >= durability.MaxRepairBatchSize
+		if !isBlocked {
+			if isBlocked, err = p.evictGroup(stripeID, groups[0].GetGroupIndex()); err != nil {
+				return err
+			}
+		}
+		if !isBlocked {
+			p.evictionCursors[storeID], isBlocked = stripeID, full.IsRoomPending()
+		}
+		if isBlocked {
+			return kv.ErrStopScan
+		}
+		return nil
+	}
+	err = durability.ScanGroups(p.input.Reader, p.table, include, p.evictionCursors[storeID], visit)
+	return isBlocked, err
+}
+
+// evictGroup proposes to copy a group to another site, if its stripe is healthy and has a target. It reports
+// whether the copy must wait for a window.
+func (p *pass) evictGroup(stripeID uint64, groupIndex int) (isBlocked bool, err error) {
+	p.cost += manifestCost
+	job, err := p.loadJob(stripeID)
+	if err != nil {
+		return false, err
+	}
+	isUnreadable := func(group *pb.Group) bool { return !p.table.IsReadable(group) }
+	if len(job.stripe.PendingGroups) > 0 || slices.ContainsFunc(job.stripe.Groups, isUnreadable) {
+		return false, nil
+	}
+	sourceSite := job.stripe.Groups[groupIndex].Site
+	for _, target := range p.planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes) {
+		if target.Site == sourceSite || p.evictingSites[target.Site] {
+			continue
+		}
+		if isBlocked = p.scheduleCopy(job, groupIndex, target); len(job.placements) > 0 {
+			p.evictingSites[sourceSite] = true
+			p.addProposal(job)
+			break
+		}
+	}
+	return isBlocked, nil
+}
