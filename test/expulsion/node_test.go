@@ -10,10 +10,16 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
-func TestRevokedNodesAreRefused(t *testing.T) {
+// The cases share one federation, and each leaves enough of it for the next.
+func TestSecretsOfOneSite(t *testing.T) {
 	t.Parallel()
 	f := simtest.Start(t, sim.NewTopology(5))
 	data := protectFile(t, f, origin, "data")
+	t.Run("secrets are split", func(t *testing.T) { testSecretsAreSplit(t, f, data) })
+	t.Run("revoked nodes are refused", func(t *testing.T) { testRevokedNodesAreRefused(t, f, data) })
+}
+
+func testRevokedNodesAreRefused(t *testing.T, f *simtest.Federation, data []byte) {
 	f.RequireExit(t, 2, f.GetAdminProfile("site02"), "site", "revoke-node", "core", "core")
 	f.RequireExit(t, 3, f.GetUserProfile("site02"), "site", "revoke-node", "store", "store")
 	f.RunAsAdmin(t, "site02", "site", "revoke-node", "store", "store")

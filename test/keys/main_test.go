@@ -92,7 +92,7 @@ func (f *federation) checkStoredEpochs(site string, expected ...uint64) error {
 		return fmt.Errorf("%s has share files %q, expected at least 2", site, paths)
 	}
 	for _, path := range paths {
-		shares, err := readShares(path)
+		shares, err := f.readShares(site, path)
 		if err != nil {
 			return err
 		}
@@ -112,8 +112,28 @@ func (f *federation) getSharePaths(site string) []string {
 	return paths
 }
 
-func readShares(path string) ([]*pb.StoredKeyShare, error) {
-	data, err := statedir.New(filepath.Dir(filepath.Dir(path))).Read(filepath.Base(path))
+// readShares opens a copy of the share file at path, with the shares of the sealing key of all its site's disks.
+func (f *federation) readShares(site, path string) ([]*pb.StoredKeyShare, error) {
+	root := f.t.TempDir()
+	defer os.RemoveAll(root)
+	var directories []string
+	for i, other := range f.getSharePaths(site) {
+		directories = append(directories, filepath.Join(root, fmt.Sprint(i)))
+		sources, _ := filepath.Glob(filepath.Join(filepath.Dir(other), ".share-*"))
+		if other == path {
+			sources = append(sources, path)
+		}
+		state := filepath.Join(directories[i], "state")
+		require.NoError(f.t, os.MkdirAll(state, 0o700))
+		for _, source := range sources {
+			data, err := os.ReadFile(source)
+			if err != nil {
+				return nil, err
+			}
+			require.NoError(f.t, os.WriteFile(filepath.Join(state, filepath.Base(source)), data, 0o600))
+		}
+	}
+	data, err := statedir.New(directories...).Read(filepath.Base(path))
 	if err != nil {
 		return nil, err
 	}

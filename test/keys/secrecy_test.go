@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/hex"
+	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -30,32 +32,34 @@ func TestNoSecretIsReadableOnAnyDisk(t *testing.T) {
 	secrets["content of small"], secrets["content of large"] = f.files["small"][:32], f.files["large"][300_000:][:32]
 	shares := map[string][]byte{}
 	for _, site := range sites {
-		stored, err := readShares(f.getSharePaths(site)[0])
+		stored, err := f.readShares(site, f.getSharePaths(site)[0])
 		require.NoError(t, err)
 		shares[site] = stored[0].GetScalar()
+		secrets["share of "+site] = shares[site]
+		simtest.WaitUntil(t, func() error {
+			for _, path := range f.getSharePaths(site) {
+				if data, err := os.ReadFile(path); err != nil || containsValue(data, shares[site]) {
+					return fmt.Errorf("%s is not sealed: %w", path, err)
+				}
+			}
+			return nil
+		})
 	}
 	require.EqualValues(t, 2, epoch.GetThreshold())
 	secrets["federation key"] = interpolateKey(t, epoch, shares[sites[0]], shares[sites[1]])
 	require.NoError(t, f.Stop(t.Context()))
 
 	// The directory holds every site's disks, the logs and the profiles.
-	publicKeyCount, shareCount := 0, 0
+	publicKeyCount := 0
 	visitFiles(t, f.Directory, func(path string, data []byte) {
 		for name, secret := range secrets {
 			require.False(t, containsValue(data, secret), "%s holds the %s", path, name)
-		}
-		for site, share := range shares {
-			if containsValue(data, share) {
-				require.Contains(t, f.getSharePaths(site), path, "share of %s", site)
-				shareCount++
-			}
 		}
 		if strings.Contains(path, string(filepath.Separator)+"core") && containsValue(data, epoch.GetPublicKey()) {
 			publicKeyCount++
 		}
 	})
-	// The search does find what the gateways and the cores store.
-	require.GreaterOrEqual(t, shareCount, 2*len(sites))
+	// The search does find what the cores store.
 	require.GreaterOrEqual(t, publicKeyCount, len(sites))
 }
 

@@ -80,13 +80,17 @@ func overwriteFile(file *os.File) error {
 func removeIfAbandoned(directory string, entry fs.DirEntry) {
 	if strings.HasPrefix(entry.Name(), temporaryPrefix) && entry.Type().IsRegular() {
 		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAge {
-			path := filepath.Join(directory, entry.Name())
-			if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
-				_, _ = overwriteFile(file), file.Close()
-			}
-			_ = os.Remove(path) // The next repair tries again.
+			_ = eraseFile(filepath.Join(directory, entry.Name())) // The next repair tries again.
 		}
 	}
+}
+
+// eraseFile overwrites path with zeros, if it can, and removes it.
+func eraseFile(path string) error {
+	if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
+		_, _ = overwriteFile(file), file.Close()
+	}
+	return os.Remove(path)
 }
 
 // CreateDirectory durably creates path if it is absent. Its parent must exist.

@@ -1,7 +1,7 @@
 // Package statedir stores a node's small files, such as keys, on each of its metadata disks and on
 // one other disk of its site. When a disk fails, a spare replaces it.
 //
-// A file survives the loss or corruption of all but one directory. Each copy carries a checksum
+// A file survives the loss or corruption of all but one directory, or two once it is sealed. Each copy carries a checksum
 // and a generation, so a read returns the newest intact copy and replaces the others. Files are
 // readable only by their owner. docs/identity.md describes the format.
 package statedir
@@ -27,11 +27,12 @@ import (
 const (
 	// subdirectory separates these files from a node's other state.
 	subdirectory = "state"
-	// KeySharesName is the file whose replaced copies are overwritten. Only its node reads it, so no
-	// other process sees the zeros.
+	// KeySharesName is the file whose replaced copies are overwritten even if it is not sealed. Only its
+	// node reads it, so no other process sees the zeros.
 	KeySharesName = "key-shares"
 	magic         = "FSST"
-	formatVersion = 1
+	// A copy has formatVersion if it is sealed, and clearFormatVersion otherwise.
+	clearFormatVersion, formatVersion = 1, 2
 	// headerSize is magic, version, removal flag and generation, in bytes.
 	headerSize   = len(magic) + 1 + 1 + 8
 	checksumSize = 4
@@ -53,12 +54,15 @@ type Store struct {
 	spares []string
 	// SelectSpares, if set before the first use, returns those of spares that may be read and written now.
 	SelectSpares func(spares []string) []string
+	// key seals writes. It is nil until Seal, or a sealed file, has set it.
+	key *sealingKey
 }
 
 // record is one copy of a file. The zero value means that there is no intact copy.
 type record struct {
 	generation uint64
 	removed    bool
+	isSealed   bool
 	data       []byte
 }
 
@@ -125,7 +129,7 @@ func (s *Store) Read(name string) ([]byte, error) {
 	if newest.removed {
 		return nil, s.wrapReadError(name, fs.ErrNotExist)
 	}
-	return newest.data, nil
+	return s.openRecord(name, newest)
 }
 
 // Write replaces name in every working directory and syncs it. It fails only if no directory
@@ -136,8 +140,10 @@ func (s *Store) Write(name string, data []byte) error {
 
 // WriteMirrored is Write, but also fails if the store has several directories and only one works.
 func (s *Store) WriteMirrored(name string, data []byte) error {
-	return s.replaceFile(name, record{data: data}, min(2, s.primaryCount+len(s.spares)))
+	return s.replaceFile(name, record{data: data}, s.getMirrorCount())
 }
+
+func (s *Store) getMirrorCount() int { return min(2, s.primaryCount+len(s.spares)) }
 
 // Remove erases the content of name. The directories record the removal, so that the file does not
 // reappear with a disk that was absent.
@@ -149,22 +155,7 @@ func (s *Store) Repair() (copyCount int, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.updateSpares()
-	var names []string
-	for _, directory := range s.directories {
-		// An unreadable directory fails in distributeRecord.
-		entries, _ := diskguard.CallIn(s.getDisk(directory), func() ([]fs.DirEntry, error) {
-			entries, err := os.ReadDir(directory)
-			for _, entry := range entries {
-				removeIfAbandoned(directory, entry)
-			}
-			return entries, err
-		})
-		for _, entry := range entries {
-			if validateName(entry.Name()) == nil && !slices.Contains(names, entry.Name()) {
-				names = append(names, entry.Name())
-			}
-		}
-	}
+	names := slices.DeleteFunc(s.listEntryNames(), func(name string) bool { return validateName(name) != nil })
 	if len(names) == 0 {
 		return 0, s.wrapReadError("*", fs.ErrNotExist)
 	}
@@ -181,6 +172,26 @@ func (s *Store) Repair() (copyCount int, _ error) {
 	return copyCount, failure
 }
 
+// listEntryNames requires s.mutex. It removes abandoned temporary files.
+func (s *Store) listEntryNames() (names []string) {
+	for _, directory := range s.directories {
+		// An unreadable directory fails in distributeRecord.
+		entries, _ := diskguard.CallIn(s.getDisk(directory), func() ([]fs.DirEntry, error) {
+			entries, err := os.ReadDir(directory)
+			for _, entry := range entries {
+				removeIfAbandoned(directory, entry)
+			}
+			return entries, err
+		})
+		for _, entry := range entries {
+			if !slices.Contains(names, entry.Name()) {
+				names = append(names, entry.Name())
+			}
+		}
+	}
+	return names
+}
+
 func (s *Store) replaceFile(name string, next record, minCopyCount int) error {
 	if err := validateName(name); err != nil {
 		return err
@@ -188,9 +199,20 @@ func (s *Store) replaceFile(name string, next record, minCopyCount int) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.updateSpares()
+	if newest, _, err := s.findNewest(name); err == nil {
+		_, _ = s.openRecord(name, newest) // This loads its key, so that a sealed file stays sealed.
+	}
+	return s.replaceRecord(name, next, minCopyCount)
+}
+
+// replaceRecord requires s.mutex. It seals next under s.key.
+func (s *Store) replaceRecord(name string, next record, minCopyCount int) error {
 	newest, generations, err := s.findNewest(name)
 	if errors.Is(err, errNewerVersion) {
 		return err
+	}
+	if !next.removed && name != PublicName {
+		next = s.key.sealRecord(name, next.data)
 	}
 	// The clock orders two writes that reached disjoint sets of directories.
 	next.generation = max(newest.generation+1, uint64(time.Now().UnixNano()))
@@ -208,9 +230,7 @@ func (s *Store) findNewest(name string) (newest record, generations []uint64, _ 
 	generations = make([]uint64, len(s.directories))
 	failure := fs.ErrNotExist
 	for i, directory := range s.directories {
-		current, err := diskguard.CallIn(s.getDisk(directory), func() (record, error) {
-			return readRecord(filepath.Join(directory, name))
-		})
+		current, err := s.readCopy(directory, name)
 		if errors.Is(err, errNewerVersion) {
 			return record{}, nil, err
 		}
@@ -227,6 +247,12 @@ func (s *Store) findNewest(name string) (newest record, generations []uint64, _ 
 		return record{}, generations, s.wrapReadError(name, failure)
 	}
 	return newest, generations, nil
+}
+
+func (s *Store) readCopy(directory, name string) (record, error) {
+	return diskguard.CallIn(s.getDisk(directory), func() (record, error) {
+		return readRecord(filepath.Join(directory, name))
+	})
 }
 
 func (s *Store) wrapReadError(name string, err error) error {
@@ -283,12 +309,18 @@ func readRecord(path string) (record, error) {
 	if header[0] > formatVersion {
 		return record{}, fmt.Errorf("%q has format version %d, expected at most %d: %w", path, header[0], formatVersion, errNewerVersion)
 	}
-	return record{removed: header[1] != 0, generation: binary.BigEndian.Uint64(header[2:]), data: encoded[headerSize:end]}, nil
+	return record{
+		removed: header[1] != 0, isSealed: header[0] == formatVersion,
+		generation: binary.BigEndian.Uint64(header[2:]), data: encoded[headerSize:end],
+	}, nil
 }
 
 // writeCopies writes to all directories in parallel and returns how many succeeded.
 func (s *Store) writeCopies(directories []string, name string, content record) (int, error) {
-	encoded := append([]byte(magic), formatVersion, 0)
+	encoded := append([]byte(magic), clearFormatVersion, 0)
+	if content.isSealed {
+		encoded[len(magic)] = formatVersion
+	}
 	if content.removed {
 		encoded[len(magic)+1] = 1
 	}
@@ -313,7 +345,7 @@ func writeCopy(directory, name string, encoded []byte) error {
 			return err
 		}
 	}
-	if name == KeySharesName {
+	if name == KeySharesName || encoded[len(magic)] == formatVersion {
 		return replaceSecretFile(filepath.Join(directory, name), encoded)
 	}
 	return WriteFile(filepath.Join(directory, name), encoded)

@@ -97,7 +97,13 @@ func requireNewConfig(path string, node *config.Node) error {
 // be replaced.
 func requireUnclaimedFiles(configPath string, node *config.Node) error {
 	for _, directory := range slices.Concat(node.StateDirectories, node.SpareDirectories) {
-		if existing, err := identity.LoadCredentials(statedir.New(directory)); err == nil && !existing.GetPrincipal().HasSameName(node.GetPrincipal()) {
+		existing, err := identity.LoadCredentials(statedir.New(directory))
+		if errors.Is(err, statedir.ErrSealed) {
+			if existing, err = identity.LoadCredentials(node.OpenState()); err != nil {
+				return errcode.New(errcode.Conflict, "%q belongs to a gateway; choose another directory", directory)
+			}
+		}
+		if err == nil && !existing.GetPrincipal().HasSameName(node.GetPrincipal()) {
 			return errcode.New(errcode.Conflict, "%q belongs to %s; choose another directory", directory, existing.GetPrincipal())
 		}
 	}

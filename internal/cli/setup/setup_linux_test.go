@@ -206,7 +206,7 @@ func TestUsersAndAgents(t *testing.T) {
 
 // expireCertificate replaces the certificate under a state directory by one that ended long ago.
 func (h *harness) expireCertificate(name string) {
-	authority, err := identity.LoadAuthority(statedir.New(h.getPath("disks1", "m1", "gateway")), "site1")
+	authority, err := identity.LoadAuthority(statedir.New(h.getPath("disks1", "m1", "gateway"), h.getPath("disks1", "m2", "gateway")), "site1")
 	require.NoError(h.t, err)
 	state := statedir.New(h.getPath(name))
 	credentials, err := identity.LoadCredentials(state)

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	directoryFile = "directory"
+	directoryFile = statedir.PublicName
 	// unknownSiteTimeout is how long WaitForSite waits. A directory change reaches every node in a
 	// few round trips.
 	unknownSiteTimeout = 2 * time.Second

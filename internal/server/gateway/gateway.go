@@ -46,10 +46,12 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	sealState := newSealingService(runtime)
 	return func(ctx context.Context) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return serveWeb(ctx) })
 		group.Go(func() error { return holdKeys(ctx) })
+		group.Go(func() error { return sealState(ctx) })
 		return group.Wait()
 	}, nil
 }

@@ -1,0 +1,153 @@
+package statedir
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+const (
+	// MinSealedDiskCount disks keep a sealed file readable when one is lost.
+	MinSealedDiskCount = 3
+	// PublicName is the one file that is never sealed, because a single disk must tell its federation.
+	PublicName = "directory"
+	// sharePrefix and a key's ID name the file with a directory's own share. It is not mirrored.
+	sharePrefix = ".share-"
+)
+
+// ErrSealed means that too few directories have a share of the key of a sealed file.
+var ErrSealed = errors.New("it is sealed, and needs two of the node's disks; check that they are mounted")
+
+// openRecord requires s.mutex. The key stays in memory, so that a running node outlives any loss of disks.
+func (s *Store) openRecord(name string, content record) ([]byte, error) {
+	if !content.isSealed {
+		return content.data, nil
+	}
+	if id := content.getKeyID(); id != s.key.getID() {
+		key := combineShares(id, slices.Collect(maps.Values(s.readShares(id))))
+		if key == nil {
+			return nil, s.wrapReadError(name, ErrSealed)
+		}
+		s.key = key
+	}
+	return s.key.aead.Open(nil, nil, content.data[keyIDSize:], []byte(name))
+}
+
+// readShares returns the intact shares of the key with id, by directory.
+func (s *Store) readShares(id string) map[string][]byte {
+	shares := map[string][]byte{}
+	for _, directory := range s.directories {
+		if share, err := s.readCopy(directory, sharePrefix+id); err == nil {
+			shares[directory] = share.data
+		}
+	}
+	return shares
+}
+
+// Seal encrypts every file but PublicName under a key of which each directory and usable spare holds a
+// share: any two of them yield the files, and one does not. Later writes are sealed too. It returns the
+// number of shares, or 0 while the files are in the clear for lack of MinSealedDiskCount disks.
+//
+// It replaces the key if renewsKey is set or a working directory has no share, so that disks discarded at
+// different times do not combine. Only one process may call it at a time.
+func (s *Store) Seal(renewsKey bool) (shareCount int, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.updateSpares()
+	entryNames := s.listEntryNames()
+	// A file that cannot be read now keeps its record and the shares of its key.
+	contents, keyIDs, retainedIDs := map[string][]byte{}, map[string]string{}, map[string]bool{}
+	for _, name := range entryNames {
+		newest, _, err := s.findNewest(name)
+		if err != nil || newest.removed || name == PublicName {
+			continue
+		}
+		if data, err := s.openRecord(name, newest); err == nil {
+			contents[name], keyIDs[name] = data, newest.getKeyID()
+		} else {
+			retainedIDs[newest.getKeyID()] = true
+		}
+	}
+	var createdID string
+	if s.primaryCount+len(s.spares) < MinSealedDiskCount {
+		s.key = nil
+	} else {
+		createdID, shareCount = s.updateKey(renewsKey)
+	}
+	for _, name := range slices.Sorted(maps.Keys(contents)) {
+		var err error
+		if keyIDs[name] != s.key.getID() {
+			err = s.replaceRecord(name, record{data: contents[name]}, s.getMirrorCount())
+		} else if slices.ContainsFunc(entryNames, s.isSupersededShare) {
+			err = s.requireMirrored(name) // A crash may have interrupted its replacement.
+		}
+		if err != nil {
+			return shareCount, err
+		}
+	}
+	for _, name := range append(entryNames, sharePrefix+createdID) {
+		if s.isSupersededShare(name) && !retainedIDs[strings.TrimPrefix(name, sharePrefix)] {
+			s.eraseShares(name)
+		}
+	}
+	return shareCount, nil
+}
+
+func (s *Store) isSupersededShare(name string) bool {
+	id, isShare := strings.CutPrefix(name, sharePrefix)
+	return isShare && id != "" && id != s.key.getID()
+}
+
+func (s *Store) requireMirrored(name string) error {
+	newest, generations, err := s.findNewest(name)
+	if err != nil {
+		return err
+	}
+	if copyCount, err := s.distributeRecord(name, newest, generations); copyCount < s.getMirrorCount() {
+		return fmt.Errorf("state file %q is on %d disks: %w", name, copyCount, cmp.Or(err, errNoSpare))
+	}
+	return nil
+}
+
+// updateKey replaces s.key if that is due and enough directories store a share of the new one. createdID
+// names any key of which it has written a share, and shareCount is that of s.key.
+func (s *Store) updateKey(renewsKey bool) (createdID string, shareCount int) {
+	shares, minShareCount := map[string][]byte{}, MinSealedDiskCount
+	if s.key != nil {
+		shares = s.readShares(s.key.id)
+		minShareCount = min(max(2, len(shares)), MinSealedDiskCount)
+	}
+	key, newShare := generateSealingKey()
+	writeShare := func(directory string) int {
+		count, _ := s.writeCopies([]string{directory}, sharePrefix+key.id, record{generation: 1, data: newShare()})
+		return count // Repair reports a directory that fails.
+	}
+	writtenCount := 0
+	for i, directory := range s.directories {
+		if shares[directory] == nil && (i < s.primaryCount || IsUsableSpare(filepath.Dir(directory))) {
+			writtenCount += writeShare(directory)
+		}
+	}
+	if writtenCount == 0 && !renewsKey {
+		return "", len(shares)
+	}
+	for directory := range shares {
+		writtenCount += writeShare(directory)
+	}
+	if writtenCount < minShareCount {
+		return key.id, len(shares)
+	}
+	s.key = key
+	return key.id, writtenCount
+}
+
+// eraseShares overwrites and removes the file name in every directory. The next Seal repeats a failure.
+func (s *Store) eraseShares(name string) {
+	for _, directory := range s.directories {
+		_ = s.getDisk(directory).RunCall(func() error { return eraseFile(filepath.Join(directory, name)) })
+	}
+}
