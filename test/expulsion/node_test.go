@@ -16,6 +16,7 @@ func TestSecretsOfOneSite(t *testing.T) {
 	f := simtest.Start(t, sim.NewTopology(5))
 	data := protectFile(t, f, origin, "data")
 	t.Run("secrets are split", func(t *testing.T) { testSecretsAreSplit(t, f, data) })
+	t.Run("the authority is replaced", func(t *testing.T) { testAuthorityIsReplaced(t, f, data) })
 	t.Run("revoked nodes are refused", func(t *testing.T) { testRevokedNodesAreRefused(t, f, data) })
 }
 

@@ -1,9 +1,9 @@
 // Package statedir stores a node's small files, such as keys, on each of its metadata disks and on
 // one other disk of its site. When a disk fails, a spare replaces it.
 //
-// A file survives the loss or corruption of all but one directory, or two once it is sealed. Each copy carries a checksum
-// and a generation, so a read returns the newest intact copy and replaces the others. Files are
-// readable only by their owner. docs/identity.md describes the format.
+// A file survives the loss or corruption of all but one directory, or two once it is sealed. Each
+// copy carries a checksum and a generation, so a read returns the newest intact copy and replaces the
+// others. Files are readable only by their owner. docs/identity.md describes the format.
 package statedir
 
 import (

@@ -30,12 +30,9 @@ func newCreateAdminCommand(environment *command.Environment) *cobra.Command {
 			if err := requireNewOrReplaceable(environment, revokesOthers, principal.RoleAdmin); err != nil {
 				return err
 			}
-			gateway, err := config.LoadNode(configPath)
+			gateway, err := loadGatewayConfig(configPath)
 			if err != nil {
 				return err
-			}
-			if gateway.Role != principal.RoleGateway {
-				return config.NewKeyError(configPath, "role", gateway.Role, fmt.Errorf("expected %q", principal.RoleGateway))
 			}
 			state := gateway.OpenState()
 			authority, err := identity.LoadAuthority(state, gateway.Site)
@@ -68,6 +65,14 @@ func newCreateAdminCommand(environment *command.Environment) *cobra.Command {
 	return subcommand
 }
 
+func loadGatewayConfig(path string) (*config.Node, error) {
+	node, err := config.LoadNode(path)
+	if err == nil && node.Role != principal.RoleGateway {
+		return nil, config.NewKeyError(path, "role", node.Role, fmt.Errorf("expected %q", principal.RoleGateway))
+	}
+	return node, err
+}
+
 func issueAdminCredentials(site string, authority *identity.Authority, generation uint64) (*identity.Credentials, error) {
 	admin := principal.Principal{Site: site, Role: principal.RoleAdmin, Name: membership.AdminName, Generation: generation}
 	return authority.IssueCredentials(admin, identity.CertificateLifetime)
@@ -82,9 +87,10 @@ func createAdminProfile(profileDirectory string, settings profile.Settings, site
 	return profile.Create(profileDirectory, settings, credentials, directory)
 }
 
-// revokeAdmins returns the directory that holds the revocation. It acts under a credential of the
-// highest generation, which stays in memory, so that a retry is not refused by the first attempt.
-func revokeAdmins(ctx context.Context, gateway *config.Node, authority *identity.Authority, directory *pb.Directory) (*pb.Directory, error) {
+// openTemporaryAdmin returns a profile of the highest generation, which stays in memory.
+func openTemporaryAdmin(
+	gateway *config.Node, authority *identity.Authority, directory *pb.Directory,
+) (*profile.Profile, error) {
 	proxy, err := transport.ParseProxy(gateway.Proxy, gateway.NoProxy)
 	if err != nil {
 		return nil, err
@@ -93,7 +99,16 @@ func revokeAdmins(ctx context.Context, gateway *config.Node, authority *identity
 	if err != nil {
 		return nil, err
 	}
-	admin := profile.New(credentials, identity.NewTrust(directory), proxy)
+	return profile.New(credentials, identity.NewTrust(directory), proxy), nil
+}
+
+// revokeAdmins returns the directory that holds the revocation. Its own credentials outlive that, so a
+// retry is not refused by the first attempt.
+func revokeAdmins(ctx context.Context, gateway *config.Node, authority *identity.Authority, directory *pb.Directory) (*pb.Directory, error) {
+	admin, err := openTemporaryAdmin(gateway, authority, directory)
+	if err != nil {
+		return nil, err
+	}
 	defer admin.Close()
 	return pb.NewMembershipClient(admin.Core).RevokeCredentials(ctx, &pb.RevokeCredentialsRequest{Name: membership.AdminName})
 }

@@ -36,6 +36,8 @@ type changeOutput struct {
 // changeTexts has the subject of each kind of change, and what follows its last approval.
 var changeTexts = map[membership.ChangeKind]struct{ subject, outcome string }{
 	membership.ChangeReturn: {"return", "Its administrator can now run 'fedstore site resume'."},
+	membership.ChangeAuthority: {"new certificate authority",
+		"Its earlier certificates are refused. It must now run 'fedstore site replace-authority --install'."},
 	membership.ChangeExpulsion: {"expulsion",
 		"It takes effect once no stripe, majority or key depends on the site; see 'fedstore status'."},
 }

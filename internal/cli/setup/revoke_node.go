@@ -21,7 +21,8 @@ func newRevokeNodeCommand(environment *command.Environment) *cobra.Command {
 			"configuration; a site's first nodes are named after their roles. A replacement needs another name.",
 		Args: cobra.ExactArgs(2),
 		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, arguments []string) error {
-			node := principal.Principal{Site: admin.Principal.Site, Role: principal.Role(arguments[0]), Name: arguments[1]}
+			role, name := principal.Role(arguments[0]), arguments[1]
+			node := principal.Principal{Site: admin.Principal.Site, Role: role, Name: name}
 			if node.Role != principal.RoleGateway && node.Role != principal.RoleStore {
 				return errcode.New(errcode.Invalid, "role %.80q is not gateway or store", node.Role)
 			}
@@ -34,7 +35,7 @@ func newRevokeNodeCommand(environment *command.Environment) *cobra.Command {
 			}
 			text := fmt.Sprintf("Revoked the %s.", node)
 			if node.Role == principal.RoleGateway {
-				text += " It holds the site's certificate authority, which this does not revoke."
+				text += " It holds the site's certificate authority, so run 'fedstore site replace-authority'."
 			}
 			return environment.PrintResult(map[string]string{"role": arguments[0], "name": node.Name}, text)
 		}),

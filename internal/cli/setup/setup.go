@@ -33,7 +33,7 @@ func AddCommands(root *cobra.Command, environment *command.Environment) {
 	root.AddCommand(newInitCommand(environment), newLoginCommand(environment), newWhoamiCommand(environment), newServeCommand(environment), newVersionCommand(environment))
 	command.GetGroup(root, "site", "Admit and manage sites").AddCommand(
 		newInviteCommand(environment), newJoinCommand(environment), newRequestsCommand(environment), newApproveCommand(environment),
-		newExpelCommand(environment), newRevokeNodeCommand(environment),
+		newExpelCommand(environment), newRevokeNodeCommand(environment), newReplaceAuthorityCommand(environment),
 		newSiteSetCommand(environment), newAwayCommand(environment), newResumeCommand(environment), newDeclareLostCommand(environment), newCreateAdminCommand(environment), newExportCommand(environment), newAddNodeCommand(environment))
 	command.GetGroup(root, "user", "Manage the users of your site").AddCommand(
 		newUserAddCommand(environment), newUserListCommand(environment), newUserDisableCommand(environment), newUserEnableCommand(environment), newRevokeCredentialsCommand(environment))

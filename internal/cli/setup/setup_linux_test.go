@@ -206,7 +206,8 @@ func TestUsersAndAgents(t *testing.T) {
 
 // expireCertificate replaces the certificate under a state directory by one that ended long ago.
 func (h *harness) expireCertificate(name string) {
-	authority, err := identity.LoadAuthority(statedir.New(h.getPath("disks1", "m1", "gateway"), h.getPath("disks1", "m2", "gateway")), "site1")
+	gatewayState := statedir.New(h.getPath("disks1", "m1", "gateway"), h.getPath("disks1", "m2", "gateway"))
+	authority, err := identity.LoadAuthority(gatewayState, "site1")
 	require.NoError(h.t, err)
 	state := statedir.New(h.getPath(name))
 	credentials, err := identity.LoadCredentials(state)

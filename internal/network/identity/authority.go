@@ -28,6 +28,8 @@ const (
 
 	authorityLifetime = 100 * 365 * 24 * time.Hour
 	authorityFile     = "authority"
+	// nextAuthorityFile holds a replacement while it awaits approval.
+	nextAuthorityFile = "next-authority"
 )
 
 // Authority is a site's certificate authority.
@@ -73,7 +75,19 @@ func NewAuthority(site string) (*Authority, error) {
 
 // LoadAuthority reads the authority of site that Save wrote.
 func LoadAuthority(state *statedir.Store, site string) (*Authority, error) {
-	key, encoded, err := readKeyPair(state, authorityFile)
+	return loadAuthority(state, authorityFile, site)
+}
+
+// LoadNextAuthority reads the authority of site that SaveAsNext wrote.
+func LoadNextAuthority(state *statedir.Store, site string) (*Authority, error) {
+	return loadAuthority(state, nextAuthorityFile, site)
+}
+
+// RemoveNextAuthority undoes SaveAsNext.
+func RemoveNextAuthority(state *statedir.Store) error { return state.Remove(nextAuthorityFile) }
+
+func loadAuthority(state *statedir.Store, name, site string) (*Authority, error) {
+	key, encoded, err := readKeyPair(state, name)
 	if err != nil {
 		return nil, err
 	}
@@ -98,6 +112,11 @@ func (a *Authority) GetSeed() []byte { return a.key.Seed() }
 // Save writes the authority, with its private key, to state.
 func (a *Authority) Save(state *statedir.Store) error {
 	return writeKeyPair(state, authorityFile, a.key, a.certificate.Raw)
+}
+
+// SaveAsNext is Save for an authority that is to replace the current one.
+func (a *Authority) SaveAsNext(state *statedir.Store) error {
+	return writeKeyPair(state, nextAuthorityFile, a.key, a.certificate.Raw)
 }
 
 // GetCertificate returns the authority's own certificate.

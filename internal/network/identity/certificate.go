@@ -84,3 +84,13 @@ func ParseAuthorityCertificate(site string, encoded []byte) (*x509.Certificate, 
 	}
 	return parsed, nil
 }
+
+// VerifyAuthorityCertificate is ParseAuthorityCertificate, and also checks the signature, so that a
+// certificate which was copied wrongly is refused.
+func VerifyAuthorityCertificate(site string, encoded []byte) error {
+	parsed, err := ParseAuthorityCertificate(site, encoded)
+	if err == nil && parsed.CheckSignatureFrom(parsed) != nil {
+		return errcode.New(errcode.Invalid, "the authority certificate of site %q has a wrong signature", site)
+	}
+	return err
+}

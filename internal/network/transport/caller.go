@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -23,7 +24,8 @@ type caller struct {
 	trust            *identity.Trust
 	certificate      *identity.Certificate
 	certificateError error // set if certificate is nil
-	isVerified       atomic.Bool
+	// verifiedAuthority is the certificate of the site's authority when certificate was verified.
+	verifiedAuthority atomic.Pointer[[]byte]
 	// sharedVersion is the highest federation version that both ends declared.
 	sharedVersion uint32
 	// owner is zero unless the certificate was valid at the handshake.
@@ -44,14 +46,18 @@ func newCaller(trust *identity.Trust, state tls.ConnectionState) *caller {
 // AuthType implements credentials.AuthInfo.
 func (*caller) AuthType() string { return "fedstore" }
 
-// verifyCertificate checks the issuer and the validity period once, and revocations each time.
+// verifyCertificate checks the issuer and the validity period once for each authority of the site, and
+// revocations each time.
 func (c *caller) verifyCertificate(ctx context.Context) error {
 	subject := c.certificate.Principal
-	if c.isVerified.Load() {
-		return principal.VerifyNotRevoked(c.trust.GetSite(subject.Site), subject)
+	site := c.trust.GetSite(subject.Site)
+	if verified := c.verifiedAuthority.Load(); verified != nil && bytes.Equal(*verified, site.GetCaCertificate()) {
+		return principal.VerifyNotRevoked(site, subject)
 	}
 	err := c.trust.Verify(ctx, c.certificate)
-	c.isVerified.Store(err == nil)
+	if err == nil && site != nil {
+		c.verifiedAuthority.Store(&site.CaCertificate)
+	}
 	return err
 }
 

@@ -198,6 +198,7 @@ func (d *Dialer) dialAddress(ctx context.Context, target Target, protocol string
 	if err != nil {
 		return nil, errcode.New(errcode.Unavailable, "connect to %s: %w", target, err)
 	}
+	authority := d.trust.GetSite(target.Peer.Site).GetCaCertificate() // The handshake uses this one or a later one.
 	config := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  declareVersions(protocol),
@@ -225,7 +226,7 @@ func (d *Dialer) dialAddress(ctx context.Context, target Target, protocol string
 		socket.Conn = newRawConnection(raw)
 	}
 	server := newCaller(d.trust, secure.ConnectionState())
-	server.isVerified.Store(true)
+	server.verifiedAuthority.Store(&authority)
 	return &secureConnection{Conn: secure, socket: socket, caller: server, isOutbound: true}, nil
 }
 

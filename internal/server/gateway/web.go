@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/profile"
 	"github.com/fedstore/fedstore/internal/network/transport"
@@ -135,4 +137,9 @@ func (a *webAccess) IssueConsoleLink(ctx context.Context, _ *pb.Empty) (*pb.Cons
 	}
 	path, expiry := a.console.IssueSignInPath(subject)
 	return &pb.ConsoleLink{Endpoint: a.endpoint, Url: a.endpoint.Url + path, ExpiresNs: expiry.UnixNano()}, nil
+}
+
+// RemoveWebSecrets makes a stopped gateway replace its S3 signing key and its self-signed certificate.
+func RemoveWebSecrets(state *statedir.Store) error {
+	return errors.Join(s3.RemoveSigningKey(state), web.RemoveSelfSigned(state))
 }

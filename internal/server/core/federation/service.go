@@ -191,8 +191,12 @@ func (s *service) InviteSite(ctx context.Context, request *pb.InviteSiteRequest)
 }
 
 func (s *service) ApproveSite(ctx context.Context, request *pb.ApproveSiteRequest) (*pb.SiteAdmission, error) {
-	if _, isChange := membership.ParseChange(request.RequestId); isChange {
-		if err := s.requireVersion(ctx, version.Hashed); err != nil {
+	if change, isChange := membership.ParseChange(request.RequestId); isChange {
+		err := s.requireVersion(ctx, version.Hashed)
+		if err == nil && change.Kind == membership.ChangeAuthority {
+			err = identity.VerifyAuthorityCertificate(change.Site, change.Certificate)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -41,6 +41,9 @@ func LoadIssuer(state *statedir.Store) (*Issuer, error) {
 	return &Issuer{signingKey}, err
 }
 
+// RemoveSigningKey ends all access keys of the gateway, from its next start.
+func RemoveSigningKey(state *statedir.Store) error { return state.Remove(signingKeyFile) }
+
 // IssueKeys returns new credentials for a user of the gateway's site.
 func (i *Issuer) IssueKeys(userName string, generation uint64, expiry time.Time) (accessKeyID, secretKey string) {
 	nonce := make([]byte, nonceSize)

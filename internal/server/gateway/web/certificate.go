@@ -44,6 +44,9 @@ func LoadSelfSigned(state *statedir.Store, host string) (*tls.Certificate, error
 	return &certificate, errors.Join(err, state.Write(certificateFile, encoded))
 }
 
+// RemoveSelfSigned makes the next LoadSelfSigned create a key.
+func RemoveSelfSigned(state *statedir.Store) error { return state.Remove(certificateFile) }
+
 // generateSelfSigned returns a certificate and its key in PEM.
 func generateSelfSigned(host string) ([]byte, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)

@@ -1,6 +1,9 @@
 package membership
 
 import (
+	"bytes"
+	"encoding/base64"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 )
 
 // ApprovalLifetime is how long a site's approval of a Change or of a transfer counts.
@@ -22,6 +26,7 @@ type ChangeKind string
 const (
 	ChangeReturn    ChangeKind = "return"
 	ChangeExpulsion ChangeKind = "expel"
+	ChangeAuthority ChangeKind = "authority"
 )
 
 // Change is a decision of the federation about a site. Its request ID describes it completely, so the
@@ -29,16 +34,30 @@ const (
 type Change struct {
 	Site string
 	Kind ChangeKind
+	// Certificate is the new authority of ChangeAuthority, in DER. It is empty if the ID is damaged.
+	Certificate []byte
 }
 
 // FormatRequestID returns the argument of `site approve`.
-func (c Change) FormatRequestID() string { return c.Site + "-" + string(c.Kind) }
+func (c Change) FormatRequestID() string {
+	if c.Kind == ChangeAuthority {
+		return c.Site + "-" + string(c.Kind) + "." + base64.RawStdEncoding.EncodeToString(c.Certificate)
+	}
+	return c.Site + "-" + string(c.Kind)
+}
 
 // ParseChange returns false for the ID of a request to join, which ends in hexadecimal digits.
 func ParseChange(requestID string) (Change, bool) {
 	index := strings.LastIndex(requestID, "-")
-	change := Change{Site: requestID[:max(0, index)], Kind: ChangeKind(requestID[index+1:])}
-	return change, change.Kind == ChangeReturn || change.Kind == ChangeExpulsion
+	kind, encoded, hasCertificate := strings.Cut(requestID[index+1:], ".")
+	change := Change{Site: requestID[:max(0, index)], Kind: ChangeKind(kind)}
+	if !hasCertificate {
+		return change, change.Kind == ChangeReturn || change.Kind == ChangeExpulsion
+	}
+	if certificate, err := base64.RawStdEncoding.DecodeString(encoded); err == nil {
+		change.Certificate = certificate
+	}
+	return change, change.Kind == ChangeAuthority
 }
 
 func (c Change) getKeyPrefix() []byte {
@@ -104,7 +123,7 @@ func (t *transaction) getRequest(change Change) (*pb.SiteAdmission, error) {
 	return change.newRequest(t.directory), err
 }
 
-func (t *transaction) deleteApprovals(prefix []byte) error {
+func (t *transaction) deletePrefix(prefix []byte) error {
 	return t.DeleteRange(prefix, kv.GetPrefixEnd(prefix))
 }
 
@@ -124,6 +143,13 @@ func (t *transaction) approveChange(change Change) (*pb.SiteAdmission, error) {
 		return nil, errcode.New(errcode.Conflict, "site %s was expelled, which is permanent", site.Name)
 	case change.Kind == ChangeExpulsion && site.Name == t.actorSite:
 		return nil, errcode.New(errcode.Invalid, "site %s cannot expel itself; it can leave", site.Name)
+	case change.Kind == ChangeAuthority && bytes.Equal(site.CaCertificate, change.Certificate):
+		request := change.newRequest(t.directory) // A repeated or late approval changes nothing.
+		request.Admitted = true
+		return request, nil
+	case change.Kind == ChangeAuthority && (len(change.Certificate) < 1 || len(change.Certificate) > maxCertificateSize):
+		return nil, errcode.New(errcode.Invalid, "the request has a certificate of %d bytes, expected 1 to %d",
+			len(change.Certificate), maxCertificateSize)
 	case change.Kind == ChangeReturn && !HasLeft(site):
 		return nil, errcode.New(errcode.Conflict, "site %s has not left, so its return needs no approval", site.Name)
 	}
@@ -135,7 +161,41 @@ func (t *transaction) approveChange(change Change) (*pb.SiteAdmission, error) {
 	if err != nil || !request.Admitted || change.Kind == ChangeReturn {
 		return request, err
 	}
+	if change.Kind == ChangeAuthority {
+		return request, t.replaceAuthority(site, change)
+	}
 	return request, t.beginExpulsion(site, request.Approvals)
+}
+
+// replaceAuthority also drops what a thief of the old authority could still use: the site's unused tokens,
+// and its approvals. It frees the revoked names of nodes, whose certificates are invalid now.
+func (t *transaction) replaceAuthority(site *pb.Site, change Change) error {
+	site.CaCertificate = change.Certificate
+	site.Revocations = slices.DeleteFunc(site.Revocations, func(revocation *pb.CredentialRevocation) bool {
+		return principal.Role(revocation.Role).IsSiteNode()
+	})
+	var staleKeys [][]byte
+	err := errors.Join(
+		kv.ScanPrefix(t, []byte(approvalPrefix), func(key, _ []byte) error {
+			if bytes.HasSuffix(key, []byte("/"+site.Name)) {
+				staleKeys = append(staleKeys, bytes.Clone(key))
+			}
+			return nil
+		}),
+		kv.ScanPrefix(t, []byte(admissionPrefix), func(key, value []byte) error {
+			admission := &pb.SiteAdmission{}
+			err := proto.Unmarshal(value, admission)
+			if !admission.Admitted && slices.Contains(admission.Approvals, site.Name) {
+				staleKeys = append(staleKeys, bytes.Clone(key))
+			}
+			return err
+		}))
+	for _, key := range staleKeys {
+		err = errors.Join(err, t.Delete(key))
+	}
+	_, saveError := t.saveDirectory()
+	return errors.Join(err, saveError,
+		t.deletePrefix(change.getKeyPrefix()), t.deletePrefix(getMemberKey(userTokenPrefix, site.Name, "")))
 }
 
 // HasLeft reports whether site has left the federation, as opposed to being lost.
@@ -153,14 +213,14 @@ func (t *transaction) consumeReturnApprovals(site *pb.Site) error {
 			"their administrators run 'fedstore site approve %s', and then this command works",
 			site.Name, request.RequiredApprovalCount, len(request.Approvals), request.RequestId)
 	}
-	return t.deleteApprovals(change.getKeyPrefix())
+	return t.deletePrefix(change.getKeyPrefix())
 }
 
 // beginExpulsion makes site leave irrevocably. completeLeave then expels it, once nothing depends on it.
 func (t *transaction) beginExpulsion(site *pb.Site, approvals []string) (err error) {
 	site.ExpulsionIndex, site.ExpulsionApprovals = t.entry.Index, approvals
 	site.Leaving, site.AwayStartNs, site.AwayEndNs = true, 0, 0
-	if err := t.deleteApprovals(getMemberKey(approvalPrefix, site.Name, "")); err != nil {
+	if err := t.deletePrefix(getMemberKey(approvalPrefix, site.Name, "")); err != nil {
 		return err
 	}
 	if isMember(site) {

@@ -1,0 +1,194 @@
+package setup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/profile"
+	"github.com/fedstore/fedstore/internal/server/gateway"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+)
+
+func newReplaceAuthorityCommand(environment *command.Environment) *cobra.Command {
+	var configPath string
+	var installs bool
+	subcommand := &cobra.Command{
+		Use:   "replace-authority",
+		Short: "Ask to replace your site's certificate authority; --install completes that after the approvals",
+		Long: "Ask to replace your site's certificate authority, which revokes all its certificates. Run it on the\n" +
+			"gateway's machine. It prints a request for 'fedstore site approve'. After the last approval, stop the\n" +
+			"nodes and run it with --install: that certifies the nodes whose configuration is beside --config, and\n" +
+			"writes an administrator's profile to --profile.",
+		Args: cobra.NoArgs,
+		RunE: func(subcommand *cobra.Command, _ []string) error {
+			node, err := loadGatewayConfig(configPath)
+			if err != nil {
+				return err
+			}
+			if !installs {
+				return requestAuthority(environment, node)
+			}
+			ctx, cancel := environment.WithTimeout(subcommand.Context())
+			defer cancel()
+			return installAuthority(ctx, environment, node)
+		},
+	}
+	subcommand.Flags().StringVar(&configPath, "config", "", "the gateway's configuration file")
+	subcommand.Flags().BoolVar(&installs, "install", false, "put the approved authority into use")
+	markRequired(subcommand, "config")
+	return subcommand
+}
+
+// requestAuthority generates the next authority, unless an earlier run has, and prints its request.
+func requestAuthority(environment *command.Environment, node *config.Node) error {
+	state := node.OpenState()
+	if _, err := identity.LoadCredentials(state); err != nil { // This also makes state seal what it writes.
+		return err
+	}
+	authority, err := identity.LoadNextAuthority(state, node.Site)
+	if errors.Is(err, fs.ErrNotExist) {
+		if authority, err = identity.NewAuthority(node.Site); err == nil {
+			err = authority.SaveAsNext(state)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	change := membership.Change{
+		Site: node.Site, Kind: membership.ChangeAuthority, Certificate: authority.GetCertificate().Raw,
+	}
+	return environment.PrintResult(map[string]string{"site": node.Site, "request_id": change.FormatRequestID()},
+		"The administrators of a key threshold of sites approve the new authority with:\n  fedstore site approve "+
+			change.FormatRequestID()+"\nThen stop the site's nodes, and run this command with --install.")
+}
+
+// installAuthority removes the next authority last, so that an interrupted run can be repeated.
+func installAuthority(ctx context.Context, environment *command.Environment, node *config.Node) error {
+	if err := requireNewOrReplaceable(environment, true, principal.RoleAdmin); err != nil {
+		return err
+	}
+	state := node.OpenState()
+	authority, err := identity.LoadNextAuthority(state, node.Site)
+	if errors.Is(err, fs.ErrNotExist) {
+		return errcode.New(errcode.Invalid, "site %s has no new authority; run this without --install first", node.Site)
+	} else if err != nil {
+		return err
+	}
+	directory, err := fetchApprovedDirectory(ctx, node, state, authority)
+	if err != nil {
+		return err
+	}
+	nodes, err := listStoppedNodes(node)
+	if err != nil {
+		return err
+	}
+	// Whoever stole the old secrets may also know the sealing key.
+	if _, err := state.Seal(true); err != nil {
+		return err
+	}
+	if err := errors.Join(gateway.RemoveWebSecrets(state), authority.Save(state)); err != nil {
+		return err
+	}
+	var certified []string
+	for _, local := range nodes {
+		credentials, err := authority.IssueCredentials(local.GetPrincipal(), identity.CertificateLifetime)
+		if err != nil {
+			return err
+		}
+		localState := local.OpenState()
+		if err := errors.Join(credentials.Save(localState), identity.SaveDirectory(localState, directory)); err != nil {
+			return err
+		}
+		certified = append(certified, local.GetPrincipal().String())
+	}
+	profileDirectory := profile.ResolveDirectory(environment.ProfileDirectory)
+	settings := profile.Settings{Proxy: node.Proxy, NoProxy: node.NoProxy}
+	if err := createAdminProfile(profileDirectory, settings, node.Site, authority, directory); err != nil {
+		return err
+	}
+	if err := identity.RemoveNextAuthority(state); err != nil {
+		return err
+	}
+	return environment.PrintResult(map[string]any{"site": node.Site, "profile": profileDirectory, "nodes": certified},
+		fmt.Sprintf("Installed the new authority for the %s, and wrote an administrator's profile to %s.\n"+
+			"Start those nodes. The site's other nodes, users and agents must enrol again.",
+			strings.Join(certified, ", "), names.EscapeText(profileDirectory)))
+}
+
+// fetchApprovedDirectory returns a directory that lists authority.
+func fetchApprovedDirectory(
+	ctx context.Context, node *config.Node, state *statedir.Store, authority *identity.Authority,
+) (*pb.Directory, error) {
+	trust, err := identity.LoadTrust(state)
+	if err != nil {
+		return nil, err
+	}
+	isApproved := func(directory *pb.Directory) bool {
+		return bytes.Equal(membership.FindSite(directory, node.Site).GetCaCertificate(), authority.GetCertificate().Raw)
+	}
+	if isApproved(trust.GetDirectory()) {
+		return trust.GetDirectory(), nil
+	}
+	// The site's own core may have been cut off before it learned of the replacement.
+	routes := proto.CloneOf(trust.GetDirectory())
+	if own := membership.FindSite(routes, node.Site); own != nil && len(routes.Sites) > 1 {
+		own.CoreAddress = ""
+	}
+	admin, err := openTemporaryAdmin(node, authority, routes)
+	if err != nil {
+		return nil, err
+	}
+	defer admin.Close()
+	directory, err := pb.NewMembershipClient(admin.Core).GetDirectory(ctx, &pb.GetDirectoryRequest{})
+	if errcode.Get(err) == errcode.Denied || err == nil && !isApproved(directory) {
+		return nil, errcode.New(errcode.Denied,
+			"the new authority of site %s is not approved yet; see 'fedstore site requests'", node.Site)
+	}
+	return directory, err
+}
+
+// listStoppedNodes returns the site's nodes whose configuration is beside that of gatewayNode. It fails
+// if one runs, since that could write its old credentials again.
+func listStoppedNodes(gatewayNode *config.Node) ([]*config.Node, error) {
+	entries, err := os.ReadDir(filepath.Dir(gatewayNode.Path))
+	if err != nil {
+		return nil, err
+	}
+	nodes := []*config.Node{gatewayNode}
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != ".toml" {
+			continue
+		}
+		// A further gateway needs the authority too, which 'site add-node' gives it.
+		node, err := config.LoadNode(filepath.Join(filepath.Dir(gatewayNode.Path), entry.Name()))
+		if err == nil && node.Site == gatewayNode.Site && node.Role.IsSiteNode() && node.Role != principal.RoleGateway {
+			nodes = append(nodes, node)
+		}
+	}
+	for _, node := range nodes {
+		listener, err := net.Listen("tcp", node.ListenAddress)
+		if err != nil {
+			return nil, errcode.New(errcode.Conflict, "stop the %s first: %w", node.GetPrincipal(), err)
+		}
+		_ = listener.Close()
+	}
+	return nodes, nil
+}
