@@ -82,7 +82,11 @@ func (a *admissionRecord) recordDirectory(directory *pb.Directory) {
 	if !slices.ContainsFunc(a.peerIDs, func(id uint32) bool { return !slices.Contains(previousIDs, id) }) {
 		return
 	}
+	config := a.runtime.Config
 	a.visitCopies(func(parent string, store *statedir.Store) {
+		if slices.Contains(config.SpareDirectories, parent) && !config.CanWriteSpare(directory.GetFederationId(), parent) {
+			return
+		}
 		if err := cmp.Or(statedir.CreateDirectory(parent), identity.SaveDirectory(store, directory)); err != nil {
 			a.runtime.Logger.Warn("cannot record the admitted sites outside the metadata disks",
 				"directory", parent, "error", err)
