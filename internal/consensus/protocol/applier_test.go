@@ -56,6 +56,20 @@ func (f *applierFixture) applyRequest(requestID string, at time.Duration) *pb.Ra
 	return f.applyCommand(&pb.RaftCommand{Sequence: f.state.GetIndex() + 1, RequestId: []byte(requestID), TimeNs: int64(at)})
 }
 
+func TestCommandsHaveDistinctTimesAfterAClockStepsBack(t *testing.T) {
+	for federationVersion, expected := range map[uint32][]int64{1: {50, 50, 50, 60}, 2: {50, 51, 52, 60}} {
+		f := newApplierFixture(t)
+		f.state = &pb.RaftAppliedState{FederationVersion: federationVersion}
+		f.restartApplier()
+		var actual []int64
+		for index, at := range []time.Duration{50, 20, 30, 60} {
+			f.applyRequest("", at)
+			actual = append(actual, f.entries[index].TimeNanos)
+		}
+		require.Equal(t, expected, actual, "version %d", federationVersion)
+	}
+}
+
 func TestSessionAppliesEachCommandOnceAndInOrder(t *testing.T) {
 	f := newApplierFixture(t)
 	first := &pb.RaftCommand{Boot: 5, Sequence: 1, OldestSequence: 1, TimeNs: 20, Body: []byte("first")}

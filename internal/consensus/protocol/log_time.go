@@ -94,5 +94,9 @@ func (a *Applier) advanceTime(command *pb.RaftCommand) {
 		// expireRequests drops the records of the wrong time, after their full retention.
 		a.state.TimeNs, a.state.RequestExpiryNs = command.GetTimeNs(), command.GetTimeNs()+int64(RequestRetention)
 	}
+	if GetVersion(a.state) >= version.Hashed && command.GetTimeNs() < a.state.GetTimeNs() {
+		// A durable version is selected by its time, so the time must advance while the leader's clock is behind it.
+		a.state.TimeNs++
+	}
 	a.state.TimeNs = max(a.state.GetTimeNs(), command.GetTimeNs())
 }
