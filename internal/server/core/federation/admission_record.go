@@ -32,7 +32,7 @@ type admissionRecord struct {
 
 // visitCopies calls visit concurrently with each copy whose disk is mounted.
 func (a *admissionRecord) visitCopies(visit func(parent string, store *statedir.Store)) {
-	config := a.runtime.Config
+	config, federationID := a.runtime.Config, a.runtime.Trust.GetDirectory().GetFederationId()
 	parents := slices.Clone(config.SpareDirectories)
 	if config.Path != "" {
 		// A systemd unit names a writable directory, and protects that of the configuration.
@@ -41,7 +41,9 @@ func (a *admissionRecord) visitCopies(visit func(parent string, store *statedir.
 	var visits sync.WaitGroup
 	for _, parent := range parents {
 		visits.Go(func() {
-			if statedir.IsUsableSpare(parent) {
+			// Another federation's disk may be mounted in place of one of the site's.
+			isForeign := slices.Contains(config.SpareDirectories, parent) && !config.CanWriteSpare(federationID, parent)
+			if !isForeign && statedir.IsUsableSpare(parent) {
 				visit(parent, statedir.New(filepath.Join(parent, admissionRecordName)))
 			}
 		})
