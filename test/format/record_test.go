@@ -27,6 +27,7 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus/raftstore"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability/simulation"
@@ -131,6 +132,26 @@ func runOtherCommands(t *testing.T, federation *simtest.Federation) {
 	waitForExit(t, federation, 0, federation.GetAdminProfile(ownerSite), "fsck")
 	federation.RunAsAdmin(t, fragment.Site, "disk", "replace", fragment.Disk)
 	waitForStatus(t, federation, status.isHealthy)
+	approveChanges(t, federation)
+}
+
+// approveChanges requires that lostSite is lost, and that expiredSite has left.
+func approveChanges(t *testing.T, federation *simtest.Federation) {
+	federation.RunAsAdmin(t, readerSite, "site", "revoke-node", "store", "stolen")
+	authority, err := identity.NewAuthority(lostSite)
+	require.NoError(t, err)
+	for _, change := range []membership.Change{
+		{Site: expiredSite, Kind: membership.ChangeReturn},
+		{Site: lostSite, Kind: membership.ChangeAuthority, Certificate: authority.GetCertificate().Raw},
+		{Site: expiredSite, Kind: membership.ChangeExpulsion},
+	} {
+		for _, approver := range []string{ownerSite, readerSite, revokedSite} {
+			federation.RunAsAdmin(t, approver, "site", "approve", change.FormatRequestID())
+		}
+	}
+	// The save waits for the new key.
+	publishFiles(t, federation, "data", map[string][]byte{"after-expulsion": fileVersions[0]})
+	waitForExit(t, federation, 0, federation.GetUserProfile(ownerSite), "protect", "data:after-expulsion")
 }
 
 // readReplicaLogs returns the logs of the founder's stopped core, and their applied states, by group.
