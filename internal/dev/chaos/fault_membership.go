@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/dev/chaos/check"
@@ -23,7 +24,8 @@ func (c *campaign) addSite(ctx context.Context, _ *rand.Rand, event *history.Eve
 	event.Sites = []string{addedSite}
 	ctx, cancel := context.WithTimeout(ctx, check.RedundancyRecoveryLimit)
 	defer cancel()
-	return c.federation.AddSite(ctx, sim.SiteTopology{Name: addedSite}, append(c.getLossCandidates(), c.getLeavingSite())...)
+	excludedInviters := slices.Concat(c.getLossCandidates(), c.getReservedSites(), []string{c.getLeavingSite()})
+	return c.federation.AddSite(ctx, sim.SiteTopology{Name: addedSite}, excludedInviters...)
 }
 
 // removeSite drains a site in the background, and erases it as soon as 'site leave' succeeds.

@@ -60,35 +60,45 @@ type lastingFault struct {
 	end         func(ctx context.Context) error
 }
 
-// startLastingFault selects a site that invites no other, and that protects no files.
-func (c *campaign) startLastingFault(random *rand.Rand, event *history.Event,
-	start func(site string) (lastingFault, error),
-) error {
-	candidates := excludeItems(c.getLossCandidates(), c.sites[:largeRoleIndex+1]...)
-	return c.damageSite(shuffleItems(random, candidates), event, func(site string) error {
-		fault, err := start(site)
-		c.damage.lastingFaults.Store(site, fault)
-		return err
-	})
+// getReservedSites returns the sites of the lasting faults: that of the gateway, and that of the store or
+// core, which is an owner's in region north for half of the seeds. They invite no site, and have no other
+// destructive fault.
+func (c *campaign) getReservedSites() []string {
+	if !c.options.ExtendsFaults {
+		return nil
+	}
+	return []string{c.sites[northSiteCount+1], c.sites[drawItem(c.newRandom("reserved"), []int{2, northSiteCount + 2})]}
+}
+
+func (c *campaign) startLastingFault(site string, event *history.Event, fault lastingFault, start func() error) error {
+	c.siteLocks[site].Lock()
+	defer c.siteLocks[site].Unlock()
+	event.Sites, event.Start = []string{site}, c.recorder.GetTime()
+	c.damage.lastingFaults.Store(site, fault)
+	return start()
 }
 
 func newDeadRoleFault(suffix string) injectFunc {
-	return func(c *campaign, ctx context.Context, random *rand.Rand, event *history.Event) error {
-		return c.startLastingFault(random, event, func(site string) (lastingFault, error) {
-			process := site + suffix
+	return func(c *campaign, ctx context.Context, _ *rand.Rand, event *history.Event) error {
+		site := c.getReservedSites()[1]
+		if suffix == "-gateway" {
+			site = c.getReservedSites()[0]
+		}
+		process := site + suffix
+		restart := func(ctx context.Context) error { return c.federation.StartTarget(ctx, process) }
+		return c.startLastingFault(site, event, lastingFault{process, restart}, func() error {
 			if suffix == "-core" && c.options.HasNoOperator {
 				c.damage.markGone(site)
 			}
-			restart := func(ctx context.Context) error { return c.federation.StartTarget(ctx, process) }
-			return lastingFault{process, restart}, c.federation.KillTarget(ctx, process)
+			return c.federation.KillTarget(ctx, process)
 		})
 	}
 }
 
-func (c *campaign) blockStore(ctx context.Context, random *rand.Rand, event *history.Event) error {
-	return c.startLastingFault(random, event, func(site string) (lastingFault, error) {
-		unblock := func(context.Context) error { return c.federation.UnblockPorts() }
-		return lastingFault{end: unblock}, c.blockNode(ctx, site, "store")
+func (c *campaign) blockStore(ctx context.Context, _ *rand.Rand, event *history.Event) error {
+	site, unblock := c.getReservedSites()[1], func(context.Context) error { return c.federation.UnblockPorts() }
+	return c.startLastingFault(site, event, lastingFault{end: unblock}, func() error {
+		return c.blockNode(ctx, site, "store")
 	})
 }
 

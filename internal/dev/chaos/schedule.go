@@ -98,7 +98,7 @@ var extendedSequences = []faultSequence{
 		{"flip-metadata-disk", newBitFlipFault(sim.HoldsMetadata), true},
 		{"revert-site", (*campaign).revertSite, true},
 	}},
-	{name: "roles", minGap: time.Second, maxGap: 4 * time.Second, runsOnce: true, kinds: []faultKind{
+	{name: "roles", minGap: 2 * time.Second, maxGap: 20 * time.Second, runsOnce: true, kinds: []faultKind{
 		{"dead-gateway", newDeadRoleFault("-gateway"), true},
 		{"dead-store", newDeadRoleFault("-store"), true},
 		{"dead-core", newDeadRoleFault("-core"), true},
@@ -223,7 +223,8 @@ func (c *campaign) lockMatchingSites(candidates []string, count int, isMatch fun
 // damageSite runs action on the first candidate that has had no destructive fault, under its lock.
 func (c *campaign) damageSite(candidates []string, event *history.Event, action func(site string) error) error {
 	c.damage.mutex.Lock()
-	candidates = excludeItems(candidates, slices.Concat(c.damage.damagedSites, []string{c.getLeavingSite(), addedSite})...)
+	candidates = excludeItems(candidates, slices.Concat(c.damage.damagedSites, c.getReservedSites(),
+		[]string{c.getLeavingSite(), addedSite})...)
 	c.damage.mutex.Unlock()
 	sites, unlock := c.lockSites(candidates, 1)
 	defer unlock()
