@@ -142,7 +142,9 @@ func copyDirectory(source, destination string) error {
 func (c *campaign) restoreDisks(disks []sim.Disk) (err error) {
 	for _, disk := range disks {
 		for _, file := range readFragmentFiles(getSnapshotPath(disk)) {
-			if _, statError := os.Stat(disk.Path + file.path[len(getSnapshotPath(disk)):]); statError != nil {
+			// A file name has only the stripe, so the disk may now hold another group under it.
+			current, isPresent := readFragmentHeader(disk.Path + file.path[len(getSnapshotPath(disk)):])
+			if !isPresent || current.Group != file.Group || current.Index != file.Index {
 				c.damage.restoredFiles.Store(file.getKey(), true)
 			}
 		}

@@ -1,0 +1,36 @@
+# The campaign without an operator
+
+## Problem
+
+The campaign ran `fsck` before the promised failure. `fsck` corrects damage, so the campaign never tested
+whether `status` tells the truth about the margin. It also had no fault for clocks, hung disks, labels,
+clones or reachability, where most of the losses of 35c7da3 were found.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| How to hang a disk without root | `fsfreeze` and FUSE need privileges. A FIFO in place of a file returns an empty read when it is released, and would block the campaign's own scans | A write lease on every file. It changes no content, and the scans open with `O_NONBLOCK`. It misses descriptors that are already open, and ends after 45 s |
+| Flipped bits, of which `status` cannot know | A short scrub interval finds them, but also hides a faulty reconciliation. With the default interval, a second bad disk at that site exceeds the promise | Both, by the seed's parity: a scrub every 40 s, or the flipped disk is the one that is lost |
+| Which sites hurt most | Random sites rarely hit a stripe that `status` overrates | The campaign hashes the disks itself, and takes the pair with whole groups of the most incomplete stripes |
+| Dead roles | A fault of a few seconds has ended before the promised failure, so a wrong claim costs nothing | They last. One of them replaces the destroyed site, to stay within the tolerance |
+| A check for clock steps | Grants without an expiry survive any clock | Every grant expires in two hours, so a step of three hours that reaches the log breaks `grants` |
+| The default seeds | New sequences compete for the sites, and so change every schedule | Flags |
+
+## What the first runs found
+
+| Seed and mode | Violation | Cause | Fix |
+|---|---|---|---|
+| 1, 2 and 3 | `foreign-disks` | A restarted core wrote its record of admitted sites to every spare directory, also on a foreign disk | It checks the disk's owner, as the other state files do |
+| 1, with an operator | `restore`: four versions read back as later ones | A leader's clock was 20 s ahead, within the permitted skew. The group's time then stood still, so several versions of a file had one time, and `--at` selected only one. With the full skew that lasts 11 minutes | From version 2, a command from a clock that is behind adds a nanosecond |
+
+The first attempt at the second fix made every command's time strictly later. The recorded log has equal
+stamps, and its replay then rejected 27 of 38 confirmations of key shares that it had accepted. The narrower
+rule changes no digest.
+
+## Mistakes in the campaign
+
+- Seed 3 reported missing fragments, because the scan hashed files by a path whose disk had since moved.
+- Seed 8 reported two groups at a site. A rollback had put back an old group's file over a newer one of the same
+  name. Files that a rollback restores were always exempt, but were recognized only by an absent name.
+- Lasting faults first drew among undamaged sites, and two of five seeds had none left. Two are now reserved.
