@@ -56,12 +56,16 @@ func (f *Federation) CloneNode(process string) error {
 	return node.Save(filepath.Join(directory, "node.toml"))
 }
 
-// copyLiveDirectory starts again if a running node removes a file during the copy.
+// copyLiveDirectory starts again if a running node removes a file during the copy. The copy of a
+// directory that a wiped disk lacks is absent too.
 func copyLiveDirectory(destination, source string) (err error) {
 	const maxAttemptCount = 10
 	for range maxAttemptCount {
 		if err := os.RemoveAll(destination); err != nil {
 			return err
+		}
+		if _, err := os.Stat(source); errors.Is(err, fs.ErrNotExist) {
+			return os.MkdirAll(filepath.Dir(destination), 0o700)
 		}
 		if err = os.CopyFS(destination, os.DirFS(source)); !errors.Is(err, fs.ErrNotExist) {
 			break
