@@ -23,6 +23,8 @@ func TestSecretsOfOneSite(t *testing.T) {
 func testRevokedNodesAreRefused(t *testing.T, f *simtest.Federation, data []byte) {
 	f.RequireExit(t, 2, f.GetAdminProfile("site02"), "site", "revoke-node", "core", "core")
 	f.RequireExit(t, 3, f.GetUserProfile("site02"), "site", "revoke-node", "store", "store")
+	f.RequireExit(t, 3, f.GetAdminProfile("site02"), "site", "revoke-node", "store", "stoer")
+	f.RunAsAdmin(t, "site02", "site", "revoke-node", "store", "retired", "--allow-unknown")
 	f.RunAsAdmin(t, "site02", "site", "revoke-node", "store", "store")
 	f.RunAsAdmin(t, "site03", "site", "revoke-node", "gateway", "gateway")
 	waitForStatus(t, f, func(s status) bool {

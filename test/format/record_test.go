@@ -137,7 +137,7 @@ func runOtherCommands(t *testing.T, federation *simtest.Federation) {
 
 // approveChanges requires that lostSite is lost, and that expiredSite has left.
 func approveChanges(t *testing.T, federation *simtest.Federation) {
-	federation.RunAsAdmin(t, readerSite, "site", "revoke-node", "store", "stolen")
+	federation.RunAsAdmin(t, readerSite, "site", "revoke-node", "store", "stolen", "--allow-unknown")
 	authority, err := identity.NewAuthority(lostSite)
 	require.NoError(t, err)
 	for _, change := range []membership.Change{

@@ -30,6 +30,13 @@ func TestDeadStoreIsDeclaredLost(t *testing.T) {
 	f.requireRestorable(t)
 
 	require.NoError(t, f.StartTarget(t.Context(), process))
-	f.waitForStatus(t, func(s status) bool { return s.Sites[2].DiskCount == diskCount })
+	f.waitForStatus(t, func(s status) bool {
+		for _, listed := range s.Sites {
+			if listed.Name == site {
+				return listed.DiskCount == diskCount
+			}
+		}
+		return false
+	})
 	require.Contains(t, string(f.RequireExit(t, 1, admin, "node", "declare-lost", "store").Stderr), "is not down")
 }

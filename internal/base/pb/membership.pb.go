@@ -1472,9 +1472,11 @@ type RevokeCredentialsRequest struct {
 	// A user of the actor's site, or "admin" for its administrators.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// "gateway" or "store" makes name that of a node of the actor's site, and revokes that name for good.
-	NodeRole      string `protobuf:"bytes,2,opt,name=node_role,json=nodeRole,proto3" json:"node_role,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeRole string `protobuf:"bytes,2,opt,name=node_role,json=nodeRole,proto3" json:"node_role,omitempty"`
+	// The node may be one that has neither been enrolled nor run under version 2.
+	AllowUnknownNode bool `protobuf:"varint,3,opt,name=allow_unknown_node,json=allowUnknownNode,proto3" json:"allow_unknown_node,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RevokeCredentialsRequest) Reset() {
@@ -1519,6 +1521,13 @@ func (x *RevokeCredentialsRequest) GetNodeRole() string {
 		return x.NodeRole
 	}
 	return ""
+}
+
+func (x *RevokeCredentialsRequest) GetAllowUnknownNode() bool {
+	if x != nil {
+		return x.AllowUnknownNode
+	}
+	return false
 }
 
 type GetUserRequest struct {
@@ -1971,10 +1980,11 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x16SetUserDisabledRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bdisabled\x18\x02 \x01(\bR\bdisabled\x12)\n" +
-	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\"Q\n" +
+	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\"\x85\x01\n" +
 	"\x18RevokeCredentialsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\tnode_role\x18\x02 \x01(\tB\x04\x88\xb5\x18\x02R\bnodeRole\"$\n" +
+	"\tnode_role\x18\x02 \x01(\tB\x04\x88\xb5\x18\x02R\bnodeRole\x122\n" +
+	"\x12allow_unknown_node\x18\x03 \x01(\bB\x04\x88\xb5\x18\x02R\x10allowUnknownNode\"$\n" +
 	"\x0eGetUserRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"p\n" +
 	"\x12RedeemTokenRequest\x12\x12\n" +

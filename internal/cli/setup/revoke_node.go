@@ -14,7 +14,8 @@ import (
 )
 
 func newRevokeNodeCommand(environment *command.Environment) *cobra.Command {
-	return &cobra.Command{
+	var allowsUnknown bool
+	revoke := &cobra.Command{
 		Use:   "revoke-node gateway|store NAME",
 		Short: "Refuse the certificates of a gateway or store of your site for good",
 		Long: "Refuse the certificates of a gateway or store of your site for good. NAME is the name in its\n" +
@@ -29,7 +30,7 @@ func newRevokeNodeCommand(environment *command.Environment) *cobra.Command {
 			if err := principal.ValidateName(arguments[0], node.Name); err != nil {
 				return err
 			}
-			request := &pb.RevokeCredentialsRequest{NodeRole: arguments[0], Name: node.Name}
+			request := &pb.RevokeCredentialsRequest{NodeRole: arguments[0], Name: node.Name, AllowUnknownNode: allowsUnknown}
 			if _, err := pb.NewMembershipClient(admin.Core).RevokeCredentials(ctx, request); err != nil {
 				return err
 			}
@@ -40,4 +41,6 @@ func newRevokeNodeCommand(environment *command.Environment) *cobra.Command {
 			return environment.PrintResult(map[string]string{"role": arguments[0], "name": node.Name}, text)
 		}),
 	}
+	revoke.Flags().BoolVar(&allowsUnknown, "allow-unknown", false, "revoke the name even if the site has no record of such a node")
+	return revoke
 }

@@ -71,13 +71,15 @@ func (s *service) DeclareStoreLost(ctx context.Context, request *pb.DeclareStore
 			return nil, err
 		}
 		state.Close()
+		// A store that other sites cannot read is down too, but its next report would undo the declaration.
+		isReporting := caller.Site == s.site && time.Since(s.heartbeats.getLastHeartbeat(request.Name)) < storeTimeout
 		switch store := state.table.GetStore(caller.Site, request.Name); {
 		case store == nil:
 			return nil, errcode.New(errcode.NotFound, "site %s has no store %.80q; 'fedstore disk list' shows the names",
 				caller.Site, request.Name)
 		case placement.IsStoreLost(store):
 			return &pb.Empty{}, nil
-		case store.Down:
+		case store.Down && !isReporting:
 			return &pb.Empty{}, s.updateStore(ctx, caller.Site, &pb.StorageStore{Name: store.Name, PublicKey: store.PublicKey})
 		case time.Since(start) > 3*storeTimeout:
 			return nil, errcode.New(errcode.Conflict,

@@ -314,11 +314,33 @@ func (s *service) SetUserDisabled(ctx context.Context, request *pb.SetUserDisabl
 
 func (s *service) RevokeCredentials(ctx context.Context, request *pb.RevokeCredentialsRequest) (*pb.Directory, error) {
 	if request.NodeRole != "" {
-		if err := s.requireVersion(ctx, version.Hashed); err != nil {
+		if err := s.checkNodeRevocation(ctx, request); err != nil {
 			return nil, err
 		}
 	}
 	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_RevokeCredentials{RevokeCredentials: request}}, &pb.Directory{})
+}
+
+// checkNodeRevocation refuses a mistyped name, whose revocation would leave the intended node valid.
+func (s *service) checkNodeRevocation(ctx context.Context, request *pb.RevokeCredentialsRequest) error {
+	admin, err := transport.RequirePeer(ctx, principal.RoleAdmin)
+	if err != nil {
+		return err
+	}
+	if err := s.requireVersion(ctx, version.Hashed); err != nil || request.AllowUnknownNode {
+		return err
+	}
+	state, err := s.getCurrentState(ctx)
+	if err != nil {
+		return err
+	}
+	node := principal.Principal{Site: admin.Site, Role: principal.Role(request.NodeRole), Name: request.Name}
+	record, err := membership.GetNodeRecord(state, node)
+	if err == nil && record.Epoch == 0 && len(record.PublicKey) == 0 {
+		err = errcode.New(errcode.NotFound, "site %s has no record of a %.20s named %.80q; check the name, or pass "+
+			"--allow-unknown for a node that last ran before federation version 2", node.Site, node.Role, node.Name)
+	}
+	return err
 }
 
 func (s *service) ListUsers(_ *pb.Empty, stream grpc.ServerStreamingServer[pb.User]) error {
