@@ -81,3 +81,15 @@ took its image from a stopped core, and so did not fork 35c7da3. Writing the dir
 too, so the record is a store of its own. The system disk has a copy because all data disks may be
 reverted together. An image of the whole machine from before the first admission is identical to a
 federation of one that restarts, so nothing on that machine can tell them apart.
+
+## The wait for other sites cost availability
+
+At first every restarted voter waited for silent sites. The campaign nearly always has one, so each
+restart took 2 s longer, and overlapping faults then left no instant with a majority: 3 of 40 seeds (126,
+129 and 135) failed their coverage or the 30 s of a grant, against 0 of 32 before the wait.
+
+Skipping a site whose connection is refused would not help in a partition, and was not built. The wait
+guards only against answerers with old disks, and a voter that has finished its own recovery has none. So
+answers now say that, and during the wait only such answers count. A single restart is as fast as at
+35c7da3 again, and `TestAcknowledgementOfAnEarlierBootDoesNotCount` no longer needs a shortened wait.
+A restart of most voters together still waits.

@@ -840,7 +840,9 @@ type RaftAnswer struct {
 	// Voter sets in the answerer's log that it has not applied.
 	PendingVoterSets []*RaftVoterSet `protobuf:"bytes,9,rep,name=pending_voter_sets,json=pendingVoterSets,proto3" json:"pending_voter_sets,omitempty"`
 	// Term of the entry at commit, for a restarted replica. Version 1 omits it.
-	CommitTerm    uint64 `protobuf:"varint,10,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	CommitTerm uint64 `protobuf:"varint,10,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	// For a restarted replica: the answerer has finished its own recovery. Version 1 omits it.
+	HasRecovered  bool `protobuf:"varint,11,opt,name=has_recovered,json=hasRecovered,proto3" json:"has_recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +945,13 @@ func (x *RaftAnswer) GetCommitTerm() uint64 {
 		return x.CommitTerm
 	}
 	return 0
+}
+
+func (x *RaftAnswer) GetHasRecovered() bool {
+	if x != nil {
+		return x.HasRecovered
+	}
+	return false
 }
 
 // RaftPull subscribes a learner to the committed entries of a replica for a few seconds.
@@ -2133,7 +2142,7 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12&\n" +
 	"\x0fvoter_set_index\x18\x03 \x01(\x04R\rvoterSetIndex\x12#\n" +
 	"\ris_background\x18\x04 \x01(\bR\fisBackground\x12$\n" +
-	"\x0evoter_set_term\x18\x05 \x01(\x04R\fvoterSetTerm\"\xee\x02\n" +
+	"\x0evoter_set_term\x18\x05 \x01(\x04R\fvoterSetTerm\"\x93\x03\n" +
 	"\n" +
 	"RaftAnswer\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
@@ -2148,7 +2157,8 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\x12pending_voter_sets\x18\t \x03(\v2\x19.fedstore.v1.RaftVoterSetR\x10pendingVoterSets\x12\x1f\n" +
 	"\vcommit_term\x18\n" +
 	" \x01(\x04R\n" +
-	"commitTerm\"s\n" +
+	"commitTerm\x12#\n" +
+	"\rhas_recovered\x18\v \x01(\bR\fhasRecovered\"s\n" +
 	"\bRaftPull\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +

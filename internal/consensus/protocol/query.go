@@ -81,7 +81,7 @@ func (g *group) makeAnswer(round, knownVoterSetIndex uint64) *pb.RaftAnswer {
 		IsLeader: g.role == raft.StateLeader && commitTerm == g.log.term,
 	}
 	if round == recoveryRound {
-		answer.CommitTerm = commitTerm
+		answer.CommitTerm, answer.HasRecovered = commitTerm, !g.recovery.isActive
 	}
 	applied := g.getVoterSet()
 	if g.snapshots.installingIndex != 0 {

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -29,8 +30,9 @@ const (
 // Those that have not taken effect yet never will: the answerers attach the new boot to their own
 // votes and acknowledgements, and discardPromises then drops them.
 //
-// Those bounds hold while the answerers' own disks are current. In case they are not, the replica
-// also waits for the other sites that it can reach, and both floors cover what any site has committed.
+// Those bounds hold while the answerers' own disks are current, which is known only of those that have
+// finished their own recovery. Before it counts the others, the replica waits for every site that it
+// can reach, and both floors cover what any site has committed.
 type recovery struct {
 	isActive bool
 	answers  quorumResponses
@@ -42,6 +44,8 @@ type recovery struct {
 	committed position
 	// sufficientAt is when the voters' answers first sufficed, or 0.
 	sufficientAt time.Duration
+	// hasWaited states that the wait for other sites has ended, so that every answer counts.
+	hasWaited bool
 }
 
 func (r *recovery) canAcknowledge() bool { return !r.isActive || r.hasFloors }
@@ -86,6 +90,7 @@ func (g *group) receiveRecoveryAnswer(p *peer, answer *pb.RaftAnswer) {
 	// Every answer since the start is a valid bound, so the lowest counts.
 	if earlier := g.recovery.answers[p.boot.GetRaftId()]; earlier != nil {
 		answer.Term = min(answer.GetTerm(), earlier.GetTerm())
+		answer.HasRecovered = answer.GetHasRecovered() && earlier.GetHasRecovered()
 		if comparePositions(getLastKey(earlier), getLastKey(answer)) < 0 {
 			answer.LastTerm, answer.LastIndex = earlier.GetLastTerm(), earlier.GetLastIndex()
 		}
@@ -101,12 +106,16 @@ func omitJointSets(pending []*pb.RaftVoterSet) []*pb.RaftVoterSet {
 	return slices.DeleteFunc(slices.Clone(pending), func(set *pb.RaftVoterSet) bool { return len(set.GetOutgoingVoters()) > 1 })
 }
 
-func (g *group) updateRecoveryFloors() {
-	state := &g.recovery
-	if !state.isActive {
-		return
-	}
-	g.isDirty = true
+// recoveryBounds is what a set of answers shows of the decisions that took effect.
+type recoveryBounds struct {
+	term        uint64
+	log         position
+	base        *pb.RaftVoterSet
+	electorates [][]uint64
+}
+
+// findRecoveryBounds returns nil if answers do not suffice.
+func (g *group) findRecoveryBounds(answers quorumResponses) *recoveryBounds {
 	// getCount is the number of other voters that meet every majority in a voter besides this one.
 	getCount := func(voters []uint64) int {
 		if len(voters) == 1 && slices.Contains(voters, g.replica.options.RaftID) {
@@ -125,10 +134,10 @@ func (g *group) updateRecoveryFloors() {
 		if g.log.getLastPosition() == logBound {
 			ownPending = omitJointSets(g.log.voterSets)
 		}
-		base, electorates = state.answers.getElectorates(g.getVoterSet(), ownPending, func(answer *pb.RaftAnswer) bool { return getLastKey(answer) == logBound })
-		nextBound, isSufficient := state.answers.findBound(electorates, getCount, getLastKey)
+		base, electorates = answers.getElectorates(g.getVoterSet(), ownPending, func(answer *pb.RaftAnswer) bool { return getLastKey(answer) == logBound })
+		nextBound, isSufficient := answers.findBound(electorates, getCount, getLastKey)
 		if !isSufficient {
-			return
+			return nil
 		}
 		if slices.ContainsFunc(electorates, func(voters []uint64) bool { return getCount(voters) == 0 }) {
 			// As the only voter, this replica may have committed its whole log.
@@ -140,14 +149,33 @@ func (g *group) updateRecoveryFloors() {
 			break
 		}
 	}
-	if g.isSoleVoter(base) && !g.canResumeAsSoleVoter(base) || !g.isSoleVoter(base) && g.awaitsOtherSites(electorates) {
-		return
-	}
-	termBound, _ := state.answers.findBound(electorates, getCount, getTermKey)
+	termBound, _ := answers.findBound(electorates, getCount, getTermKey)
 	// Decisions of earlier voter sets precede base.
 	logBound = slices.MaxFunc([]position{logBound, {base.GetTerm(), base.GetIndex()}}, comparePositions)
-	state.termFloor = min(state.termFloor, max(termBound.term, base.GetTerm()))
-	state.logFloor = slices.MinFunc([]position{state.logFloor, logBound}, comparePositions)
+	return &recoveryBounds{term: max(termBound.term, base.GetTerm()), log: logBound, base: base, electorates: electorates}
+}
+
+func (g *group) updateRecoveryFloors() {
+	state := &g.recovery
+	if !state.isActive {
+		return
+	}
+	g.isDirty = true
+	bounds := g.findRecoveryBounds(state.answers)
+	switch {
+	case bounds == nil || g.isSoleVoter(bounds.base) && !g.canResumeAsSoleVoter(bounds.base):
+		return
+	case g.isSoleVoter(bounds.base) || !g.awaitsOtherSites(bounds.electorates):
+		state.hasWaited = true
+	default:
+		recovered := maps.Clone(state.answers)
+		maps.DeleteFunc(recovered, func(_ uint64, answer *pb.RaftAnswer) bool { return !answer.GetHasRecovered() })
+		if bounds = g.findRecoveryBounds(recovered); bounds == nil || g.isSoleVoter(bounds.base) {
+			return
+		}
+	}
+	state.termFloor = min(state.termFloor, bounds.term)
+	state.logFloor = slices.MinFunc([]position{state.logFloor, bounds.log}, comparePositions)
 	state.termFloor = max(state.termFloor, state.committed.term)
 	state.logFloor = slices.MaxFunc([]position{state.logFloor, state.committed}, comparePositions)
 	state.hasFloors = true
@@ -158,7 +186,7 @@ func (g *group) updateRecoveryFloors() {
 // answered may still do so in time.
 func (g *group) awaitsOtherSites(electorates [][]uint64) bool {
 	r, state := g.replica, &g.recovery
-	if state.hasFloors || !slices.Contains(slices.Concat(electorates...), r.options.RaftID) {
+	if state.hasWaited || !slices.Contains(slices.Concat(electorates...), r.options.RaftID) {
 		return false
 	}
 	state.sufficientAt = cmp.Or(state.sufficientAt, r.now)

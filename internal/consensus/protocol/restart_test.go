@@ -16,7 +16,6 @@ import (
 func TestAcknowledgementOfAnEarlierBootDoesNotCount(t *testing.T) {
 	t.Parallel()
 	options := makeOptions(5, 1, 2*time.Millisecond)
-	options.ReconnectDelay = protocol.TickInterval // Site 2 must recover before site 1 steps down.
 	w := simulation.NewWorld(t, options)
 	require.True(t, w.GetStatus(1, 0).IsLeader)
 	w.BackUpDisk(2)
