@@ -63,3 +63,15 @@ themselves. A store records the history that it follows, and a bound on the inde
 before it acts; it refuses a history that does not start above that bound. A fixed distance would need
 no later writes, but would refuse harmless restores by 35c7da3. A key holder joins no attempt whose
 epoch it has already seen activated.
+
+## Cores that miss a restore
+
+A core that was down during a restore came back with the earlier history, and only its log said so. `status`
+advised `core recover`, which succeeded; at four of seven sites it let them elect leaders of their own, with
+no warning. Both sides now raise `histories_differ` in place of `core_waiting`, and refuse `core recover`.
+
+The condition lasts until the peer sends an envelope without that history, is declared lost, or the core
+restarts. Ending it when the peer falls silent would let a short outage permit the recovery. `core recover`
+waits until 6 s after the core's start, since it could otherwise precede the first envelope. A core that
+reaches no peer of the other history cannot know of it, and still accepts the command.
+On 35c7da3 the test fails because the core that missed the restore raises no warning.

@@ -43,10 +43,41 @@ func (n *Node) ListReplicationWarnings() (warnings []*pb.Warning) {
 			aheadSites = n.mergeSiteNames(aheadSites, status.Recovery.AheadSiteIDs)
 		}
 	}
-	if len(silentSites)+len(aheadSites) > 0 {
+	// core_waiting advises `core recover`, which TrustDisk refuses while histories differ.
+	if message := n.describeOtherHistories(); message != "" {
+		addWarning("histories_differ", true, message)
+	} else if len(silentSites)+len(aheadSites) > 0 {
 		addWarning("core_waiting", true, describeRecovery(silentSites, aheadSites))
 	}
 	return warnings
+}
+
+// describeOtherHistories names the peers of another history and the cores to reset, or returns "".
+func (n *Node) describeOtherHistories() string {
+	peers := n.peers.Load()
+	if peers == nil {
+		return ""
+	}
+	var laterIDs, earlierIDs []uint32
+	for _, peer := range *peers {
+		if peer.HasLaterLineage {
+			laterIDs = append(laterIDs, peer.SiteID)
+		} else if peer.HasOtherLineage {
+			earlierIDs = append(earlierIDs, peer.SiteID)
+		}
+	}
+	switch {
+	case len(laterIDs) > 0:
+		return fmt.Sprintf("the cores of %s follow a later 'fedstore core restore' than the core of %s; "+
+			"stop that core, run 'fedstore core reset' at %[2]s, and start it",
+			strings.Join(n.mergeSiteNames(nil, laterIDs), ", "), n.config.Site)
+	case len(earlierIDs) > 0:
+		return fmt.Sprintf("the cores of %s have a history from before the last 'fedstore core restore'; "+
+			"at each of those sites, stop the core, run 'fedstore core reset', and start it",
+			strings.Join(n.mergeSiteNames(nil, earlierIDs), ", "))
+	default:
+		return ""
+	}
 }
 
 func (n *Node) mergeSiteNames(names []string, siteIDs []uint32) []string {

@@ -34,7 +34,8 @@ func TestRestoringABackupTwiceRepeatsNothing(t *testing.T) {
 	const siteCount = 5
 	f := startFederation(t, siteCount, 2)
 	f.saveCollection("original")
-	f.restoreBackup("site02", f.takeBackup())
+	f.checkRestoreWithStoppedCores("site05")
+	f.checkRestoreWithStoppedCores("site03", "site04", "site05")
 	f.waitUntilHealthy(1, nil)
 	backup := f.takeBackup()
 

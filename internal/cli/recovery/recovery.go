@@ -134,7 +134,8 @@ func newRecoverCommand(environment *command.Environment) *cobra.Command {
 		Use: "recover", Short: "Vouch that this site's metadata disk is current, so that its core votes again", Args: cobra.NoArgs,
 		Long: `A restarted core votes only after enough other voters have told it what it may have forgotten.
 If they are gone for good, this command ends the wait. Do not run it if the metadata disks were
-restored from a copy: committed changes could be lost.`,
+restored from a copy: committed changes could be lost. It is refused while another core follows a
+different 'core restore'.`,
 		RunE: runSession(environment, func(ctx context.Context, s session, _ []string) error {
 			status, err := s.getStatus(ctx, &pb.ReplicaStatusRequest{})
 			if err != nil {
@@ -148,13 +149,13 @@ restored from a copy: committed changes could be lost.`,
 					result.Groups = append(result.Groups, raftgroup.Format(group.GetGroup()))
 				}
 			}
-			if len(result.Groups) == 0 {
-				return s.PrintResult(result, "the core is not waiting for other voters; nothing was changed")
-			}
 			ctx, cancel := s.WithTimeout(ctx)
 			defer cancel()
 			if _, err := s.core.TrustDisk(ctx, &pb.Empty{}); err != nil {
 				return s.describeError(err)
+			}
+			if len(result.Groups) == 0 {
+				return s.PrintResult(result, "the core is not waiting for other voters; nothing was changed")
 			}
 			return s.PrintResult(result, "the core now takes part in "+strings.Join(result.Groups, ", "))
 		}),

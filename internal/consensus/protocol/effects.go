@@ -124,4 +124,7 @@ type PeerStatus struct {
 	// AnsweredAt is when it last showed that it hears this core too, or 0.
 	AnsweredAt  time.Duration
 	MirrorCount int
+	// HasOtherLineage states that its last envelope came from another history, and HasLaterLineage that
+	// that history has the higher terms.
+	HasOtherLineage, HasLaterLineage bool
 }

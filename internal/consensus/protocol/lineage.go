@@ -42,7 +42,7 @@ func (r *Replica) sharesLineage(p *peer, lineage uint64) bool {
 		r.options.Logger.Error("ignoring a core because only one of us follows the last `core restore`; the site with the older history must run `core reset`",
 			"site_id", p.siteID, "is_own_history_older", own < lineage)
 	}
-	p.hasOtherLineage = isOther
+	p.hasOtherLineage, p.hasLaterLineage = isOther, isOther && own < lineage
 	return !isOther
 }
 

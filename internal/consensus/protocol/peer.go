@@ -44,6 +44,8 @@ type peer struct {
 	// isLowBandwidth states that the directory declares its link far slower than most.
 	isLowBandwidth  bool
 	hasOtherLineage bool
+	// hasLaterLineage states that the other lineage is above this replica's.
+	hasLaterLineage bool
 	// deferredQueries are recovery queries that wait for the boot table to become durable.
 	deferredQueries []*pb.RaftQuery
 }
@@ -120,6 +122,7 @@ func (r *Replica) GetPeers() []PeerStatus {
 	for i, p := range r.peers {
 		statuses[i] = PeerStatus{SiteID: p.siteID, HeardAt: p.heardAt, RoundTrip: p.roundTrip, MirrorCount: int(p.mirrorCount)}
 		statuses[i].AnsweredAt = p.answeredAt
+		statuses[i].HasOtherLineage, statuses[i].HasLaterLineage = p.hasOtherLineage, p.hasLaterLineage
 	}
 	return statuses
 }
