@@ -183,7 +183,10 @@ func TestReadsAreAuditedOrRefused(t *testing.T) {
 	}, lines)
 
 	for _, directory := range f.server.runtime.Config.StateDirectories {
-		require.NoError(t, os.RemoveAll(directory))
+		// The server recreates a missing directory within a second, so a file takes its name.
+		require.NoError(t, os.Rename(directory, directory+"-removed"))
+		require.NoError(t, os.WriteFile(directory, nil, 0o600))
+		require.NoError(t, os.RemoveAll(directory+"-removed"))
 	}
 	_, err = f.authorizeRead(bob, "study", origin, files)
 	requireCode(t, errcode.Unavailable, err)
