@@ -75,3 +75,23 @@ restarts. Ending it when the peer falls silent would let a short outage permit t
 waits until 6 s after the core's start, since it could otherwise precede the first envelope. A core that
 reaches no peer of the other history cannot know of it, and still accepts the command.
 On 35c7da3 the test fails because the core that missed the restore raises no warning.
+
+## Agents after a restore
+
+A restore fenced every publishing epoch, but an idle agent sends nothing and so never learned of it.
+`protect` lists the index, found nothing unsaved, and exited with 0 while a published file had no copy.
+
+| Option | Verdict |
+|---|---|
+| Every agent sends an empty batch periodically | Log entries forever for a rare event, and `protect` could still run between two of them |
+| `protect` always scans first | A walk of the whole collection for each call, and it fails whenever the directory is unmounted |
+| Watch the directory's version, and confirm the epoch in `protect` | Chosen. A restore raises the version by 2^40 or more, and every node already follows it |
+
+`protect` confirms its epoch with an empty batch after its work, not before, so that one commit also covers
+a restore during the work; if the batch is refused, it starts again. Correcting the cache from the index
+erases the evidence that files are missing, so the cache first records that a scan is due. That key
+survives a restart, and 35c7da3 never reads it. The price is that after a lost cache, too, the first
+`protect` scans the collection.
+
+A release that was undone after the backup comes back with the restore. It already got its whole
+retention period again, but nothing told anyone to use that time; the command's output now does.

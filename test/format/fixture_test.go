@@ -270,6 +270,8 @@ func (f *fixture) checkBackup(t *testing.T) {
 		configuration := filepath.Join(f.Directory, "sites", site, "config", "core.toml")
 		f.RunAsAdmin(t, site, append(arguments, "--config", configuration)...)
 	}
+	// An agent that ran through the restore would publish "later" again.
+	require.NoError(t, f.KillTarget(t.Context(), ownerSite+"-agent"))
 	for _, site := range liveSites {
 		require.NoError(t, f.KillTarget(t.Context(), site+"-core"))
 		runOffline(site, "core", "reset")

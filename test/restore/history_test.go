@@ -37,6 +37,8 @@ func TestRestoringABackupTwiceRepeatsNothing(t *testing.T) {
 	f.checkRestoreWithStoppedCores("site05")
 	f.checkRestoreWithStoppedCores("site03", "site04", "site05")
 	f.waitUntilHealthy(1, nil)
+	f.checkRepublication()
+	f.waitUntilHealthy(3, nil)
 	backup := f.takeBackup()
 
 	f.restoreBackup("site02", backup)
@@ -47,7 +49,7 @@ func TestRestoringABackupTwiceRepeatsNothing(t *testing.T) {
 
 	f.restoreBackup("site03", backup)
 	f.saveCollection("later")
-	f.waitUntilHealthy(2, fragments)
+	f.waitUntilHealthy(4, fragments)
 	f.waitUntilReadable("original", "later")
 	require.Greater(t, f.addSite("site07", siteCount+1), lostEpoch)
 	f.waitUntilReadable("original", "later")

@@ -114,7 +114,8 @@ site then stops its core, runs 'core reset' and starts it again. Until it does, 
 metadata and is ignored.
 
 Changes after the backup are lost. Because revocations may be among them, every grant is revoked and
-listed. Fragments written after the backup are kept.`,
+listed. Fragments written after the backup are kept, but owners must run 'protect' again. Each released
+copy gets its whole retention period again, in which any 'unprotect --undo' must be repeated.`,
 	}, func(ctx context.Context, stopped stoppedCore, arguments []string) error {
 		file, err := os.Open(arguments[0])
 		if err != nil {
@@ -212,6 +213,9 @@ func (r *restoration) formatText() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "restored the metadata of %s; start this core, then run 'fedstore core reset' at every other site\n", r.BackupTime.Format(time.RFC3339))
 	text.WriteString("later changes are lost, among them new sites and users; repeat any 'user disable', 'user revoke-credentials', 'project remove' and 'transfer' before granting again\n")
+	fmt.Fprintf(&text, "released copies are deleted %s from now; review the pending deletions in 'fedstore status', "+
+		"and repeat any 'unprotect --undo' that followed the backup\n", time.Duration(r.directory.GetRetentionPeriodNs()))
+	text.WriteString("tell owners to run 'protect' again for what they saved after the backup\n")
 	fmt.Fprintf(&text, "revoked grants: %d", len(r.RevokedGrants))
 	for _, grant := range r.RevokedGrants {
 		text.WriteString("\n  " + names.EscapeText(fmt.Sprintf("%s %s (%s)", grant.Project, grant.User, grant.Role)))

@@ -20,6 +20,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
 	"github.com/fedstore/fedstore/internal/server/agent/publisher"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 	"github.com/fedstore/fedstore/internal/server/node"
 )
@@ -48,6 +49,8 @@ type agent struct {
 
 	mutex sync.Mutex
 	epoch *epoch
+	// lastEpochNumber is that of the last epoch that has begun, or 0.
+	lastEpochNumber uint64
 	// owner is NAME@SITE of the user that the agent publishes for; empty until an epoch has begun.
 	owner string
 	// collections holds the agent's collections by ID. The messages are immutable.
@@ -62,6 +65,9 @@ type epoch struct {
 	begun   chan struct{}
 	session *publisher.Session
 	err     error
+	// stop ends the session, and ended is closed when it has ended.
+	stop  context.CancelFunc
+	ended chan struct{}
 }
 
 // New registers the agent's handlers on runtime.Server.
@@ -87,10 +93,11 @@ func New(runtime *node.Runtime) (node.Service, error) {
 }
 
 func (a *agent) runUntilStopped(ctx context.Context) error {
+	directoryVersion := a.runtime.Trust.GetDirectory().GetVersion()
 	if _, err := a.getEpoch(ctx); err != nil && ctx.Err() == nil {
 		a.runtime.Logger.Error("cannot publish; the next request tries again", "error", err)
 	}
-	<-ctx.Done()
+	a.watchRestores(ctx, directoryVersion)
 	a.mutex.Lock()
 	a.stop()
 	a.mutex.Unlock()
@@ -112,7 +119,7 @@ func (a *agent) startBackground(work func(context.Context)) bool {
 func (a *agent) getEpoch(ctx context.Context) (*epoch, error) {
 	a.mutex.Lock()
 	if a.epoch == nil || a.epoch.hasEnded() {
-		next := &epoch{begun: make(chan struct{})}
+		next := &epoch{begun: make(chan struct{}), ended: make(chan struct{})}
 		if !a.startBackground(func(ctx context.Context) { a.runEpoch(ctx, next) }) {
 			a.mutex.Unlock()
 			return nil, errStopping
@@ -139,6 +146,9 @@ func (e *epoch) hasEnded() bool {
 }
 
 func (a *agent) runEpoch(ctx context.Context, current *epoch) {
+	defer close(current.ended)
+	ctx, current.stop = context.WithCancel(ctx)
+	defer current.stop()
 	current.session, current.err = a.beginSession(ctx)
 	close(current.begun)
 	if current.err != nil {
@@ -154,11 +164,23 @@ func (a *agent) beginSession(ctx context.Context) (*publisher.Session, error) {
 	if err != nil {
 		return nil, err
 	}
+	a.mutex.Lock()
+	isRestored := a.lastEpochNumber != 0 && response.Epoch > a.lastEpochNumber+minRestoreGap
+	a.mutex.Unlock()
+	if isRestored {
+		a.runtime.Logger.Warn("the metadata was restored from a backup; publishing every collection again")
+		if response.Collections, err = a.repeatRegistrations(ctx, response.Collections); err != nil {
+			return nil, err
+		}
+	}
 	for _, collection := range response.Collections {
 		a.setCollection(collection, 0)
+		if isRestored {
+			a.queueChange(collection.Name, "", scan.ScopeSubtree)
+		}
 	}
 	a.mutex.Lock()
-	a.owner = response.GetPublisher().GetOwner()
+	a.owner, a.lastEpochNumber = response.GetPublisher().GetOwner(), response.Epoch
 	a.mutex.Unlock()
 	database, err := a.cache.Acquire()
 	if err != nil {

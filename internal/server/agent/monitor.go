@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,8 @@ func (a *agent) setCollection(collection *pb.Collection, firstScanDelay time.Dur
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	u, old := a.getUpdaterLocked(collection.Name), a.collections[collection.Id]
+	// After a restore, a name may have another ID.
+	maps.DeleteFunc(a.collections, func(_ uint64, other *pb.Collection) bool { return other.Name == collection.Name })
 	a.collections[collection.Id] = collection
 	if u.monitor != nil && (collection.Unpublished || collection.Incarnation != old.GetIncarnation()) {
 		u.monitor.stop()

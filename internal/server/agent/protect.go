@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"slices"
 
@@ -28,6 +29,8 @@ type protectTarget struct {
 	conflict error
 	// hasShorterRetention is set if an earlier copy is retained for less time than the request asks.
 	hasShorterRetention bool
+	// failureCount counts the earlier attempts whose epoch ended.
+	failureCount int
 }
 
 // Protect implements pb.AgentServer.
@@ -46,7 +49,13 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 	var conflict error
 	for i := 0; i < len(targets); i++ {
 		target, earlierTotals := targets[i], totals
-		err := protect.Run(ctx, protect.Job{
+		reportProgress := func() { _ = stream.Send(addProtectCounts(&pb.ProtectProgress{}, totals)) }
+		current, incompleteErr, err := a.completeIndex(ctx, target.collection.Name, reportProgress)
+		if err != nil {
+			return err
+		}
+		target.collection = a.findCollection(target.collection.Name)
+		err = protect.Run(ctx, protect.Job{
 			Runtime: a.runtime, Source: source, Collection: target.collection, Region: cmp.Or(target.copyRegion, request.Region), RetainUntilNanos: request.RetainUntilNs,
 			Files: a.listUnsavedFiles(ctx, request, target),
 			Report: func(progress *pb.ProtectProgress) {
@@ -62,10 +71,21 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 		if err != nil {
 			return err
 		}
-		if err := a.extendRetention(ctx, request, target, func() { _ = stream.Send(addProtectCounts(&pb.ProtectProgress{}, totals)) }); err != nil {
+		if err := a.extendRetention(ctx, request, target, reportProgress); err != nil {
 			return err
 		}
-		conflict = cmp.Or(conflict, target.conflict)
+		err = a.confirmEpoch(ctx, current, target.collection)
+		if errors.Is(err, errEpochEnded) && target.failureCount+1 < maxUpdateAttemptCount {
+			targets = append(targets, &protectTarget{
+				collection: target.collection, path: target.path, copyRegion: target.copyRegion,
+				failureCount: target.failureCount + 1,
+			})
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		conflict = cmp.Or(conflict, target.conflict, incompleteErr)
 		for _, region := range target.otherRegions {
 			targets = append(targets, &protectTarget{collection: target.collection, path: target.path, copyRegion: region})
 		}

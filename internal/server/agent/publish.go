@@ -79,6 +79,9 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 			epoch: current, collection: collection, isIndexEmpty: isEmpty, confirmsEpoch: !isEmpty, targets: scan.WholeTree, job: job,
 		})
 		reporter.addPosition(position, false)
+		if err == nil && !request.DryRun {
+			a.markScanned(collection)
+		}
 		return err
 	})
 	stopReports()
@@ -107,6 +110,7 @@ func (a *agent) registerCollection(ctx context.Context, request *pb.PublishReque
 	if err != nil {
 		return nil, false, err
 	}
+	a.getUpdater(request.Name).registrationError.Store(nil)
 	a.setCollection(response.Collection, a.runtime.Config.GetRescanInterval())
 	reporter.addPosition(response.Position, response.Created)
 	return response.Collection, response.Created, nil

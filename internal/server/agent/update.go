@@ -33,6 +33,8 @@ type updater struct {
 	// lock holds a token during an update.
 	lock      chan struct{}
 	workCount atomic.Uint64
+	// registrationError is set from a refused registration after a restore until the next that succeeds.
+	registrationError atomic.Pointer[error]
 
 	// monitor is nil while the collection is not published. agent.mutex guards it.
 	monitor *monitor
