@@ -34,3 +34,15 @@ rule changes no digest.
 - Seed 8 reported two groups at a site. A rollback had put back an old group's file over a newer one of the same
   name. Files that a rollback restores were always exempt, but were recognized only by an absent name.
 - Lasting faults first drew among undamaged sites, and two of five seeds had none left. Two are now reserved.
+
+## A publish that succeeded in 75 µs
+
+Seed 230 without an operator broke `read-your-writes`: a `publish` returned success in 75 µs, just after
+its agent had restarted, and had published nothing. The client takes `io.EOF` for the end of the agent's
+progress stream.
+
+The first guess was that gRPC's `SendMsg` returns `io.EOF` on a broken stream. A test of that passed
+without any fix, because the library already hides it. The cause was the dialer: a handshake that the
+peer closed wrapped `io.EOF` in an error with a gRPC status, and gRPC returns such an error with its chain
+from the opening of a stream. 35c7da3 has the same code, for `protect` too. Several readers of streams
+match `io.EOF` in this way, so the dialer now never wraps it (`TestInterruptedHandshakeIsNoEmptyReply`).

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -196,7 +197,7 @@ func (d *Dialer) dialAddress(ctx context.Context, target Target, protocol string
 	defer cancel()
 	raw, err := d.proxy.Dial(ctx, target.Address)
 	if err != nil {
-		return nil, errcode.New(errcode.Unavailable, "connect to %s: %w", target, err)
+		return nil, newDialError(target, err)
 	}
 	authority := d.trust.GetSite(target.Peer.Site).GetCaCertificate() // The handshake uses this one or a later one.
 	config := &tls.Config{
@@ -220,7 +221,7 @@ func (d *Dialer) dialAddress(ctx context.Context, target Target, protocol string
 		if config.ServerName != nodeServerName && strings.HasSuffix(err.Error(), "tls: unrecognized name") {
 			err = errors.New("the agent is not connected to its gateway")
 		}
-		return nil, errcode.New(errcode.Unavailable, "connect to %s: %w", target, err)
+		return nil, newDialError(target, err)
 	}
 	if protocol != protocolRelay {
 		socket.Conn = newRawConnection(raw)
@@ -228,6 +229,15 @@ func (d *Dialer) dialAddress(ctx context.Context, target Target, protocol string
 	server := newCaller(d.trust, secure.ConnectionState())
 	server.verifiedAuthority.Store(&authority)
 	return &secureConnection{Conn: secure, socket: socket, caller: server, isOutbound: true}, nil
+}
+
+// newDialError never wraps io.EOF. gRPC returns the chain unchanged from the opening of a stream, and
+// readers take io.EOF for the end of a complete reply.
+func newDialError(target Target, cause error) error {
+	if errors.Is(cause, io.EOF) {
+		cause = errors.New("the peer closed the connection during the handshake")
+	}
+	return errcode.New(errcode.Unavailable, "connect to %s: %w", target, cause)
 }
 
 func (d *Dialer) verifyServer(ctx context.Context, target Target, state tls.ConnectionState) error {
