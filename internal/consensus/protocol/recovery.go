@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -36,6 +35,8 @@ const (
 type recovery struct {
 	isActive bool
 	answers  quorumResponses
+	// recoveredAnswers has only those that were sent after the answerer's own recovery.
+	recoveredAnswers quorumResponses
 	// hasFloors states that the answers have sufficed. The floors then rise only with committed.
 	hasFloors bool
 	termFloor uint64
@@ -55,7 +56,10 @@ func (r *recovery) canVote(term uint64, candidate position) bool {
 }
 
 func (g *group) startRecovery() {
-	g.recovery = recovery{isActive: true, answers: quorumResponses{}, termFloor: math.MaxUint64, logFloor: maxPosition}
+	g.recovery = recovery{
+		isActive: true, answers: quorumResponses{}, recoveredAnswers: quorumResponses{},
+		termFloor: math.MaxUint64, logFloor: maxPosition,
+	}
 	g.updateRecoveryFloors()
 }
 
@@ -85,18 +89,24 @@ func (g *group) receiveRecoveryAnswer(p *peer, answer *pb.RaftAnswer) {
 		committed = getLastKey(answer) // for a core that omits the term
 	}
 	g.recovery.committed = slices.MaxFunc([]position{g.recovery.committed, committed}, comparePositions)
+	g.recovery.answers.addRecoveryAnswer(p.boot.GetRaftId(), answer)
+	if answer.GetHasRecovered() {
+		g.recovery.recoveredAnswers.addRecoveryAnswer(p.boot.GetRaftId(), answer)
+	}
+	g.updateRecoveryFloors()
+}
+
+// addRecoveryAnswer keeps the lowest term and log position, since every answer since the start is a valid bound.
+func (q quorumResponses) addRecoveryAnswer(raftID uint64, answer *pb.RaftAnswer) {
 	answer = proto.CloneOf(answer)
 	answer.PendingVoterSets = omitJointSets(answer.GetPendingVoterSets())
-	// Every answer since the start is a valid bound, so the lowest counts.
-	if earlier := g.recovery.answers[p.boot.GetRaftId()]; earlier != nil {
+	if earlier := q[raftID]; earlier != nil {
 		answer.Term = min(answer.GetTerm(), earlier.GetTerm())
-		answer.HasRecovered = answer.GetHasRecovered() && earlier.GetHasRecovered()
 		if comparePositions(getLastKey(earlier), getLastKey(answer)) < 0 {
 			answer.LastTerm, answer.LastIndex = earlier.GetLastTerm(), earlier.GetLastIndex()
 		}
 	}
-	g.recovery.answers[p.boot.GetRaftId()] = answer
-	g.updateRecoveryFloors()
+	q[raftID] = answer
 }
 
 // omitJointSets returns the pending sets that recovery must ask. Each decision of a joint set takes a
@@ -168,9 +178,7 @@ func (g *group) updateRecoveryFloors() {
 	case g.isSoleVoter(bounds.base) || !g.awaitsOtherSites(bounds.electorates):
 		state.hasWaited = true
 	default:
-		recovered := maps.Clone(state.answers)
-		maps.DeleteFunc(recovered, func(_ uint64, answer *pb.RaftAnswer) bool { return !answer.GetHasRecovered() })
-		if bounds = g.findRecoveryBounds(recovered); bounds == nil || g.isSoleVoter(bounds.base) {
+		if bounds = g.findRecoveryBounds(state.recoveredAnswers); bounds == nil || g.isSoleVoter(bounds.base) {
 			return
 		}
 	}

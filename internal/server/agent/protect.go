@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -55,9 +56,16 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 			return err
 		}
 		target.collection = a.findCollection(target.collection.Name)
+		// The epoch vouches for the listing, so its confirmation runs beside the uploads that follow it.
+		collection := target.collection
+		confirmEpoch := sync.OnceValue(func() error { return a.confirmEpoch(ctx, current, collection) })
+		listFiles := func(yield func(*pb.FileVersion, error) bool) {
+			a.listUnsavedFiles(ctx, request, target)(yield)
+			go func() { _ = confirmEpoch() }()
+		}
 		err = protect.Run(ctx, protect.Job{
 			Runtime: a.runtime, Source: source, Collection: target.collection, Region: cmp.Or(target.copyRegion, request.Region), RetainUntilNanos: request.RetainUntilNs,
-			Files: a.listUnsavedFiles(ctx, request, target),
+			Files: listFiles,
 			Report: func(progress *pb.ProtectProgress) {
 				totals = addProtectCounts(progress, earlierTotals)
 				if request.Name != target.collection.Name {
@@ -74,7 +82,7 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 		if err := a.extendRetention(ctx, request, target, reportProgress); err != nil {
 			return err
 		}
-		err = a.confirmEpoch(ctx, current, target.collection)
+		err = confirmEpoch()
 		if errors.Is(err, errEpochEnded) && target.failureCount+1 < maxUpdateAttemptCount {
 			targets = append(targets, &protectTarget{
 				collection: target.collection, path: target.path, copyRegion: target.copyRegion,
