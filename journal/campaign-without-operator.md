@@ -46,3 +46,14 @@ without any fix, because the library already hides it. The cause was the dialer:
 peer closed wrapped `io.EOF` in an error with a gRPC status, and gRPC returns such an error with its chain
 from the opening of a stream. 35c7da3 has the same code, for `protect` too. Several readers of streams
 match `io.EOF` in this way, so the dialer now never wraps it (`TestInterruptedHandshakeIsNoEmptyReply`).
+
+## Three more findings of repeated seeds
+
+- Seed 231: every core was killed while one site's clock was five years ahead. Its core restarted, had not
+  heard the voters' time, and denied a valid user. Such a refusal is now "unavailable", so the client goes on.
+- Seed 2, in one of about 25 runs: a repair was interrupted and one of its disks rolled back. The retry adopted
+  the eight fragments that it found, so the manifest named a ninth that was only rebuilt 4 s later. A partial
+  group now yields to a repair that has its sources.
+- With two federations on 8 cores, about one run in ten had fewer than the 25 saves that coverage requires,
+  which 35c7da3 met in all 8 runs of the same seeds. With 8 cores for one federation there were 33 to 67. `protect` now
+  confirms its epoch beside its uploads, and a restarted voter counts an answerer as soon as that has recovered.

@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 const (
@@ -156,6 +157,10 @@ func (t *Trust) Verify(ctx context.Context, certificate *Certificate) error {
 		return err
 	}
 	if err := certificate.VerifyTime(t.Clock.GetTime()); err != nil && !t.ignoresTime {
+		// Without the voters' time, which version 1 does not supply, the fault may be this machine's.
+		if t.Clock.reference.Load() == nil && version.Decode(t.GetDirectory().GetFederationVersion()) >= version.Hashed {
+			return errcode.New(errcode.Unavailable, "%s, by a clock that the voters have not confirmed", err.Error())
+		}
 		return err
 	}
 	return principal.VerifyNotRevoked(site, certificate.Principal)

@@ -175,6 +175,10 @@ func (s *server) adoptGroup(ctx context.Context, view *stripeView, groupIndex in
 	if intactCount < len(diskIDs)-1 || !slices.ContainsFunc(diskIDs, isMisplaced) {
 		return false, nil
 	}
+	// A repair writes the missing fragment before its commit, which an adoption cannot.
+	if intactCount < len(diskIDs) && view.hasFeasibleRepair(groupIndex) {
+		return false, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
 	defer cancel()
 	_, err := s.repair.AdoptGroup(ctx, &pb.AdoptGroupRequest{
@@ -191,6 +195,19 @@ func (s *server) adoptGroup(ctx context.Context, view *stripeView, groupIndex in
 	// The empty page is linearizable, so every later view has the adoption.
 	_, err = s.listGroups(ctx, math.MaxUint64)
 	return true, err
+}
+
+// hasFeasibleRepair reports whether a repair of the group to this store is pending, and has enough sources.
+// After a restore, the manifest may be wrong about those.
+func (v *stripeView) hasFeasibleRepair(groupIndex int) bool {
+	sourceCount := 0
+	for i, group := range v.stripe.GetGroups() {
+		if i != groupIndex && !group.GetUnavailable() && !group.GetDamaged() {
+			sourceCount++
+		}
+	}
+	return v.pending != nil && int(v.pending.GetGroupIndex()) == groupIndex && len(v.restores) == 0 &&
+		sourceCount >= int(v.stripe.GetLayout().GetDataGroupCount())
 }
 
 // syncFragment makes a file durable whose writer may have crashed before it did.

@@ -46,3 +46,20 @@ func TestOnlyCopyOutlivesItsQueuedDeletion(t *testing.T) {
 		require.ErrorIs(t, err, os.ErrNotExist, name)
 	}
 }
+
+func TestPartialGroupYieldsOnlyToAFeasibleRepair(t *testing.T) {
+	for name, change := range map[string]func(*stripeView){
+		"":                 func(*stripeView) {},
+		"no repair":        func(view *stripeView) { view.pending = nil },
+		"of another group": func(view *stripeView) { view.pending.GroupIndex = 1 },
+		"too few sources":  func(view *stripeView) { view.stripe.Groups[2].Unavailable = true },
+		"after a restore":  func(view *stripeView) { view.restores = []*pb.MetadataRestore{{}} },
+	} {
+		view := &stripeView{
+			pending: &pb.GroupPlacement{},
+			stripe:  &pb.Stripe{Layout: &pb.Layout{DataGroupCount: 2}, Groups: []*pb.Group{{}, {}, {}, {Damaged: true}}},
+		}
+		change(view)
+		require.Equal(t, name == "", view.hasFeasibleRepair(0), name)
+	}
+}
