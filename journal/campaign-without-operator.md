@@ -57,3 +57,8 @@ match `io.EOF` in this way, so the dialer now never wraps it (`TestInterruptedHa
 - With two federations on 8 cores, about one run in ten had fewer than the 25 saves that coverage requires,
   which 35c7da3 met in all 8 runs of the same seeds. With 8 cores for one federation there were 33 to 67. `protect` now
   confirms its epoch beside its uploads, and a restarted voter counts an answerer as soon as that has recovered.
+
+Those two changes did not close the gap: 4 of 38 finished runs of seeds 1 and 2 still missed a coverage count,
+two at a time on 8 cores. The counts follow the CPU. Seed 1 released 1 to 7 copies there, and 5 to 12 with the
+machine to itself, where 35c7da3 released 8 to 16. A federation uses 36% to 65% more CPU than at 35c7da3,
+mostly in cores and gateways, and that has not been profiled. The limits of the check are unchanged.
