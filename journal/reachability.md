@@ -66,3 +66,11 @@ for 2 s in every 22 would be down for less than half of the time.
 
 If every core moves, no process knows a working address, and `FEDSTORE_CORE_ADDRESSES` supplies one. It is
 an environment variable because profiles need it too, and 35c7da3 refuses unknown configuration keys.
+
+## A broken link between two leaders
+
+`TestBrokenLinkToTheLeaderChangesNothing` failed once: the separated site happened to lead the durability group. That
+leader saw no change of the directory, and the access leader saw none of the durability group, so its `status` listed a
+lost site as up. Any core now copies a directory that the leader has left for 5 s, and `status` takes a site's state from
+the newer of the two. The first change alone did not pass the test, and has no test of its own. The test now separates the
+durability leader when that is another site.

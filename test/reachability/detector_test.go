@@ -1,7 +1,7 @@
 package reachability_test
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -13,19 +13,19 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
-// getAccessLeader returns the site whose core leads the access group.
-func (f federation) getAccessLeader() (leader string) {
+// getLeader returns the site whose core leads group.
+func (f federation) getLeader(group string) (leader string) {
 	simtest.WaitUntil(f.t, func() error {
 		simulation, err := f.GetStatus()
 		require.NoError(f.t, err)
 		for _, site := range simulation.Sites {
 			metrics, _ := f.GetCoreMetrics(f.t.Context(), site.Name)
-			if strings.Contains(metrics, `fedstore_raft_is_leader{group="access"} 1`) {
+			if strings.Contains(metrics, `fedstore_raft_is_leader{group="`+group+`"} 1`) {
 				leader = site.Name
 				return nil
 			}
 		}
-		return errors.New("the access group has no leader")
+		return fmt.Errorf("the %s group has no leader", group)
 	})
 	return leader
 }
@@ -33,9 +33,12 @@ func (f federation) getAccessLeader() (leader string) {
 func TestBrokenLinkToTheLeaderChangesNothing(t *testing.T) {
 	t.Parallel()
 	f := startFederation(t, 6, "5s")
-	leader := f.getAccessLeader()
-	others := slices.DeleteFunc([]string{"site02", "site03", "site04"}, func(site string) bool { return site == leader })
-	separated, stopped := others[0], others[1]
+	leader := f.getLeader("access")
+	// The hardest case is the durability leader, which then sees no change of the directory.
+	sites := []string{f.getLeader("durability"), "site02", "site03", "site04"}
+	sites = slices.DeleteFunc(sites, func(site string) bool { return site == leader || site == owner })
+	separated := sites[0]
+	stopped := slices.DeleteFunc(sites, func(site string) bool { return site == separated })[0]
 	require.NoError(t, f.AddPartition(sim.Partition{Sites: []string{separated}, Others: []string{leader}}))
 
 	// The stopped site is silent for less time than the separated one, so its loss dates the check.
@@ -62,7 +65,7 @@ func TestSiteThatSeldomRunsIsLost(t *testing.T) {
 		require.NoError(t, f.ResumeTarget(t.Context(), site))
 		f.waitForState(site, "up")
 		if outageCount == 1 {
-			leader := f.getAccessLeader() + "-core"
+			leader := f.getLeader("access") + "-core"
 			require.NoError(t, f.KillTarget(t.Context(), leader))
 			require.NoError(t, f.StartTarget(t.Context(), leader))
 			f.RunAsAdmin(t, owner, "user", "add", "after-election", "--timeout", simtest.Timeout.String())

@@ -26,6 +26,8 @@ const (
 	// maxObservationGap is the longest pause of this core, or lag of its replica, after which it
 	// still trusts the silence that it observed.
 	maxObservationGap = 5 * time.Second
+	// leaderSyncTimeout is how long other cores leave a new directory to the durability leader.
+	leaderSyncTimeout = 5 * time.Second
 )
 
 // controller proposes the commands that no request triggers. Timeouts are measured on this
@@ -39,6 +41,9 @@ type controller struct {
 	// expulsionIndex is that of the latest approved expulsion, which this core first saw at expulsionSeenAt.
 	expulsionIndex  uint64
 	expulsionSeenAt time.Time
+	// directoryVersion is the latest that this core has, since directorySeenAt.
+	directoryVersion uint64
+	directorySeenAt  time.Time
 }
 
 type renewal struct {
@@ -73,6 +78,9 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 	if index := membership.GetLastExpulsionIndex(c.trust.GetDirectory()); index != c.expulsionIndex {
 		c.expulsionIndex, c.expulsionSeenAt = index, now
 	}
+	if version := c.trust.GetDirectory().GetVersion(); version != c.directoryVersion {
+		c.directoryVersion, c.directorySeenAt = version, now
+	}
 	c.chargeConsensusTraffic(now)
 	state, err := c.openSnapshot()
 	if err != nil {
@@ -83,6 +91,11 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 	if !c.replica.IsLeader(raftgroup.Durability) {
 		c.renewals = nil
 		c.expulsionWarnings.Store(nil)
+		// A leader without a link to the access leader never sees the directory change.
+		isCurrent := c.replica.GetStaleness(raftgroup.Durability) <= maxObservationGap
+		if isCurrent && now.Sub(c.directorySeenAt) > leaderSyncTimeout {
+			err = errors.Join(err, c.syncSites(ctx))
+		}
 		return err
 	}
 	return errors.Join(err, c.syncSites(ctx), c.expireSessions(ctx, now), c.removeEmptyDisks(ctx, state),

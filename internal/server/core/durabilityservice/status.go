@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
 	"github.com/fedstore/fedstore/internal/state/repair"
@@ -78,8 +79,19 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 	if status.Repair, err = s.getRepairStatus(state); err != nil {
 		return nil, err
 	}
+	header, err := durability.GetHeader(state)
+	if err != nil {
+		return nil, err
+	}
+	// A core without a link to the durability leader has newer states in its directory.
+	directory := s.trust.GetDirectory()
 	for _, site := range state.table.Sites {
-		status.Sites = append(status.Sites, getSiteStatus(site))
+		siteStatus := getSiteStatus(site)
+		listed := membership.FindSite(directory, site.Name)
+		if listed != nil && directory.GetVersion() > header.DirectoryVersion {
+			siteStatus.State = listed.State
+		}
+		status.Sites = append(status.Sites, siteStatus)
 	}
 	for groupID, group := range s.getGroupStatuses() {
 		if groupID == 0 {
