@@ -593,9 +593,11 @@ type ListRequest struct {
 	StartAfter []byte `protobuf:"bytes,6,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
 	// Clears durable where protect must save the current version again: its copy is lost, or another
 	// version of the path was saved after it.
-	IsForProtect  bool `protobuf:"varint,7,opt,name=is_for_protect,json=isForProtect,proto3" json:"is_for_protect,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsForProtect bool `protobuf:"varint,7,opt,name=is_for_protect,json=isForProtect,proto3" json:"is_for_protect,omitempty"`
+	// A recursive listing also has the entries of type PARENT_DIRECTORY, as a fetch does.
+	IncludeParentDirectories bool `protobuf:"varint,60,opt,name=include_parent_directories,json=includeParentDirectories,proto3" json:"include_parent_directories,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -677,6 +679,13 @@ func (x *ListRequest) GetIsForProtect() bool {
 	return false
 }
 
+func (x *ListRequest) GetIncludeParentDirectories() bool {
+	if x != nil {
+		return x.IncludeParentDirectories
+	}
+	return false
+}
+
 type ListPage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Entries     []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -744,9 +753,13 @@ type ResolveFetchRequest struct {
 	Path       []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	StartAfter []byte                 `protobuf:"bytes,3,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
 	// When set, resolves to the versions that were protected at that time.
-	AtNs          int64 `protobuf:"varint,4,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AtNs int64 `protobuf:"varint,4,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
+	// Adds the entries of type PARENT_DIRECTORY at and below path, in path order. The first page starts
+	// with those of the ancestors of path, from the root (the empty path) down. A directory can lack its
+	// entry, for example if an agent of version 1 indexed it. Their FetchPage entries name no stripe.
+	IncludeParentDirectories bool `protobuf:"varint,60,opt,name=include_parent_directories,json=includeParentDirectories,proto3" json:"include_parent_directories,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ResolveFetchRequest) Reset() {
@@ -805,6 +818,13 @@ func (x *ResolveFetchRequest) GetAtNs() int64 {
 		return x.AtNs
 	}
 	return 0
+}
+
+func (x *ResolveFetchRequest) GetIncludeParentDirectories() bool {
+	if x != nil {
+		return x.IncludeParentDirectories
+	}
+	return false
 }
 
 // FetchPage is self-contained: it holds every collection and stripe that its entries name.
@@ -1341,7 +1361,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\"r\n" +
 	"\tStatReply\x125\n" +
 	"\bresponse\x18\x01 \x01(\v2\x19.fedstore.v1.StatResponseR\bresponse\x12.\n" +
-	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\x81\x02\n" +
+	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\xbf\x02\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12:\n" +
@@ -1350,17 +1370,19 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x10include_versions\x18\x05 \x01(\bR\x0fincludeVersions\x12\x1f\n" +
 	"\vstart_after\x18\x06 \x01(\fR\n" +
 	"startAfter\x12$\n" +
-	"\x0eis_for_protect\x18\a \x01(\bR\fisForProtect\"~\n" +
+	"\x0eis_for_protect\x18\a \x01(\bR\fisForProtect\x12<\n" +
+	"\x1ainclude_parent_directories\x18< \x01(\bR\x18includeParentDirectories\"~\n" +
 	"\bListPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12!\n" +
-	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\"s\n" +
+	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\"\xb1\x01\n" +
 	"\x13ResolveFetchRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1f\n" +
 	"\vstart_after\x18\x03 \x01(\fR\n" +
 	"startAfter\x12\x13\n" +
-	"\x05at_ns\x18\x04 \x01(\x03R\x04atNs\"\x98\x02\n" +
+	"\x05at_ns\x18\x04 \x01(\x03R\x04atNs\x12<\n" +
+	"\x1ainclude_parent_directories\x18< \x01(\bR\x18includeParentDirectories\"\x98\x02\n" +
 	"\tFetchPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x129\n" +
 	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x12-\n" +

@@ -25,10 +25,14 @@ type EntryType int32
 
 const (
 	EntryType_ENTRY_TYPE_FILE EntryType = 0
-	// Only empty directories are indexed. Their content is the empty string.
+	// A directory without indexed entries. Its content is the empty string.
 	EntryType_ENTRY_TYPE_DIRECTORY EntryType = 1
 	// The content of a symbolic link is its target.
 	EntryType_ENTRY_TYPE_SYMLINK EntryType = 2
+	// A directory that has indexed entries, from federation version 2 on. Its content is the empty
+	// string. The entry only carries the mode and mtime: it is no file of any listing or count.
+	// The collection's root has this type even when it is empty, and the empty path.
+	EntryType_ENTRY_TYPE_PARENT_DIRECTORY EntryType = 3
 )
 
 // Enum value maps for EntryType.
@@ -37,11 +41,13 @@ var (
 		0: "ENTRY_TYPE_FILE",
 		1: "ENTRY_TYPE_DIRECTORY",
 		2: "ENTRY_TYPE_SYMLINK",
+		3: "ENTRY_TYPE_PARENT_DIRECTORY",
 	}
 	EntryType_value = map[string]int32{
-		"ENTRY_TYPE_FILE":      0,
-		"ENTRY_TYPE_DIRECTORY": 1,
-		"ENTRY_TYPE_SYMLINK":   2,
+		"ENTRY_TYPE_FILE":             0,
+		"ENTRY_TYPE_DIRECTORY":        1,
+		"ENTRY_TYPE_SYMLINK":          2,
+		"ENTRY_TYPE_PARENT_DIRECTORY": 3,
 	}
 )
 
@@ -663,11 +669,12 @@ const file_fedstore_v1_common_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x122\n" +
 	"\x15reconciliation_end_ns\x18\x02 \x01(\x03R\x13reconciliationEndNs\x12 \n" +
 	"\fscrub_end_ns\x18\x03 \x01(\x03R\n" +
-	"scrubEndNs*R\n" +
+	"scrubEndNs*s\n" +
 	"\tEntryType\x12\x13\n" +
 	"\x0fENTRY_TYPE_FILE\x10\x00\x12\x18\n" +
 	"\x14ENTRY_TYPE_DIRECTORY\x10\x01\x12\x16\n" +
-	"\x12ENTRY_TYPE_SYMLINK\x10\x02B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\x12ENTRY_TYPE_SYMLINK\x10\x02\x12\x1f\n" +
+	"\x1bENTRY_TYPE_PARENT_DIRECTORY\x10\x03B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_common_proto_rawDescOnce sync.Once
