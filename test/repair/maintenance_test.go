@@ -118,7 +118,7 @@ func TestUnprotectDeletesOnlyAfterTheRetentionPeriod(t *testing.T) {
 	result := federation.RequireExit(t, 3, user, "unprotect", "data:", "--json")
 	require.Equal(t, 9, simtest.DecodeLines[release](t, result)[0].FileCount)
 	require.Contains(t, string(result.Stderr), `"file2": this version is retained until`)
-	require.Contains(t, string(result.Stderr), `"file3": frozen project "cited"`)
+	require.Contains(t, string(result.Stderr), `"file3": frozen or tagged project "cited"`)
 
 	// An undo, a new protect and a new frozen project each cancel a release.
 	federation.RunAsUser(t, owner, "unprotect", "data:file4", "--undo")

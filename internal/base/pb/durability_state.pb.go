@@ -144,9 +144,11 @@ type DurabilityHeader struct {
 	// Oldest first.
 	Restores []*MetadataRestore `protobuf:"bytes,11,rep,name=restores,proto3" json:"restores,omitempty"`
 	// One for each key but the first that a stripe has named. The first has the remainder.
-	KeyUsages     []*KeyUsage `protobuf:"bytes,20,rep,name=key_usages,json=keyUsages,proto3" json:"key_usages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyUsages []*KeyUsage `protobuf:"bytes,20,rep,name=key_usages,json=keyUsages,proto3" json:"key_usages,omitempty"`
+	// Since the activation or a restore, a frozen project or a tag may lack its holds. No copy is deleted.
+	AreHoldsIncomplete bool `protobuf:"varint,90,opt,name=are_holds_incomplete,json=areHoldsIncomplete,proto3" json:"are_holds_incomplete,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DurabilityHeader) Reset() {
@@ -261,6 +263,13 @@ func (x *DurabilityHeader) GetKeyUsages() []*KeyUsage {
 		return x.KeyUsages
 	}
 	return nil
+}
+
+func (x *DurabilityHeader) GetAreHoldsIncomplete() bool {
+	if x != nil {
+		return x.AreHoldsIncomplete
+	}
+	return false
 }
 
 // KeyUsage counts the committed and reserved stripes of one key, and the size of their fragments.
@@ -1991,6 +2000,7 @@ type DurabilityCommand struct {
 	//	*DurabilityCommand_ChangeDisk
 	//	*DurabilityCommand_UpdateCopies
 	//	*DurabilityCommand_AdoptGroup
+	//	*DurabilityCommand_ChangeHolds
 	Command       isDurabilityCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2189,6 +2199,15 @@ func (x *DurabilityCommand) GetAdoptGroup() *AdoptGroupCommand {
 	return nil
 }
 
+func (x *DurabilityCommand) GetChangeHolds() *HoldCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_ChangeHolds); ok {
+			return x.ChangeHolds
+		}
+	}
+	return nil
+}
+
 type isDurabilityCommand_Command interface {
 	isDurabilityCommand_Command()
 }
@@ -2253,6 +2272,10 @@ type DurabilityCommand_AdoptGroup struct {
 	AdoptGroup *AdoptGroupCommand `protobuf:"bytes,30,opt,name=adopt_group,json=adoptGroup,proto3,oneof"`
 }
 
+type DurabilityCommand_ChangeHolds struct {
+	ChangeHolds *HoldCommand `protobuf:"bytes,90,opt,name=change_holds,json=changeHolds,proto3,oneof"`
+}
+
 func (*DurabilityCommand_SyncSites) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_UpdateStore) isDurabilityCommand_Command() {}
@@ -2283,6 +2306,8 @@ func (*DurabilityCommand_UpdateCopies) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_AdoptGroup) isDurabilityCommand_Command() {}
 
+func (*DurabilityCommand_ChangeHolds) isDurabilityCommand_Command() {}
+
 // DurabilityResult is the result of a DurabilityCommand.
 type DurabilityResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2295,8 +2320,11 @@ type DurabilityResult struct {
 	RetainUntilNs map[uint32]int64 `protobuf:"bytes,4,rep,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The latest deletion time of the released copies.
 	DeleteAfterNs int64 `protobuf:"varint,5,opt,name=delete_after_ns,json=deleteAfterNs,proto3" json:"delete_after_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The projects that hold copies which were not released or deleted, by index in the command's files.
+	HoldingProjects map[uint32]string `protobuf:"bytes,90,rep,name=holding_projects,json=holdingProjects,proto3" json:"holding_projects,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	HoldSet         *HoldSet          `protobuf:"bytes,91,opt,name=hold_set,json=holdSet,proto3" json:"hold_set,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DurabilityResult) Reset() {
@@ -2364,11 +2392,25 @@ func (x *DurabilityResult) GetDeleteAfterNs() int64 {
 	return 0
 }
 
+func (x *DurabilityResult) GetHoldingProjects() map[uint32]string {
+	if x != nil {
+		return x.HoldingProjects
+	}
+	return nil
+}
+
+func (x *DurabilityResult) GetHoldSet() *HoldSet {
+	if x != nil {
+		return x.HoldSet
+	}
+	return nil
+}
+
 var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
-	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/repair.proto\"\xb3\x04\n" +
+	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/repair.proto\"\xe5\x04\n" +
 	"\x10DurabilityHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x19\n" +
@@ -2383,7 +2425,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	" \x01(\x04R\rrepairedBytes\x128\n" +
 	"\brestores\x18\v \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\x124\n" +
 	"\n" +
-	"key_usages\x18\x14 \x03(\v2\x15.fedstore.v1.KeyUsageR\tkeyUsages\"g\n" +
+	"key_usages\x18\x14 \x03(\v2\x15.fedstore.v1.KeyUsageR\tkeyUsages\x120\n" +
+	"\x14are_holds_incomplete\x18Z \x01(\bR\x12areHoldsIncomplete\"g\n" +
 	"\bKeyUsage\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12!\n" +
 	"\fstripe_count\x18\x02 \x01(\x04R\vstripeCount\x12!\n" +
@@ -2526,7 +2569,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x06action\x18\x01 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12.\n" +
 	"\x13retention_period_ns\x18\x03 \x01(\x03R\x11retentionPeriodNs\x12&\n" +
-	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\"\xd4\t\n" +
+	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\"\x99\n" +
+	"\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2551,17 +2595,23 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"changeDisk\x12G\n" +
 	"\rupdate_copies\x18\x11 \x01(\v2 .fedstore.v1.UpdateCopiesCommandH\x00R\fupdateCopies\x12G\n" +
 	"\vadopt_group\x18\x1e \x01(\v2\x1e.fedstore.v1.AdoptGroupCommandB\x04\x88\xb5\x18\x02H\x00R\n" +
-	"adoptGroupB\t\n" +
-	"\acommand\"\xdc\x02\n" +
+	"adoptGroup\x12C\n" +
+	"\fchange_holds\x18Z \x01(\v2\x18.fedstore.v1.HoldCommandB\x04\x88\xb5\x18\x02H\x00R\vchangeHoldsB\t\n" +
+	"\acommand\"\xb0\x04\n" +
 	"\x10DurabilityResult\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12.\n" +
 	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexes\x12%\n" +
 	"\x0eaccepted_count\x18\x03 \x01(\rR\racceptedCount\x12X\n" +
 	"\x0fretain_until_ns\x18\x04 \x03(\v20.fedstore.v1.DurabilityResult.RetainUntilNsEntryR\rretainUntilNs\x12&\n" +
-	"\x0fdelete_after_ns\x18\x05 \x01(\x03R\rdeleteAfterNs\x1a@\n" +
+	"\x0fdelete_after_ns\x18\x05 \x01(\x03R\rdeleteAfterNs\x12]\n" +
+	"\x10holding_projects\x18Z \x03(\v22.fedstore.v1.DurabilityResult.HoldingProjectsEntryR\x0fholdingProjects\x12/\n" +
+	"\bhold_set\x18[ \x01(\v2\x14.fedstore.v1.HoldSetR\aholdSet\x1a@\n" +
 	"\x12RetainUntilNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01*a\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aB\n" +
+	"\x14HoldingProjectsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01*a\n" +
 	"\n" +
 	"DiskAction\x12\x18\n" +
 	"\x14DISK_ACTION_EVACUATE\x10\x00\x12!\n" +
@@ -2587,7 +2637,7 @@ func file_fedstore_v1_durability_state_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(DiskAction)(0),                 // 0: fedstore.v1.DiskAction
 	(CopyAction)(0),                 // 1: fedstore.v1.CopyAction
@@ -2620,45 +2670,48 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*DurabilityCommand)(nil),       // 28: fedstore.v1.DurabilityCommand
 	(*DurabilityResult)(nil),        // 29: fedstore.v1.DurabilityResult
 	nil,                             // 30: fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	(*MetadataRestore)(nil),         // 31: fedstore.v1.MetadataRestore
-	(*Outage)(nil),                  // 32: fedstore.v1.Outage
-	(SiteState)(0),                  // 33: fedstore.v1.SiteState
-	(*Stripe)(nil),                  // 34: fedstore.v1.Stripe
-	(*FragmentDeletion)(nil),        // 35: fedstore.v1.FragmentDeletion
-	(*Group)(nil),                   // 36: fedstore.v1.Group
-	(*GroupPlacement)(nil),          // 37: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),    // 38: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),            // 39: fedstore.v1.DamagedGroup
-	(*AdoptGroupRequest)(nil),       // 40: fedstore.v1.AdoptGroupRequest
-	(*FileVersion)(nil),             // 41: fedstore.v1.FileVersion
+	nil,                             // 31: fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	(*MetadataRestore)(nil),         // 32: fedstore.v1.MetadataRestore
+	(*Outage)(nil),                  // 33: fedstore.v1.Outage
+	(SiteState)(0),                  // 34: fedstore.v1.SiteState
+	(*Stripe)(nil),                  // 35: fedstore.v1.Stripe
+	(*FragmentDeletion)(nil),        // 36: fedstore.v1.FragmentDeletion
+	(*Group)(nil),                   // 37: fedstore.v1.Group
+	(*GroupPlacement)(nil),          // 38: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),    // 39: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),            // 40: fedstore.v1.DamagedGroup
+	(*AdoptGroupRequest)(nil),       // 41: fedstore.v1.AdoptGroupRequest
+	(*FileVersion)(nil),             // 42: fedstore.v1.FileVersion
+	(*HoldCommand)(nil),             // 43: fedstore.v1.HoldCommand
+	(*HoldSet)(nil),                 // 44: fedstore.v1.HoldSet
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
-	31, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
+	32, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
 	3,  // 1: fedstore.v1.DurabilityHeader.key_usages:type_name -> fedstore.v1.KeyUsage
 	4,  // 2: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
 	4,  // 3: fedstore.v1.StorageStore.removed_disks:type_name -> fedstore.v1.StorageDisk
 	6,  // 4: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
 	6,  // 5: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	32, // 6: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
-	33, // 7: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	33, // 6: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
+	34, // 7: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
 	5,  // 8: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
-	34, // 9: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
+	35, // 9: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
 	7,  // 10: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
 	5,  // 11: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	35, // 12: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	34, // 13: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	36, // 12: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	35, // 13: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
 	14, // 14: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
-	36, // 15: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
-	37, // 16: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	38, // 17: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	37, // 18: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	37, // 15: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
+	38, // 16: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	39, // 17: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	38, // 18: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
 	20, // 19: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
 	22, // 20: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	39, // 21: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	40, // 22: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
+	40, // 21: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	41, // 22: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
 	0,  // 23: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
 	1,  // 24: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	41, // 25: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	42, // 25: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
 	10, // 26: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
 	11, // 27: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
 	12, // 28: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
@@ -2674,13 +2727,16 @@ var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	26, // 38: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
 	27, // 39: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
 	25, // 40: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
-	34, // 41: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	30, // 42: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	43, // 41: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
+	35, // 42: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	30, // 43: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	31, // 44: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	44, // 45: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -2691,6 +2747,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_durability_proto_init()
+	file_fedstore_v1_holds_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_repair_proto_init()
@@ -2711,6 +2768,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 		(*DurabilityCommand_ChangeDisk)(nil),
 		(*DurabilityCommand_UpdateCopies)(nil),
 		(*DurabilityCommand_AdoptGroup)(nil),
+		(*DurabilityCommand_ChangeHolds)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2718,7 +2776,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_state_proto_rawDesc), len(file_fedstore_v1_durability_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

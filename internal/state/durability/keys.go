@@ -23,6 +23,13 @@ const (
 	prefixPartialExtent = 'q' // SESSION version FIRST_BLOCK STRIPE OFFSET → Extent
 )
 
+// The keys of holds.
+const (
+	prefixHold           = 'H' // PROJECT version → empty
+	prefixHoldingProject = 'I' // COLLECTION → the IDs of the projects that have a hold in it, ascending
+	prefixHoldSet        = 'J' // PROJECT → HoldSet
+)
+
 const hashSize = 32
 
 func encodeKey(prefix byte, numbers ...uint64) []byte {

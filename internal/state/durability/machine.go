@@ -101,6 +101,8 @@ func (t *transaction) executeCommand(command *pb.DurabilityCommand) error {
 		return t.changeDisk(command.ChangeDisk)
 	case *pb.DurabilityCommand_UpdateCopies:
 		return t.updateCopies(command.UpdateCopies)
+	case *pb.DurabilityCommand_ChangeHolds:
+		return t.changeHolds(command.ChangeHolds)
 	default:
 		return errcode.New(errcode.Invalid, "durability command is empty")
 	}

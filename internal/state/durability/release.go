@@ -38,6 +38,7 @@ func (t *transaction) cancelRelease(durableCopy *pb.DurableCopy) error {
 }
 
 // updateCopies applies the action to each listed copy that exists and is in a state that permits it.
+// A held copy is not released; one that was released before its hold is restored instead of deleted.
 func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 	if len(command.Files) > MaxCopyBatchSize {
 		return errcode.New(errcode.Invalid, "an update names %d copies; the maximum is %d", len(command.Files), MaxCopyBatchSize)
@@ -56,17 +57,25 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 			continue
 		}
 		isReleased := durableCopy.DeleteAfterNs != 0
+		isDue := isReleased && durableCopy.DeleteAfterNs <= t.entry.TimeNanos
+		isHeld := false
+		if action := command.Action; action == pb.CopyAction_COPY_ACTION_RELEASE || action == pb.CopyAction_COPY_ACTION_DELETE && isDue {
+			if isHeld, err = t.reportHold(uint32(i), file); err != nil {
+				return err
+			}
+		}
 		switch action := command.Action; {
+		case action == pb.CopyAction_COPY_ACTION_RELEASE && isHeld:
 		case action == pb.CopyAction_COPY_ACTION_RELEASE && durableCopy.RetainUntilNs > t.entry.TimeNanos:
 			t.result.RetainUntilNs[uint32(i)] = durableCopy.RetainUntilNs
 		case action == pb.CopyAction_COPY_ACTION_RELEASE:
 			err = t.releaseCopy(durableCopy, command.RetentionPeriodNs)
-		case action == pb.CopyAction_COPY_ACTION_RESTORE && isReleased, action == pb.CopyAction_COPY_ACTION_RETAIN:
+		case action == pb.CopyAction_COPY_ACTION_RESTORE && isReleased, action == pb.CopyAction_COPY_ACTION_RETAIN, isHeld:
 			durableCopy.RetainUntilNs = max(durableCopy.RetainUntilNs, command.RetainUntilNs)
 			if err = t.cancelRelease(durableCopy); err == nil {
 				err = t.saveCopy(durableCopy)
 			}
-		case action == pb.CopyAction_COPY_ACTION_DELETE && isReleased && durableCopy.DeleteAfterNs <= t.entry.TimeNanos:
+		case action == pb.CopyAction_COPY_ACTION_DELETE && isDue && !t.header.AreHoldsIncomplete:
 			references.addExtents(durableCopy.Extents, -1)
 			t.result.AcceptedCount++
 			if err = t.cancelRelease(durableCopy); err == nil {

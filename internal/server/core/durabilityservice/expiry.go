@@ -56,7 +56,7 @@ func (s *service) deleteExpiredCopies(ctx context.Context) (bool, error) {
 	if err == nil {
 		err = s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
 	}
-	return err == nil && (len(projectByFile) > 0 || result.AcceptedCount > 0), err
+	return err == nil && (len(projectByFile)+len(result.HoldingProjects) > 0 || result.AcceptedCount > 0), err
 }
 
 // listExpiredCopies returns one batch of the copies that are due, all of one collection.

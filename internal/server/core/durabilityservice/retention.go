@@ -23,6 +23,9 @@ import (
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
+// heldVersionFormat takes the name of a project.
+const heldVersionFormat = "frozen or tagged project %q holds this version: withdraw it with project remove first"
+
 // UpdateCopies implements pb.StorageMaintenanceServer.
 func (s *service) UpdateCopies(request *pb.UpdateCopiesRequest, stream grpc.ServerStreamingServer[pb.UpdateCopiesProgress]) error {
 	ctx := stream.Context()
@@ -170,7 +173,7 @@ func (s *service) updateCopyBatch(ctx context.Context, request *pb.UpdateCopiesR
 		}
 		files = slices.DeleteFunc(slices.Clone(files), func(file *pb.FileVersion) bool {
 			if project := projectByFile[file]; project != "" {
-				refuse(file, "frozen project %q pins this version", project)
+				refuse(file, heldVersionFormat, project)
 			}
 			return projectByFile[file] != ""
 		})
@@ -182,7 +185,9 @@ func (s *service) updateCopyBatch(ctx context.Context, request *pb.UpdateCopiesR
 		return nil, err
 	}
 	for i, file := range files {
-		if retainUntilNanos, isRetained := result.RetainUntilNs[uint32(i)]; isRetained {
+		if project := result.HoldingProjects[uint32(i)]; project != "" {
+			refuse(file, heldVersionFormat, project)
+		} else if retainUntilNanos, isRetained := result.RetainUntilNs[uint32(i)]; isRetained {
 			refuse(file, "this version is retained until %s", time.Unix(0, retainUntilNanos).UTC().Format(time.RFC3339))
 		} else {
 			progress.FileCount++

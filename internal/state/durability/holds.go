@@ -1,0 +1,245 @@
+package durability
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// A hold keeps the durable copy of one version, saved or not, for a project that is frozen or has
+// tags. A freeze or tag opens an attempt, adds the holds that its project lacks, commits in the access
+// group, and closes the attempt. Holds end only while no attempt is open, and only if none has been
+// opened since the proposer read the access group; so a version that access has accepted is held.
+
+// MaxHoldBatchSize bounds the files of one pb.HoldCommand.
+const MaxHoldBatchSize = 8192
+
+func encodeHoldKey(projectID, collectionID uint64, path, hash []byte) []byte {
+	return appendVersion(encodeKey(prefixHold, projectID), collectionID, path, hash)
+}
+
+// FindHold returns the name of a project that holds a version, or "". It takes one point read, and
+// one more for each project with a hold in the collection.
+func FindHold(reader kv.Reader, collectionID uint64, path, hash []byte) (projectName string, err error) {
+	projectIDs, err := listHoldingProjects(reader, collectionID)
+	if err != nil {
+		return "", err
+	}
+	for _, projectID := range projectIDs {
+		_, isHeld, err := reader.Get(encodeHoldKey(projectID, collectionID, path, hash))
+		if err != nil {
+			return "", err
+		}
+		if isHeld {
+			set, err := GetHoldSet(reader, projectID)
+			return set.GetProjectName(), err
+		}
+	}
+	return "", nil
+}
+
+func listHoldingProjects(reader kv.Reader, collectionID uint64) (projectIDs []uint64, _ error) {
+	value, _, err := reader.Get(encodeKey(prefixHoldingProject, collectionID))
+	for encoded := range slices.Chunk(value, 8) {
+		projectIDs = append(projectIDs, binary.BigEndian.Uint64(encoded))
+	}
+	return projectIDs, err
+}
+
+// GetHoldSet returns nil for a project that never had an attempt.
+func GetHoldSet(reader kv.Reader, projectID uint64) (*pb.HoldSet, error) {
+	set := &pb.HoldSet{}
+	if found, err := kv.GetMessage(reader, encodeKey(prefixHoldSet, projectID), set); !found || err != nil {
+		return nil, err
+	}
+	return set, nil
+}
+
+// ListHoldSets returns the HoldSet of every project that has had an attempt.
+func ListHoldSets(reader kv.Reader) (sets []*pb.HoldSet, _ error) {
+	err := kv.ScanPrefix(reader, encodeKey(prefixHoldSet), func(key, value []byte) error {
+		set := &pb.HoldSet{}
+		if err := proto.Unmarshal(value, set); err != nil {
+			return fmt.Errorf("decode the holds of project %d: %w", decodeNumber(key, 0), err)
+		}
+		sets = append(sets, set)
+		return nil
+	})
+	return sets, err
+}
+
+// ScanHolds visits a project's holds in a collection whose paths start with pathPrefix, by path and
+// then by hash. The arguments are valid until visit returns.
+func ScanHolds(
+	reader kv.Reader, projectID, collectionID uint64, pathPrefix []byte, visit func(path, hash []byte) error,
+) error {
+	prefix := append(encodeKey(prefixHold, projectID, collectionID), pathPrefix...)
+	return kv.ScanPrefix(reader, prefix, func(key, _ []byte) error { return visit(splitCopyKey(key[8:])) })
+}
+
+// HasHold reports whether a project holds file.
+func HasHold(reader kv.Reader, projectID uint64, file *pb.FileVersion) (bool, error) {
+	_, found, err := reader.Get(encodeHoldKey(projectID, file.CollectionId, file.Path, file.Hash))
+	return found, err
+}
+
+// reportHold reports whether file is held, and adds the project to the result under fileIndex.
+func (t *transaction) reportHold(fileIndex uint32, file *pb.FileVersion) (bool, error) {
+	projectName, err := FindHold(t.tx, file.CollectionId, file.Path, file.Hash)
+	if projectName == "" {
+		return false, err
+	}
+	if t.result.HoldingProjects == nil {
+		t.result.HoldingProjects = map[uint32]string{}
+	}
+	t.result.HoldingProjects[fileIndex] = projectName
+	return true, nil
+}
+
+func (t *transaction) changeHolds(command *pb.HoldCommand) error {
+	if command.GetConfirmComplete() != nil {
+		t.header.AreHoldsIncomplete = false
+		return t.setMessage(encodeKey(prefixHeader), t.header)
+	}
+	set, err := GetHoldSet(t.tx, command.ProjectId)
+	if err != nil {
+		return err
+	}
+	if set == nil {
+		set = &pb.HoldSet{ProjectId: command.ProjectId}
+	}
+	switch variant := command.Command.(type) {
+	case *pb.HoldCommand_OpenAttempt:
+		if variant.OpenAttempt == "" {
+			return errcode.New(errcode.Invalid, "the attempt of project %d has no project name", command.ProjectId)
+		}
+		set.ProjectName, set.Generation = variant.OpenAttempt, t.entry.Index
+		set.Attempts = append(set.Attempts, &pb.HoldAttempt{Id: t.entry.Index, RenewedNs: t.entry.TimeNanos})
+	case *pb.HoldCommand_AddHolds:
+		err = t.addHolds(set, variant.AddHolds)
+	case *pb.HoldCommand_CloseAttempt:
+		if index := findAttempt(set, variant.CloseAttempt.AttemptId); index >= 0 {
+			set.Attempts = slices.Delete(set.Attempts, index, index+1)
+			set.HasAbandonedHolds = set.HasAbandonedHolds || !variant.CloseAttempt.IsAccepted
+		}
+	case *pb.HoldCommand_RemoveHolds:
+		err = t.removeHolds(set, variant.RemoveHolds)
+	default:
+		err = errcode.New(errcode.Invalid, "the hold command of project %d is empty", command.ProjectId)
+	}
+	if err != nil || set.Generation == 0 {
+		return err
+	}
+	t.result.HoldSet = set
+	return t.setMessage(encodeKey(prefixHoldSet, set.ProjectId), set)
+}
+
+func findAttempt(set *pb.HoldSet, attemptID uint64) int {
+	return slices.IndexFunc(set.Attempts, func(attempt *pb.HoldAttempt) bool { return attempt.Id == attemptID })
+}
+
+// validateHolds returns the IDs of the collections of files.
+func validateHolds(files []*pb.FileVersion) (collectionIDs []uint64, _ error) {
+	if len(files) > MaxHoldBatchSize {
+		return nil, errcode.New(errcode.Invalid, "a command names %d holds; the maximum is %d", len(files), MaxHoldBatchSize)
+	}
+	for _, file := range files {
+		if len(file.Hash) != hashSize {
+			return nil, errcode.New(errcode.Invalid, "hash of %q has %d bytes; expected %d", file.Path, len(file.Hash), hashSize)
+		}
+		if !slices.Contains(collectionIDs, file.CollectionId) {
+			collectionIDs = append(collectionIDs, file.CollectionId)
+		}
+	}
+	return collectionIDs, nil
+}
+
+func (t *transaction) addHolds(set *pb.HoldSet, addition *pb.HoldAddition) error {
+	index := findAttempt(set, addition.AttemptId)
+	if index < 0 {
+		return errcode.New(errcode.Conflict, "the freeze or tag of project %q stalled and was abandoned: run it again",
+			set.ProjectName)
+	}
+	collectionIDs, err := validateHolds(addition.Files)
+	if err != nil {
+		return err
+	}
+	set.Attempts[index].RenewedNs = t.entry.TimeNanos
+	for _, file := range addition.Files {
+		if err := t.setValue(encodeHoldKey(set.ProjectId, file.CollectionId, file.Path, file.Hash), nil); err != nil {
+			return err
+		}
+	}
+	for _, collectionID := range collectionIDs {
+		if err := t.setHoldingProject(set, collectionID, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *transaction) removeHolds(set *pb.HoldSet, removal *pb.HoldRemoval) error {
+	if set.Generation != removal.Generation || len(set.Attempts) > 0 {
+		return errcode.New(errcode.Conflict, "the holds of project %q have generation %d and %d attempts; expected %d and 0",
+			set.ProjectName, set.Generation, len(set.Attempts), removal.Generation)
+	}
+	collectionIDs, err := validateHolds(removal.Files)
+	if err != nil {
+		return err
+	}
+	for _, file := range removal.Files {
+		if err := t.deleteKey(encodeHoldKey(set.ProjectId, file.CollectionId, file.Path, file.Hash)); err != nil {
+			return err
+		}
+	}
+	for _, collectionID := range collectionIDs {
+		hasHold := false
+		err := ScanHolds(t.tx, set.ProjectId, collectionID, nil, func(_, _ []byte) error {
+			hasHold = true
+			return kv.ErrStopScan
+		})
+		if err != nil {
+			return err
+		}
+		if err := t.setHoldingProject(set, collectionID, hasHold); err != nil {
+			return err
+		}
+	}
+	if removal.HoldVersion != nil {
+		set.HoldVersion, set.HasAbandonedHolds = *removal.HoldVersion, false
+	}
+	return nil
+}
+
+// setHoldingProject records whether the project of set has a hold in a collection.
+func (t *transaction) setHoldingProject(set *pb.HoldSet, collectionID uint64, hasHold bool) error {
+	if slices.Contains(set.CollectionIds, collectionID) == hasHold {
+		return nil
+	}
+	projectIDs, err := listHoldingProjects(t.tx, collectionID)
+	if err != nil {
+		return err
+	}
+	set.CollectionIds = setMembership(set.CollectionIds, collectionID, hasHold)
+	if projectIDs = setMembership(projectIDs, set.ProjectId, hasHold); len(projectIDs) == 0 {
+		return t.deleteKey(encodeKey(prefixHoldingProject, collectionID))
+	}
+	return t.setValue(encodeKey(prefixHoldingProject, collectionID), appendNumbers(nil, projectIDs...))
+}
+
+// setMembership adds id to, or removes it from, the ascending ids.
+func setMembership(ids []uint64, id uint64, isMember bool) []uint64 {
+	switch index, found := slices.BinarySearch(ids, id); {
+	case isMember && !found:
+		return slices.Insert(ids, index, id)
+	case !isMember && found:
+		return slices.Delete(ids, index, index+1)
+	}
+	return ids
+}
