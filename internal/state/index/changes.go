@@ -48,13 +48,13 @@ func applyChanges(tx kv.Writer, changes *pb.IndexChanges) error {
 	}
 	entryPrefix := makeKey(prefixEntry, changes.CollectionId)
 	// A rejected command must not have written, so the encoding is checked in a pass of its own.
-	if err := scanChanges(changes.PackedChanges, entryPrefix, checkChange); err != nil {
+	if err := ScanChanges(changes.PackedChanges, entryPrefix, checkChange); err != nil {
 		return err
 	}
 	if err := advanceIncarnation(tx, &state, changes.CollectionId, changes.Incarnation); err != nil {
 		return err
 	}
-	err := scanChanges(changes.PackedChanges, entryPrefix, func(key, value []byte) error {
+	err := ScanChanges(changes.PackedChanges, entryPrefix, func(key, value []byte) error {
 		if len(value) == 0 {
 			return tx.Delete(key)
 		}

@@ -53,7 +53,7 @@ func (c *keyCursor) Close() error { return c.iterator.Close() }
 // copyFile decodes a version into memory that the caller owns.
 func copyFile(collectionID uint64, path, value []byte) (*pb.FileVersion, error) {
 	file := &pb.FileVersion{CollectionId: collectionID, Path: path}
-	if err := decodeVersion(value, file); err != nil {
+	if err := DecodeVersion(value, file); err != nil {
 		return nil, err
 	}
 	buffer := append(append(make([]byte, 0, hashSize+len(path)), file.Hash...), path...)
@@ -83,6 +83,9 @@ func (c *EntryCursor) Seek(target []byte) ([]byte, bool) { return c.seekKey(targ
 func (c *EntryCursor) GetFile() (*pb.FileVersion, error) {
 	return copyFile(c.collectionID, c.iterator.Key()[c.prefixSize:], c.iterator.Value())
 }
+
+// GetValue returns the packed version of the entry that Seek found. It is valid until the cursor moves.
+func (c *EntryCursor) GetValue() []byte { return c.iterator.Value() }
 
 // FindHash returns the current hash of path, or nil. It is valid until the cursor moves.
 func (c *EntryCursor) FindHash(path []byte) ([]byte, error) {

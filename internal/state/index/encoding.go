@@ -50,8 +50,8 @@ func validateFile(file *pb.FileVersion) error {
 	return nil
 }
 
-// appendVersion packs file, which validateFile has accepted.
-func appendVersion(destination []byte, file *pb.FileVersion) []byte {
+// AppendVersion packs file, which validateFile has accepted.
+func AppendVersion(destination []byte, file *pb.FileVersion) []byte {
 	header := formatVersion<<versionShift | uint16(file.Type)<<typeShift | uint16(file.Mode)
 	destination = binary.BigEndian.AppendUint16(destination, header)
 	destination = append(destination, file.Hash...)
@@ -77,8 +77,8 @@ func getType(value []byte) pb.EntryType {
 	return pb.EntryType(binary.BigEndian.Uint16(value) >> typeShift & typeMask)
 }
 
-// decodeVersion sets the fields of file that value holds. file.Hash aliases value.
-func decodeVersion(value []byte, file *pb.FileVersion) error {
+// DecodeVersion sets the fields of file that value holds. file.Hash aliases value.
+func DecodeVersion(value []byte, file *pb.FileVersion) error {
 	if err := checkVersion(value); err != nil {
 		return fmt.Errorf("decode version of %q: %w", file.Path, err)
 	}
@@ -113,32 +113,31 @@ func PackChanges(batch *pb.ChangeBatch) ([]byte, error) {
 			batch.Sequence, changeCount, pathBytes, MaxBatchChangeCount, MaxBatchPathBytes)
 	}
 	packed := make([]byte, 0, pathBytes+changeCount*maxPackedSize)
-	var previous []byte
-	appendPath := func(path []byte) {
-		sharedSize := 0
-		for sharedSize < min(len(path), len(previous)) && path[sharedSize] == previous[sharedSize] {
-			sharedSize++
-		}
-		packed = binary.AppendUvarint(packed, uint64(sharedSize))
-		packed = binary.AppendUvarint(packed, uint64(len(path)-sharedSize))
-		packed = append(append(packed, path[sharedSize:]...), 0)
-		previous = path
-	}
+	var previous, value []byte
 	for _, path := range batch.DeletedPaths {
-		appendPath(path)
+		packed, previous = AppendChange(packed, previous, path, nil), path
 	}
 	for _, file := range batch.Files {
-		appendPath(file.Path)
-		valueOffset := len(packed)
-		packed = appendVersion(packed, file)
-		packed[valueOffset-1] = byte(len(packed) - valueOffset)
+		value = AppendVersion(value[:0], file)
+		packed, previous = AppendChange(packed, previous, file.Path, value), file.Path
 	}
 	return packed, nil
 }
 
-// scanChanges decodes the output of PackChanges. It calls visit with keyPrefix followed by each
+// AppendChange appends a change whose value has at most 255 bytes. previousPath is that of the last change.
+func AppendChange(packed, previousPath, path, value []byte) []byte {
+	sharedSize := 0
+	for sharedSize < min(len(path), len(previousPath)) && path[sharedSize] == previousPath[sharedSize] {
+		sharedSize++
+	}
+	packed = binary.AppendUvarint(packed, uint64(sharedSize))
+	packed = binary.AppendUvarint(packed, uint64(len(path)-sharedSize))
+	return append(append(append(packed, path[sharedSize:]...), byte(len(value))), value...)
+}
+
+// ScanChanges decodes the output of PackChanges. It calls visit with keyPrefix followed by each
 // path, and with an empty value for a deletion.
-func scanChanges(packed, keyPrefix []byte, visit func(key, value []byte) error) error {
+func ScanChanges(packed, keyPrefix []byte, visit func(key, value []byte) error) error {
 	key := keyPrefix
 	for offset := 0; offset < len(packed); {
 		sharedSize, firstSize := binary.Uvarint(packed[offset:])

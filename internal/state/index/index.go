@@ -64,5 +64,5 @@ func GetEntry(reader kv.Reader, collectionID uint64, path []byte) (*pb.FileVersi
 		return nil, err
 	}
 	file := &pb.FileVersion{CollectionId: collectionID, Path: path}
-	return file, decodeVersion(value, file)
+	return file, DecodeVersion(value, file)
 }

@@ -185,7 +185,7 @@ func TestPackChangesRefusesInvalidBatches(t *testing.T) {
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
-	state, value := kv.NewMemory(), appendVersion(nil, newFile("a", "x"))
+	state, value := kv.NewMemory(), AppendVersion(nil, newFile("a", "x"))
 	value[0] += 1 << (versionShift - 8)
 	require.NoError(t, state.Set(append(makeKey(prefixEntry, testCollectionID), 'a'), value))
 	_, err := GetEntry(state, testCollectionID, []byte("a"))

@@ -51,7 +51,7 @@ func stageItems(tx kv.Writer, entry kv.LogEntry, stage *pb.IndexStage) ([]byte, 
 	}
 	var value []byte
 	for _, file := range stage.Files {
-		value = appendVersion(value[:0], file)
+		value = AppendVersion(value[:0], file)
 		if err := setItem(file.Path, value); err != nil {
 			return nil, err
 		}
