@@ -54,12 +54,14 @@ func toEntryJSON(entry client.Entry) entryJSON {
 	return converted
 }
 
-func formatPath(entry client.Entry) string {
+func getListedPath(entry client.Entry) string {
 	if entry.Type == client.TypeDirectory {
-		return names.EscapeText(entry.Path) + "/"
+		return entry.Path + "/"
 	}
-	return names.EscapeText(entry.Path)
+	return entry.Path
 }
+
+func formatPath(entry client.Entry) string { return command.QuotePath(getListedPath(entry)) }
 
 func formatLongEntry(entry client.Entry) string {
 	mode, modificationTime, flags := "         ", "", []byte("--")
@@ -82,8 +84,16 @@ func formatLongEntry(entry client.Entry) string {
 type listing struct {
 	options client.ListOptions
 	isLong  bool
+	// isNullSeparated prints literal paths instead of lines.
+	isNullSeparated bool
 	// matches is nil to select every entry.
 	matches func(client.Entry) bool
+}
+
+func (l *listing) addNullFlag(subcommand *cobra.Command) *cobra.Command {
+	subcommand.Flags().BoolVarP(&l.isNullSeparated, "null", "0", false, "print literal paths, each followed by NUL")
+	subcommand.MarkFlagsMutuallyExclusive("null", "long")
+	return subcommand
 }
 
 func (c commands) printListing(ctx context.Context, user *client.Client, target client.Target, selected listing) error {
@@ -94,6 +104,8 @@ func (c commands) printListing(ctx context.Context, user *client.Client, target 
 		case err != nil || selected.matches != nil && !selected.matches(entry):
 		case c.JSON:
 			err = buffered.PrintJSON(toEntryJSON(entry))
+		case selected.isNullSeparated:
+			_, err = output.WriteString(command.TerminatePath(getListedPath(entry)))
 		case selected.isLong:
 			_, err = fmt.Fprintln(output, formatLongEntry(entry))
 		default:
@@ -125,7 +137,7 @@ func (c commands) newListCommand() *cobra.Command {
 	list.Flags().BoolVarP(&selected.options.Recursive, "recursive", "r", false, "list the whole subtree")
 	list.Flags().BoolVarP(&selected.isLong, "long", "l", false, "show mode, D (durable), L (copy lost), S (superseded), size, mtime and hash")
 	list.Flags().BoolVar(&selected.options.Versions, "versions", false, "include durable copies of changed and deleted files")
-	return list
+	return selected.addNullFlag(list)
 }
 
 func (c commands) printNames(ctx context.Context, user *client.Client) error {
@@ -222,7 +234,7 @@ func (c commands) newFindCommand() *cobra.Command {
 	flags.StringVar(&conditions.hash, "hash", "", "BLAKE3 hash of the content")
 	flags.BoolVarP(&selected.isLong, "long", "l", false, "show the columns of ls -l")
 	flags.BoolVar(&selected.options.Versions, "versions", false, "include durable copies of changed and deleted files")
-	return find
+	return selected.addNullFlag(find)
 }
 
 func formatDurability(value entryJSON) string {

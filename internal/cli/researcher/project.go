@@ -5,15 +5,11 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/fedstore/fedstore/client"
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/cli/command"
 )
@@ -68,48 +64,6 @@ func (c commands) newProjectShowCommand() *cobra.Command {
 		})
 }
 
-// readOperands returns arguments followed by the non-blank lines of listPath, which may be "" or "-".
-// If the list contains a NUL byte, that separates its entries instead.
-func readOperands(arguments []string, listPath string) ([]string, error) {
-	var list []byte
-	var err error
-	switch listPath {
-	case "":
-	case "-":
-		list, err = io.ReadAll(os.Stdin)
-	default:
-		list, err = os.ReadFile(listPath)
-	}
-	if err == nil {
-		// Windows programs start a text file with a byte order mark. Without one, paths stay raw bytes.
-		list, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), list)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("--files-from: %w", err)
-	}
-	text, separator := string(list), "\x00"
-	if !strings.Contains(text, separator) {
-		text, separator = strings.ReplaceAll(text, "\r\n", "\n"), "\n"
-	}
-	if !strings.Contains(text, separator) {
-		separator = "\r" // Spreadsheets on macOS end lines so.
-	}
-	for operand := range strings.SplitSeq(text, separator) {
-		if strings.TrimSpace(operand) != "" {
-			arguments = append(arguments, operand)
-		}
-	}
-	if len(arguments) == 0 {
-		return nil, errcode.New(errcode.Invalid, "no path is given, neither as an argument nor in --files-from")
-	}
-	return arguments, nil
-}
-
-func addFilesFromFlag(subcommand *cobra.Command, listPath *string) *cobra.Command {
-	subcommand.Flags().StringVar(listPath, "files-from", "", "read more paths from `FILE` (- for standard input), one per line or separated by NUL")
-	return subcommand
-}
-
 func (c commands) printFileCount(verb, project string, fileCount uint64, err error) error {
 	return c.printOutcome(err, fileCount > 0, map[string]any{"name": project, "file_count": fileCount},
 		fmt.Sprintf("%s: %s %s", names.EscapeText(project), verb, formatCount(fileCount, "file")))
@@ -120,7 +74,7 @@ func (c commands) newProjectAddCommand() *cobra.Command {
 	options := client.ItemOptions{ReportFailure: c.printFailure}
 	add := c.newCommand("add PROJECT COLLECTION:PATH...", "Pin the current versions of files", cobra.MinimumNArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
-			operands, err := readOperands(arguments[1:], listPath)
+			operands, err := command.ReadOperands(arguments[1:], listPath)
 			if err != nil {
 				return err
 			}
@@ -138,14 +92,14 @@ func (c commands) newProjectAddCommand() *cobra.Command {
 		})
 	add.Flags().StringVar(&collection, "collection", "", "the collection of all operands, which are then paths as ls and find print them")
 	add.Flags().Var((*command.Time)(&options.At), "at", "pin the versions that were protected at this time")
-	return addFilesFromFlag(add, &listPath)
+	return command.AddFilesFromFlag(add, &listPath)
 }
 
 func (c commands) newProjectRemoveCommand() *cobra.Command {
 	var listPath string
-	return addFilesFromFlag(c.newCommand("remove PROJECT COLLECTION/PATH...", "Revoke files", cobra.MinimumNArgs(1),
+	return command.AddFilesFromFlag(c.newCommand("remove PROJECT COLLECTION/PATH...", "Revoke files", cobra.MinimumNArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
-			paths, err := readOperands(arguments[1:], listPath)
+			paths, err := command.ReadOperands(arguments[1:], listPath)
 			if err != nil {
 				return err
 			}
