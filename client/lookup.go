@@ -30,7 +30,9 @@ type Entry struct {
 	Size uint64
 	// Hash is the BLAKE3 hash of the content in hexadecimal, and empty for a directory.
 	Hash string
-	// Mode and ModificationTime are zero for a directory that has entries.
+	// HasEntries is set for a directory that is not empty.
+	HasEntries bool
+	// Mode and ModificationTime of a directory that has entries are zero if they were not indexed.
 	Mode             fs.FileMode
 	ModificationTime time.Time
 	// Durable is set if this version has a saved durable copy.
@@ -53,12 +55,12 @@ func toEntry(entry *pb.Entry) Entry {
 		Region:   entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),
 		RetainUntil: fromNanos(entry.GetRetainUntilNs()), DeleteAfter: fromNanos(entry.GetDeleteAfterNs()),
 	}
-	if len(file.GetHash()) > 0 {
+	if len(file.GetHash()) > 0 || file.GetMtimeNs() != 0 {
 		converted.ModificationTime = time.Unix(0, file.GetMtimeNs())
 	}
 	switch file.GetType() {
 	case pb.EntryType_ENTRY_TYPE_DIRECTORY:
-		converted.Type, converted.Hash = TypeDirectory, ""
+		converted.Type, converted.Hash, converted.HasEntries = TypeDirectory, "", len(file.GetHash()) == 0
 	case pb.EntryType_ENTRY_TYPE_SYMLINK:
 		converted.Type = TypeSymlink
 	}

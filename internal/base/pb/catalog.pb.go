@@ -127,7 +127,7 @@ func (x *Consistency) GetMinPositions() []*Position {
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Path within the name: for a project, COLLECTION/PATH. A directory that only groups other
-	// entries has a file with its type alone.
+	// entries has a file of type DIRECTORY without a hash, and with its mode and mtime if they are known.
 	Path       []byte       `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	File       *FileVersion `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	Durable    bool         `protobuf:"varint,3,opt,name=durable,proto3" json:"durable,omitempty"`
@@ -757,6 +757,7 @@ type ResolveFetchRequest struct {
 	// Adds the entries of type PARENT_DIRECTORY at and below path, in path order. The first page starts
 	// with those of the ancestors of path, from the root (the empty path) down. A directory can lack its
 	// entry, for example if an agent of version 1 indexed it. Their FetchPage entries name no stripe.
+	// In a project, a collection's root has the path COLLECTION and sorts as "COLLECTION/".
 	IncludeParentDirectories bool `protobuf:"varint,60,opt,name=include_parent_directories,json=includeParentDirectories,proto3" json:"include_parent_directories,omitempty"`
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache

@@ -688,8 +688,10 @@ func (x *IndexPruning) GetIsLast() bool {
 }
 
 type IndexStageResult_Run struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ItemCount uint64                 `protobuf:"varint,1,opt,name=item_count,json=itemCount,proto3" json:"item_count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without the items of type PARENT_DIRECTORY, which parent_count counts.
+	ItemCount   uint64 `protobuf:"varint,1,opt,name=item_count,json=itemCount,proto3" json:"item_count,omitempty"`
+	ParentCount uint64 `protobuf:"varint,60,opt,name=parent_count,json=parentCount,proto3" json:"parent_count,omitempty"`
 	// Items that are not directories.
 	FileCount uint64 `protobuf:"varint,2,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
 	// The command's byte budget ended the run; the entries from resume_start on are not staged.
@@ -732,6 +734,13 @@ func (*IndexStageResult_Run) Descriptor() ([]byte, []int) {
 func (x *IndexStageResult_Run) GetItemCount() uint64 {
 	if x != nil {
 		return x.ItemCount
+	}
+	return 0
+}
+
+func (x *IndexStageResult_Run) GetParentCount() uint64 {
+	if x != nil {
+		return x.ParentCount
 	}
 	return 0
 }
@@ -854,12 +863,13 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\bstage_id\x18\x02 \x01(\x04R\astageId\x12#\n" +
 	"\rcollection_id\x18\x03 \x01(\x04R\fcollectionId\x12)\n" +
 	"\x04runs\x18\x04 \x03(\v2\x15.fedstore.v1.IndexRunR\x04runs\x12.\n" +
-	"\x05files\x18\x05 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\"\xd0\x01\n" +
+	"\x05files\x18\x05 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\"\xf3\x01\n" +
 	"\x10IndexStageResult\x125\n" +
-	"\x04runs\x18\x01 \x03(\v2!.fedstore.v1.IndexStageResult.RunR\x04runs\x1a\x84\x01\n" +
+	"\x04runs\x18\x01 \x03(\v2!.fedstore.v1.IndexStageResult.RunR\x04runs\x1a\xa7\x01\n" +
 	"\x03Run\x12\x1d\n" +
 	"\n" +
-	"item_count\x18\x01 \x01(\x04R\titemCount\x12\x1d\n" +
+	"item_count\x18\x01 \x01(\x04R\titemCount\x12!\n" +
+	"\fparent_count\x18< \x01(\x04R\vparentCount\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x02 \x01(\x04R\tfileCount\x12\x1c\n" +
 	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x12!\n" +

@@ -85,7 +85,7 @@ func (a *agent) queueChange(collectionName, path string, scope scan.Scope) {
 }
 
 func (m *monitor) addChange(path string, scope scan.Scope) {
-	if path == "" || len(path) > names.MaxPathSize || !m.queue.AddChange(path, scope) {
+	if path == "" && scope != 0 || len(path) > names.MaxPathSize || !m.queue.AddChange(path, scope) {
 		select {
 		case m.rescanRequests <- struct{}{}:
 		default:
@@ -118,7 +118,7 @@ func (m *monitor) runLoops(ctx context.Context, firstScanDelay time.Duration) {
 }
 
 func (m *monitor) handleEvent(event dataset.Event) {
-	if event.IsRemoval || event.Path == "" { // Lost events may have been removals.
+	if event.IsRemoval || event.Path == "" && event.IsSubtree { // Lost events may have been removals.
 		m.queue.NoteRemoval()
 	}
 	var scope scan.Scope

@@ -27,7 +27,7 @@ func (u *updater) reconcileCache(ctx context.Context, update indexUpdate, cache 
 		if err := cache.SetNeedsScan(true); err != nil {
 			return err
 		}
-		entries = u.agent.listEntries(ctx, &pb.ListRequest{Name: update.collection.Name})
+		entries = u.agent.listEntries(ctx, &pb.ListRequest{Name: update.collection.Name, IncludeParentDirectories: true})
 	}
 	if err := u.copyEntries(entries, cache); err != nil {
 		return err
@@ -94,6 +94,8 @@ func (a *agent) listEntries(ctx context.Context, query *pb.ListRequest) iter.Seq
 		for failureCount := 0; ; failureCount++ {
 			stream, err := a.bulkCatalog.List(ctx, &pb.ListRequest{
 				Name: query.Name, Path: query.Path, IsForProtect: query.IsForProtect,
+				IncludeParentDirectories: query.IncludeParentDirectories,
+
 				Recursive: true, StartAfter: lastPath, Consistency: &pb.Consistency{Linearizable: true},
 			})
 			for err == nil {

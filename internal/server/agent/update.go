@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/publisher"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
@@ -107,6 +108,7 @@ func (u *updater) prepareJob(ctx context.Context, update indexUpdate) (job scan.
 	if err != nil {
 		return job, nil, err
 	}
+	job.IndexesParents = version.Decode(a.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.Hashed
 	job.Cache, job.WorkCount = database.GetCollection(update.collection.Id), &u.workCount
 	if err = u.reconcileCache(ctx, update, job.Cache); err == nil {
 		if job.Root, err = dataset.OpenRoot(a.runtime.Config.PublishRoots, root); err != nil {

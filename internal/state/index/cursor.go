@@ -87,6 +87,14 @@ func (c *EntryCursor) GetFile() (*pb.FileVersion, error) {
 // GetValue returns the packed version of the entry that Seek found. It is valid until the cursor moves.
 func (c *EntryCursor) GetValue() []byte { return c.iterator.Value() }
 
+// IsParent reports whether the entry that Seek found is of type PARENT_DIRECTORY.
+func (c *EntryCursor) IsParent() bool { return isParent(c.iterator.Value()) }
+
+// isParent is false for a malformed value, so that its reader reports it.
+func isParent(value []byte) bool {
+	return len(value) > sizeOffset && getType(value) == pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
+}
+
 // FindHash returns the current hash of path, or nil. It is valid until the cursor moves.
 func (c *EntryCursor) FindHash(path []byte) ([]byte, error) {
 	if actual, found := c.seekKey(path); !found || !bytes.Equal(actual, path) {
@@ -144,6 +152,9 @@ func (c *ItemCursor) Seek(target []byte) ([]byte, bool) {
 func (c *ItemCursor) GetFile() (*pb.FileVersion, error) {
 	return copyFile(c.collectionID, c.path, c.value)
 }
+
+// IsParent reports whether the item that Seek found is of type PARENT_DIRECTORY.
+func (c *ItemCursor) IsParent() bool { return isParent(c.value) }
 
 // GetVersion returns the project version that published the item that Seek found.
 func (c *ItemCursor) GetVersion() uint64 { return c.version }

@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // A packed version is a header, the hash, the modification time (8 bytes, big-endian) and the size
@@ -33,18 +34,26 @@ const (
 	MaxBatchPathBytes   = 1 << 20
 )
 
-func validateFile(file *pb.FileVersion) error {
-	if err := names.ValidatePath(file.GetPath()); err != nil {
-		return err
+// validateFile accepts what a group of federationVersion may hold.
+func validateFile(file *pb.FileVersion, federationVersion uint32) error {
+	isParent := file.GetType() == pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
+	if !isParent || len(file.Path) > 0 {
+		if err := names.ValidatePath(file.GetPath()); err != nil {
+			return err
+		}
+	}
+	maxType := pb.EntryType_ENTRY_TYPE_SYMLINK
+	if federationVersion >= version.Hashed {
+		maxType = pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
 	}
 	switch {
 	case len(file.Hash) != hashSize:
 		return errcode.New(errcode.Invalid, "hash of %q has %d bytes, expected %d", file.Path, len(file.Hash), hashSize)
 	case file.Mode > modeMask:
 		return errcode.New(errcode.Invalid, "mode of %q is %#o, expected at most %#o", file.Path, file.Mode, modeMask)
-	case file.Type < pb.EntryType_ENTRY_TYPE_FILE || file.Type > pb.EntryType_ENTRY_TYPE_SYMLINK:
+	case file.Type < pb.EntryType_ENTRY_TYPE_FILE || file.Type > maxType:
 		return errcode.New(errcode.Invalid, "type %d of %q is unknown", file.Type, file.Path)
-	case file.Size > math.MaxInt64, file.Type == pb.EntryType_ENTRY_TYPE_DIRECTORY && file.Size != 0:
+	case file.Size > math.MaxInt64, file.Type.IsDirectory() && file.Size != 0:
 		return errcode.New(errcode.Invalid, "size %d of %q is out of range for type %s", file.Size, file.Path, file.Type)
 	}
 	return nil
@@ -93,7 +102,8 @@ func DecodeVersion(value []byte, file *pb.FileVersion) error {
 // PackChanges validates the changes of batch and encodes them for pb.IndexChanges, so that every
 // replica applies them without decoding a message per file. Each change is the size of the prefix
 // shared with the previous path (uvarint), the size of the rest (uvarint), the rest, the size of
-// the packed version (1 byte; 0 for a deletion) and the packed version.
+// the packed version (1 byte; 0 for a deletion) and the packed version. Apply does not examine
+// types, so the proposer withholds those that the shard's federation version lacks.
 func PackChanges(batch *pb.ChangeBatch) ([]byte, error) {
 	changeCount, pathBytes := len(batch.DeletedPaths)+len(batch.Files), 0
 	for _, path := range batch.DeletedPaths {
@@ -103,7 +113,7 @@ func PackChanges(batch *pb.ChangeBatch) ([]byte, error) {
 		pathBytes += len(path)
 	}
 	for _, file := range batch.Files {
-		if err := validateFile(file); err != nil {
+		if err := validateFile(file, version.Supported); err != nil {
 			return nil, err
 		}
 		pathBytes += len(file.Path)

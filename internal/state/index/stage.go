@@ -35,7 +35,7 @@ func GetItemSize(path []byte) int {
 
 func stageItems(tx kv.Writer, entry kv.LogEntry, stage *pb.IndexStage) ([]byte, error) {
 	for _, file := range stage.Files {
-		if err := validateFile(file); err != nil {
+		if err := validateFile(file, entry.Version); err != nil {
 			return nil, err
 		}
 	}
@@ -88,8 +88,13 @@ func copyRuns(entries *EntryCursor, runs []*pb.IndexRun, setItem func(path, valu
 			if err := setItem(path, value); err != nil {
 				return nil, err
 			}
-			progress.ItemCount++
-			if getType(value) != pb.EntryType_ENTRY_TYPE_DIRECTORY {
+			switch getType(value) {
+			case pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY:
+				progress.ParentCount++
+			case pb.EntryType_ENTRY_TYPE_DIRECTORY:
+				progress.ItemCount++
+			default:
+				progress.ItemCount++
 				progress.FileCount++
 			}
 		}

@@ -72,10 +72,11 @@ func (d *Directory) OpenFile(path string) (File, error) {
 	return File(descriptor), err
 }
 
-// GetStat describes the entry name of d, without following a symbolic link.
+// GetStat describes the entry name of d, without following a symbolic link. The empty name is d.
 func (d *Directory) GetStat(name string) (Stat, error) {
 	var stat unix.Stat_t
-	_, err := retryInterrupted(func() (int, error) { return 0, unix.Fstatat(d.descriptor, name, &stat, unix.AT_SYMLINK_NOFOLLOW) })
+	const flags = unix.AT_SYMLINK_NOFOLLOW | unix.AT_EMPTY_PATH
+	_, err := retryInterrupted(func() (int, error) { return 0, unix.Fstatat(d.descriptor, name, &stat, flags) })
 	return convertStat(&stat), err
 }
 

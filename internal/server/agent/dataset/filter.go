@@ -40,6 +40,9 @@ func NewFilter(excludes, privatePaths []string) (*Filter, error) {
 
 // IsExcluded reports whether the entry at path is left out, regardless of its ancestors.
 func (f *Filter) IsExcluded(path string, isDirectory bool) bool {
+	if path == "" {
+		return false
+	}
 	for _, pattern := range f.patterns {
 		subject := path
 		if !pattern.matchesPath {

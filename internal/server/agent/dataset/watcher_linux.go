@@ -99,5 +99,5 @@ func (w *Watcher) decodeEvent(watch int32, mask uint32, name string) (Event, boo
 		Path:      JoinPath(directory, name),
 		IsSubtree: mask&unix.IN_ISDIR != 0 && mask&(unix.IN_CREATE|unix.IN_DELETE|unix.IN_MOVE) != 0,
 		IsRemoval: mask&unix.IN_DELETE != 0,
-	}, isKnown && name != ""
+	}, isKnown && (name != "" || directory == "" && mask&unix.IN_ATTRIB != 0)
 }

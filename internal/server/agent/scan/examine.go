@@ -22,6 +22,7 @@ const (
 
 var (
 	errExcluded = errors.New("the directory is excluded")
+	errDeferred = errors.New("the second pass examines the directory")
 	errWithheld = errors.New("the directory has been reported")
 )
 
@@ -60,6 +61,8 @@ func (e *examiner) examinePath(ctx context.Context, path string, old *statcache.
 			if record != old && stat.Size > maxSmallFileSize {
 				return e.flushResults(ctx)
 			}
+			return nil
+		case errors.Is(err, errDeferred):
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
@@ -128,9 +131,14 @@ func (e *examiner) buildRecord(ctx context.Context, path string, stat dataset.St
 		return nil, nil
 	}
 	if isDirectory {
-		if isEmpty, err := e.isDirectoryEmpty(path); err != nil || !isEmpty {
+		if e.targets[path]&ScopeSubtree != 0 || e.isBeneathTarget(path) {
+			return nil, errDeferred
+		}
+		isEmpty, err := e.isDirectoryEmpty(path)
+		if err != nil {
 			return nil, err
 		}
+		return e.buildDirectoryRecord(path, stat, isEmpty, old), nil
 	}
 	if old != nil && old.IsTrusted && old.Stat == stat && e.targets[path]&ScopeContent == 0 {
 		return old, nil
@@ -142,15 +150,13 @@ func (e *examiner) buildRecord(ctx context.Context, path string, stat dataset.St
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if age := time.Since(time.Unix(0, stat.CtimeNanos)); !isDirectory && age.Abs() < e.QuietPeriod {
+	if age := time.Since(time.Unix(0, stat.CtimeNanos)); age.Abs() < e.QuietPeriod {
 		return nil, ErrUnstable
 	}
 	record.IsTrusted = waitForNextTimestamp(stat)
 	_, name := dataset.SplitPath(path)
 	var err error
 	switch stat.Type {
-	case pb.EntryType_ENTRY_TYPE_DIRECTORY:
-		record.Hash = content.Sum(nil)
 	case pb.EntryType_ENTRY_TYPE_SYMLINK:
 		var target []byte
 		target, err = e.directory.ReadLink(name)
@@ -159,6 +165,30 @@ func (e *examiner) buildRecord(ctx context.Context, path string, stat dataset.St
 		record.Hash, err = e.hashFile(ctx, path, name, stat)
 	}
 	return record, err
+}
+
+// examineListedDirectory handles a directory that the second pass has listed.
+func (s *scanner) examineListedDirectory(ctx context.Context, path string, stat dataset.Stat, isEmpty bool) error {
+	old, err := s.snapshot.GetRecord(path)
+	if err != nil {
+		return err
+	}
+	e := examiner{scanner: s}
+	e.addResult(path, old, s.buildDirectoryRecord(path, stat, isEmpty, old))
+	return e.flushResults(ctx)
+}
+
+func (s *scanner) buildDirectoryRecord(path string, stat dataset.Stat, isEmpty bool, old *statcache.Record) *statcache.Record {
+	if !isEmpty || path == "" {
+		if !s.IndexesParents {
+			return nil
+		}
+		stat.Type = pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
+	}
+	if old != nil && old.Stat == stat {
+		return old
+	}
+	return &statcache.Record{Stat: stat, Hash: content.Sum(nil)}
 }
 
 func (e *examiner) isDirectoryEmpty(path string) (bool, error) {
@@ -222,7 +252,7 @@ func (e *examiner) addResult(path string, old, record *statcache.Record) {
 }
 
 func isCounted(record *statcache.Record) bool {
-	return record != nil && record.Type != pb.EntryType_ENTRY_TYPE_DIRECTORY
+	return record != nil && !record.Type.IsDirectory()
 }
 
 func (e *examiner) flushResults(ctx context.Context) error {

@@ -24,9 +24,11 @@ var (
 // checkMounts loads the mount points, and refuses to scan a root that may be unmounted.
 func (s *scanner) checkMounts() error {
 	mountPoints, err := s.Cache.ListMountPoints()
-	for _, recordErr := range s.snapshot.ListRecords("") {
-		s.hasRecords, err = true, errors.Join(err, recordErr)
-		break
+	for cached, recordErr := range s.snapshot.ListRecords("") {
+		if cached.Path != "" || recordErr != nil {
+			s.hasRecords, err = true, errors.Join(err, recordErr)
+			break
+		}
 	}
 	switch {
 	case err != nil:

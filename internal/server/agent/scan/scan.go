@@ -1,8 +1,8 @@
 // Package scan finds the differences between a directory tree and its records in the stat cache.
 //
 // A scan has two parallel passes over one snapshot of the records. The first examines every
-// recorded path, and the second lists the directories for paths without a record. So each path is
-// handled once, and memory depends on neither the number of files nor the size of a directory.
+// recorded path, and the second lists and examines the directories and finds the paths without a record.
+// So each path is handled once, and memory depends on neither the number of files nor the size of a directory.
 //
 // A deletion needs proof of absence. An error, or a file system that may be unmounted, leaves the
 // records as they are and is reported.
@@ -66,6 +66,8 @@ type Job struct {
 	Filter *dataset.Filter
 	Cache  statcache.Collection
 	Mode   Mode
+	// IndexesParents also indexes the root and the directories that have entries.
+	IndexesParents bool
 	// ConfirmDeletions treats absent files as deleted even where a file system may be unmounted.
 	ConfirmDeletions bool
 	// A file that has changed within QuietPeriod is reported as unstable without being read.
@@ -100,7 +102,7 @@ type scanner struct {
 	Job
 	// mountPoints are the directories that were mount points in earlier scans.
 	mountPoints []string
-	// targets holds the paths to examine. The root, whose path is empty, is never an entry.
+	// targets holds the paths to examine. The path of the root is empty.
 	targets map[string]Scope
 
 	snapshot   *statcache.Snapshot
@@ -114,8 +116,7 @@ type scanner struct {
 // WholeTree is the targets of a full scan. It must not be modified.
 var WholeTree = map[string]Scope{"": ScopeSubtree}
 
-// ScanPaths submits the differences at targets, and those of their directories, which may have
-// become or ceased to be empty.
+// ScanPaths submits the differences at targets, and those of their ancestors.
 func ScanPaths(ctx context.Context, job Job, targets map[string]Scope) error {
 	s := &scanner{Job: job, targets: maps.Clone(targets), reportedDirectories: map[string]bool{}, snapshot: job.Cache.OpenSnapshot()}
 	defer s.snapshot.Close()
@@ -123,8 +124,10 @@ func ScanPaths(ctx context.Context, job Job, targets map[string]Scope) error {
 		return err
 	}
 	for path := range targets {
-		directory, _ := dataset.SplitPath(path)
-		s.targets[directory] |= 0
+		for path != "" {
+			path, _ = dataset.SplitPath(path)
+			s.targets[path] |= 0
+		}
 	}
 	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(s.targets)), s.isBeneathTarget)
 	if err := s.runPass(ctx, func(ctx context.Context) error { return s.examineRecords(ctx, paths) }); err != nil {
@@ -188,8 +191,8 @@ func (s *scanner) examineRecords(ctx context.Context, paths []string) error {
 		return ctx.Err()
 	}
 	for _, path := range paths {
-		if path != "" {
-			record, err := s.Cache.GetRecord(path)
+		if path != "" || s.targets[path]&ScopeSubtree == 0 {
+			record, err := s.snapshot.GetRecord(path)
 			if err == nil {
 				err = addPath(path, record)
 			}
@@ -238,9 +241,13 @@ func (s *scanner) walkDirectory(ctx context.Context, path string) error {
 		return err
 	}
 	directory, readErr := s.Root.OpenDirectory(path)
-	isEmpty := true
+	var stat dataset.Stat
 	if readErr == nil {
 		defer directory.Close()
+		stat, readErr = directory.GetStat("")
+	}
+	isEmpty := true
+	if readErr == nil {
 		err := s.recordMountPoint(path, directory)
 		if err != nil {
 			return err
@@ -269,8 +276,8 @@ func (s *scanner) walkDirectory(ctx context.Context, path string) error {
 		return errcode.New(errcode.Other, "list the published directory: %w", readErr)
 	case readErr != nil && !dataset.IsAbsent(readErr):
 		s.reportDirectory(path, wrapReadError("list directory", readErr))
-	case readErr == nil && isEmpty && s.isBeneathTarget(path):
-		return s.examineUnknownPaths(ctx, []string{path})
+	case readErr == nil:
+		return s.examineListedDirectory(ctx, path, stat, isEmpty)
 	}
 	return nil
 }

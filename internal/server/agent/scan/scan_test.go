@@ -37,6 +37,7 @@ type fixture struct {
 	index              map[string]string
 	failures, unstable []string
 	counts             *Counts
+	indexesParents     bool
 }
 
 func openDatabase(t *testing.T) *statcache.Database {
@@ -74,6 +75,7 @@ func (f *fixture) runScan(job Job, paths ...string) error {
 	defer root.Close()
 	f.failures, f.unstable, f.counts = nil, nil, &Counts{}
 	job.Root, job.Cache, job.Filter, job.Counts, job.WorkCount = root, f.cache, &dataset.Filter{}, f.counts, &atomic.Uint64{}
+	job.IndexesParents = f.indexesParents
 	appendPath := func(paths *[]string, path string) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
@@ -105,6 +107,12 @@ func (f *fixture) runScan(job Job, paths ...string) error {
 // listExpectedEntries is the reference implementation of a scan.
 func (f *fixture) listExpectedEntries() map[string]string {
 	expected := map[string]string{}
+	addParent := func(path string) {
+		delete(expected, path)
+		if info, err := os.Stat(f.getPath(path)); err == nil && f.indexesParents {
+			expected[path] = describeEntry(pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY, uint32(info.Mode().Perm()), content.Sum(nil))
+		}
+	}
 	require.NoError(f.t, filepath.Walk(f.root, func(path string, info fs.FileInfo, err error) error {
 		if err != nil || path == f.root || info.Mode()&fs.ModeNamedPipe != 0 {
 			return err
@@ -117,7 +125,8 @@ func (f *fixture) listExpectedEntries() map[string]string {
 			entryType, data = pb.EntryType_ENTRY_TYPE_SYMLINK, []byte(target)
 		}
 		path = path[len(f.root)+1:]
-		delete(expected, filepath.Dir(path))
+		parent, _ := dataset.SplitPath(path)
+		addParent(parent)
 		expected[path] = describeEntry(entryType, uint32(info.Mode().Perm()), content.Sum(data))
 		return err
 	}))
@@ -139,6 +148,7 @@ func TestScanEqualsReferenceAfterRandomChanges(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		collectionID++
 		f := &fixture{t: r, root: t.TempDir(), cache: database.GetCollection(collectionID), index: map[string]string{}}
+		f.indexesParents = rapid.Bool().Draw(r, "indexesParents")
 		require.NoError(r, os.WriteFile(f.getPath("permanent"), nil, 0o644))
 		require.NoError(r, f.runScan(Job{}))
 		for range 2 {
@@ -149,7 +159,11 @@ func TestScanEqualsReferenceAfterRandomChanges(t *testing.T) {
 				changedPaths = append(changedPaths, f.findFirstAbsent(relativePath), f.findFirstAbsent(newPath))
 				path := f.getPath(relativePath)
 				_ = os.MkdirAll(filepath.Dir(path), 0o755)
-				switch rapid.IntRange(0, 6).Draw(r, "operation") {
+				switch rapid.IntRange(0, 7).Draw(r, "operation") {
+				case 7:
+					if info, err := os.Lstat(path); err == nil && info.Mode()&fs.ModeSymlink == 0 {
+						_ = os.Chmod(path, 0o700)
+					}
 				case 0, 1:
 					if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
 						_ = os.WriteFile(path, []byte{rapid.Byte().Draw(r, "content")}, 0o644)

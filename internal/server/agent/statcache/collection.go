@@ -96,8 +96,10 @@ func (c Collection) SetNeedsScan(needsScan bool) error {
 }
 
 // GetRecord returns the record at path, or nil.
-func (c Collection) GetRecord(path string) (*Record, error) {
-	value, err := c.database.getValue(c.getKey(keyRecord, path))
+func (c Collection) GetRecord(path string) (*Record, error) { return c.readRecord(c.database.db, path) }
+
+func (c Collection) readRecord(reader pebble.Reader, path string) (*Record, error) {
+	value, err := c.database.readValue(reader, c.getKey(keyRecord, path))
 	if value == nil {
 		return nil, err
 	}
@@ -181,8 +183,10 @@ func (c Collection) newIterator(reader pebble.Reader, kind byte, pathPrefix stri
 }
 
 // getValue returns nil if key is absent.
-func (d *Database) getValue(key []byte) ([]byte, error) {
-	value, closer, err := d.db.Get(key)
+func (d *Database) getValue(key []byte) ([]byte, error) { return d.readValue(d.db, key) }
+
+func (d *Database) readValue(reader pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := reader.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {

@@ -26,6 +26,11 @@ func (c Collection) OpenSnapshot() *Snapshot {
 // Close releases the snapshot.
 func (s *Snapshot) Close() { _ = s.snapshot.Close() }
 
+// GetRecord returns the record at path, or nil.
+func (s *Snapshot) GetRecord(path string) (*Record, error) {
+	return s.collection.readRecord(s.snapshot, path)
+}
+
 // ListRecords iterates over the records whose paths start with prefix, in byte order. An error ends
 // the sequence.
 func (s *Snapshot) ListRecords(prefix string) iter.Seq2[PathRecord, error] {

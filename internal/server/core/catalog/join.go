@@ -113,11 +113,7 @@ func (j *joinCursor) Close() error {
 }
 
 func (j *joinCursor) Seek(target []byte) (path []byte, found bool) {
-	if j.items != nil {
-		path, found = j.items.Seek(target)
-	} else if j.entries != nil && j.query.atNanos == 0 {
-		path, found = j.entries.Seek(target)
-	}
+	path, found = j.seekVersion(target)
 	if j.items == nil && (j.query.includeVersions || j.query.atNanos != 0) {
 		if copyPath, hasCopy := j.copies.seekPath(target); hasCopy && (!found || bytes.Compare(copyPath, path) < 0) {
 			path, found = copyPath, true
@@ -134,6 +130,9 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 		if currentHash, err = j.entries.FindHash(j.path); err != nil {
 			return nil, err
 		}
+		if currentHash != nil && j.entries.IsParent() && (j.items != nil || !j.query.includeParents) {
+			currentHash = nil
+		}
 	}
 	// file is the version that the name has at the path, and copyHash selects the copies to read.
 	var file *pb.FileVersion
@@ -145,6 +144,12 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 	}
 	if err != nil {
 		return nil, err
+	}
+	if isParent(file) {
+		entries, file, currentHash = append(entries, &pb.Entry{File: file}), nil, nil
+		if j.items != nil || !j.query.includeVersions {
+			return entries, nil
+		}
 	}
 	if !j.query.isForProtect && (j.items != nil || !j.query.includeVersions) {
 		copyHash = file.GetHash()

@@ -124,14 +124,14 @@ func (r *request) statPath(ctx context.Context, message *pb.StatRequest) (*pb.St
 // findEntry returns the file or directory at path, or nil. A collection's file takes two point reads.
 func (s *server) findEntry(resolved *resolution, path []byte) (*pb.Entry, error) {
 	if len(path) == 0 {
-		return newDirectoryEntry(nil), nil
+		return s.statDirectory(resolved, nil)
 	}
 	if collection := resolved.Collection; collection != nil && !collection.Unpublished {
 		file, err := index.GetEntry(s.replica.GetCachedReader(raftgroup.GetIndexID(collection.Shard)), collection.Id, path)
 		if err != nil {
 			return nil, err
 		}
-		if file != nil {
+		if file != nil && !isParent(file) {
 			durableCopy, err := durability.GetCopy(s.replica.GetCachedReader(raftgroup.Durability), collection.Id, path, file.Hash)
 			entry := newEntry(file, file.Hash, durableCopy, false)
 			entry.Path = path
@@ -146,7 +146,7 @@ func (s *server) findEntry(resolved *resolution, path []byte) (*pb.Entry, error)
 	case err != nil || len(first.entries) == 0:
 		return nil, err
 	case len(first.entries[0].Path) > len(path):
-		return newDirectoryEntry(path), nil
+		return s.statDirectory(resolved, path)
 	default:
 		return first.entries[0], nil
 	}
@@ -158,6 +158,7 @@ func (s *server) List(message *pb.ListRequest, stream grpc.ServerStreamingServer
 
 func (r *request) listEntries(ctx context.Context, message *pb.ListRequest, send func(*pb.ListPage) error) error {
 	listing := &query{path: message.Path, startAfter: message.StartAfter, recursive: message.Recursive, includeVersions: message.IncludeVersions, isForProtect: message.IsForProtect}
+	listing.includeParents = message.IncludeParentDirectories && message.Recursive
 	return r.scanPages(ctx, message.Name, message.Consistency, listing, func(_ *resolution, groups []raftgroup.ID, result *page) error {
 		message.StartAfter = result.resumeAfter
 		return send(&pb.ListPage{Entries: result.entries, StalenessNs: r.getStalenessNanos(groups), ResumeAfter: result.resumeAfter})

@@ -31,6 +31,8 @@ type query struct {
 	// includeVersions adds a collection's durable copies of changed and deleted files.
 	includeVersions bool
 	includeExtents  bool
+	// includeParents adds the entries of type PARENT_DIRECTORY to a recursive query.
+	includeParents bool
 	// isForProtect is pb.ListRequest.is_for_protect.
 	isForProtect bool
 	// atNanos, if not 0, selects the latest version of each path that was protected by then.
@@ -99,6 +101,9 @@ func (s *server) readPage(resolved *resolution, query *query) (*page, error) {
 		if err != nil {
 			return nil, err
 		}
+		if query.includeParents && len(query.startAfter) == 0 {
+			err = result.appendAncestors(resolved, collection, join)
+		}
 		for again := true; again && err == nil && !result.isFull; {
 			again, err = result.appendRun(resolved, collection, join)
 		}
@@ -120,7 +125,11 @@ func (p *page) appendRun(resolved *resolution, collection *pb.Collection, join *
 	for path := range names.WalkSubtree(join, resolved.toCollectionPath(query.path), start) {
 		if !query.recursive {
 			if directory := findChildDirectory(query.path, resolved.toNamePath(collection, path)); directory != nil {
-				p.entries = append(p.entries, newDirectoryEntry(directory[:len(directory)-1]))
+				entry, err := join.describeDirectory(resolved, directory[:len(directory)-1])
+				if err != nil {
+					return false, err
+				}
+				p.entries = append(p.entries, entry)
 				p.finishPath(query, directory, p.entries[len(p.entries)-1:])
 				return true, nil
 			}
@@ -135,9 +144,13 @@ func (p *page) appendRun(resolved *resolution, collection *pb.Collection, join *
 		} else {
 			path = bytes.Clone(path)
 		}
+		isRoot := len(path) == 0
 		path = resolved.toNamePath(collection, path)
 		for _, entry := range added {
 			entry.Path = path
+		}
+		if isRoot {
+			continue // No startAfter stands for the position after a root.
 		}
 		p.finishPath(query, path, added)
 		if p.isFull {
@@ -179,8 +192,8 @@ func (r *request) scanPages(ctx context.Context, name string, consistency *pb.Co
 		if err != nil {
 			return err
 		}
-		if len(result.entries) > 0 {
-			isMatched = true
+		isMatched = isMatched || result.hasMatch()
+		if len(result.entries) > 0 && (isMatched || result.isFull) {
 			if err := visit(resolved, groups, result); err != nil {
 				return err
 			}

@@ -29,7 +29,7 @@ func (s *selector) getProjectPath() []byte { return names.JoinProjectPath(s.coll
 
 func (s *selector) countFile(file *pb.FileVersion) {
 	s.isMatched = true
-	if file.Type != pb.EntryType_ENTRY_TYPE_DIRECTORY {
+	if !file.Type.IsDirectory() {
 		s.fileCount++
 	}
 }

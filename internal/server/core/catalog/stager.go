@@ -147,6 +147,7 @@ func (s *stager) finishOldestCommand(ctx context.Context) error {
 	for i, progress := range result.Runs {
 		planned := command.runs[i]
 		planned.selector.fileCount += progress.FileCount
+		hasItems = hasItems || progress.ParentCount > 0
 		if progress.ItemCount > 0 {
 			hasItems, planned.selector.isMatched = true, true
 		}

@@ -173,7 +173,7 @@ func isAbsence(err error) bool {
 // GetSortKey returns what orders entry in a listing: its path, with a slash if it is a directory
 // that has entries.
 func GetSortKey(entry *client.Entry) string {
-	if entry.Type == client.TypeDirectory && entry.ModificationTime.IsZero() {
+	if entry.HasEntries {
 		return entry.Path + "/"
 	}
 	return entry.Path

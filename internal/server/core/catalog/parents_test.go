@@ -1,0 +1,64 @@
+package catalog
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+func newParent(collectionID uint64, path string, mode uint32) *pb.FileVersion {
+	file := newFile(collectionID, path, 0)
+	file.Type, file.Mode, file.MtimeNs = pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY, mode, 7
+	return file
+}
+
+func TestParentDirectoriesAreListedOnlyOnRequest(t *testing.T) {
+	f := newFixture(t)
+	// "data-2/" sorts between "data" and "data/", and "d.txt" between "d" and "d/".
+	for _, name := range []string{"data", "data-2"} {
+		id := f.registerCollection(name)
+		f.publishFiles(newParent(id, "", 0o700), newParent(id, "d", 0o750), newFile(id, "d.txt", 1),
+			newParent(id, "d/e", 0o710), newFile(id, "d/e/f", 2), newParent(id, "unread", 0o755))
+	}
+	f.requireListing(alice, &pb.ListRequest{Name: "data"}, "d.txt=1", "d/")
+	f.requireListing(alice, &pb.ListRequest{Name: "data", Recursive: true, IncludeVersions: true}, "d.txt=1", "d/e/f=2")
+	f.requireListing(alice, &pb.ListRequest{Name: "data", Recursive: true, IncludeParentDirectories: true},
+		"=0", "d=0", "d.txt=1", "d/e=0", "d/e/f=2", "unread=0")
+	fetched, err := f.resolveFetch(alice, &pb.ResolveFetchRequest{Name: "data", Path: []byte("d/e/f"), IncludeParentDirectories: true})
+	require.NoError(t, err)
+	require.Equal(t, []string{"=0", "d=0", "d/e=0", "d/e/f=2"}, fetched)
+	for _, path := range []string{"d/absent", "unread"} {
+		_, err = f.resolveFetch(alice, &pb.ResolveFetchRequest{Name: "data", Path: []byte(path), IncludeParentDirectories: true})
+		requireCode(t, errcode.NotFound, err)
+		_, err = f.connectClients(alice).Stat(f.ctx, &pb.StatRequest{Name: "data", Path: []byte(path)})
+		requireCode(t, errcode.NotFound, err)
+	}
+
+	require.EqualValues(t, 4, f.shareFiles("study", "data", "data-2").FileCount)
+	f.requireListing(bob, &pb.ListRequest{Name: "study", Path: []byte("data"), Recursive: true}, "data/d.txt=1", "data/d/e/f=2")
+	f.requireListing(bob, &pb.ListRequest{Name: "study", Recursive: true, IncludeParentDirectories: true, StartAfter: []byte("data-2/d/e/f")},
+		"data-2/unread=0", "data=0", "data/d=0", "data/d.txt=1", "data/d/e=0", "data/d/e/f=2", "data/unread=0")
+	for target, expectedMode := range map[[2]string]uint32{{"data", ""}: 0o700, {"data", "d/e"}: 0o710, {"study", "data"}: 0o700, {"study", "data/d"}: 0o750} {
+		stat, err := f.connectClients(alice).Stat(f.ctx, &pb.StatRequest{Name: target[0], Path: []byte(target[1])})
+		require.NoError(t, err)
+		require.Equal(t, target[1]+"/", describeEntry(stat.Entry))
+		require.Equal(t, expectedMode, stat.Entry.File.Mode)
+	}
+}
+
+func TestParentDirectoriesAreListedOnceAcrossPages(t *testing.T) {
+	f := newFixture(t)
+	id := f.registerCollection("data")
+	files, expected := []*pb.FileVersion{newParent(id, "", 0o700)}, []string{"=0"}
+	for i := range maxPagePathCount {
+		directory := fmt.Sprintf("%04d", i)
+		files = append(files, newParent(id, directory, 0o700), newFile(id, directory+"/f", 1))
+		expected = append(expected, directory+"=0", directory+"/f=1")
+	}
+	f.publishFiles(files...)
+	f.requireListing(alice, &pb.ListRequest{Name: "data", Recursive: true, IncludeParentDirectories: true}, expected...)
+}
