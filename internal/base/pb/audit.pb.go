@@ -42,7 +42,13 @@ type AuditRecord struct {
 	Role       string   `protobuf:"bytes,9,opt,name=role,proto3" json:"role,omitempty"`
 	StripeIds  []uint64 `protobuf:"varint,10,rep,packed,name=stripe_ids,json=stripeIds,proto3" json:"stripe_ids,omitempty"`
 	// The site that authorized a read or a change of durable copies.
-	Site          string `protobuf:"bytes,11,opt,name=site,proto3" json:"site,omitempty"`
+	Site string `protobuf:"bytes,11,opt,name=site,proto3" json:"site,omitempty"`
+	// The expiry of a grant; 0 for none. This field and the next are in the history from federation version 2 on.
+	ExpiresNs int64 `protobuf:"varint,110,opt,name=expires_ns,json=expiresNs,proto3" json:"expires_ns,omitempty"`
+	// The project version that a change created, or that a fetch read.
+	ProjectVersion uint64 `protobuf:"varint,111,opt,name=project_version,json=projectVersion,proto3" json:"project_version,omitempty"`
+	// The stage of an addition. A site's log has a record with the same stage_id and the omitted paths.
+	StageId       uint64 `protobuf:"varint,112,opt,name=stage_id,json=stageId,proto3" json:"stage_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,10 +160,33 @@ func (x *AuditRecord) GetSite() string {
 	return ""
 }
 
+func (x *AuditRecord) GetExpiresNs() int64 {
+	if x != nil {
+		return x.ExpiresNs
+	}
+	return 0
+}
+
+func (x *AuditRecord) GetProjectVersion() uint64 {
+	if x != nil {
+		return x.ProjectVersion
+	}
+	return 0
+}
+
+func (x *AuditRecord) GetStageId() uint64 {
+	if x != nil {
+		return x.StageId
+	}
+	return 0
+}
+
 type ReadAuditRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	SinceNs       int64                  `protobuf:"varint,2,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	SinceNs int64                  `protobuf:"varint,2,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"`
+	// Limits the records to those that concern this file or subtree of name.
+	Path          []byte `protobuf:"bytes,110,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +233,13 @@ func (x *ReadAuditRequest) GetSinceNs() int64 {
 		return x.SinceNs
 	}
 	return 0
+}
+
+func (x *ReadAuditRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
 }
 
 type AuditPage struct {
@@ -318,7 +354,7 @@ var File_fedstore_v1_audit_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/audit.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xb1\x02\n" +
+	"\x17fedstore/v1/audit.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\x94\x03\n" +
 	"\vAuditRecord\x12\x17\n" +
 	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
@@ -334,10 +370,15 @@ const file_fedstore_v1_audit_proto_rawDesc = "" +
 	"\n" +
 	"stripe_ids\x18\n" +
 	" \x03(\x04R\tstripeIds\x12\x12\n" +
-	"\x04site\x18\v \x01(\tR\x04site\"A\n" +
+	"\x04site\x18\v \x01(\tR\x04site\x12\x1d\n" +
+	"\n" +
+	"expires_ns\x18n \x01(\x03R\texpiresNs\x12'\n" +
+	"\x0fproject_version\x18o \x01(\x04R\x0eprojectVersion\x12\x19\n" +
+	"\bstage_id\x18p \x01(\x04R\astageId\"U\n" +
 	"\x10ReadAuditRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
-	"\bsince_ns\x18\x02 \x01(\x03R\asinceNs\"\x9a\x01\n" +
+	"\bsince_ns\x18\x02 \x01(\x03R\asinceNs\x12\x12\n" +
+	"\x04path\x18n \x01(\fR\x04path\"\x9a\x01\n" +
 	"\tAuditPage\x122\n" +
 	"\arecords\x18\x01 \x03(\v2\x18.fedstore.v1.AuditRecordR\arecords\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12,\n" +

@@ -1059,12 +1059,15 @@ type ProjectRequest struct {
 	Project string                 `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
 	// Random; equal in retries.
 	RequestId []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Project version that the client read. A grant or addition fails if a revocation came since.
+	// Project version that the client read. See SharingCommand.read_version.
 	ReadVersion uint64 `protobuf:"varint,3,opt,name=read_version,json=readVersion,proto3" json:"read_version,omitempty"`
 	// Files or subtrees to add or remove.
 	Paths []*ProjectPath `protobuf:"bytes,4,rep,name=paths,proto3" json:"paths,omitempty"`
 	// For AddGrant and RevokeGrant.
 	Grant *Grant `protobuf:"bytes,5,opt,name=grant,proto3" json:"grant,omitempty"`
+	// For AddGrant, from federation version 2 on: an existing grant keeps its role, or its expiry.
+	KeepsRole   bool `protobuf:"varint,110,opt,name=keeps_role,json=keepsRole,proto3" json:"keeps_role,omitempty"`
+	KeepsExpiry bool `protobuf:"varint,111,opt,name=keeps_expiry,json=keepsExpiry,proto3" json:"keeps_expiry,omitempty"`
 	// For AddItems: pins the versions that were protected at that time instead of the current ones.
 	AtNs          int64 `protobuf:"varint,6,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1136,6 +1139,20 @@ func (x *ProjectRequest) GetGrant() *Grant {
 	return nil
 }
 
+func (x *ProjectRequest) GetKeepsRole() bool {
+	if x != nil {
+		return x.KeepsRole
+	}
+	return false
+}
+
+func (x *ProjectRequest) GetKeepsExpiry() bool {
+	if x != nil {
+		return x.KeepsExpiry
+	}
+	return false
+}
+
 func (x *ProjectRequest) GetAtNs() int64 {
 	if x != nil {
 		return x.AtNs
@@ -1151,7 +1168,9 @@ type ProjectResponse struct {
 	FileCount uint64      `protobuf:"varint,2,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
 	Positions []*Position `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
 	// Requested paths, as COLLECTION/PATH, that matched nothing. The other paths took effect.
-	Failures      []*FileFailure `protobuf:"bytes,4,rep,name=failures,proto3" json:"failures,omitempty"`
+	Failures []*FileFailure `protobuf:"bytes,4,rep,name=failures,proto3" json:"failures,omitempty"`
+	// What AddGrant has stored, from federation version 2 on.
+	Grant         *Grant `protobuf:"bytes,110,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1210,6 +1229,13 @@ func (x *ProjectResponse) GetPositions() []*Position {
 func (x *ProjectResponse) GetFailures() []*FileFailure {
 	if x != nil {
 		return x.Failures
+	}
+	return nil
+}
+
+func (x *ProjectResponse) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
 	}
 	return nil
 }
@@ -1403,21 +1429,25 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x0fpermitted_files\x18\x03 \x03(\rR\x0epermittedFiles\x1aU\n" +
 	"\x11RefusedFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\x05value:\x028\x01\"\xdb\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\x05value:\x028\x01\"\x9d\x02\n" +
 	"\x0eProjectRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12!\n" +
 	"\fread_version\x18\x03 \x01(\x04R\vreadVersion\x12.\n" +
 	"\x05paths\x18\x04 \x03(\v2\x18.fedstore.v1.ProjectPathR\x05paths\x12(\n" +
-	"\x05grant\x18\x05 \x01(\v2\x12.fedstore.v1.GrantR\x05grant\x12\x13\n" +
-	"\x05at_ns\x18\x06 \x01(\x03R\x04atNs\"\xcb\x01\n" +
+	"\x05grant\x18\x05 \x01(\v2\x12.fedstore.v1.GrantR\x05grant\x12\x1d\n" +
+	"\n" +
+	"keeps_role\x18n \x01(\bR\tkeepsRole\x12!\n" +
+	"\fkeeps_expiry\x18o \x01(\bR\vkeepsExpiry\x12\x13\n" +
+	"\x05at_ns\x18\x06 \x01(\x03R\x04atNs\"\xf5\x01\n" +
 	"\x0fProjectResponse\x12.\n" +
 	"\aproject\x18\x01 \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x02 \x01(\x04R\tfileCount\x123\n" +
 	"\tpositions\x18\x03 \x03(\v2\x15.fedstore.v1.PositionR\tpositions\x124\n" +
-	"\bfailures\x18\x04 \x03(\v2\x18.fedstore.v1.FileFailureR\bfailures\"c\n" +
+	"\bfailures\x18\x04 \x03(\v2\x18.fedstore.v1.FileFailureR\bfailures\x12(\n" +
+	"\x05grant\x18n \x01(\v2\x12.fedstore.v1.GrantR\x05grant\"c\n" +
 	"\x11ChangeNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1528,47 +1558,48 @@ var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	23, // 26: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
 	20, // 27: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
 	31, // 28: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	20, // 29: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	25, // 30: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 31: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 32: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	6,  // 33: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	9,  // 34: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	11, // 35: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	13, // 36: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	15, // 37: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	15, // 38: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	15, // 39: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	15, // 40: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	15, // 41: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	15, // 42: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	15, // 43: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	17, // 44: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	17, // 45: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	32, // 46: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	32, // 47: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 48: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 49: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	7,  // 50: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	10, // 51: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	12, // 52: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	14, // 53: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	16, // 54: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	16, // 55: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	16, // 56: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	16, // 57: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	16, // 58: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	16, // 59: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	16, // 60: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	18, // 61: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	18, // 62: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	33, // 63: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	33, // 64: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	48, // [48:65] is the sub-list for method output_type
-	31, // [31:48] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	30, // 29: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
+	20, // 30: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	25, // 31: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	3,  // 32: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	1,  // 33: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	6,  // 34: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	9,  // 35: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	11, // 36: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	13, // 37: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	15, // 38: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	15, // 39: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	15, // 40: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	15, // 41: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	15, // 42: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	15, // 43: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	15, // 44: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	17, // 45: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	17, // 46: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	32, // 47: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	32, // 48: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 49: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 50: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	7,  // 51: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	10, // 52: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	12, // 53: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	14, // 54: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	16, // 55: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	16, // 56: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	16, // 57: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	16, // 58: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	16, // 59: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	16, // 60: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	16, // 61: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	18, // 62: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	18, // 63: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	33, // 64: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	33, // 65: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	49, // [49:66] is the sub-list for method output_type
+	32, // [32:49] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }

@@ -74,7 +74,8 @@ type SharingCommand struct {
 	User string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	// The collection or project.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// publish_stage and add_grant fail if a revocation came after this project version.
+	// publish_stage and add_grant fail if a revocation of user, of the grantee or of an overlapping path
+	// came after this project version. In federation version 1, any revocation fails them.
 	ReadVersion uint64 `protobuf:"varint,3,opt,name=read_version,json=readVersion,proto3" json:"read_version,omitempty"`
 	// Types that are valid to be assigned to Command:
 	//
@@ -92,7 +93,10 @@ type SharingCommand struct {
 	//	*SharingCommand_ApproveTransfer
 	Command isSharingCommand_Command `protobuf_oneof:"command"`
 	// The caller, if any. The command fails if its credentials are revoked.
-	Actor         *Subject `protobuf:"bytes,16,opt,name=actor,proto3" json:"actor,omitempty"`
+	Actor *Subject `protobuf:"bytes,16,opt,name=actor,proto3" json:"actor,omitempty"`
+	// add_grant keeps the role, or the expiry, of an existing grant.
+	KeepsRole     bool `protobuf:"varint,110,opt,name=keeps_role,json=keepsRole,proto3" json:"keeps_role,omitempty"`
+	KeepsExpiry   bool `protobuf:"varint,111,opt,name=keeps_expiry,json=keepsExpiry,proto3" json:"keeps_expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +274,20 @@ func (x *SharingCommand) GetActor() *Subject {
 	return nil
 }
 
+func (x *SharingCommand) GetKeepsRole() bool {
+	if x != nil {
+		return x.KeepsRole
+	}
+	return false
+}
+
+func (x *SharingCommand) GetKeepsExpiry() bool {
+	if x != nil {
+		return x.KeepsExpiry
+	}
+	return false
+}
+
 type isSharingCommand_Command interface {
 	isSharingCommand_Command()
 }
@@ -359,8 +377,10 @@ type SharingResult struct {
 	FileCount uint64 `protobuf:"varint,4,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
 	// Approvals of further sites that a transfer needs before it takes effect.
 	MissingApprovalCount uint32 `protobuf:"varint,5,opt,name=missing_approval_count,json=missingApprovalCount,proto3" json:"missing_approval_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// What add_grant has stored, from federation version 2 on.
+	Grant         *Grant `protobuf:"bytes,110,opt,name=grant,proto3" json:"grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SharingResult) Reset() {
@@ -426,6 +446,13 @@ func (x *SharingResult) GetMissingApprovalCount() uint32 {
 		return x.MissingApprovalCount
 	}
 	return 0
+}
+
+func (x *SharingResult) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
 }
 
 // TransferApproval is one site's consent to give a name whose owner is absent to new_owner.
@@ -626,7 +653,7 @@ type ProjectStage struct {
 	// Shard positions that hold all the items.
 	Positions []*Position `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
 	FileCount uint64      `protobuf:"varint,4,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
-	// The first of the requested paths, for the audit history.
+	// The requested paths, as COLLECTION/PATH. In federation version 1, only the first ones.
 	Paths            [][]byte `protobuf:"bytes,5,rep,name=paths,proto3" json:"paths,omitempty"`
 	OmittedPathCount uint64   `protobuf:"varint,6,opt,name=omitted_path_count,json=omittedPathCount,proto3" json:"omitted_path_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1060,16 +1087,19 @@ type Project struct {
 	Grants  []*Grant               `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
 	// Collections that have had items in the project.
 	CollectionIds []uint64 `protobuf:"varint,6,rep,packed,name=collection_ids,json=collectionIds,proto3" json:"collection_ids,omitempty"`
-	// Latest version that took access away.
+	// Latest version that fences all earlier grants and additions: a transfer, a restore, or any
+	// revocation of federation version 1.
 	RevocationVersion uint64 `protobuf:"varint,7,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
 	// Latest version that added or removed items.
 	ItemVersion uint64 `protobuf:"varint,8,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
 	// Shard positions that hold the items of this version.
 	Positions []*Position `protobuf:"bytes,9,rep,name=positions,proto3" json:"positions,omitempty"`
 	// The items can no longer change.
-	Frozen        bool `protobuf:"varint,10,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Frozen bool `protobuf:"varint,10,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// Latest version that removed paths, from federation version 2 on.
+	RemovalVersion uint64 `protobuf:"varint,110,opt,name=removal_version,json=removalVersion,proto3" json:"removal_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Project) Reset() {
@@ -1172,6 +1202,13 @@ func (x *Project) GetFrozen() bool {
 	return false
 }
 
+func (x *Project) GetRemovalVersion() uint64 {
+	if x != nil {
+		return x.RemovalVersion
+	}
+	return 0
+}
+
 type ProjectItemChange_Removal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -1228,7 +1265,7 @@ var File_fedstore_v1_sharing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xf9\x06\n" +
+	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x19fedstore/v1/options.proto\"\xc7\a\n" +
 	"\x0eSharingCommand\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1246,8 +1283,11 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\rtransfer_name\x18\r \x01(\tH\x00R\ftransferName\x12E\n" +
 	"\x0eabandon_stages\x18\x0e \x01(\v2\x1c.fedstore.v1.AbandonedStagesH\x00R\rabandonStages\x12J\n" +
 	"\x10approve_transfer\x18\x0f \x01(\v2\x1d.fedstore.v1.TransferApprovalH\x00R\x0fapproveTransfer\x12*\n" +
-	"\x05actor\x18\x10 \x01(\v2\x14.fedstore.v1.SubjectR\x05actorB\t\n" +
-	"\acommand\"\xe7\x01\n" +
+	"\x05actor\x18\x10 \x01(\v2\x14.fedstore.v1.SubjectR\x05actor\x12#\n" +
+	"\n" +
+	"keeps_role\x18n \x01(\bB\x04\x88\xb5\x18\x02R\tkeepsRole\x12'\n" +
+	"\fkeeps_expiry\x18o \x01(\bB\x04\x88\xb5\x18\x02R\vkeepsExpiryB\t\n" +
+	"\acommand\"\x91\x02\n" +
 	"\rSharingResult\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.fedstore.v1.CollectionR\n" +
@@ -1256,7 +1296,8 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\acreated\x18\x03 \x01(\bR\acreated\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x04 \x01(\x04R\tfileCount\x124\n" +
-	"\x16missing_approval_count\x18\x05 \x01(\rR\x14missingApprovalCount\"\\\n" +
+	"\x16missing_approval_count\x18\x05 \x01(\rR\x14missingApprovalCount\x12(\n" +
+	"\x05grant\x18n \x01(\v2\x12.fedstore.v1.GrantR\x05grant\"\\\n" +
 	"\x10TransferApproval\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
 	"\tnew_owner\x18\x02 \x01(\tR\bnewOwner\x12\x17\n" +
@@ -1315,7 +1356,7 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.fedstore.v1.GrantRoleR\x04role\x12\x1d\n" +
 	"\n" +
-	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\xcf\x02\n" +
+	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\xf8\x02\n" +
 	"\aProject\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1327,7 +1368,8 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\fitem_version\x18\b \x01(\x04R\vitemVersion\x123\n" +
 	"\tpositions\x18\t \x03(\v2\x15.fedstore.v1.PositionR\tpositions\x12\x16\n" +
 	"\x06frozen\x18\n" +
-	" \x01(\bR\x06frozen*:\n" +
+	" \x01(\bR\x06frozen\x12'\n" +
+	"\x0fremoval_version\x18n \x01(\x04R\x0eremovalVersion*:\n" +
 	"\tGrantRole\x12\x15\n" +
 	"\x11GRANT_ROLE_READER\x10\x00\x12\x16\n" +
 	"\x12GRANT_ROLE_MANAGER\x10\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
@@ -1379,17 +1421,18 @@ var file_fedstore_v1_sharing_proto_depIdxs = []int32{
 	15, // 10: fedstore.v1.SharingCommand.actor:type_name -> fedstore.v1.Subject
 	10, // 11: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
 	12, // 12: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
-	16, // 13: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
-	5,  // 14: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
-	13, // 15: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
-	0,  // 16: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
-	11, // 17: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
-	16, // 18: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 13: fedstore.v1.SharingResult.grant:type_name -> fedstore.v1.Grant
+	16, // 14: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
+	5,  // 15: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
+	13, // 16: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	0,  // 17: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
+	11, // 18: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
+	16, // 19: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_sharing_proto_init() }
@@ -1398,6 +1441,7 @@ func file_fedstore_v1_sharing_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_sharing_proto_msgTypes[0].OneofWrappers = []any{
 		(*SharingCommand_RegisterCollection)(nil),
 		(*SharingCommand_UnpublishCollection)(nil),

@@ -26,7 +26,9 @@ func (r *request) resolveForAddition(ctx context.Context, message *pb.ProjectReq
 		if err := resolved.RequireProject(sharing.RoleManager); err != nil {
 			return err
 		}
-		return cmp.Or(sharing.CheckUnfrozen(resolved.Project), sharing.CheckReadVersion(resolved.Project, message.ReadVersion))
+		reader := r.replica.GetReader(raftgroup.Access)
+		return cmp.Or(sharing.CheckUnfrozen(resolved.Project),
+			sharing.CheckAdditionFence(reader, resolved.Project, resolved.User, message.ReadVersion))
 	})
 	return resolved, err
 }
@@ -114,11 +116,13 @@ func (r *request) publishStage(ctx context.Context, message *pb.ProjectRequest, 
 	staged := stage.staged
 	staged.FileCount = fileCount
 	for _, selected := range selectors {
-		if selected.isMatched && len(staged.Paths) < sharing.MaxHistoryPathCount {
+		if selected.isMatched {
 			staged.Paths = append(staged.Paths, selected.getProjectPath())
 		}
 	}
-	staged.OmittedPathCount = uint64(len(selectors) - len(failures) - len(staged.Paths))
+	if err := r.recordAddition(message.Project, staged); err != nil {
+		return nil, err
+	}
 	response, err := r.proposeProjectChange(ctx, r.caller, message, &pb.SharingCommand{Command: &pb.SharingCommand_PublishStage{PublishStage: staged}})
 	if err != nil {
 		return nil, err

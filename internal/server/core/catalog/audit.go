@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
@@ -42,6 +43,22 @@ func (s *server) runAuditRepairs(ctx context.Context) {
 func (s *server) recordRead(resolved *resolution, record *pb.AuditRecord) error {
 	record.User, record.Name, record.IsProject, record.Site = resolved.User, resolved.Name, resolved.Project != nil, s.runtime.Principal.Site
 	return s.auditLog.Append(record)
+}
+
+// recordAddition logs the paths of staged that the history omits. It precedes the publication, so that no
+// published path is missing; an audit skips the record of a stage that was never published.
+func (r *request) recordAddition(project string, staged *pb.ProjectStage) error {
+	if len(staged.Paths) <= sharing.MaxHistoryPathCount {
+		return nil
+	}
+	omitted := staged.Paths[sharing.MaxHistoryPathCount:]
+	if r.replica.GetVersion(raftgroup.Access) < version.Hashed {
+		staged.Paths, staged.OmittedPathCount = staged.Paths[:sharing.MaxHistoryPathCount], uint64(len(omitted))
+	}
+	return r.auditLog.Append(&pb.AuditRecord{
+		User: r.caller.GetAddress(), Action: "add", Name: project, IsProject: true, Paths: omitted,
+		StageId: staged.Id, Site: r.runtime.Principal.Site,
+	})
 }
 
 // scanLocalReads visits this site's records of reads through a name. For a collection they include

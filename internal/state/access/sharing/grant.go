@@ -7,6 +7,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
@@ -38,11 +39,21 @@ func (m *mutation) addGrant(grant *pb.Grant) (*pb.SharingResult, error) {
 	if err != nil {
 		return nil, err
 	}
+	previous, err := getGrant(m.tx, project.Id, grant.User)
+	if err != nil {
+		return nil, err
+	}
+	if previous != nil && m.command.KeepsRole {
+		grant.Role = previous.Role
+	}
+	if previous != nil && m.command.KeepsExpiry {
+		grant.ExpiresNs = previous.ExpiresNs
+	}
 	switch {
 	case pb.GrantRole_name[int32(grant.Role)] == "":
 		return nil, errcode.New(errcode.Invalid, "grant role %d is unknown", grant.Role)
 	case grant.ExpiresNs != 0 && grant.ExpiresNs <= m.entry.TimeNanos:
-		return nil, errcode.New(errcode.Invalid, "grant expires at %s, which is in the past", time.Unix(0, grant.ExpiresNs).UTC().Format(time.RFC3339))
+		return nil, errcode.New(errcode.Invalid, "grant expires at %s, which is in the past", formatExpiry(grant))
 	case grant.User == project.Owner:
 		return nil, errcode.New(errcode.Invalid, "%s owns project %q and needs no grant", grant.User, project.Name)
 	case grant.User == m.command.User:
@@ -51,12 +62,15 @@ func (m *mutation) addGrant(grant *pb.Grant) (*pb.SharingResult, error) {
 	if err := RequireEnabledUser(m.tx, grant.User); err != nil {
 		return nil, err
 	}
-	if err := CheckReadVersion(project, m.command.ReadVersion); err != nil {
-		return nil, err
+	for _, user := range []string{m.command.User, grant.User} {
+		if err := checkUserFence(m.tx, project, user, m.command.ReadVersion); err != nil {
+			return nil, err
+		}
 	}
-	previous, err := getGrant(m.tx, project.Id, grant.User)
-	if err != nil {
-		return nil, err
+	if m.entry.Version >= version.Hashed {
+		if err := CheckDelegation(m.tx, project, m.command.User, grant); err != nil {
+			return nil, err
+		}
 	}
 	if err := m.deleteGrant(project, grant.User); err != nil {
 		return nil, err
@@ -73,16 +87,49 @@ func (m *mutation) addGrant(grant *pb.Grant) (*pb.SharingResult, error) {
 		}
 	}
 	record := &pb.AuditRecord{Action: "grant", TargetUser: grant.User, Role: getGrantedRole(grant).String()}
+	save := m.saveProject
 	if previous != nil && isNarrower(grant, previous) {
-		return m.saveRevocation(project, record)
+		save = m.saveUserRevocation
 	}
-	return m.saveProject(project, record)
+	if m.entry.Version < version.Hashed {
+		return save(project, record)
+	}
+	record.ExpiresNs = grant.ExpiresNs
+	if _, err := save(project, record); err != nil {
+		return nil, err
+	}
+	return &pb.SharingResult{Project: project, Grant: grant}, nil
+}
+
+// CheckDelegation returns errcode.Denied if grant would let its user manage project for longer than before,
+// and for longer than grantor does.
+func CheckDelegation(reader kv.Reader, project *pb.Project, grantor string, grant *pb.Grant) error {
+	if getGrantedRole(grant) != RoleManager {
+		return nil
+	}
+	own, err := getGrant(reader, project.Id, grantor)
+	if own == nil || !isExpiringSooner(own, grant) {
+		return err
+	}
+	previous, err := getGrant(reader, project.Id, grant.User)
+	if err != nil || previous != nil && !isNarrower(previous, grant) {
+		return err
+	}
+	return errcode.New(errcode.Denied, "the grant of %s on project %q expires at %s, so it cannot appoint a manager "+
+		"for longer: give the grant of %s that expiry or an earlier one", grantor, project.Name, formatExpiry(own), grant.User)
+}
+
+func formatExpiry(grant *pb.Grant) string {
+	return time.Unix(0, grant.ExpiresNs).UTC().Format(time.RFC3339)
+}
+
+func isExpiringSooner(grant, other *pb.Grant) bool {
+	return grant.ExpiresNs != 0 && (other.ExpiresNs == 0 || grant.ExpiresNs < other.ExpiresNs)
 }
 
 // isNarrower reports whether replacing previous with grant takes some access away.
 func isNarrower(grant, previous *pb.Grant) bool {
-	expiresSooner := grant.ExpiresNs != 0 && (previous.ExpiresNs == 0 || grant.ExpiresNs < previous.ExpiresNs)
-	return expiresSooner || getGrantedRole(grant) < getGrantedRole(previous)
+	return isExpiringSooner(grant, previous) || getGrantedRole(grant) < getGrantedRole(previous)
 }
 
 // revokeGrant succeeds for a user without a grant too: that fences a grant that is still in flight.
@@ -100,7 +147,7 @@ func (m *mutation) revokeGrant(user string) (*pb.SharingResult, error) {
 	if err := m.deleteGrant(project, user); err != nil {
 		return nil, err
 	}
-	return m.saveRevocation(project, &pb.AuditRecord{Action: "revoke", TargetUser: user})
+	return m.saveUserRevocation(project, &pb.AuditRecord{Action: "revoke", TargetUser: user})
 }
 
 func (m *mutation) deleteGrant(project *pb.Project, user string) error {
@@ -148,7 +195,7 @@ func (m *mutation) expireGrants() error {
 		if err := m.deleteGrant(project, user); err != nil {
 			return err
 		}
-		_, err := m.saveRevocation(project, &pb.AuditRecord{Action: "expire", TargetUser: user})
+		_, err := m.saveUserRevocation(project, &pb.AuditRecord{Action: "expire", TargetUser: user})
 		return err
 	})
 }

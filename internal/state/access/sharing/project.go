@@ -7,6 +7,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 const (
@@ -44,15 +45,6 @@ func (m *mutation) getProject(role Role) (*pb.Project, error) {
 	return access.Project, access.RequireProject(role)
 }
 
-// CheckReadVersion returns errcode.Conflict if project had a revocation after readVersion.
-func CheckReadVersion(project *pb.Project, readVersion uint64) error {
-	if project.RevocationVersion > readVersion {
-		return errcode.New(errcode.Conflict, "project %q had a revocation in version %d, after the version %d that the request read: review the project and try again",
-			project.Name, project.RevocationVersion, readVersion)
-	}
-	return nil
-}
-
 // CheckUnfrozen returns errcode.Denied if the items of project can no longer change.
 func CheckUnfrozen(project *pb.Project) error {
 	if project.Frozen {
@@ -69,7 +61,7 @@ func (m *mutation) publishStage(stage *pb.ProjectStage) (*pb.SharingResult, erro
 	if err := CheckUnfrozen(project); err != nil {
 		return nil, err
 	}
-	if err := CheckReadVersion(project, m.command.ReadVersion); err != nil {
+	if err := m.checkStageFence(project, stage); err != nil {
 		return nil, err
 	}
 	if _, isAbandoned, err := m.tx.Get(makeKey(tableAbandoned, project.Id, stage.Id)); err != nil {
@@ -98,9 +90,18 @@ func (m *mutation) publishStage(stage *pb.ProjectStage) (*pb.SharingResult, erro
 	if err := m.appendItemChange(project, &pb.ProjectItemChange{StageId: stage.Id}); err != nil {
 		return nil, err
 	}
-	result, err := m.saveProject(project, &pb.AuditRecord{Action: "add", Paths: stage.Paths, OmittedPathCount: stage.OmittedPathCount})
+	result, err := m.saveProject(project, m.newAdditionRecord(stage))
 	result.FileCount = stage.FileCount
 	return result, err
+}
+
+func (m *mutation) newAdditionRecord(stage *pb.ProjectStage) *pb.AuditRecord {
+	record := &pb.AuditRecord{Action: "add", Paths: stage.Paths, OmittedPathCount: stage.OmittedPathCount}
+	if m.entry.Version >= version.Hashed {
+		record.StageId, record.Paths = stage.Id, stage.Paths[:min(len(stage.Paths), MaxHistoryPathCount)]
+		record.OmittedPathCount += uint64(len(stage.Paths) - len(record.Paths))
+	}
+	return record
 }
 
 // abandonStages prevents the publication of stages. It does not affect a published one.
@@ -178,7 +179,7 @@ func (m *mutation) removeItems(paths []*pb.ProjectPath) (*pb.SharingResult, erro
 	if err := m.appendItemChange(project, change); err != nil {
 		return nil, err
 	}
-	return m.saveRevocation(project, record)
+	return m.saveRemoval(project, record)
 }
 
 func (m *mutation) freezeProject() (*pb.SharingResult, error) {
@@ -201,16 +202,13 @@ func (m *mutation) appendItemChange(project *pb.Project, change *pb.ProjectItemC
 	return kv.SetMessage(m.tx, makeKey(tableItemChange, project.Id, project.ItemVersion), change)
 }
 
-// saveRevocation is saveProject for a change that takes access away.
-func (m *mutation) saveRevocation(project *pb.Project, record *pb.AuditRecord) (*pb.SharingResult, error) {
-	project.RevocationVersion = project.Version + 1
-	return m.saveProject(project, record)
-}
-
 // saveProject stores project as its next version.
 func (m *mutation) saveProject(project *pb.Project, record *pb.AuditRecord) (*pb.SharingResult, error) {
 	project.Version++
 	record.Name, record.IsProject = project.Name, true
+	if m.entry.Version >= version.Hashed {
+		record.ProjectVersion = project.Version
+	}
 	err := m.appendHistory(project.Id, record)
 	if err == nil {
 		err = kv.SetMessage(m.tx, makeKey(tableProject, project.Id), project)

@@ -4,8 +4,8 @@
 //
 // A project is versioned. Its items are staged in the index shards and become visible when one
 // command here publishes the stage; a removal is one command here, whatever it covers. A grant or
-// addition fails if a revocation came after the version that its sender read, so a delayed request
-// never restores access.
+// addition fails if a revocation of its sender, its grantee or an overlapping path came after the
+// version that the sender read, so a delayed request never restores access.
 package sharing
 
 import (
@@ -33,6 +33,7 @@ const (
 	tableItemChange = 'l' // project ID, version -> ProjectItemChange
 	tableName       = 'n' // name -> ID
 	tableProject    = 'p' // project ID -> Project, without grants
+	tableRevocation = 'r' // project ID, user -> latest version that took access away from the user
 	tableApproval   = 't' // collection or project ID, site -> TransferApproval
 	tableUser       = 'u' // user, 0x00, name -> empty
 	tableAbandoned  = 'x' // project ID, stage ID -> empty

@@ -1,0 +1,138 @@
+package sharing
+
+import (
+	"encoding/binary"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+)
+
+func makeRevocationKey(projectID uint64, user string) []byte {
+	return append(makeKey(tableRevocation, projectID), user...)
+}
+
+// saveRevocation is saveProject for a change that fences every earlier grant and addition.
+func (m *mutation) saveRevocation(project *pb.Project, record *pb.AuditRecord) (*pb.SharingResult, error) {
+	project.RevocationVersion = project.Version + 1
+	return m.saveProject(project, record)
+}
+
+// saveUserRevocation is saveProject for a change that takes access away from record.TargetUser. It fences
+// the earlier requests by and for that user.
+func (m *mutation) saveUserRevocation(project *pb.Project, record *pb.AuditRecord) (*pb.SharingResult, error) {
+	if m.entry.Version < version.Hashed {
+		return m.saveRevocation(project, record)
+	}
+	value := binary.BigEndian.AppendUint64(nil, project.Version+1)
+	if err := m.tx.Set(makeRevocationKey(project.Id, record.TargetUser), value); err != nil {
+		return nil, err
+	}
+	return m.saveProject(project, record)
+}
+
+// saveRemoval is saveProject after appendItemChange has stored removals. It fences the earlier additions
+// of overlapping paths.
+func (m *mutation) saveRemoval(project *pb.Project, record *pb.AuditRecord) (*pb.SharingResult, error) {
+	if m.entry.Version < version.Hashed {
+		return m.saveRevocation(project, record)
+	}
+	project.RemovalVersion = project.Version + 1
+	return m.saveProject(project, record)
+}
+
+func newFenceError(project *pb.Project, change string, changeVersion, readVersion uint64) error {
+	return errcode.New(errcode.Conflict, "project %q had %s in version %d, after the version %d that the request read: "+
+		"review the project and try again", project.Name, change, changeVersion, readVersion)
+}
+
+// checkUserFence returns errcode.Conflict if a revocation that applies to user came after readVersion.
+func checkUserFence(reader kv.Reader, project *pb.Project, user string, readVersion uint64) error {
+	if project.RevocationVersion > readVersion {
+		return newFenceError(project, "a revocation", project.RevocationVersion, readVersion)
+	}
+	value, found, err := reader.Get(makeRevocationKey(project.Id, user))
+	if found && binary.BigEndian.Uint64(value) > readVersion {
+		return newFenceError(project, "a revocation of "+user, binary.BigEndian.Uint64(value), readVersion)
+	}
+	return err
+}
+
+// CheckAdditionFence returns errcode.Conflict if user cannot add any path to project with readVersion.
+// A sender that has read no version is refused after any removal, which spares a scan of all of them.
+func CheckAdditionFence(reader kv.Reader, project *pb.Project, user string, readVersion uint64) error {
+	if readVersion == 0 && project.RemovalVersion > 0 {
+		return newFenceError(project, "a removal", project.RemovalVersion, readVersion)
+	}
+	return checkUserFence(reader, project, user, readVersion)
+}
+
+// checkStageFence returns errcode.Conflict if the command's user was revoked after its read version, or a
+// path that overlaps stage was removed. A stage that does not list all its paths covers its collections.
+func (m *mutation) checkStageFence(project *pb.Project, stage *pb.ProjectStage) error {
+	readVersion := m.command.ReadVersion
+	err := CheckAdditionFence(m.tx, project, m.command.User, readVersion)
+	if err != nil || project.RemovalVersion <= readVersion {
+		return err
+	}
+	added := pathSet{}
+	for _, path := range stage.Paths {
+		added.addPath(path)
+	}
+	collectionNames := map[uint64]string{}
+	for _, id := range stage.CollectionIds {
+		collection, err := GetCollection(m.tx, id)
+		if err != nil {
+			return err
+		}
+		collectionNames[id] = collection.Name
+		if len(stage.Paths) == 0 || stage.OmittedPathCount > 0 {
+			added.addPath([]byte(collection.Name))
+		}
+	}
+	return scanRemovals(m.tx, project.Id, readVersion+1, func(changeVersion uint64, change *pb.ProjectItemChange) error {
+		for _, removal := range change.Removals {
+			name, isStaged := collectionNames[removal.CollectionId]
+			if path := names.JoinProjectPath(name, removal.Path); isStaged && added.hasOverlap(path) {
+				return newFenceError(project, "a removal of "+names.EscapeText(string(path)), changeVersion, readVersion)
+			}
+		}
+		return nil
+	})
+}
+
+// scanRemovals visits the item changes of a project that have removals, from firstVersion on.
+func scanRemovals(
+	reader kv.Reader, projectID, firstVersion uint64, visit func(uint64, *pb.ProjectItemChange) error,
+) error {
+	prefix := makeKey(tableItemChange, projectID)
+	start := makeKey(tableItemChange, projectID, firstVersion)
+	return kv.ScanRange(reader, start, kv.GetPrefixEnd(prefix), func(key, value []byte) error {
+		change := &pb.ProjectItemChange{}
+		if err := decodeValue(key, value, change); err != nil || len(change.Removals) == 0 {
+			return err
+		}
+		return visit(binary.BigEndian.Uint64(key[len(prefix):]), change)
+	})
+}
+
+// pathSet maps its paths to true, and their other ancestors to false.
+type pathSet map[string]bool
+
+func (s pathSet) addPath(path []byte) {
+	for ancestor := range names.WalkAncestors(path) {
+		s[string(ancestor)] = s[string(ancestor)] || len(ancestor) == len(path)
+	}
+}
+
+// hasOverlap reports whether path is at, above or beneath a path of the set.
+func (s pathSet) hasOverlap(path []byte) bool {
+	for ancestor := range names.WalkAncestors(path) {
+		if isMember, found := s[string(ancestor)]; isMember || found && len(ancestor) == len(path) {
+			return true
+		}
+	}
+	return false
+}
