@@ -121,7 +121,8 @@ type OpenOptions struct {
 	At time.Time
 }
 
-// OpenFile resolves target to its current version, or in a project to the pinned one.
+// OpenFile resolves target to its current version, or in a project to the pinned one. It returns
+// KindInvalid for a directory or a symbolic link.
 func (c *Client) OpenFile(ctx context.Context, target Target, options OpenOptions) (*File, error) {
 	source, err := options.Source.parseSource()
 	if err == nil {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/fetch"
 )
 
 // EntryType is the kind of an entry.
@@ -97,14 +97,17 @@ type ListOptions struct {
 var errStopped = errors.New("the caller stopped the iteration")
 
 // List yields the entries of target in byte order of their paths, in bounded memory. An error is
-// the last value.
+// the last value. It has KindCorrupt if a project changes before its last entry has been read.
 func (c *Client) List(ctx context.Context, target Target, options ListOptions) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		startAfter, consistency := []byte(options.StartAfter), c.positions.getConsistency()
 		consistency.Linearizable = options.Linearizable
+		pin := &fetch.VersionPin{Name: target.Name, GetName: func(ctx context.Context) (*pb.NameInfo, error) {
+			return c.catalog.GetName(ctx, &pb.GetNameRequest{Name: target.Name, Consistency: consistency})
+		}}
 		open := func(ctx context.Context) (pb.Catalog_ListClient, error) {
 			return c.catalog.List(ctx, &pb.ListRequest{
-				Name: target.Name, Path: []byte(target.Path), Consistency: consistency,
+				Name: target.Name, Path: []byte(target.Path), Consistency: consistency, Version: pin.Version,
 				Recursive: options.Recursive, IncludeVersions: options.Versions, StartAfter: startAfter,
 			})
 		}
@@ -121,12 +124,12 @@ func (c *Client) List(ctx context.Context, target Target, options ListOptions) i
 		}
 		err := target.validateFields()
 		if err == nil {
-			err = watchdog.ReadStream(ctx, c.options.Timeout, open, visit)
+			err = fetch.ReadListing(ctx, c.options.Timeout, pin, open, visit)
 		}
 		if c.shouldConfirm(err) && !consistency.Linearizable {
 			if _, _, statErr := c.Stat(ctx, target); statErr == nil {
 				consistency.Linearizable = true
-				err = watchdog.ReadStream(ctx, c.options.Timeout, open, visit)
+				err = fetch.ReadListing(ctx, c.options.Timeout, pin, open, visit)
 			}
 		}
 		if err != nil && !errors.Is(err, errStopped) {

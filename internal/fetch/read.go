@@ -31,7 +31,7 @@ type Version struct {
 	keyEpochs  keyEpochs
 }
 
-// Resolve returns the version of the one file that query names.
+// Resolve returns the version of the one regular file that query names.
 func (e *Engine) Resolve(ctx context.Context, query *pb.ResolveFetchRequest) (*Version, error) {
 	version := &Version{query: query}
 	err := (&transfer{Engine: e, query: query}).listPages(ctx, e.timeout, nil, func(page *pb.FetchPage) error {
@@ -50,6 +50,9 @@ func (e *Engine) Resolve(ctx context.Context, query *pb.ResolveFetchRequest) (*V
 		return nil, errcode.New(errcode.NotFound, "%q does not exist in %q", query.GetPath(), query.GetName())
 	case version.Entry == nil || !bytes.Equal(version.Entry.GetPath(), query.GetPath()) || version.Entry.GetFile().GetType() == pb.EntryType_ENTRY_TYPE_DIRECTORY:
 		return nil, errcode.New(errcode.Invalid, "%q in %q is a directory, not a file", query.GetPath(), query.GetName())
+	case version.Entry.GetFile().GetType() == pb.EntryType_ENTRY_TYPE_SYMLINK:
+		return nil, errcode.New(errcode.Invalid, "%q in %q is a symbolic link, not a file; fetch restores it as a link",
+			query.GetPath(), query.GetName())
 	}
 	return version, nil
 }

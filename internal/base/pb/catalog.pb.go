@@ -579,6 +579,59 @@ func (x *StatReply) GetFailure() *Failure {
 	return nil
 }
 
+// ListingVersion identifies the items of a project. It is empty for a collection.
+type ListingVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ProjectId     uint64                 `protobuf:"varint,1,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
+	ItemVersion   uint64                 `protobuf:"varint,2,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListingVersion) Reset() {
+	*x = ListingVersion{}
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListingVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListingVersion) ProtoMessage() {}
+
+func (x *ListingVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListingVersion.ProtoReflect.Descriptor instead.
+func (*ListingVersion) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListingVersion) GetProjectId() uint64 {
+	if x != nil {
+		return x.ProjectId
+	}
+	return 0
+}
+
+func (x *ListingVersion) GetItemVersion() uint64 {
+	if x != nil {
+		return x.ItemVersion
+	}
+	return 0
+}
+
 // ListRequest selects the file at path or the subtree below it. Results are in byte order of path;
 // a directory that only groups other entries sorts as if its path ended in "/".
 type ListRequest struct {
@@ -596,13 +649,15 @@ type ListRequest struct {
 	IsForProtect bool `protobuf:"varint,7,opt,name=is_for_protect,json=isForProtect,proto3" json:"is_for_protect,omitempty"`
 	// A recursive listing also has the entries of type PARENT_DIRECTORY, as a fetch does.
 	IncludeParentDirectories bool `protobuf:"varint,60,opt,name=include_parent_directories,json=includeParentDirectories,proto3" json:"include_parent_directories,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The version of the earlier pages. The call fails with DATA_LOSS once the project has another.
+	Version       *ListingVersion `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[8]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +669,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[8]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +682,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRequest) GetName() string {
@@ -686,19 +741,28 @@ func (x *ListRequest) GetIncludeParentDirectories() bool {
 	return false
 }
 
+func (x *ListRequest) GetVersion() *ListingVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 type ListPage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Entries     []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	StalenessNs int64                  `protobuf:"varint,2,opt,name=staleness_ns,json=stalenessNs,proto3" json:"staleness_ns,omitempty"`
 	// The start_after that resumes the listing after this page.
-	ResumeAfter   []byte `protobuf:"bytes,3,opt,name=resume_after,json=resumeAfter,proto3" json:"resume_after,omitempty"`
+	ResumeAfter []byte `protobuf:"bytes,3,opt,name=resume_after,json=resumeAfter,proto3" json:"resume_after,omitempty"`
+	// Cores of version 1 omit it.
+	Version       *ListingVersion `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[9]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +774,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[9]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +787,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListPage) GetEntries() []*Entry {
@@ -747,6 +811,13 @@ func (x *ListPage) GetResumeAfter() []byte {
 	return nil
 }
 
+func (x *ListPage) GetVersion() *ListingVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 type ResolveFetchRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -759,13 +830,15 @@ type ResolveFetchRequest struct {
 	// entry, for example if an agent of version 1 indexed it. Their FetchPage entries name no stripe.
 	// In a project, a collection's root has the path COLLECTION and sorts as "COLLECTION/".
 	IncludeParentDirectories bool `protobuf:"varint,60,opt,name=include_parent_directories,json=includeParentDirectories,proto3" json:"include_parent_directories,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The version of the earlier pages. The call fails with DATA_LOSS once the project has another.
+	Version       *ListingVersion `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveFetchRequest) Reset() {
 	*x = ResolveFetchRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +850,7 @@ func (x *ResolveFetchRequest) String() string {
 func (*ResolveFetchRequest) ProtoMessage() {}
 
 func (x *ResolveFetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +863,7 @@ func (x *ResolveFetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveFetchRequest.ProtoReflect.Descriptor instead.
 func (*ResolveFetchRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ResolveFetchRequest) GetName() string {
@@ -828,6 +901,13 @@ func (x *ResolveFetchRequest) GetIncludeParentDirectories() bool {
 	return false
 }
 
+func (x *ResolveFetchRequest) GetVersion() *ListingVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 // FetchPage is self-contained: it holds every collection and stripe that its entries name.
 // Stripes omit fragment hashes.
 type FetchPage struct {
@@ -839,13 +919,15 @@ type FetchPage struct {
 	KeyEpoch *KeyEpoch `protobuf:"bytes,4,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	// Of the other keys of stripes.
 	OtherKeyEpochs []*KeyEpoch `protobuf:"bytes,5,rep,name=other_key_epochs,json=otherKeyEpochs,proto3" json:"other_key_epochs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Cores of version 1 omit it.
+	Version       *ListingVersion `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchPage) Reset() {
 	*x = FetchPage{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +939,7 @@ func (x *FetchPage) String() string {
 func (*FetchPage) ProtoMessage() {}
 
 func (x *FetchPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +952,7 @@ func (x *FetchPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchPage.ProtoReflect.Descriptor instead.
 func (*FetchPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FetchPage) GetEntries() []*Entry {
@@ -908,6 +990,13 @@ func (x *FetchPage) GetOtherKeyEpochs() []*KeyEpoch {
 	return nil
 }
 
+func (x *FetchPage) GetVersion() *ListingVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 // AuthorizeRequest is sent by an agent, store or gateway after a reader's request has arrived.
 type AuthorizeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -926,7 +1015,7 @@ type AuthorizeRequest struct {
 
 func (x *AuthorizeRequest) Reset() {
 	*x = AuthorizeRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1027,7 @@ func (x *AuthorizeRequest) String() string {
 func (*AuthorizeRequest) ProtoMessage() {}
 
 func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1040,7 @@ func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeRequest.ProtoReflect.Descriptor instead.
 func (*AuthorizeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuthorizeRequest) GetSubject() *Subject {
@@ -1004,7 +1093,7 @@ type AuthorizeResponse struct {
 
 func (x *AuthorizeResponse) Reset() {
 	*x = AuthorizeResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1105,7 @@ func (x *AuthorizeResponse) String() string {
 func (*AuthorizeResponse) ProtoMessage() {}
 
 func (x *AuthorizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1118,7 @@ func (x *AuthorizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeResponse.ProtoReflect.Descriptor instead.
 func (*AuthorizeResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuthorizeResponse) GetRefusedFiles() map[uint32]*Failure {
@@ -1076,7 +1165,7 @@ type ProjectRequest struct {
 
 func (x *ProjectRequest) Reset() {
 	*x = ProjectRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1177,7 @@ func (x *ProjectRequest) String() string {
 func (*ProjectRequest) ProtoMessage() {}
 
 func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1190,7 @@ func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectRequest.ProtoReflect.Descriptor instead.
 func (*ProjectRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProjectRequest) GetProject() string {
@@ -1177,7 +1266,7 @@ type ProjectResponse struct {
 
 func (x *ProjectResponse) Reset() {
 	*x = ProjectResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1278,7 @@ func (x *ProjectResponse) String() string {
 func (*ProjectResponse) ProtoMessage() {}
 
 func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1291,7 @@ func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectResponse.ProtoReflect.Descriptor instead.
 func (*ProjectResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProjectResponse) GetProject() *Project {
@@ -1253,7 +1342,7 @@ type ChangeNameRequest struct {
 
 func (x *ChangeNameRequest) Reset() {
 	*x = ChangeNameRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1354,7 @@ func (x *ChangeNameRequest) String() string {
 func (*ChangeNameRequest) ProtoMessage() {}
 
 func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1367,7 @@ func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNameRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNameRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeNameRequest) GetName() string {
@@ -1311,7 +1400,7 @@ type ChangeNameResponse struct {
 
 func (x *ChangeNameResponse) Reset() {
 	*x = ChangeNameResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1412,7 @@ func (x *ChangeNameResponse) String() string {
 func (*ChangeNameResponse) ProtoMessage() {}
 
 func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1425,7 @@ func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNameResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNameResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeNameResponse) GetPositions() []*Position {
@@ -1388,7 +1477,11 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\"r\n" +
 	"\tStatReply\x125\n" +
 	"\bresponse\x18\x01 \x01(\v2\x19.fedstore.v1.StatResponseR\bresponse\x12.\n" +
-	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\xbf\x02\n" +
+	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"R\n" +
+	"\x0eListingVersion\x12\x1d\n" +
+	"\n" +
+	"project_id\x18\x01 \x01(\x04R\tprojectId\x12!\n" +
+	"\fitem_version\x18\x02 \x01(\x04R\vitemVersion\"\xf6\x02\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12:\n" +
@@ -1398,24 +1491,28 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vstart_after\x18\x06 \x01(\fR\n" +
 	"startAfter\x12$\n" +
 	"\x0eis_for_protect\x18\a \x01(\bR\fisForProtect\x12<\n" +
-	"\x1ainclude_parent_directories\x18< \x01(\bR\x18includeParentDirectories\"~\n" +
+	"\x1ainclude_parent_directories\x18< \x01(\bR\x18includeParentDirectories\x125\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xb5\x01\n" +
 	"\bListPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12!\n" +
-	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\"\xb1\x01\n" +
+	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\x125\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xe8\x01\n" +
 	"\x13ResolveFetchRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1f\n" +
 	"\vstart_after\x18\x03 \x01(\fR\n" +
 	"startAfter\x12\x13\n" +
 	"\x05at_ns\x18\x04 \x01(\x03R\x04atNs\x12<\n" +
-	"\x1ainclude_parent_directories\x18< \x01(\bR\x18includeParentDirectories\"\x98\x02\n" +
+	"\x1ainclude_parent_directories\x18< \x01(\bR\x18includeParentDirectories\x125\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xcf\x02\n" +
 	"\tFetchPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x129\n" +
 	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x12-\n" +
 	"\astripes\x18\x03 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x122\n" +
 	"\tkey_epoch\x18\x04 \x01(\v2\x15.fedstore.v1.KeyEpochR\bkeyEpoch\x12?\n" +
-	"\x10other_key_epochs\x18\x05 \x03(\v2\x15.fedstore.v1.KeyEpochR\x0eotherKeyEpochs\"\xd9\x01\n" +
+	"\x10other_key_epochs\x18\x05 \x03(\v2\x15.fedstore.v1.KeyEpochR\x0eotherKeyEpochs\x125\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xd9\x01\n" +
 	"\x10AuthorizeRequest\x12.\n" +
 	"\asubject\x18\x01 \x01(\v2\x14.fedstore.v1.SubjectR\asubject\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -1491,7 +1588,7 @@ func file_fedstore_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(ReadPurpose)(0),            // 0: fedstore.v1.ReadPurpose
 	(*Consistency)(nil),         // 1: fedstore.v1.Consistency
@@ -1502,104 +1599,109 @@ var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(*StatRequest)(nil),         // 6: fedstore.v1.StatRequest
 	(*StatResponse)(nil),        // 7: fedstore.v1.StatResponse
 	(*StatReply)(nil),           // 8: fedstore.v1.StatReply
-	(*ListRequest)(nil),         // 9: fedstore.v1.ListRequest
-	(*ListPage)(nil),            // 10: fedstore.v1.ListPage
-	(*ResolveFetchRequest)(nil), // 11: fedstore.v1.ResolveFetchRequest
-	(*FetchPage)(nil),           // 12: fedstore.v1.FetchPage
-	(*AuthorizeRequest)(nil),    // 13: fedstore.v1.AuthorizeRequest
-	(*AuthorizeResponse)(nil),   // 14: fedstore.v1.AuthorizeResponse
-	(*ProjectRequest)(nil),      // 15: fedstore.v1.ProjectRequest
-	(*ProjectResponse)(nil),     // 16: fedstore.v1.ProjectResponse
-	(*ChangeNameRequest)(nil),   // 17: fedstore.v1.ChangeNameRequest
-	(*ChangeNameResponse)(nil),  // 18: fedstore.v1.ChangeNameResponse
-	nil,                         // 19: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	(*Position)(nil),            // 20: fedstore.v1.Position
-	(*FileVersion)(nil),         // 21: fedstore.v1.FileVersion
-	(*Extent)(nil),              // 22: fedstore.v1.Extent
-	(*Project)(nil),             // 23: fedstore.v1.Project
-	(*Collection)(nil),          // 24: fedstore.v1.Collection
-	(*Failure)(nil),             // 25: fedstore.v1.Failure
-	(*Stripe)(nil),              // 26: fedstore.v1.Stripe
-	(*KeyEpoch)(nil),            // 27: fedstore.v1.KeyEpoch
-	(*Subject)(nil),             // 28: fedstore.v1.Subject
-	(*ProjectPath)(nil),         // 29: fedstore.v1.ProjectPath
-	(*Grant)(nil),               // 30: fedstore.v1.Grant
-	(*FileFailure)(nil),         // 31: fedstore.v1.FileFailure
-	(*ReadAuditRequest)(nil),    // 32: fedstore.v1.ReadAuditRequest
-	(*AuditPage)(nil),           // 33: fedstore.v1.AuditPage
+	(*ListingVersion)(nil),      // 9: fedstore.v1.ListingVersion
+	(*ListRequest)(nil),         // 10: fedstore.v1.ListRequest
+	(*ListPage)(nil),            // 11: fedstore.v1.ListPage
+	(*ResolveFetchRequest)(nil), // 12: fedstore.v1.ResolveFetchRequest
+	(*FetchPage)(nil),           // 13: fedstore.v1.FetchPage
+	(*AuthorizeRequest)(nil),    // 14: fedstore.v1.AuthorizeRequest
+	(*AuthorizeResponse)(nil),   // 15: fedstore.v1.AuthorizeResponse
+	(*ProjectRequest)(nil),      // 16: fedstore.v1.ProjectRequest
+	(*ProjectResponse)(nil),     // 17: fedstore.v1.ProjectResponse
+	(*ChangeNameRequest)(nil),   // 18: fedstore.v1.ChangeNameRequest
+	(*ChangeNameResponse)(nil),  // 19: fedstore.v1.ChangeNameResponse
+	nil,                         // 20: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	(*Position)(nil),            // 21: fedstore.v1.Position
+	(*FileVersion)(nil),         // 22: fedstore.v1.FileVersion
+	(*Extent)(nil),              // 23: fedstore.v1.Extent
+	(*Project)(nil),             // 24: fedstore.v1.Project
+	(*Collection)(nil),          // 25: fedstore.v1.Collection
+	(*Failure)(nil),             // 26: fedstore.v1.Failure
+	(*Stripe)(nil),              // 27: fedstore.v1.Stripe
+	(*KeyEpoch)(nil),            // 28: fedstore.v1.KeyEpoch
+	(*Subject)(nil),             // 29: fedstore.v1.Subject
+	(*ProjectPath)(nil),         // 30: fedstore.v1.ProjectPath
+	(*Grant)(nil),               // 31: fedstore.v1.Grant
+	(*FileFailure)(nil),         // 32: fedstore.v1.FileFailure
+	(*ReadAuditRequest)(nil),    // 33: fedstore.v1.ReadAuditRequest
+	(*AuditPage)(nil),           // 34: fedstore.v1.AuditPage
 }
 var file_fedstore_v1_catalog_proto_depIdxs = []int32{
-	20, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
-	21, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
-	22, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
+	21, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
+	22, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
+	23, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
 	1,  // 3: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
-	23, // 4: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
-	24, // 5: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
-	24, // 6: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
-	23, // 7: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
+	24, // 4: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
+	25, // 5: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
+	25, // 6: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
+	24, // 7: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
 	1,  // 8: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
 	2,  // 9: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
 	7,  // 10: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
-	25, // 11: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
+	26, // 11: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
 	1,  // 12: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
-	2,  // 13: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
-	2,  // 14: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
-	24, // 15: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
-	26, // 16: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
-	27, // 17: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
-	27, // 18: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
-	28, // 19: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
-	0,  // 20: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
-	21, // 21: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
-	19, // 22: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	26, // 23: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
-	29, // 24: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
-	30, // 25: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	23, // 26: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	20, // 27: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	31, // 28: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	30, // 29: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
-	20, // 30: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	25, // 31: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 32: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 33: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	6,  // 34: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	9,  // 35: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	11, // 36: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	13, // 37: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	15, // 38: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	15, // 39: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	15, // 40: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	15, // 41: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	15, // 42: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	15, // 43: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	15, // 44: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	17, // 45: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	17, // 46: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	32, // 47: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	32, // 48: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 49: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 50: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	7,  // 51: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	10, // 52: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	12, // 53: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	14, // 54: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	16, // 55: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	16, // 56: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	16, // 57: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	16, // 58: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	16, // 59: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	16, // 60: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	16, // 61: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	18, // 62: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	18, // 63: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	33, // 64: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	33, // 65: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	49, // [49:66] is the sub-list for method output_type
-	32, // [32:49] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	9,  // 13: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
+	2,  // 14: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
+	9,  // 15: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
+	9,  // 16: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
+	2,  // 17: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
+	25, // 18: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
+	27, // 19: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
+	28, // 20: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
+	28, // 21: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
+	9,  // 22: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
+	29, // 23: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
+	0,  // 24: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
+	22, // 25: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
+	20, // 26: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	27, // 27: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
+	30, // 28: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
+	31, // 29: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
+	24, // 30: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	21, // 31: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	32, // 32: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	31, // 33: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
+	21, // 34: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	26, // 35: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	3,  // 36: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	1,  // 37: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	6,  // 38: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	10, // 39: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	12, // 40: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	14, // 41: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	16, // 42: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	16, // 43: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 44: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 45: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 46: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	16, // 47: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	16, // 48: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	18, // 49: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	18, // 50: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	33, // 51: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	33, // 52: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 53: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 54: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	7,  // 55: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	11, // 56: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	13, // 57: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	15, // 58: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	17, // 59: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	17, // 60: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 61: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 62: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 63: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	17, // 64: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	17, // 65: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	19, // 66: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	19, // 67: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	34, // 68: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	34, // 69: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	53, // [53:70] is the sub-list for method output_type
+	36, // [36:53] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }
@@ -1618,7 +1720,7 @@ func file_fedstore_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_catalog_proto_rawDesc), len(file_fedstore_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ func (s *server) ResolveFetch(message *pb.ResolveFetchRequest, stream grpc.Serve
 func (r *request) resolveFetch(ctx context.Context, message *pb.ResolveFetchRequest, send func(*pb.FetchPage) error) error {
 	listing := &query{path: message.Path, startAfter: message.StartAfter, recursive: true, includeExtents: true, atNanos: message.AtNs}
 	listing.includeParents = message.IncludeParentDirectories
+	listing.version = message.Version
 	isAudited, lowestKeyID := false, uint64(math.MaxUint64)
 	return r.scanPages(ctx, message.Name, &pb.Consistency{Linearizable: true}, listing, func(resolved *resolution, _ []raftgroup.ID, result *page) error {
 		if !isAudited {
@@ -38,7 +39,7 @@ func (r *request) resolveFetch(ctx context.Context, message *pb.ResolveFetchRequ
 		if err := r.addKeyEpochs(fetchPage, lowestKeyID); err != nil {
 			return err
 		}
-		message.StartAfter = result.resumeAfter
+		message.StartAfter, message.Version, fetchPage.Version = result.resumeAfter, listing.version, listing.version
 		return send(fetchPage)
 	})
 }

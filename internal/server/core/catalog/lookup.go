@@ -159,8 +159,12 @@ func (s *server) List(message *pb.ListRequest, stream grpc.ServerStreamingServer
 func (r *request) listEntries(ctx context.Context, message *pb.ListRequest, send func(*pb.ListPage) error) error {
 	listing := &query{path: message.Path, startAfter: message.StartAfter, recursive: message.Recursive, includeVersions: message.IncludeVersions, isForProtect: message.IsForProtect}
 	listing.includeParents = message.IncludeParentDirectories && message.Recursive
+	listing.version = message.Version
 	return r.scanPages(ctx, message.Name, message.Consistency, listing, func(_ *resolution, groups []raftgroup.ID, result *page) error {
-		message.StartAfter = result.resumeAfter
-		return send(&pb.ListPage{Entries: result.entries, StalenessNs: r.getStalenessNanos(groups), ResumeAfter: result.resumeAfter})
+		message.StartAfter, message.Version = result.resumeAfter, listing.version
+		return send(&pb.ListPage{
+			Entries: result.entries, StalenessNs: r.getStalenessNanos(groups), ResumeAfter: result.resumeAfter,
+			Version: listing.version,
+		})
 	})
 }

@@ -39,6 +39,8 @@ type query struct {
 	atNanos int64
 	// maxPathCount is maxPagePathCount if it is 0.
 	maxPathCount int
+	// version is that of the earlier pages, and nil before the first.
+	version *pb.ListingVersion
 }
 
 // page is a run of a query's results. The versions of one path are never split between pages.
@@ -174,8 +176,28 @@ func (p *page) finishPath(query *query, resumeAfter []byte, added []*pb.Entry) {
 	p.isFull = p.pathCount == query.maxPathCount || p.pathCount == maxPagePathCount || p.estimatedBytes >= maxPageBytes
 }
 
+// pinVersion sets q.version at the first page, and later returns an error unless resolved has it.
+func (q *query) pinVersion(resolved *resolution) error {
+	if resolved.Project != nil && q.atNanos != 0 {
+		return errcode.New(errcode.Invalid, "--at applies to collections, and %q is a project", resolved.Name)
+	}
+	actual := &pb.ListingVersion{ProjectId: resolved.Project.GetId(), ItemVersion: resolved.Project.GetItemVersion()}
+	switch expected := q.version; {
+	case expected == nil:
+		q.version = actual
+	case actual.ProjectId == expected.ProjectId && actual.ItemVersion < expected.ItemVersion:
+		return errcode.New(errcode.Unavailable, "the replica has version %d of project %q, expected %d",
+			actual.ItemVersion, resolved.Name, expected.ItemVersion)
+	case actual.ProjectId != expected.ProjectId || actual.ItemVersion != expected.ItemVersion:
+		return errcode.New(errcode.Corrupt, "project %q changed from version %d to %d while it was read",
+			resolved.Name, expected.ItemVersion, actual.ItemVersion)
+	}
+	return nil
+}
+
 // scanPages visits the non-empty pages of query, and keeps query.startAfter current. It resolves
-// name for each page, so a revocation ends a listing and a slow reader pins no storage.
+// name for each page, so a revocation or another project version ends a listing, and a slow reader
+// pins no storage.
 func (r *request) scanPages(ctx context.Context, name string, consistency *pb.Consistency, query *query,
 	visit func(resolved *resolution, groups []raftgroup.ID, result *page) error,
 ) error {
@@ -186,6 +208,9 @@ func (r *request) scanPages(ctx context.Context, name string, consistency *pb.Co
 	for {
 		resolved, groups, err := r.prepareRead(ctx, name, query.path, consistency)
 		if err != nil {
+			return err
+		}
+		if err := query.pinVersion(resolved); err != nil {
 			return err
 		}
 		result, err := r.readPage(resolved, query)

@@ -31,9 +31,6 @@ func (c *call) getObject() error {
 	if err != nil {
 		return cmp.Or(c.user.CheckAbsence(ctx, c.target.Name, err), c.newNoSuchKeyError())
 	}
-	if file.Type != client.TypeFile {
-		return c.newNoSuchKeyError()
-	}
 	reply, err := c.planReply(&file.Entry)
 	if err != nil {
 		return err
