@@ -374,7 +374,10 @@ type IndexRun struct {
 	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Start  []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	// Empty is unbounded.
-	End           []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	End []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// The index.RunDigest of the entries that the proposer read. With other entries, nothing is staged
+	// and the run counts as truncated at its start.
+	Digest        *uint64 `protobuf:"fixed64,80,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +433,13 @@ func (x *IndexRun) GetEnd() []byte {
 	return nil
 }
 
+func (x *IndexRun) GetDigest() uint64 {
+	if x != nil && x.Digest != nil {
+		return *x.Digest
+	}
+	return 0
+}
+
 // IndexStage creates items of a project, which stay invisible until access publishes the stage.
 // It also marks the items of the project and collection for pruning.
 type IndexStage struct {
@@ -439,8 +449,10 @@ type IndexStage struct {
 	CollectionId uint64                 `protobuf:"varint,3,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
 	// Current entries to pin.
 	Runs []*IndexRun `protobuf:"bytes,4,rep,name=runs,proto3" json:"runs,omitempty"`
-	// Durable versions to pin, which the proposer has read from the durability group.
-	Files         []*FileVersion `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	// Versions to pin, which the proposer has read from the durability group or from this shard.
+	Files []*FileVersion `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	// Paths that get a tombstone, which hides the items of earlier project versions.
+	RemovedPaths  [][]byte `protobuf:"bytes,80,rep,name=removed_paths,json=removedPaths,proto3" json:"removed_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +518,13 @@ func (x *IndexStage) GetRuns() []*IndexRun {
 func (x *IndexStage) GetFiles() []*FileVersion {
 	if x != nil {
 		return x.Files
+	}
+	return nil
+}
+
+func (x *IndexStage) GetRemovedPaths() [][]byte {
+	if x != nil {
+		return x.RemovedPaths
 	}
 	return nil
 }
@@ -822,7 +841,7 @@ var File_fedstore_v1_index_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/index.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xc4\x02\n" +
+	"\x17fedstore/v1/index.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x19fedstore/v1/options.proto\"\xc4\x02\n" +
 	"\fIndexCommand\x12!\n" +
 	"\vbegin_epoch\x18\x01 \x01(\x04H\x00R\n" +
 	"beginEpoch\x12@\n" +
@@ -851,11 +870,13 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
 	"\rcollection_id\x18\x04 \x01(\x04R\fcollectionId\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12%\n" +
-	"\x0epacked_changes\x18\x06 \x01(\fR\rpackedChanges\"J\n" +
+	"\x0epacked_changes\x18\x06 \x01(\fR\rpackedChanges\"x\n" +
 	"\bIndexRun\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"\xc6\x01\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12!\n" +
+	"\x06digest\x18P \x01(\x06B\x04\x88\xb5\x18\x02H\x00R\x06digest\x88\x01\x01B\t\n" +
+	"\a_digest\"\xf1\x01\n" +
 	"\n" +
 	"IndexStage\x12\x1d\n" +
 	"\n" +
@@ -863,7 +884,8 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\bstage_id\x18\x02 \x01(\x04R\astageId\x12#\n" +
 	"\rcollection_id\x18\x03 \x01(\x04R\fcollectionId\x12)\n" +
 	"\x04runs\x18\x04 \x03(\v2\x15.fedstore.v1.IndexRunR\x04runs\x12.\n" +
-	"\x05files\x18\x05 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\"\xf3\x01\n" +
+	"\x05files\x18\x05 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12)\n" +
+	"\rremoved_paths\x18P \x03(\fB\x04\x88\xb5\x18\x02R\fremovedPaths\"\xf3\x01\n" +
 	"\x10IndexStageResult\x125\n" +
 	"\x04runs\x18\x01 \x03(\v2!.fedstore.v1.IndexStageResult.RunR\x04runs\x1a\xa7\x01\n" +
 	"\x03Run\x12\x1d\n" +
@@ -940,6 +962,7 @@ func file_fedstore_v1_index_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_index_proto_msgTypes[0].OneofWrappers = []any{
 		(*IndexCommand_BeginEpoch)(nil),
 		(*IndexCommand_ApplyChanges)(nil),
@@ -947,6 +970,7 @@ func file_fedstore_v1_index_proto_init() {
 		(*IndexCommand_StageItems)(nil),
 		(*IndexCommand_PruneItems)(nil),
 	}
+	file_fedstore_v1_index_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -118,7 +118,7 @@ type Visibility interface {
 }
 
 // ItemCursor reads the visible items that a project has from one collection, in path order. Of
-// the items with one path, the latest published one is visible.
+// the items with one path, the latest published one is visible, unless it is a tombstone.
 type ItemCursor struct {
 	keyCursor
 	collectionID uint64
@@ -159,6 +159,9 @@ func (c *ItemCursor) IsParent() bool { return isParent(c.value) }
 // GetVersion returns the project version that published the item that Seek found.
 func (c *ItemCursor) GetVersion() uint64 { return c.version }
 
+// GetValue returns the packed version of the item that Seek found. It is valid until the cursor moves.
+func (c *ItemCursor) GetValue() []byte { return c.value }
+
 // FindHash returns the pinned hash of path, or nil. It is valid until the cursor moves.
 func (c *ItemCursor) FindHash(path []byte) ([]byte, error) {
 	if key, found := c.seekKey(path); !found || !bytes.Equal(key[:len(key)-itemSuffixSize], path) || !c.readStages() {
@@ -180,5 +183,5 @@ func (c *ItemCursor) readStages() bool {
 		}
 	}
 	// An unread stage may be the latest.
-	return c.version != 0 && (c.valid || c.iterator.GetError() == nil)
+	return c.version != 0 && len(c.value) > 0 && (c.valid || c.iterator.GetError() == nil)
 }

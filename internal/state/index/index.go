@@ -18,7 +18,7 @@ import (
 // Key prefixes. Integers are 8 bytes, big-endian.
 const (
 	prefixEntry     = 'e' // collection ID, path -> packed version
-	prefixItem      = 'i' // project ID, collection ID, path, 0x00, stage ID -> packed version
+	prefixItem      = 'i' // project ID, collection ID, path, 0x00, stage ID -> packed version, or empty for a tombstone
 	prefixPublisher = 'p' // publisher ID -> IndexPublisherState
 	prefixPruneMark = 'q' // project ID, collection ID -> IndexPruneMark
 )

@@ -22,27 +22,71 @@ func ScanPruneMarks(reader kv.Reader, visit func(*pb.IndexPruneMark) error) erro
 	})
 }
 
-// ScanInvisibleItems visits the items under mark that an ItemCursor with visibility skips. visit
-// may keep its argument.
-func ScanInvisibleItems(reader kv.Reader, mark *pb.IndexPruneMark, visibility Visibility, visit func(*pb.IndexPruning_Item) error) error {
-	// The visible item is the latest published one of those read so far with visiblePath.
-	var visiblePath []byte
-	var visibleStageID, visibleVersion uint64
+// ScanInvisibleItems visits the items under mark whose deletion changes what an ItemCursor reads with
+// none of visibilities, provided that they are deleted in that order. visit may keep its argument.
+func ScanInvisibleItems(
+	reader kv.Reader, mark *pb.IndexPruneMark, visibilities []Visibility, visit func(*pb.IndexPruning_Item) error,
+) error {
+	group := pathItems{collectionID: mark.CollectionId}
 	prefix := makeKey(prefixItem, mark.ProjectId, mark.CollectionId)
-	return kv.ScanPrefix(reader, prefix, func(key, _ []byte) error {
+	err := kv.ScanPrefix(reader, prefix, func(key, value []byte) error {
 		path, stageID := splitItemKey(key[len(prefix):])
-		if !bytes.Equal(path, visiblePath) {
-			visiblePath, visibleVersion = append(visiblePath[:0], path...), 0
+		if !bytes.Equal(path, group.path) {
+			if err := group.visitInvisible(visibilities, visit); err != nil {
+				return err
+			}
+			group.path, group.items = append(group.path[:0], path...), group.items[:0]
 		}
-		if version := visibility.GetItemVersion(stageID, mark.CollectionId, path); version > visibleVersion {
-			isFirst := visibleVersion == 0
-			stageID, visibleStageID, visibleVersion = visibleStageID, stageID, version
-			if isFirst {
-				return nil
+		group.items = append(group.items, stagedItem{stageID: stageID, isTombstone: len(value) == 0})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return group.visitInvisible(visibilities, visit)
+}
+
+// pathItems are the items of all stages with one path.
+type pathItems struct {
+	collectionID uint64
+	path         []byte
+	items        []stagedItem
+}
+
+type stagedItem struct {
+	stageID     uint64
+	isTombstone bool
+	// isLatest is set if the item is the latest published one in some visibility.
+	isLatest bool
+}
+
+// visitInvisible visits a tombstone after the items that it hides, and only if none of them is kept.
+func (p *pathItems) visitInvisible(visibilities []Visibility, visit func(*pb.IndexPruning_Item) error) error {
+	hasVisibleItem := false
+	for _, visibility := range visibilities {
+		var latest *stagedItem
+		var latestVersion uint64
+		for i, item := range p.items {
+			if version := visibility.GetItemVersion(item.stageID, p.collectionID, p.path); version > latestVersion {
+				latest, latestVersion = &p.items[i], version
 			}
 		}
-		return visit(&pb.IndexPruning_Item{Path: bytes.Clone(path), StageId: stageID})
-	})
+		if latest != nil {
+			latest.isLatest = true
+			hasVisibleItem = hasVisibleItem || !latest.isTombstone
+		}
+	}
+	for _, isTombstone := range [...]bool{false, true} {
+		for _, item := range p.items {
+			if item.isTombstone != isTombstone || item.isLatest && hasVisibleItem {
+				continue
+			}
+			if err := visit(&pb.IndexPruning_Item{Path: bytes.Clone(p.path), StageId: item.stageID}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func pruneItems(tx kv.Writer, pruning *pb.IndexPruning) error {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"iter"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -39,6 +41,11 @@ func stageItems(tx kv.Writer, entry kv.LogEntry, stage *pb.IndexStage) ([]byte, 
 			return nil, err
 		}
 	}
+	for _, path := range stage.RemovedPaths {
+		if err := names.ValidatePrefix(path); err != nil {
+			return nil, err
+		}
+	}
 	mark := &pb.IndexPruneMark{ProjectId: stage.ProjectId, CollectionId: stage.CollectionId, LogIndex: entry.Index, TimeNs: entry.TimeNanos}
 	if err := kv.SetMessage(tx, makeKey(prefixPruneMark, stage.ProjectId, stage.CollectionId), mark); err != nil {
 		return nil, err
@@ -48,6 +55,11 @@ func stageItems(tx kv.Writer, entry kv.LogEntry, stage *pb.IndexStage) ([]byte, 
 	setItem := func(path, value []byte) error {
 		key = appendItemKey(key[:prefixSize], path, stage.StageId)
 		return tx.Set(key, value)
+	}
+	for _, path := range stage.RemovedPaths {
+		if err := setItem(path, nil); err != nil {
+			return nil, err
+		}
 	}
 	var value []byte
 	for _, file := range stage.Files {
@@ -67,16 +79,48 @@ func stageItems(tx kv.Writer, entry kv.LogEntry, stage *pb.IndexStage) ([]byte, 
 	return proto.Marshal(result)
 }
 
+// WalkRun yields the paths of run. The cursor is at each path while it is yielded.
+func (c *EntryCursor) WalkRun(run *pb.IndexRun) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for path := range names.WalkSubtree(c, run.Prefix, run.Start) {
+			if len(run.End) > 0 && bytes.Compare(path, run.End) >= 0 || !yield(path) {
+				return
+			}
+		}
+	}
+}
+
+// RunDigest identifies a sequence of entries. It detects a concurrent change, not a forgery.
+type RunDigest uint64
+
+// AddEntry appends an entry with its packed version.
+func (d *RunDigest) AddEntry(path, value []byte) {
+	var words [24]byte
+	binary.BigEndian.PutUint64(words[0:], uint64(*d))
+	binary.BigEndian.PutUint64(words[8:], xxhash.Sum64(path))
+	binary.BigEndian.PutUint64(words[16:], xxhash.Sum64(value))
+	*d = RunDigest(xxhash.Sum64(words[:]))
+}
+
+func computeRunDigest(entries *EntryCursor, run *pb.IndexRun) uint64 {
+	var digest RunDigest
+	for path := range entries.WalkRun(run) {
+		digest.AddEntry(path, entries.GetValue())
+	}
+	return uint64(digest)
+}
+
 func copyRuns(entries *EntryCursor, runs []*pb.IndexRun, setItem func(path, value []byte) error) (*pb.IndexStageResult, error) {
 	result := &pb.IndexStageResult{}
 	remainingBytes := MaxStageBytes
 	for _, run := range runs {
 		progress := &pb.IndexStageResult_Run{}
 		result.Runs = append(result.Runs, progress)
-		for path := range names.WalkSubtree(entries, run.Prefix, run.Start) {
-			if len(run.End) > 0 && bytes.Compare(path, run.End) >= 0 {
-				break
-			}
+		if run.Digest != nil && *run.Digest != computeRunDigest(entries, run) {
+			progress.Truncated, progress.ResumeStart = true, run.Start
+			continue
+		}
+		for path := range entries.WalkRun(run) {
 			if remainingBytes -= GetItemSize(path); remainingBytes < 0 {
 				progress.Truncated, progress.ResumeStart = true, bytes.Clone(path)
 				break

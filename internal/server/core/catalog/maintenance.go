@@ -97,7 +97,7 @@ func (s *server) pruneItems(ctx context.Context, shard uint32, view kv.Reader, m
 	}
 	pruning, pruningBytes := &pb.IndexPruning{Mark: mark}, 0
 	command := &pb.IndexCommand{Command: &pb.IndexCommand_PruneItems{PruneItems: pruning}}
-	err = index.ScanInvisibleItems(view, mark, visibility, func(item *pb.IndexPruning_Item) error {
+	err = index.ScanInvisibleItems(view, mark, []index.Visibility{visibility}, func(item *pb.IndexPruning_Item) error {
 		pruning.Items = append(pruning.Items, item)
 		if pruningBytes += index.GetItemSize(item.Path); pruningBytes < plannedStageBytes {
 			return nil
@@ -127,7 +127,7 @@ func (s *server) abandonUnpublishedStages(ctx context.Context, view kv.Reader, m
 		return nil, err
 	}
 	stages := &pb.AbandonedStages{ProjectId: mark.ProjectId}
-	err = index.ScanInvisibleItems(view, mark, visibility, func(item *pb.IndexPruning_Item) error {
+	err = index.ScanInvisibleItems(view, mark, []index.Visibility{visibility}, func(item *pb.IndexPruning_Item) error {
 		if !visibility.IsPublished(item.StageId) && !slices.Contains(stages.StageIds, item.StageId) {
 			stages.StageIds = append(stages.StageIds, item.StageId)
 		}
