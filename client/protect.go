@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/region"
 )
 
 // ProtectOptions configure Protect.
@@ -114,8 +116,8 @@ func (r *protectRun) visitCollections(ctx context.Context, info *pb.NameInfo) (f
 	return firstErr
 }
 
-// checkForeignCollection fails the selected files of another owner that have no durable copy, so
-// that success always means that the whole target is saved.
+// checkForeignCollection fails the selected files of another owner that have no durable copy with
+// the requested region and retention, so that success holds for the whole target.
 func (r *protectRun) checkForeignCollection(ctx context.Context, collection *pb.Collection) error {
 	refusal := errcode.New(errcode.Denied, "only the owner of collection %q, %s, may protect it", collection.GetName(), collection.GetOwner())
 	if collection.GetName() == r.target.Name {
@@ -128,9 +130,24 @@ func (r *protectRun) checkForeignCollection(ctx context.Context, collection *pb.
 		} else if err != nil {
 			return err
 		}
-		if !entry.Durable {
-			r.failures.addFailure([]byte(entry.Path), refusal)
+		if err := r.checkForeignCopy(entry, refusal); err != nil {
+			r.failures.addFailure([]byte(entry.Path), err)
 		}
+	}
+	return nil
+}
+
+// checkForeignCopy returns nil if the copy of entry satisfies the options, and otherwise includes refusal.
+func (r *protectRun) checkForeignCopy(entry Entry, refusal error) error {
+	sites := r.client.profile.Trust.GetDirectory().GetSites()
+	switch {
+	case !entry.Durable:
+		return refusal
+	case r.options.Region != "" && !region.IsInside(sites, entry.Region, r.options.Region):
+		return errcode.New(errcode.Placement, "it is saved in region %q, which is not inside region %q, and %s",
+			entry.Region, r.options.Region, refusal.Error())
+	case entry.RetainUntil.Before(r.options.RetainUntil):
+		return fmt.Errorf("it is not retained until %s, and %w", r.options.RetainUntil.UTC().Format(time.RFC3339), refusal)
 	}
 	return nil
 }

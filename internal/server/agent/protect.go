@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"slices"
 	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -22,11 +21,7 @@ type protectTarget struct {
 	collection *pb.Collection
 	// path is within the requested name, which may be a project.
 	path []byte
-	// copyRegion, if set, restricts the target to the copies in that region that must be saved again.
-	copyRegion string
-	// otherRegions are those of the copies that must be saved again and that this target has left out.
-	otherRegions []string
-	// conflict is set if an existing copy lacks the requested region or retention, or cannot be read now.
+	// conflict is set if an existing copy cannot be read now.
 	conflict error
 	// hasShorterRetention is set if an earlier copy is retained for less time than the request asks.
 	hasShorterRetention bool
@@ -50,7 +45,11 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 	var conflict error
 	for i := 0; i < len(targets); i++ {
 		target, earlierTotals := targets[i], totals
-		reportProgress := func() { _ = stream.Send(addProtectCounts(&pb.ProtectProgress{}, totals)) }
+		reportProgress := func() { _ = stream.Send(protect.AddCounts(&pb.ProtectProgress{}, totals)) }
+		regions, err := a.beginRegionPolicy(ctx, request, target.collection, target.path)
+		if err != nil {
+			return err
+		}
 		current, incompleteErr, err := a.completeIndex(ctx, target.collection.Name, reportProgress)
 		if err != nil {
 			return err
@@ -63,11 +62,11 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 			a.listUnsavedFiles(ctx, request, target)(yield)
 			go func() { _ = confirmEpoch() }()
 		}
-		err = protect.Run(ctx, protect.Job{
-			Runtime: a.runtime, Source: source, Collection: target.collection, Region: cmp.Or(target.copyRegion, request.Region), RetainUntilNanos: request.RetainUntilNs,
+		err = regions.saveFiles(ctx, protect.Job{
+			Runtime: a.runtime, Source: source, Collection: target.collection, RetainUntilNanos: request.RetainUntilNs,
 			Files: listFiles,
 			Report: func(progress *pb.ProtectProgress) {
-				totals = addProtectCounts(progress, earlierTotals)
+				totals = protect.AddCounts(progress, earlierTotals)
 				if request.Name != target.collection.Name {
 					for _, failure := range totals.Failures {
 						failure.Path = names.JoinProjectPath(target.collection.Name, failure.Path)
@@ -85,7 +84,7 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 		err = confirmEpoch()
 		if errors.Is(err, errEpochEnded) && target.failureCount+1 < maxUpdateAttemptCount {
 			targets = append(targets, &protectTarget{
-				collection: target.collection, path: target.path, copyRegion: target.copyRegion,
+				collection: target.collection, path: target.path,
 				failureCount: target.failureCount + 1,
 			})
 			continue
@@ -93,23 +92,9 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 		if err != nil {
 			return err
 		}
-		conflict = cmp.Or(conflict, target.conflict, incompleteErr)
-		for _, region := range target.otherRegions {
-			targets = append(targets, &protectTarget{collection: target.collection, path: target.path, copyRegion: region})
-		}
+		conflict = cmp.Or(conflict, regions.confirmRegions(ctx), target.conflict, incompleteErr)
 	}
 	return conflict
-}
-
-// addProtectCounts adds the counts of earlier jobs to progress, and returns it.
-func addProtectCounts(progress, earlier *pb.ProtectProgress) *pb.ProtectProgress {
-	progress.FileCount += earlier.FileCount
-	progress.TotalBytes += earlier.TotalBytes
-	progress.StripeCount += earlier.StripeCount
-	progress.StoredBytes += earlier.StoredBytes
-	progress.PlannedBytes += earlier.PlannedBytes
-	progress.SentBytes += earlier.SentBytes
-	return progress
 }
 
 // findProtectTargets returns at least one target.
@@ -149,35 +134,20 @@ func (a *agent) listUnsavedFiles(ctx context.Context, request *pb.ProtectRequest
 			if errcode.Get(err) == errcode.NotFound && len(request.Path) == 0 && len(target.path) > 0 {
 				return
 			}
-			if (err != nil || target.selectEntry(request, entry, a.runtime.Trust.GetDirectory())) && !yield(entry.GetFile(), err) {
+			if (err != nil || target.selectEntry(request, entry)) && !yield(entry.GetFile(), err) {
 				return
 			}
 		}
 	}
 }
 
-// selectEntry reports whether the job of t saves entry, and notes what else the request needs for it. A
-// copy that has not been released keeps its region, also when it is saved again.
-func (t *protectTarget) selectEntry(request *pb.ProtectRequest, entry *pb.Entry, directory *pb.Directory) bool {
-	hasCopy := entry.Region != "" && entry.DeleteAfterNs == 0
-	if t.copyRegion != "" {
-		return hasCopy && !entry.Durable && entry.Region == t.copyRegion
-	}
-	if hasCopy {
-		t.conflict = cmp.Or(t.conflict, checkExistingCopy(request, t.collection, entry, directory))
-	}
+// selectEntry reports whether entry must be saved, and notes what else the request needs for it.
+func (t *protectTarget) selectEntry(request *pb.ProtectRequest, entry *pb.Entry) bool {
 	if entry.IsCopyOffline && t.conflict == nil {
 		t.conflict = errcode.New(errcode.Unavailable, "the durable copy of %q cannot be read now: too many of its sites or stores are down", entry.Path)
 	}
-	switch {
-	case entry.Durable:
-		t.hasShorterRetention = t.hasShorterRetention || entry.RetainUntilNs < request.RetainUntilNs
-	case !hasCopy || entry.Region == cmp.Or(request.Region, t.collection.Region):
-		return true
-	case !slices.Contains(t.otherRegions, entry.Region):
-		t.otherRegions = append(t.otherRegions, entry.Region)
-	}
-	return false
+	t.hasShorterRetention = t.hasShorterRetention || entry.Durable && entry.RetainUntilNs < request.RetainUntilNs
+	return !entry.Durable
 }
 
 // extendRetention applies the request's retention to the copies in target that were saved earlier.
@@ -203,19 +173,4 @@ func (a *agent) extendRetention(ctx context.Context, request *pb.ProtectRequest,
 		}
 	}
 	return sendBatch()
-}
-
-// checkExistingCopy returns an error unless the durable copy of entry satisfies request.
-func checkExistingCopy(request *pb.ProtectRequest, collection *pb.Collection, entry *pb.Entry, directory *pb.Directory) error {
-	if request.Region == "" || request.Region == entry.Region {
-		return nil
-	}
-	// The collection may have had another region when the copy was saved.
-	exceedsRequest := slices.ContainsFunc(directory.GetSites(), func(site *pb.Site) bool {
-		return slices.Contains(site.Regions, entry.Region) && !slices.Contains(site.Regions, request.Region)
-	})
-	if exceedsRequest || request.Region != collection.Region {
-		return errcode.New(errcode.Placement, "%q is already saved in region %q and cannot move to region %q", entry.Path, entry.Region, request.Region)
-	}
-	return nil
 }

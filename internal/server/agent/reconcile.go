@@ -93,7 +93,7 @@ func (a *agent) listEntries(ctx context.Context, query *pb.ListRequest) iter.Seq
 		var lastPath []byte
 		for failureCount := 0; ; failureCount++ {
 			stream, err := a.bulkCatalog.List(ctx, &pb.ListRequest{
-				Name: query.Name, Path: query.Path, IsForProtect: query.IsForProtect,
+				Name: query.Name, Path: query.Path, IsForProtect: query.IsForProtect, IncludeVersions: query.IncludeVersions,
 				IncludeParentDirectories: query.IncludeParentDirectories,
 
 				Recursive: true, StartAfter: lastPath, Consistency: &pb.Consistency{Linearizable: true},
