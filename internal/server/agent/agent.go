@@ -87,6 +87,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	}
 	a.lifetime, a.stop = context.WithCancel(context.Background())
 	pb.RegisterAgentServer(runtime.Server, a)
+	pb.RegisterScanningServer(runtime.Server, scanningServer{agent: a})
 	runtime.Server.HandleBulk("POST "+origin.Path, a.serveOrigin)
 	protect.RegisterRegeneration(runtime, a.openCollectionSource)
 	return a.runUntilStopped, nil

@@ -1,0 +1,268 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
+)
+
+const (
+	// maxLinkHopCount is the number of links after which Linux reports a loop.
+	maxLinkHopCount = 40
+	// linkBatchCount links are resolved together, in parallel chunks of linkChunkCount.
+	linkBatchCount = 4096
+	linkChunkCount = 256
+)
+
+// The reasons why a symbolic link leads to no entry of its collection.
+var (
+	errLinkLeaves   = errors.New("its target is outside the collection")
+	errLinkExcluded = errors.New("its target is excluded from the collection")
+	errLinkDangles  = errors.New("its target does not exist")
+	errLinkLoops    = errors.New("it is part of a loop")
+)
+
+// resolvedLink is what the symbolic link at path needs from its collection.
+type resolvedLink struct {
+	path string
+	text []byte
+	// targets are the further links of the chain, and then the file or directory at its end.
+	targets []string
+	// isDirectory is set if the last target is a directory.
+	isDirectory bool
+	// unresolvedReason is one of the errLink errors if the chain does not end in the collection.
+	unresolvedReason error
+}
+
+// scanLinkTargets follows updateIndex(update) within runExclusive. It scans what the symbolic links within
+// update.targets need from the rest of the collection, and what the links in those directories need.
+//
+// visitTargets receives each batch of scanned files and subtrees in byte order. A file may recur in a later
+// batch. reportUnresolved names the links that do not end in the collection. The position is nil without targets.
+func (u *updater) scanLinkTargets(
+	ctx context.Context, update indexUpdate,
+	visitTargets func(paths []string) error, reportUnresolved func(path string, reason error),
+) (position *pb.Position, err error) {
+	job, release, err := u.prepareJob(ctx, update)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	covered, pending := maps.Clone(update.targets), update.targets
+	update.confirmsEpoch, update.isIndexEmpty = false, false
+	for len(pending) > 0 {
+		directories := map[string]scan.Scope{}
+		err := scanLinkBatches(job, pending, func(paths []string) error {
+			links, err := u.resolveLinks(ctx, job, update.collection, paths)
+			if err != nil {
+				return err
+			}
+			update.targets = map[string]scan.Scope{}
+			for _, link := range links {
+				if link.unresolvedReason != nil {
+					reportUnresolved(link.path, link.unresolvedReason)
+				}
+				for i, target := range link.targets {
+					if isCovered(covered, target) {
+						continue
+					}
+					update.targets[target] = scan.ScopeSubtree
+					if link.isDirectory && i == len(link.targets)-1 {
+						covered[target], directories[target] = scan.ScopeSubtree, scan.ScopeSubtree
+					}
+				}
+			}
+			if len(update.targets) == 0 {
+				return nil
+			}
+			if position, err = u.updateIndex(ctx, update); err != nil {
+				return err
+			}
+			return visitTargets(listOutermostPaths(update.targets))
+		})
+		if err != nil {
+			return nil, err
+		}
+		pending = directories
+	}
+	return position, nil
+}
+
+// isCovered reports whether path is within a subtree of targets.
+func isCovered(targets map[string]scan.Scope, path string) bool {
+	for targets[path]&scan.ScopeSubtree == 0 {
+		if path == "" {
+			return false
+		}
+		path, _ = dataset.SplitPath(path)
+	}
+	return true
+}
+
+// listOutermostPaths returns, in byte order, the targets that are not beneath the subtree of another.
+func listOutermostPaths(targets map[string]scan.Scope) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(targets)), func(path string) bool {
+		parent, _ := dataset.SplitPath(path)
+		return path != "" && isCovered(targets, parent)
+	})
+}
+
+// scanLinkBatches visits the indexed links within targets. It reads only the cache.
+func scanLinkBatches(job scan.Job, targets map[string]scan.Scope, visit func(paths []string) error) error {
+	snapshot := job.Cache.OpenSnapshot()
+	defer snapshot.Close()
+	var batch []string
+	for _, target := range listOutermostPaths(targets) {
+		err := snapshot.ScanLinks(target, job.WorkCount, func(path string) error {
+			if batch = append(batch, path); len(batch) < linkBatchCount {
+				return nil
+			}
+			defer func() { batch = nil }()
+			return visit(batch)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if len(batch) == 0 {
+		return nil
+	}
+	return visit(batch)
+}
+
+// resolveLinks follows the links at paths in the file system. job comes from prepareJob.
+func (u *updater) resolveLinks(
+	ctx context.Context, job scan.Job, collection *pb.Collection, paths []string,
+) ([]resolvedLink, error) {
+	links := make([]resolvedLink, len(paths))
+	tasks, ctx := errgroup.WithContext(ctx)
+	for start := 0; start < len(paths); start += linkChunkCount {
+		tasks.Go(func() error {
+			resolver := linkResolver{
+				job: job, root: string(collection.Root), publishRoots: u.agent.runtime.Config.PublishRoots,
+				directories: map[string]bool{},
+			}
+			for i := start; i < min(start+linkChunkCount, len(paths)) && ctx.Err() == nil; i++ {
+				u.workCount.Add(1)
+				links[i].path = paths[i]
+				if err := resolver.resolveLink(&links[i]); dataset.IsAbsent(err) {
+					links[i].unresolvedReason = errLinkDangles
+				} else if err != nil {
+					return fmt.Errorf("resolve symbolic link %q: %w", paths[i], err)
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return links, tasks.Wait()
+}
+
+// linkResolver resolves paths as the kernel does, but examines nothing outside the collection.
+type linkResolver struct {
+	job scan.Job
+	// root is absolute and contains no link.
+	root         string
+	publishRoots []string
+	// directories holds the paths that are known to be directories of the collection.
+	directories map[string]bool
+}
+
+// readEntry returns the type of the entry at path, and its text if it is a link.
+func (r *linkResolver) readEntry(path string) (entryType pb.EntryType, text []byte, err error) {
+	if path == "" || r.directories[path] {
+		return pb.EntryType_ENTRY_TYPE_DIRECTORY, nil, nil
+	}
+	parentPath, name := dataset.SplitPath(path)
+	parent, err := r.job.Root.OpenDirectory(parentPath)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer parent.Close()
+	stat, err := parent.GetStat(name)
+	switch {
+	case err != nil:
+	case stat.Type == pb.EntryType_ENTRY_TYPE_SYMLINK:
+		text, err = parent.ReadLink(name)
+	case stat.Type.IsDirectory():
+		r.directories[path] = true
+	}
+	return stat.Type, text, err
+}
+
+// expandText returns the absolute directory at which the text of a link in directory starts, and its components.
+func (r *linkResolver) expandText(directory, text string) (string, []string) {
+	if !filepath.IsAbs(text) {
+		return directory, strings.Split(text, "/")
+	}
+	// A publish root may itself be reached through a link, as /home often is.
+	for _, publishRoot := range r.publishRoots {
+		if rest, isBeneath := dataset.GetRelativePath(filepath.Clean(publishRoot), text); isBeneath {
+			if resolved, err := filepath.EvalSymlinks(publishRoot); err == nil {
+				return resolved, strings.Split(rest, "/")
+			}
+		}
+	}
+	return "/", strings.Split(text, "/")
+}
+
+// resolveLink completes link, which has its path.
+func (r *linkResolver) resolveLink(link *resolvedLink) (err error) {
+	if _, link.text, err = r.readEntry(link.path); err != nil || link.text == nil {
+		return err
+	}
+	current, components := r.expandText(filepath.Dir(filepath.Join(r.root, link.path)), string(link.text))
+	isDirectory := true
+	for hopCount := 1; len(components) > 0; {
+		if !isDirectory {
+			link.unresolvedReason = errLinkDangles
+			return nil
+		}
+		next := filepath.Join(current, components[0])
+		components = components[1:]
+		path, isInside := dataset.GetRelativePath(r.root, next)
+		if _, isAncestor := dataset.GetRelativePath(next, r.root); isAncestor {
+			current = next
+			continue
+		} else if !isInside {
+			link.unresolvedReason = errLinkLeaves
+			return nil
+		}
+		entryType, text, err := r.readEntry(path)
+		switch {
+		case err != nil:
+			return err
+		case entryType == dataset.TypeSpecial || r.job.Filter.IsExcluded(path, entryType.IsDirectory()):
+			link.unresolvedReason = errLinkExcluded
+			return nil
+		case text == nil:
+			current, isDirectory = next, entryType.IsDirectory()
+			continue
+		case hopCount == maxLinkHopCount:
+			link.unresolvedReason = errLinkLoops
+			return nil
+		}
+		hopCount++
+		if path != link.path && !slices.Contains(link.targets, path) {
+			link.targets = append(link.targets, path)
+		}
+		var textComponents []string
+		current, textComponents = r.expandText(current, string(text))
+		components = append(textComponents, components...)
+	}
+	if path, isInside := dataset.GetRelativePath(r.root, current); isInside {
+		link.targets, link.isDirectory = append(link.targets, path), isDirectory
+	} else {
+		link.unresolvedReason = errLinkLeaves
+	}
+	return nil
+}

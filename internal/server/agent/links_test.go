@@ -1,0 +1,110 @@
+package agent
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+)
+
+func (f *fixture) createLink(path, text string) {
+	path = filepath.Join(f.root, path)
+	require.NoError(f.t, os.MkdirAll(filepath.Dir(path), 0o755))
+	require.NoError(f.t, os.Symlink(text, path))
+}
+
+func (f *fixture) connectScanning(role principal.Role, name string) pb.ScanningClient {
+	dialer := f.federation.NewDialer(principal.Principal{Site: site, Role: role, Name: name})
+	connection, err := dialer.GetConnection(f.agent.Target, "")
+	require.NoError(f.t, err)
+	return pb.NewScanningClient(connection)
+}
+
+func receiveLinks(stream grpc.ServerStreamingClient[pb.ScanProgress], err error) (links []*pb.ResolvedLink, _ error) {
+	for err == nil {
+		var progress *pb.ScanProgress
+		if progress, err = stream.Recv(); progress.GetLink() != nil {
+			links = append(links, progress.Link)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return links, nil
+	}
+	return nil, errcode.FromRPC(err)
+}
+
+func TestLinksResolveWithinTheCollection(t *testing.T) {
+	f := newFixture(t)
+	for _, path := range []string{"store/a/file", "store/file", "scratch/file", "../outside"} {
+		f.writeFile(path, []byte("x"))
+	}
+	f.createLink("alias", "store/a")
+	f.createLink("store/loop", "../links/loop")
+	cases := map[string]struct {
+		text    string
+		targets []string
+		reason  error
+	}{
+		"relative":       {"../store/a/file", []string{"store/a/file"}, nil},
+		"absolute":       {f.root + "/store//file", []string{"store/file"}, nil},
+		"reentering":     {"../../data/store/file", []string{"store/file"}, nil},
+		"chain":          {"relative", []string{"links/relative", "store/a/file"}, nil},
+		"directory":      {"../store/a/", []string{"store/a"}, nil},
+		"root":           {"..", []string{""}, nil},
+		"through-link":   {"../alias/../file", []string{"alias", "store/file"}, nil},
+		"through-file":   {"../store/file/..", nil, errLinkDangles},
+		"dangling":       {"../store/absent", nil, errLinkDangles},
+		"excluded":       {"../scratch/file", nil, errLinkExcluded},
+		"outside":        {"../../outside", nil, errLinkLeaves},
+		"above-root":     {"../..", nil, errLinkLeaves},
+		"chain-outwards": {"outside", []string{"links/outside"}, errLinkLeaves},
+		"loop":           {"../store/loop", []string{"store/loop"}, errLinkLoops},
+	}
+	request := &pb.ScanRequest{}
+	for name, link := range cases {
+		f.createLink("links/"+name, link.text)
+		request.Paths = append(request.Paths, []byte("links/"+name))
+	}
+	_, err := f.callPublish(f.alice, &pb.PublishRequest{Name: collectionName, Root: []byte(f.root), Excludes: []string{"scratch"}})
+	require.NoError(t, err)
+	files := f.listFiles()
+	request.CollectionId = files["alias"].CollectionId
+
+	_, err = receiveLinks(f.connectScanning(principal.RoleUser, "bob").ResolveLinks(t.Context(), request))
+	require.Equal(t, errcode.Denied, errcode.Get(err))
+	links, err := receiveLinks(f.connectScanning(principal.RoleCore, "core").ResolveLinks(t.Context(), request))
+	require.NoError(t, err)
+	require.Len(t, links, len(cases))
+	for _, link := range links {
+		expected := cases[filepath.Base(string(link.Path))]
+		expectedLink := resolvedLink{targets: expected.targets, unresolvedReason: expected.reason}
+		require.Equal(t, expectedLink.toMessage().Targets, link.Targets, "%s", link.Path)
+		require.Equal(t, expectedLink.toMessage().UnresolvedReason, link.UnresolvedReason, "%s", link.Path)
+		require.Equal(t, files[string(link.Path)].Hash, link.Hash)
+	}
+}
+
+func TestScanFollowsLinksThroughDirectories(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("first", nil)
+	f.requirePublish()
+	f.createLink("shared/link", "../second")
+	f.createLink("second/link", "../objects/used")
+	f.createLink("second/back", "../shared")
+	f.writeFile("objects/used", []byte("x"))
+	request := &pb.ScanRequest{CollectionId: f.listFiles()["first"].CollectionId, Paths: [][]byte{[]byte("shared")}, FollowsLinks: true}
+	_, err := receiveLinks(f.connectScanning(principal.RoleCore, "core").ScanPaths(t.Context(), request))
+	require.NoError(t, err)
+	require.Equal(t, []string{"first", "objects/used", "second/back", "second/link", "shared/link"},
+		slices.Sorted(maps.Keys(f.listFiles())))
+}

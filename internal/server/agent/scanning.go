@@ -1,0 +1,137 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
+)
+
+// scanningServer implements pb.ScanningServer.
+type scanningServer struct {
+	pb.UnimplementedScanningServer
+	agent *agent
+}
+
+type scanStream = grpc.ServerStreamingServer[pb.ScanProgress]
+
+// runRequest calls run within runExclusive, with an update of the request's paths, and streams the progress.
+func (s scanningServer) runRequest(
+	request *pb.ScanRequest, stream scanStream, run func(context.Context, *updater, indexUpdate) error,
+) error {
+	a, ctx := s.agent, stream.Context()
+	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
+		return err
+	}
+	targets := map[string]scan.Scope{}
+	for _, path := range request.Paths {
+		if err := names.ValidatePrefix(path); err != nil {
+			return err
+		}
+		targets[string(path)] = scan.ScopeSubtree
+	}
+	if _, err := a.getEpoch(ctx); err != nil {
+		return err
+	}
+	collection := a.getCollection(request.CollectionId)
+	if collection == nil {
+		return errcode.New(errcode.NotFound, "agent %q does not publish collection %d",
+			a.runtime.Principal.GetAddress(), request.CollectionId)
+	}
+	u := a.getUpdater(collection.Name)
+	if refusal := u.registrationError.Load(); refusal != nil {
+		return *refusal
+	}
+	lastWorkCount := u.workCount.Load()
+	defer timing.RepeatInBackground(progressInterval, func() {
+		if workCount := u.workCount.Load(); workCount != lastWorkCount {
+			lastWorkCount = workCount
+			_ = stream.Send(&pb.ScanProgress{WorkCount: workCount}) // A broken stream cancels ctx.
+		}
+	})()
+	job := scan.Job{Counts: &scan.Counts{}}
+	if monitor := a.getMonitor(collection.Name); monitor != nil {
+		monitor.interruptRound()
+		job.Watcher = monitor.watcher
+	}
+	return u.runExclusive(ctx, func(current *epoch) error {
+		return run(ctx, u, indexUpdate{epoch: current, collection: a.getCollection(collection.Id), targets: targets, job: job})
+	})
+}
+
+// ScanPaths implements pb.ScanningServer.
+func (s scanningServer) ScanPaths(request *pb.ScanRequest, stream scanStream) error {
+	var position *pb.Position
+	err := s.runRequest(request, stream, func(ctx context.Context, u *updater, update indexUpdate) (err error) {
+		var mutex sync.Mutex
+		var failure error
+		update.confirmsEpoch = true
+		update.job.ReportFailure = func(path string, err error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			failure = cmp.Or(failure, fmt.Errorf("%q: %w", cmp.Or(path, "."), err))
+		}
+		update.job.ReportUnstable = func(path string) {
+			update.job.ReportFailure(path, errcode.New(errcode.Conflict, "it is being written"))
+			s.agent.queueChange(u.name, path, 0)
+		}
+		if position, err = u.updateIndex(ctx, update); err != nil || !request.FollowsLinks {
+			return cmp.Or(err, failure)
+		}
+		targetPosition, err := u.scanLinkTargets(ctx, update, func([]string) error { return nil }, func(string, error) {})
+		position = cmp.Or(targetPosition, position)
+		return cmp.Or(err, failure)
+	})
+	if err != nil {
+		return err
+	}
+	return stream.Send(&pb.ScanProgress{Position: position})
+}
+
+// ResolveLinks implements pb.ScanningServer.
+func (s scanningServer) ResolveLinks(request *pb.ScanRequest, stream scanStream) error {
+	if count := len(request.Paths); count > linkBatchCount {
+		return errcode.New(errcode.Invalid, "the request has %d links, expected at most %d", count, linkBatchCount)
+	}
+	paths := make([]string, len(request.Paths))
+	for i, path := range request.Paths {
+		paths[i] = string(path)
+	}
+	var links []resolvedLink
+	err := s.runRequest(request, stream, func(ctx context.Context, u *updater, update indexUpdate) error {
+		job, release, err := u.prepareJob(ctx, update)
+		if err != nil {
+			return err
+		}
+		defer release()
+		links, err = u.resolveLinks(ctx, job, update.collection, paths)
+		return err
+	})
+	for i := 0; i < len(links) && err == nil; i++ {
+		err = stream.Send(&pb.ScanProgress{Link: links[i].toMessage()})
+	}
+	return err
+}
+
+func (l *resolvedLink) toMessage() *pb.ResolvedLink {
+	hash := content.Sum(l.text)
+	message := &pb.ResolvedLink{Path: []byte(l.path), Hash: hash[:]}
+	for _, target := range l.targets {
+		message.Targets = append(message.Targets, []byte(target))
+	}
+	if l.unresolvedReason != nil {
+		message.UnresolvedReason = l.unresolvedReason.Error()
+	}
+	return message
+}
