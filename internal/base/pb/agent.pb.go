@@ -310,15 +310,19 @@ func (x *ProtectRequest) GetRetainUntilNs() int64 {
 // ProtectProgress has cumulative counts of newly saved data. failures and positions are new
 // since the last message.
 type ProtectProgress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FileCount     uint64                 `protobuf:"varint,1,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
-	TotalBytes    uint64                 `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	StripeCount   uint64                 `protobuf:"varint,3,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
-	StoredBytes   uint64                 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	PlannedBytes  uint64                 `protobuf:"varint,5,opt,name=planned_bytes,json=plannedBytes,proto3" json:"planned_bytes,omitempty"`
-	SentBytes     uint64                 `protobuf:"varint,6,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
-	Failures      []*FileFailure         `protobuf:"bytes,7,rep,name=failures,proto3" json:"failures,omitempty"`
-	Positions     []*Position            `protobuf:"bytes,8,rep,name=positions,proto3" json:"positions,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FileCount    uint64                 `protobuf:"varint,1,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	TotalBytes   uint64                 `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	StripeCount  uint64                 `protobuf:"varint,3,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
+	StoredBytes  uint64                 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	PlannedBytes uint64                 `protobuf:"varint,5,opt,name=planned_bytes,json=plannedBytes,proto3" json:"planned_bytes,omitempty"`
+	SentBytes    uint64                 `protobuf:"varint,6,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	Failures     []*FileFailure         `protobuf:"bytes,7,rep,name=failures,proto3" json:"failures,omitempty"`
+	Positions    []*Position            `protobuf:"bytes,8,rep,name=positions,proto3" json:"positions,omitempty"`
+	// Set in the last message of a protect of a collection, from federation version 2 on.
+	SnapshotId uint64 `protobuf:"varint,50,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// Grows with work that the other counts do not show, such as a scan.
+	WorkCount     uint64 `protobuf:"varint,51,opt,name=work_count,json=workCount,proto3" json:"work_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +411,20 @@ func (x *ProtectProgress) GetPositions() []*Position {
 		return x.Positions
 	}
 	return nil
+}
+
+func (x *ProtectProgress) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return 0
+}
+
+func (x *ProtectProgress) GetWorkCount() uint64 {
+	if x != nil {
+		return x.WorkCount
+	}
+	return 0
 }
 
 // BlockRun selects consecutive blocks of a file version.
@@ -555,7 +573,7 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12&\n" +
-	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\"\xc6\x02\n" +
+	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\"\x86\x03\n" +
 	"\x0fProtectProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
@@ -567,7 +585,11 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"sent_bytes\x18\x06 \x01(\x04R\tsentBytes\x124\n" +
 	"\bfailures\x18\a \x03(\v2\x18.fedstore.v1.FileFailureR\bfailures\x123\n" +
-	"\tpositions\x18\b \x03(\v2\x15.fedstore.v1.PositionR\tpositions\"z\n" +
+	"\tpositions\x18\b \x03(\v2\x15.fedstore.v1.PositionR\tpositions\x12\x1f\n" +
+	"\vsnapshot_id\x182 \x01(\x04R\n" +
+	"snapshotId\x12\x1d\n" +
+	"\n" +
+	"work_count\x183 \x01(\x04R\tworkCount\"z\n" +
 	"\bBlockRun\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +

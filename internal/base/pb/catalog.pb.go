@@ -144,6 +144,12 @@ type Entry struct {
 	IsCopyLost bool `protobuf:"varint,10,opt,name=is_copy_lost,json=isCopyLost,proto3" json:"is_copy_lost,omitempty"`
 	// Too many of the copy's stores are offline to read it now.
 	IsCopyOffline bool `protobuf:"varint,11,opt,name=is_copy_offline,json=isCopyOffline,proto3" json:"is_copy_offline,omitempty"`
+	// The selected snapshot records the entry as missing, or its copy has been released and deleted.
+	Failure *Failure `protobuf:"bytes,50,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The selected snapshot carries the entry over from the base, which has no record of deletions.
+	IsFromBase bool `protobuf:"varint,51,opt,name=is_from_base,json=isFromBase,proto3" json:"is_from_base,omitempty"`
+	// Only with is_for_protect: a project's protect refers to the copy.
+	IsPinned      bool `protobuf:"varint,52,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +257,27 @@ func (x *Entry) GetIsCopyLost() bool {
 func (x *Entry) GetIsCopyOffline() bool {
 	if x != nil {
 		return x.IsCopyOffline
+	}
+	return false
+}
+
+func (x *Entry) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+func (x *Entry) GetIsFromBase() bool {
+	if x != nil {
+		return x.IsFromBase
+	}
+	return false
+}
+
+func (x *Entry) GetIsPinned() bool {
+	if x != nil {
+		return x.IsPinned
 	}
 	return false
 }
@@ -579,11 +606,13 @@ func (x *StatReply) GetFailure() *Failure {
 	return nil
 }
 
-// ListingVersion identifies the items of a project. It is empty for a collection.
+// ListingVersion identifies the items of a project, or a snapshot. It is empty for a collection's index.
 type ListingVersion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ProjectId     uint64                 `protobuf:"varint,1,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
-	ItemVersion   uint64                 `protobuf:"varint,2,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ProjectId   uint64                 `protobuf:"varint,1,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
+	ItemVersion uint64                 `protobuf:"varint,2,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
+	// 0 selects the base alone, as it was at the request's at_ns.
+	SnapshotId    *uint64 `protobuf:"varint,50,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +661,13 @@ func (x *ListingVersion) GetItemVersion() uint64 {
 	return 0
 }
 
+func (x *ListingVersion) GetSnapshotId() uint64 {
+	if x != nil && x.SnapshotId != nil {
+		return *x.SnapshotId
+	}
+	return 0
+}
+
 // ListRequest selects the file at path or the subtree below it. Results are in byte order of path;
 // a directory that only groups other entries sorts as if its path ended in "/".
 type ListRequest struct {
@@ -647,6 +683,9 @@ type ListRequest struct {
 	// Clears durable where protect must save the current version again: its copy is lost, or another
 	// version of the path was saved after it.
 	IsForProtect bool `protobuf:"varint,7,opt,name=is_for_protect,json=isForProtect,proto3" json:"is_for_protect,omitempty"`
+	// As in ResolveFetchRequest.
+	AtNs       int64  `protobuf:"varint,50,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
+	SnapshotId uint64 `protobuf:"varint,51,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	// A recursive listing also has the entries of type PARENT_DIRECTORY, as a fetch does.
 	IncludeParentDirectories bool `protobuf:"varint,60,opt,name=include_parent_directories,json=includeParentDirectories,proto3" json:"include_parent_directories,omitempty"`
 	// The version of the earlier pages. The call fails with DATA_LOSS once the project has another.
@@ -732,6 +771,20 @@ func (x *ListRequest) GetIsForProtect() bool {
 		return x.IsForProtect
 	}
 	return false
+}
+
+func (x *ListRequest) GetAtNs() int64 {
+	if x != nil {
+		return x.AtNs
+	}
+	return 0
+}
+
+func (x *ListRequest) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return 0
 }
 
 func (x *ListRequest) GetIncludeParentDirectories() bool {
@@ -823,8 +876,10 @@ type ResolveFetchRequest struct {
 	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Path       []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	StartAfter []byte                 `protobuf:"bytes,3,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
-	// When set, resolves to the versions that were protected at that time.
+	// When set, resolves to the last snapshot of the collection that was committed by that time.
 	AtNs int64 `protobuf:"varint,4,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
+	// When set, resolves to that snapshot.
+	SnapshotId uint64 `protobuf:"varint,50,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	// Adds the entries of type PARENT_DIRECTORY at and below path, in path order. The first page starts
 	// with those of the ancestors of path, from the root (the empty path) down. A directory can lack its
 	// entry, for example if an agent of version 1 indexed it. Their FetchPage entries name no stripe.
@@ -890,6 +945,13 @@ func (x *ResolveFetchRequest) GetStartAfter() []byte {
 func (x *ResolveFetchRequest) GetAtNs() int64 {
 	if x != nil {
 		return x.AtNs
+	}
+	return 0
+}
+
+func (x *ResolveFetchRequest) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
 	}
 	return 0
 }
@@ -1157,8 +1219,9 @@ type ProjectRequest struct {
 	// For AddGrant, from federation version 2 on: an existing grant keeps its role, or its expiry.
 	KeepsRole   bool `protobuf:"varint,110,opt,name=keeps_role,json=keepsRole,proto3" json:"keeps_role,omitempty"`
 	KeepsExpiry bool `protobuf:"varint,111,opt,name=keeps_expiry,json=keepsExpiry,proto3" json:"keeps_expiry,omitempty"`
-	// For AddItems: pins the versions that were protected at that time instead of the current ones.
-	AtNs          int64 `protobuf:"varint,6,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
+	// For AddItems: pins the versions of a snapshot instead of the current ones; see ResolveFetchRequest.
+	AtNs          int64  `protobuf:"varint,6,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
+	SnapshotId    uint64 `protobuf:"varint,50,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1245,6 +1308,13 @@ func (x *ProjectRequest) GetKeepsExpiry() bool {
 func (x *ProjectRequest) GetAtNs() int64 {
 	if x != nil {
 		return x.AtNs
+	}
+	return 0
+}
+
+func (x *ProjectRequest) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
 	}
 	return 0
 }
@@ -1442,7 +1512,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
 	"\vConsistency\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
-	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\x87\x03\n" +
+	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xf6\x03\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x18\n" +
@@ -1458,7 +1528,11 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fis_copy_lost\x18\n" +
 	" \x01(\bR\n" +
 	"isCopyLost\x12&\n" +
-	"\x0fis_copy_offline\x18\v \x01(\bR\risCopyOffline\"`\n" +
+	"\x0fis_copy_offline\x18\v \x01(\bR\risCopyOffline\x12.\n" +
+	"\afailure\x182 \x01(\v2\x14.fedstore.v1.FailureR\afailure\x12 \n" +
+	"\fis_from_base\x183 \x01(\bR\n" +
+	"isFromBase\x12\x1b\n" +
+	"\tis_pinned\x184 \x01(\bR\bisPinned\"`\n" +
 	"\x0eGetNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x18.fedstore.v1.ConsistencyR\vconsistency\"u\n" +
@@ -1477,11 +1551,14 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\"r\n" +
 	"\tStatReply\x125\n" +
 	"\bresponse\x18\x01 \x01(\v2\x19.fedstore.v1.StatResponseR\bresponse\x12.\n" +
-	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"R\n" +
+	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\x88\x01\n" +
 	"\x0eListingVersion\x12\x1d\n" +
 	"\n" +
 	"project_id\x18\x01 \x01(\x04R\tprojectId\x12!\n" +
-	"\fitem_version\x18\x02 \x01(\x04R\vitemVersion\"\xf6\x02\n" +
+	"\fitem_version\x18\x02 \x01(\x04R\vitemVersion\x12$\n" +
+	"\vsnapshot_id\x182 \x01(\x04H\x00R\n" +
+	"snapshotId\x88\x01\x01B\x0e\n" +
+	"\f_snapshot_id\"\xac\x03\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12:\n" +
@@ -1490,20 +1567,25 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x10include_versions\x18\x05 \x01(\bR\x0fincludeVersions\x12\x1f\n" +
 	"\vstart_after\x18\x06 \x01(\fR\n" +
 	"startAfter\x12$\n" +
-	"\x0eis_for_protect\x18\a \x01(\bR\fisForProtect\x12<\n" +
+	"\x0eis_for_protect\x18\a \x01(\bR\fisForProtect\x12\x13\n" +
+	"\x05at_ns\x182 \x01(\x03R\x04atNs\x12\x1f\n" +
+	"\vsnapshot_id\x183 \x01(\x04R\n" +
+	"snapshotId\x12<\n" +
 	"\x1ainclude_parent_directories\x18< \x01(\bR\x18includeParentDirectories\x125\n" +
 	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xb5\x01\n" +
 	"\bListPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12!\n" +
 	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\x125\n" +
-	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xe8\x01\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\x89\x02\n" +
 	"\x13ResolveFetchRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1f\n" +
 	"\vstart_after\x18\x03 \x01(\fR\n" +
 	"startAfter\x12\x13\n" +
-	"\x05at_ns\x18\x04 \x01(\x03R\x04atNs\x12<\n" +
+	"\x05at_ns\x18\x04 \x01(\x03R\x04atNs\x12\x1f\n" +
+	"\vsnapshot_id\x182 \x01(\x04R\n" +
+	"snapshotId\x12<\n" +
 	"\x1ainclude_parent_directories\x18< \x01(\bR\x18includeParentDirectories\x125\n" +
 	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xcf\x02\n" +
 	"\tFetchPage\x12,\n" +
@@ -1526,7 +1608,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x0fpermitted_files\x18\x03 \x03(\rR\x0epermittedFiles\x1aU\n" +
 	"\x11RefusedFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\x05value:\x028\x01\"\x9d\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\x05value:\x028\x01\"\xbe\x02\n" +
 	"\x0eProjectRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x1d\n" +
 	"\n" +
@@ -1537,7 +1619,9 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"keeps_role\x18n \x01(\bR\tkeepsRole\x12!\n" +
 	"\fkeeps_expiry\x18o \x01(\bR\vkeepsExpiry\x12\x13\n" +
-	"\x05at_ns\x18\x06 \x01(\x03R\x04atNs\"\xf5\x01\n" +
+	"\x05at_ns\x18\x06 \x01(\x03R\x04atNs\x12\x1f\n" +
+	"\vsnapshot_id\x182 \x01(\x04R\n" +
+	"snapshotId\"\xf5\x01\n" +
 	"\x0fProjectResponse\x12.\n" +
 	"\aproject\x18\x01 \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x12\x1d\n" +
 	"\n" +
@@ -1614,9 +1698,9 @@ var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(*Position)(nil),            // 21: fedstore.v1.Position
 	(*FileVersion)(nil),         // 22: fedstore.v1.FileVersion
 	(*Extent)(nil),              // 23: fedstore.v1.Extent
-	(*Project)(nil),             // 24: fedstore.v1.Project
-	(*Collection)(nil),          // 25: fedstore.v1.Collection
-	(*Failure)(nil),             // 26: fedstore.v1.Failure
+	(*Failure)(nil),             // 24: fedstore.v1.Failure
+	(*Project)(nil),             // 25: fedstore.v1.Project
+	(*Collection)(nil),          // 26: fedstore.v1.Collection
 	(*Stripe)(nil),              // 27: fedstore.v1.Stripe
 	(*KeyEpoch)(nil),            // 28: fedstore.v1.KeyEpoch
 	(*Subject)(nil),             // 29: fedstore.v1.Subject
@@ -1630,78 +1714,79 @@ var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	21, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
 	22, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
 	23, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
-	1,  // 3: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
-	24, // 4: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
-	25, // 5: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
-	25, // 6: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
-	24, // 7: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
-	1,  // 8: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
-	2,  // 9: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
-	7,  // 10: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
-	26, // 11: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
-	1,  // 12: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
-	9,  // 13: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
-	2,  // 14: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
-	9,  // 15: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
-	9,  // 16: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
-	2,  // 17: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
-	25, // 18: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
-	27, // 19: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
-	28, // 20: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
-	28, // 21: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
-	9,  // 22: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
-	29, // 23: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
-	0,  // 24: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
-	22, // 25: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
-	20, // 26: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	27, // 27: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
-	30, // 28: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
-	31, // 29: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	24, // 30: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	21, // 31: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	32, // 32: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	31, // 33: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
-	21, // 34: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	26, // 35: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 36: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 37: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	6,  // 38: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	10, // 39: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	12, // 40: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	14, // 41: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	16, // 42: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	16, // 43: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 44: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 45: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 46: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 47: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 48: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	18, // 49: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	18, // 50: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	33, // 51: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	33, // 52: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 53: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 54: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	7,  // 55: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	11, // 56: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	13, // 57: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	15, // 58: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	17, // 59: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	17, // 60: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 61: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 62: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 63: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 64: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 65: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	19, // 66: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	19, // 67: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	34, // 68: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	34, // 69: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	53, // [53:70] is the sub-list for method output_type
-	36, // [36:53] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	24, // 3: fedstore.v1.Entry.failure:type_name -> fedstore.v1.Failure
+	1,  // 4: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
+	25, // 5: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
+	26, // 6: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
+	26, // 7: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
+	25, // 8: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
+	1,  // 9: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
+	2,  // 10: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
+	7,  // 11: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
+	24, // 12: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
+	1,  // 13: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
+	9,  // 14: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
+	2,  // 15: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
+	9,  // 16: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
+	9,  // 17: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
+	2,  // 18: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
+	26, // 19: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
+	27, // 20: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
+	28, // 21: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
+	28, // 22: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
+	9,  // 23: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
+	29, // 24: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
+	0,  // 25: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
+	22, // 26: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
+	20, // 27: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	27, // 28: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
+	30, // 29: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
+	31, // 30: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
+	25, // 31: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	21, // 32: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	32, // 33: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	31, // 34: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
+	21, // 35: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	24, // 36: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	3,  // 37: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	1,  // 38: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	6,  // 39: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	10, // 40: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	12, // 41: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	14, // 42: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	16, // 43: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	16, // 44: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 45: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 46: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 47: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	16, // 48: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	16, // 49: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	18, // 50: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	18, // 51: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	33, // 52: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	33, // 53: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 54: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 55: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	7,  // 56: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	11, // 57: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	13, // 58: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	15, // 59: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	17, // 60: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	17, // 61: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 62: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 63: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 64: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	17, // 65: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	17, // 66: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	19, // 67: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	19, // 68: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	34, // 69: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	34, // 70: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	54, // [54:71] is the sub-list for method output_type
+	37, // [37:54] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }
@@ -1714,6 +1799,7 @@ func file_fedstore_v1_catalog_proto_init() {
 	file_fedstore_v1_keys_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_sharing_proto_init()
+	file_fedstore_v1_catalog_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

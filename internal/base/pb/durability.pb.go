@@ -392,7 +392,8 @@ type ReserveStripesRequest struct {
 	RetainUntilNs int64    `protobuf:"varint,5,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	PayloadSizes  []uint64 `protobuf:"varint,6,rep,packed,name=payload_sizes,json=payloadSizes,proto3" json:"payload_sizes,omitempty"`
 	// Slow or failing sites, worst first. They are used only when no other placement is legal.
-	AvoidSites    []string `protobuf:"bytes,7,rep,name=avoid_sites,json=avoidSites,proto3" json:"avoid_sites,omitempty"`
+	AvoidSites    []string       `protobuf:"bytes,7,rep,name=avoid_sites,json=avoidSites,proto3" json:"avoid_sites,omitempty"`
+	Purpose       SessionPurpose `protobuf:"varint,50,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +475,13 @@ func (x *ReserveStripesRequest) GetAvoidSites() []string {
 		return x.AvoidSites
 	}
 	return nil
+}
+
+func (x *ReserveStripesRequest) GetPurpose() SessionPurpose {
+	if x != nil {
+		return x.Purpose
+	}
+	return SessionPurpose_SESSION_PURPOSE_BASE
 }
 
 type ReserveStripesResponse struct {
@@ -865,6 +873,8 @@ type ExtendRetentionRequest struct {
 	// At most 2048 saved versions of one collection.
 	Files         []*FileVersion `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
 	RetainUntilNs int64          `protobuf:"varint,2,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
+	// A project's protect refers to the copies, so that no prune releases them.
+	PinsCopies    bool `protobuf:"varint,50,opt,name=pins_copies,json=pinsCopies,proto3" json:"pins_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +921,13 @@ func (x *ExtendRetentionRequest) GetRetainUntilNs() int64 {
 		return x.RetainUntilNs
 	}
 	return 0
+}
+
+func (x *ExtendRetentionRequest) GetPinsCopies() bool {
+	if x != nil {
+		return x.PinsCopies
+	}
+	return false
 }
 
 type GetStripeRequest struct {
@@ -1780,7 +1797,7 @@ var File_fedstore_v1_durability_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\"\xa2\x01\n" +
+	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1afedstore/v1/snapshot.proto\"\xa2\x01\n" +
 	"\n" +
 	"DiskReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1813,7 +1830,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\tlog_index\x18\x06 \x01(\x04R\blogIndex\"m\n" +
 	"\x11FragmentDeletions\x12;\n" +
 	"\tdeletions\x18\x01 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\x80\x02\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\xb7\x02\n" +
 	"\x15ReserveStripesRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1d\n" +
@@ -1824,7 +1841,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x0fretain_until_ns\x18\x05 \x01(\x03R\rretainUntilNs\x12#\n" +
 	"\rpayload_sizes\x18\x06 \x03(\x04R\fpayloadSizes\x12\x1f\n" +
 	"\vavoid_sites\x18\a \x03(\tR\n" +
-	"avoidSites\"\x98\x01\n" +
+	"avoidSites\x125\n" +
+	"\apurpose\x182 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\"\x98\x01\n" +
 	"\x16ReserveStripesResponse\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x122\n" +
@@ -1856,10 +1874,12 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x12AbortStripeRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1b\n" +
-	"\tstripe_id\x18\x02 \x01(\x04R\bstripeId\"p\n" +
+	"\tstripe_id\x18\x02 \x01(\x04R\bstripeId\"\x91\x01\n" +
 	"\x16ExtendRetentionRequest\x12.\n" +
 	"\x05files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12&\n" +
-	"\x0fretain_until_ns\x18\x02 \x01(\x03R\rretainUntilNs\"\xa5\x01\n" +
+	"\x0fretain_until_ns\x18\x02 \x01(\x03R\rretainUntilNs\x12\x1f\n" +
+	"\vpins_copies\x182 \x01(\bR\n" +
+	"pinsCopies\"\xa5\x01\n" +
 	"\x10GetStripeRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\"\n" +
 	"\rmin_log_index\x18\x02 \x01(\x04R\vminLogIndex\x12#\n" +
@@ -2000,72 +2020,74 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*PendingDeletions)(nil),       // 21: fedstore.v1.PendingDeletions
 	(*RepairStatus)(nil),           // 22: fedstore.v1.RepairStatus
 	nil,                            // 23: fedstore.v1.FederationStatus.LeadersEntry
-	(*Stripe)(nil),                 // 24: fedstore.v1.Stripe
-	(*PackItem)(nil),               // 25: fedstore.v1.PackItem
-	(*GroupAcknowledgement)(nil),   // 26: fedstore.v1.GroupAcknowledgement
-	(*FileVersion)(nil),            // 27: fedstore.v1.FileVersion
-	(*Subject)(nil),                // 28: fedstore.v1.Subject
-	(SiteState)(0),                 // 29: fedstore.v1.SiteState
-	(*MaintenanceTimes)(nil),       // 30: fedstore.v1.MaintenanceTimes
-	(*KeyStatus)(nil),              // 31: fedstore.v1.KeyStatus
-	(*ReplicaMismatch)(nil),        // 32: fedstore.v1.ReplicaMismatch
-	(*Warning)(nil),                // 33: fedstore.v1.Warning
-	(*Empty)(nil),                  // 34: fedstore.v1.Empty
-	(*Position)(nil),               // 35: fedstore.v1.Position
+	(SessionPurpose)(0),            // 24: fedstore.v1.SessionPurpose
+	(*Stripe)(nil),                 // 25: fedstore.v1.Stripe
+	(*PackItem)(nil),               // 26: fedstore.v1.PackItem
+	(*GroupAcknowledgement)(nil),   // 27: fedstore.v1.GroupAcknowledgement
+	(*FileVersion)(nil),            // 28: fedstore.v1.FileVersion
+	(*Subject)(nil),                // 29: fedstore.v1.Subject
+	(SiteState)(0),                 // 30: fedstore.v1.SiteState
+	(*MaintenanceTimes)(nil),       // 31: fedstore.v1.MaintenanceTimes
+	(*KeyStatus)(nil),              // 32: fedstore.v1.KeyStatus
+	(*ReplicaMismatch)(nil),        // 33: fedstore.v1.ReplicaMismatch
+	(*Warning)(nil),                // 34: fedstore.v1.Warning
+	(*Empty)(nil),                  // 35: fedstore.v1.Empty
+	(*Position)(nil),               // 36: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
 	3,  // 1: fedstore.v1.FragmentDeletions.deletions:type_name -> fedstore.v1.FragmentDeletion
-	24, // 2: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
-	25, // 3: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
-	26, // 4: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	27, // 5: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
-	24, // 6: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
-	25, // 7: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	28, // 8: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
-	15, // 9: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
-	24, // 10: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	29, // 11: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	30, // 12: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	18, // 13: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	19, // 14: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	23, // 15: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	31, // 16: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
-	22, // 17: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	32, // 18: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	33, // 19: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
-	21, // 20: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
-	1,  // 21: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	34, // 22: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 23: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 24: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 25: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 26: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 27: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 28: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 29: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 30: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	13, // 31: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	16, // 32: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	34, // 33: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 34: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 35: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	34, // 36: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 37: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	14, // 38: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 39: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	34, // 40: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	34, // 41: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	35, // 42: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	34, // 43: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
-	14, // 44: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	17, // 45: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	20, // 46: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	34, // [34:47] is the sub-list for method output_type
-	21, // [21:34] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	24, // 2: fedstore.v1.ReserveStripesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
+	25, // 3: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
+	26, // 4: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
+	27, // 5: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	28, // 6: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
+	25, // 7: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
+	26, // 8: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
+	29, // 9: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
+	15, // 10: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
+	25, // 11: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	30, // 12: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	31, // 13: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	18, // 14: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	19, // 15: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	23, // 16: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	32, // 17: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
+	22, // 18: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	33, // 19: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	34, // 20: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	21, // 21: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
+	1,  // 22: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	35, // 23: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 24: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 25: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 26: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 27: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 28: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 29: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 30: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 31: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	13, // 32: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	16, // 33: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	35, // 34: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 35: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 36: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	35, // 37: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 38: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	14, // 39: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 40: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	35, // 41: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	35, // 42: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	36, // 43: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	35, // 44: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
+	14, // 45: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	17, // 46: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	20, // 47: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	35, // [35:48] is the sub-list for method output_type
+	22, // [22:35] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }
@@ -2079,6 +2101,7 @@ func file_fedstore_v1_durability_proto_init() {
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_keys_proto_init()
 	file_fedstore_v1_manifest_proto_init()
+	file_fedstore_v1_snapshot_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -876,11 +876,14 @@ type ProtectSession struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PublisherId uint64                 `protobuf:"varint,1,opt,name=publisher_id,json=publisherId,proto3" json:"publisher_id,omitempty"`
 	// Log index of the last entry that showed the writer to be alive.
-	RenewalIndex        uint64 `protobuf:"varint,2,opt,name=renewal_index,json=renewalIndex,proto3" json:"renewal_index,omitempty"`
-	RetainUntilNs       int64  `protobuf:"varint,3,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
-	ReservedStripeCount uint32 `protobuf:"varint,4,opt,name=reserved_stripe_count,json=reservedStripeCount,proto3" json:"reserved_stripe_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	RenewalIndex        uint64         `protobuf:"varint,2,opt,name=renewal_index,json=renewalIndex,proto3" json:"renewal_index,omitempty"`
+	RetainUntilNs       int64          `protobuf:"varint,3,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
+	ReservedStripeCount uint32         `protobuf:"varint,4,opt,name=reserved_stripe_count,json=reservedStripeCount,proto3" json:"reserved_stripe_count,omitempty"`
+	Purpose             SessionPurpose `protobuf:"varint,50,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
+	// Set once it has saved a copy of this collection that nothing referred to.
+	UnreferencedCollectionId uint64 `protobuf:"varint,51,opt,name=unreferenced_collection_id,json=unreferencedCollectionId,proto3" json:"unreferenced_collection_id,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ProtectSession) Reset() {
@@ -937,6 +940,20 @@ func (x *ProtectSession) GetRetainUntilNs() int64 {
 func (x *ProtectSession) GetReservedStripeCount() uint32 {
 	if x != nil {
 		return x.ReservedStripeCount
+	}
+	return 0
+}
+
+func (x *ProtectSession) GetPurpose() SessionPurpose {
+	if x != nil {
+		return x.Purpose
+	}
+	return SessionPurpose_SESSION_PURPOSE_BASE
+}
+
+func (x *ProtectSession) GetUnreferencedCollectionId() uint64 {
+	if x != nil {
+		return x.UnreferencedCollectionId
 	}
 	return 0
 }
@@ -1134,6 +1151,7 @@ type ReserveStripesCommand struct {
 	Stripes []*Stripe `protobuf:"bytes,3,rep,name=stripes,proto3" json:"stripes,omitempty"`
 	// By index in stripes; may be shorter.
 	Alternatives  []*GroupAlternatives `protobuf:"bytes,4,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
+	Purpose       SessionPurpose       `protobuf:"varint,50,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,6 +1212,13 @@ func (x *ReserveStripesCommand) GetAlternatives() []*GroupAlternatives {
 		return x.Alternatives
 	}
 	return nil
+}
+
+func (x *ReserveStripesCommand) GetPurpose() SessionPurpose {
+	if x != nil {
+		return x.Purpose
+	}
+	return SessionPurpose_SESSION_PURPOSE_BASE
 }
 
 // GroupAlternatives are placements at other sites, each of which may replace any group of a stripe.
@@ -1914,8 +1939,14 @@ type UpdateCopiesCommand struct {
 	Files             []*FileVersion `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
 	RetentionPeriodNs int64          `protobuf:"varint,3,opt,name=retention_period_ns,json=retentionPeriodNs,proto3" json:"retention_period_ns,omitempty"`
 	RetainUntilNs     int64          `protobuf:"varint,4,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With COPY_ACTION_RETAIN: a project's protect refers to the copies.
+	PinsCopies bool `protobuf:"varint,50,opt,name=pins_copies,json=pinsCopies,proto3" json:"pins_copies,omitempty"`
+	// With COPY_ACTION_RELEASE: the first batch of an unprotect of this path.
+	BegunRelease *PathRelease `protobuf:"bytes,51,opt,name=begun_release,json=begunRelease,proto3" json:"begun_release,omitempty"`
+	// For its later batches: the log index of the first.
+	ReleaseIndex  uint64 `protobuf:"varint,52,opt,name=release_index,json=releaseIndex,proto3" json:"release_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateCopiesCommand) Reset() {
@@ -1976,6 +2007,27 @@ func (x *UpdateCopiesCommand) GetRetainUntilNs() int64 {
 	return 0
 }
 
+func (x *UpdateCopiesCommand) GetPinsCopies() bool {
+	if x != nil {
+		return x.PinsCopies
+	}
+	return false
+}
+
+func (x *UpdateCopiesCommand) GetBegunRelease() *PathRelease {
+	if x != nil {
+		return x.BegunRelease
+	}
+	return nil
+}
+
+func (x *UpdateCopiesCommand) GetReleaseIndex() uint64 {
+	if x != nil {
+		return x.ReleaseIndex
+	}
+	return 0
+}
+
 // DurabilityCommand is one entry of the durability group.
 type DurabilityCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2000,6 +2052,7 @@ type DurabilityCommand struct {
 	//	*DurabilityCommand_ChangeDisk
 	//	*DurabilityCommand_UpdateCopies
 	//	*DurabilityCommand_AdoptGroup
+	//	*DurabilityCommand_Snapshot
 	//	*DurabilityCommand_ChangeHolds
 	Command       isDurabilityCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
@@ -2199,6 +2252,15 @@ func (x *DurabilityCommand) GetAdoptGroup() *AdoptGroupCommand {
 	return nil
 }
 
+func (x *DurabilityCommand) GetSnapshot() *SnapshotCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_Snapshot); ok {
+			return x.Snapshot
+		}
+	}
+	return nil
+}
+
 func (x *DurabilityCommand) GetChangeHolds() *HoldCommand {
 	if x != nil {
 		if x, ok := x.Command.(*DurabilityCommand_ChangeHolds); ok {
@@ -2272,6 +2334,10 @@ type DurabilityCommand_AdoptGroup struct {
 	AdoptGroup *AdoptGroupCommand `protobuf:"bytes,30,opt,name=adopt_group,json=adoptGroup,proto3,oneof"`
 }
 
+type DurabilityCommand_Snapshot struct {
+	Snapshot *SnapshotCommand `protobuf:"bytes,50,opt,name=snapshot,proto3,oneof"`
+}
+
 type DurabilityCommand_ChangeHolds struct {
 	ChangeHolds *HoldCommand `protobuf:"bytes,90,opt,name=change_holds,json=changeHolds,proto3,oneof"`
 }
@@ -2306,6 +2372,8 @@ func (*DurabilityCommand_UpdateCopies) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_AdoptGroup) isDurabilityCommand_Command() {}
 
+func (*DurabilityCommand_Snapshot) isDurabilityCommand_Command() {}
+
 func (*DurabilityCommand_ChangeHolds) isDurabilityCommand_Command() {}
 
 // DurabilityResult is the result of a DurabilityCommand.
@@ -2319,7 +2387,10 @@ type DurabilityResult struct {
 	// Copies that were not released because they are retained, by index in the command's files.
 	RetainUntilNs map[uint32]int64 `protobuf:"bytes,4,rep,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The latest deletion time of the released copies.
-	DeleteAfterNs int64 `protobuf:"varint,5,opt,name=delete_after_ns,json=deleteAfterNs,proto3" json:"delete_after_ns,omitempty"`
+	DeleteAfterNs int64           `protobuf:"varint,5,opt,name=delete_after_ns,json=deleteAfterNs,proto3" json:"delete_after_ns,omitempty"`
+	Snapshot      *SnapshotResult `protobuf:"bytes,50,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The files of COPY_ACTION_RETAIN that have no copy, by index.
+	AbsentIndexes []uint32 `protobuf:"varint,51,rep,packed,name=absent_indexes,json=absentIndexes,proto3" json:"absent_indexes,omitempty"`
 	// The projects that hold copies which were not released or deleted, by index in the command's files.
 	HoldingProjects map[uint32]string `protobuf:"bytes,90,rep,name=holding_projects,json=holdingProjects,proto3" json:"holding_projects,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	HoldSet         *HoldSet          `protobuf:"bytes,91,opt,name=hold_set,json=holdSet,proto3" json:"hold_set,omitempty"`
@@ -2392,6 +2463,20 @@ func (x *DurabilityResult) GetDeleteAfterNs() int64 {
 	return 0
 }
 
+func (x *DurabilityResult) GetSnapshot() *SnapshotResult {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *DurabilityResult) GetAbsentIndexes() []uint32 {
+	if x != nil {
+		return x.AbsentIndexes
+	}
+	return nil
+}
+
 func (x *DurabilityResult) GetHoldingProjects() map[uint32]string {
 	if x != nil {
 		return x.HoldingProjects
@@ -2410,7 +2495,7 @@ var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
-	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/repair.proto\"\xe5\x04\n" +
+	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\xe5\x04\n" +
 	"\x10DurabilityHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x19\n" +
@@ -2490,12 +2575,14 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x15link_bytes_per_second\x18\f \x01(\x04R\x12linkBytesPerSecond\"V\n" +
 	"\fStoredStripe\x12+\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x13.fedstore.v1.StripeR\x06stripe\x12\x19\n" +
-	"\bdisk_ids\x18\x02 \x03(\x06R\adiskIds\"\xb4\x01\n" +
+	"\bdisk_ids\x18\x02 \x03(\x06R\adiskIds\"\xa9\x02\n" +
 	"\x0eProtectSession\x12!\n" +
 	"\fpublisher_id\x18\x01 \x01(\x04R\vpublisherId\x12#\n" +
 	"\rrenewal_index\x18\x02 \x01(\x04R\frenewalIndex\x12&\n" +
 	"\x0fretain_until_ns\x18\x03 \x01(\x03R\rretainUntilNs\x122\n" +
-	"\x15reserved_stripe_count\x18\x04 \x01(\rR\x13reservedStripeCount\"\xa4\x01\n" +
+	"\x15reserved_stripe_count\x18\x04 \x01(\rR\x13reservedStripeCount\x125\n" +
+	"\apurpose\x182 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\x12<\n" +
+	"\x1aunreferenced_collection_id\x183 \x01(\x04R\x18unreferencedCollectionId\"\xa4\x01\n" +
 	"\x10SyncSitesCommand\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12.\n" +
 	"\x05sites\x18\x02 \x03(\v2\x18.fedstore.v1.StorageSiteR\x05sites\x123\n" +
@@ -2510,13 +2597,14 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x17ConfirmDeletionsCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\tR\x05store\x12;\n" +
-	"\tdeletions\x18\x03 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\"\xd1\x01\n" +
+	"\tdeletions\x18\x03 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\"\x8e\x02\n" +
 	"\x15ReserveStripesCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12&\n" +
 	"\x0fretain_until_ns\x18\x02 \x01(\x03R\rretainUntilNs\x12-\n" +
 	"\astripes\x18\x03 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12B\n" +
-	"\falternatives\x18\x04 \x03(\v2\x1e.fedstore.v1.GroupAlternativesR\falternatives\"?\n" +
+	"\falternatives\x18\x04 \x03(\v2\x1e.fedstore.v1.GroupAlternativesR\falternatives\x12;\n" +
+	"\apurpose\x182 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeB\x04\x88\xb5\x18\x02R\apurpose\"?\n" +
 	"\x11GroupAlternatives\x12*\n" +
 	"\x06groups\x18\x01 \x03(\v2\x12.fedstore.v1.GroupR\x06groups\"\x90\x01\n" +
 	"\x15ReassignGroupsCommand\x12\x1d\n" +
@@ -2564,12 +2652,16 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x11ChangeDiskCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12/\n" +
-	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.DiskActionR\x06action\"\xce\x01\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.DiskActionR\x06action\"\xe5\x02\n" +
 	"\x13UpdateCopiesCommand\x12/\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12.\n" +
 	"\x13retention_period_ns\x18\x03 \x01(\x03R\x11retentionPeriodNs\x12&\n" +
-	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\"\x99\n" +
+	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\x12%\n" +
+	"\vpins_copies\x182 \x01(\bB\x04\x88\xb5\x18\x02R\n" +
+	"pinsCopies\x12C\n" +
+	"\rbegun_release\x183 \x01(\v2\x18.fedstore.v1.PathReleaseB\x04\x88\xb5\x18\x02R\fbegunRelease\x12)\n" +
+	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\"\xdb\n" +
 	"\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -2595,15 +2687,18 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"changeDisk\x12G\n" +
 	"\rupdate_copies\x18\x11 \x01(\v2 .fedstore.v1.UpdateCopiesCommandH\x00R\fupdateCopies\x12G\n" +
 	"\vadopt_group\x18\x1e \x01(\v2\x1e.fedstore.v1.AdoptGroupCommandB\x04\x88\xb5\x18\x02H\x00R\n" +
-	"adoptGroup\x12C\n" +
+	"adoptGroup\x12@\n" +
+	"\bsnapshot\x182 \x01(\v2\x1c.fedstore.v1.SnapshotCommandB\x04\x88\xb5\x18\x02H\x00R\bsnapshot\x12C\n" +
 	"\fchange_holds\x18Z \x01(\v2\x18.fedstore.v1.HoldCommandB\x04\x88\xb5\x18\x02H\x00R\vchangeHoldsB\t\n" +
-	"\acommand\"\xb0\x04\n" +
+	"\acommand\"\x90\x05\n" +
 	"\x10DurabilityResult\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12.\n" +
 	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexes\x12%\n" +
 	"\x0eaccepted_count\x18\x03 \x01(\rR\racceptedCount\x12X\n" +
 	"\x0fretain_until_ns\x18\x04 \x03(\v20.fedstore.v1.DurabilityResult.RetainUntilNsEntryR\rretainUntilNs\x12&\n" +
-	"\x0fdelete_after_ns\x18\x05 \x01(\x03R\rdeleteAfterNs\x12]\n" +
+	"\x0fdelete_after_ns\x18\x05 \x01(\x03R\rdeleteAfterNs\x127\n" +
+	"\bsnapshot\x182 \x01(\v2\x1b.fedstore.v1.SnapshotResultR\bsnapshot\x12%\n" +
+	"\x0eabsent_indexes\x183 \x03(\rR\rabsentIndexes\x12]\n" +
 	"\x10holding_projects\x18Z \x03(\v22.fedstore.v1.DurabilityResult.HoldingProjectsEntryR\x0fholdingProjects\x12/\n" +
 	"\bhold_set\x18[ \x01(\v2\x14.fedstore.v1.HoldSetR\aholdSet\x1a@\n" +
 	"\x12RetainUntilNsEntry\x12\x10\n" +
@@ -2675,15 +2770,19 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*Outage)(nil),                  // 33: fedstore.v1.Outage
 	(SiteState)(0),                  // 34: fedstore.v1.SiteState
 	(*Stripe)(nil),                  // 35: fedstore.v1.Stripe
-	(*FragmentDeletion)(nil),        // 36: fedstore.v1.FragmentDeletion
-	(*Group)(nil),                   // 37: fedstore.v1.Group
-	(*GroupPlacement)(nil),          // 38: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),    // 39: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),            // 40: fedstore.v1.DamagedGroup
-	(*AdoptGroupRequest)(nil),       // 41: fedstore.v1.AdoptGroupRequest
-	(*FileVersion)(nil),             // 42: fedstore.v1.FileVersion
-	(*HoldCommand)(nil),             // 43: fedstore.v1.HoldCommand
-	(*HoldSet)(nil),                 // 44: fedstore.v1.HoldSet
+	(SessionPurpose)(0),             // 36: fedstore.v1.SessionPurpose
+	(*FragmentDeletion)(nil),        // 37: fedstore.v1.FragmentDeletion
+	(*Group)(nil),                   // 38: fedstore.v1.Group
+	(*GroupPlacement)(nil),          // 39: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),    // 40: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),            // 41: fedstore.v1.DamagedGroup
+	(*AdoptGroupRequest)(nil),       // 42: fedstore.v1.AdoptGroupRequest
+	(*FileVersion)(nil),             // 43: fedstore.v1.FileVersion
+	(*PathRelease)(nil),             // 44: fedstore.v1.PathRelease
+	(*SnapshotCommand)(nil),         // 45: fedstore.v1.SnapshotCommand
+	(*HoldCommand)(nil),             // 46: fedstore.v1.HoldCommand
+	(*SnapshotResult)(nil),          // 47: fedstore.v1.SnapshotResult
+	(*HoldSet)(nil),                 // 48: fedstore.v1.HoldSet
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	32, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
@@ -2696,47 +2795,52 @@ var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	34, // 7: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
 	5,  // 8: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
 	35, // 9: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
-	7,  // 10: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
-	5,  // 11: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	36, // 12: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	35, // 13: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
-	14, // 14: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
-	37, // 15: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
-	38, // 16: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	39, // 17: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	38, // 18: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
-	20, // 19: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
-	22, // 20: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	40, // 21: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	41, // 22: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
-	0,  // 23: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	1,  // 24: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	42, // 25: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	10, // 26: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	11, // 27: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	12, // 28: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	13, // 29: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	15, // 30: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	16, // 31: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	17, // 32: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	18, // 33: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	19, // 34: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	21, // 35: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	23, // 36: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	24, // 37: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	26, // 38: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	27, // 39: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	25, // 40: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
-	43, // 41: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
-	35, // 42: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	30, // 43: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	31, // 44: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	44, // 45: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	36, // 10: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
+	7,  // 11: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
+	5,  // 12: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
+	37, // 13: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	35, // 14: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	14, // 15: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
+	36, // 16: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
+	38, // 17: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
+	39, // 18: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	40, // 19: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	39, // 20: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	20, // 21: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
+	22, // 22: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
+	41, // 23: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	42, // 24: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
+	0,  // 25: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	1,  // 26: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	43, // 27: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	44, // 28: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
+	10, // 29: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	11, // 30: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	12, // 31: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	13, // 32: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	15, // 33: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	16, // 34: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	17, // 35: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	18, // 36: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	19, // 37: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	21, // 38: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	23, // 39: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	24, // 40: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	26, // 41: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	27, // 42: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	25, // 43: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
+	45, // 44: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
+	46, // 45: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
+	35, // 46: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	30, // 47: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	47, // 48: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
+	31, // 49: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	48, // 50: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -2751,6 +2855,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_repair_proto_init()
+	file_fedstore_v1_snapshot_proto_init()
 	file_fedstore_v1_durability_state_proto_msgTypes[9].OneofWrappers = []any{}
 	file_fedstore_v1_durability_state_proto_msgTypes[26].OneofWrappers = []any{
 		(*DurabilityCommand_SyncSites)(nil),
@@ -2768,6 +2873,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 		(*DurabilityCommand_ChangeDisk)(nil),
 		(*DurabilityCommand_UpdateCopies)(nil),
 		(*DurabilityCommand_AdoptGroup)(nil),
+		(*DurabilityCommand_Snapshot)(nil),
 		(*DurabilityCommand_ChangeHolds)(nil),
 	}
 	type x struct{}

@@ -742,6 +742,15 @@ type DurableCopy struct {
 	DeleteAfterNs int64 `protobuf:"varint,6,opt,name=delete_after_ns,json=deleteAfterNs,proto3" json:"delete_after_ns,omitempty"`
 	// The later times at which it was saved again, such as after a file returned to this content.
 	ReprotectedNs []int64 `protobuf:"varint,7,rep,packed,name=reprotected_ns,json=reprotectedNs,proto3" json:"reprotected_ns,omitempty"`
+	// It was saved for a snapshot or a project. Any other copy is in the base, which no prune releases.
+	IsAfterBase bool `protobuf:"varint,50,opt,name=is_after_base,json=isAfterBase,proto3" json:"is_after_base,omitempty"`
+	// A project's protect refers to it.
+	IsPinned bool `protobuf:"varint,51,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	// The last stage that has given it an entry, and whether an earlier one became a snapshot.
+	StageId       uint64 `protobuf:"varint,52,opt,name=stage_id,json=stageId,proto3" json:"stage_id,omitempty"`
+	WasInSnapshot bool   `protobuf:"varint,53,opt,name=was_in_snapshot,json=wasInSnapshot,proto3" json:"was_in_snapshot,omitempty"`
+	// The session that saved it for a snapshot.
+	SessionId     uint64 `protobuf:"fixed64,54,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +832,41 @@ func (x *DurableCopy) GetReprotectedNs() []int64 {
 		return x.ReprotectedNs
 	}
 	return nil
+}
+
+func (x *DurableCopy) GetIsAfterBase() bool {
+	if x != nil {
+		return x.IsAfterBase
+	}
+	return false
+}
+
+func (x *DurableCopy) GetIsPinned() bool {
+	if x != nil {
+		return x.IsPinned
+	}
+	return false
+}
+
+func (x *DurableCopy) GetStageId() uint64 {
+	if x != nil {
+		return x.StageId
+	}
+	return 0
+}
+
+func (x *DurableCopy) GetWasInSnapshot() bool {
+	if x != nil {
+		return x.WasInSnapshot
+	}
+	return false
+}
+
+func (x *DurableCopy) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
 }
 
 // GroupAcknowledgement is a store's statement that a group's fragments are synced.
@@ -962,7 +1006,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\bPackItem\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12+\n" +
 	"\x06extent\x18\x02 \x01(\v2\x13.fedstore.v1.ExtentR\x06extent\x12\x1c\n" +
-	"\tabandoned\x18\x03 \x01(\bR\tabandoned\"\x9c\x02\n" +
+	"\tabandoned\x18\x03 \x01(\bR\tabandoned\"\xbf\x03\n" +
 	"\vDurableCopy\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12-\n" +
 	"\aextents\x18\x02 \x03(\v2\x13.fedstore.v1.ExtentR\aextents\x12!\n" +
@@ -970,7 +1014,13 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12&\n" +
 	"\x0fretain_until_ns\x18\x05 \x01(\x03R\rretainUntilNs\x12&\n" +
 	"\x0fdelete_after_ns\x18\x06 \x01(\x03R\rdeleteAfterNs\x12%\n" +
-	"\x0ereprotected_ns\x18\a \x03(\x03R\rreprotectedNs\"\xc7\x01\n" +
+	"\x0ereprotected_ns\x18\a \x03(\x03R\rreprotectedNs\x12\"\n" +
+	"\ris_after_base\x182 \x01(\bR\visAfterBase\x12\x1b\n" +
+	"\tis_pinned\x183 \x01(\bR\bisPinned\x12\x19\n" +
+	"\bstage_id\x184 \x01(\x04R\astageId\x12&\n" +
+	"\x0fwas_in_snapshot\x185 \x01(\bR\rwasInSnapshot\x12\x1d\n" +
+	"\n" +
+	"session_id\x186 \x01(\x06R\tsessionId\"\xc7\x01\n" +
 	"\x14GroupAcknowledgement\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +

@@ -33,6 +33,9 @@ func (t *transaction) commitStripe(caller sessionCaller, command *pb.CommitStrip
 	if err != nil {
 		return err
 	}
+	if err := t.checkPurpose(session.Purpose, stripe.CollectionId); err != nil {
+		return err
+	}
 	if err := placement.Validate(stripe, t.table); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package durability
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -47,9 +48,13 @@ func (t *transaction) applyReferenceChanges(references referenceChanges) error {
 
 // saveItems records the extents of a stripe that has just committed, saves the files that they
 // complete, and stores the stripe.
-func (t *transaction) saveItems(session *pb.ProtectSession, stripe *pb.Stripe, items []*pb.PackItem) error {
-	references, losses := referenceChanges{}, &LossDetector{Reader: t.tx, Table: t.table}
-	areAllNew := t.areAllCopiesNew(items)
+func (t *transaction) saveItems(session *pb.ProtectSession, stripe *pb.Stripe, items []*pb.PackItem) (err error) {
+	writer, err := t.newCopyWriter(session, stripe)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, writer.Close()) }()
+	references, areAllNew := writer.references, t.areAllCopiesNew(items)
 	for _, item := range items {
 		if item.Abandoned {
 			continue
@@ -62,15 +67,7 @@ func (t *transaction) saveItems(session *pb.ProtectSession, stripe *pb.Stripe, i
 			}
 		}
 		if extents != nil {
-			durableCopy := &pb.DurableCopy{File: item.File, Extents: extents, ProtectedNs: t.entry.TimeNanos, Region: stripe.Region, RetainUntilNs: session.RetainUntilNs}
-			var err error
-			if areAllNew {
-				references.addExtents(extents, 1)
-				err = t.saveCopy(durableCopy)
-			} else {
-				err = t.addCopy(durableCopy, references, losses)
-			}
-			if err != nil {
+			if err := writer.addCopy(item.File, extents, areAllNew); err != nil {
 				return err
 			}
 		}
@@ -190,33 +187,6 @@ func selectCoveringExtents(extents []*pb.Extent, blockCount uint64) []*pb.Extent
 	}
 	slices.Reverse(chain)
 	return chain
-}
-
-// addCopy saves a file version and cancels its release. An existing copy in the same region keeps its extents, so that
-// concurrent readers are not disturbed; one that is lost or in another region is replaced.
-func (t *transaction) addCopy(durableCopy *pb.DurableCopy, references referenceChanges, losses *LossDetector) error {
-	file := durableCopy.File
-	existing, err := GetCopy(t.tx, file.CollectionId, file.Path, file.Hash)
-	if err != nil {
-		return err
-	}
-	if existing != nil {
-		if err := t.cancelRelease(existing); err != nil {
-			return err
-		}
-		references.addExtents(existing.Extents, -1)
-		durableCopy.ProtectedNs, durableCopy.ReprotectedNs = existing.ProtectedNs, append(existing.ReprotectedNs, t.entry.TimeNanos)
-		durableCopy.RetainUntilNs = max(durableCopy.RetainUntilNs, existing.RetainUntilNs)
-		isLost, err := losses.IsCopyLost(existing)
-		if err != nil {
-			return err
-		}
-		if !isLost && existing.Region == durableCopy.Region && existing.File.Size == file.Size {
-			durableCopy.Extents = existing.Extents
-		}
-	}
-	references.addExtents(durableCopy.Extents, 1)
-	return t.saveCopy(durableCopy)
 }
 
 func (t *transaction) saveCopy(durableCopy *pb.DurableCopy) error {

@@ -16,10 +16,15 @@ const (
 	prefixRepair        = 'w' // STORE LOG_INDEX STRIPE → group index, for each pending group
 	prefixDeletion      = 'x' // STORE DISK STRIPE GENERATION → FragmentDeletion without the fields of the key
 	prefixSession       = 'e' // SESSION → ProtectSession
-	prefixEndedSession  = 'z' // SESSION → empty
+	prefixEndedSession  = 'z' // SESSION → empty or, from version 2 on, the time of its end
 	prefixSessionStripe = 'b' // SESSION STRIPE → empty, for stripes that are reserved or have no reference
 	prefixRequest       = 'n' // SESSION REQUEST_ID → first stripe ID and stripe count
 	prefixPartialFile   = 'p' // SESSION version → number of committed blocks
+	prefixSnapshotState = 'a' // COLLECTION → SnapshotState
+	prefixSnapshot      = 'k' // COLLECTION SNAPSHOT → Snapshot
+	prefixTreeEntry     = 't' // COLLECTION PATH 0 STAGE → tree entry
+	prefixPathRelease   = 'u' // COLLECTION LOG_INDEX → PathRelease
+	prefixSweep         = 'y' // DUE COLLECTION → log index of the entry that scheduled the sweep
 	prefixPartialExtent = 'q' // SESSION version FIRST_BLOCK STRIPE OFFSET → Extent
 )
 

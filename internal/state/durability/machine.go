@@ -103,6 +103,8 @@ func (t *transaction) executeCommand(command *pb.DurabilityCommand) error {
 		return t.updateCopies(command.UpdateCopies)
 	case *pb.DurabilityCommand_ChangeHolds:
 		return t.changeHolds(command.ChangeHolds)
+	case *pb.DurabilityCommand_Snapshot:
+		return t.executeSnapshotCommand(command.Snapshot)
 	default:
 		return errcode.New(errcode.Invalid, "durability command is empty")
 	}

@@ -46,6 +46,9 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 	if command.Action == pb.CopyAction_COPY_ACTION_RELEASE && command.RetentionPeriodNs <= 0 {
 		return errcode.New(errcode.Invalid, "retention_period_ns is %d; expected a positive value", command.RetentionPeriodNs)
 	}
+	if err := t.orderCopyUpdate(command); err != nil {
+		return err
+	}
 	t.result.RetainUntilNs = map[uint32]int64{}
 	references := referenceChanges{}
 	for i, file := range command.Files {
@@ -54,6 +57,9 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 			return err
 		}
 		if durableCopy == nil {
+			if command.PinsCopies {
+				t.result.AbsentIndexes = append(t.result.AbsentIndexes, uint32(i))
+			}
 			continue
 		}
 		isReleased := durableCopy.DeleteAfterNs != 0
@@ -72,6 +78,7 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 			err = t.releaseCopy(durableCopy, command.RetentionPeriodNs)
 		case action == pb.CopyAction_COPY_ACTION_RESTORE && isReleased, action == pb.CopyAction_COPY_ACTION_RETAIN, isHeld:
 			durableCopy.RetainUntilNs = max(durableCopy.RetainUntilNs, command.RetainUntilNs)
+			durableCopy.IsPinned = durableCopy.IsPinned || command.PinsCopies
 			if err = t.cancelRelease(durableCopy); err == nil {
 				err = t.saveCopy(durableCopy)
 			}
@@ -92,7 +99,7 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 // releaseCopy keeps the deletion time of a copy that is already released.
 func (t *transaction) releaseCopy(durableCopy *pb.DurableCopy, retentionPeriodNanos int64) error {
 	if durableCopy.DeleteAfterNs == 0 {
-		durableCopy.DeleteAfterNs = t.entry.TimeNanos + min(retentionPeriodNanos, math.MaxInt64-t.entry.TimeNanos)
+		durableCopy.DeleteAfterNs = t.getDeletionTime(retentionPeriodNanos)
 		if err := t.setValue(encodeReleaseKey(durableCopy), nil); err != nil {
 			return err
 		}
@@ -102,4 +109,8 @@ func (t *transaction) releaseCopy(durableCopy *pb.DurableCopy, retentionPeriodNa
 	}
 	t.result.DeleteAfterNs = max(t.result.DeleteAfterNs, durableCopy.DeleteAfterNs)
 	return nil
+}
+
+func (t *transaction) getDeletionTime(retentionPeriodNanos int64) int64 {
+	return t.entry.TimeNanos + min(retentionPeriodNanos, math.MaxInt64-t.entry.TimeNanos)
 }

@@ -74,6 +74,9 @@ func (t *transaction) reserveStripes(caller sessionCaller, command *pb.ReserveSt
 	if session.ReservedStripeCount += uint32(len(command.Stripes)); session.ReservedStripeCount > maxReservedStripesPerSession {
 		return errcode.New(errcode.Invalid, "a session may hold at most %d open reservations", maxReservedStripesPerSession)
 	}
+	if err := t.checkPurpose(command.Purpose, command.Stripes[0].CollectionId); err != nil {
+		return err
+	}
 	stripes := make([]*pb.Stripe, len(command.Stripes))
 	for i, proposal := range command.Stripes {
 		t.header.LastStripeId++
@@ -108,7 +111,7 @@ func (t *transaction) reserveStripes(caller sessionCaller, command *pb.ReserveSt
 			return err
 		}
 	}
-	session.RetainUntilNs = max(session.RetainUntilNs, command.RetainUntilNs)
+	session.RetainUntilNs, session.Purpose = max(session.RetainUntilNs, command.RetainUntilNs), command.Purpose
 	if err := t.saveSession(caller, session); err != nil {
 		return err
 	}

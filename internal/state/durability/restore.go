@@ -1,6 +1,7 @@
 package durability
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -72,7 +73,7 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64, retenti
 	if err != nil {
 		return err
 	}
-	if err := t.flushTable(); err != nil {
+	if err := errors.Join(t.restoreSnapshots(retentionPeriodNanos), t.flushTable()); err != nil {
 		return err
 	}
 	return t.setMessage(encodeKey(prefixHeader), t.header)

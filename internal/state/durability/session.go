@@ -1,6 +1,7 @@
 package durability
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -8,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // sessionCaller identifies the session that a command belongs to and the publisher that sent it.
@@ -68,12 +70,13 @@ func (t *transaction) renewSession(caller sessionCaller) error {
 // endSession drops the extents of incomplete files, and deletes the session's stripes that are
 // reserved or have no reference left.
 func (t *transaction) endSession(caller sessionCaller, command *pb.EndSessionCommand) error {
+	session, err := &pb.ProtectSession{}, error(nil)
 	if command.ExpiredRenewalIndex != 0 {
-		session := &pb.ProtectSession{}
-		if _, err := kv.GetMessage(t.tx, encodeKey(prefixSession, caller.sessionID), session); err != nil || session.RenewalIndex != command.ExpiredRenewalIndex {
+		_, err = kv.GetMessage(t.tx, encodeKey(prefixSession, caller.sessionID), session)
+		if err != nil || session.RenewalIndex != command.ExpiredRenewalIndex {
 			return err
 		}
-	} else if _, err := getSession(t.tx, caller); errcode.Get(err) == errcode.Conflict {
+	} else if session, err = getSession(t.tx, caller); errcode.Get(err) == errcode.Conflict {
 		return nil
 	} else if err != nil {
 		return err
@@ -82,7 +85,7 @@ func (t *transaction) endSession(caller sessionCaller, command *pb.EndSessionCom
 	if err := t.dropPartialExtents(encodeKey(prefixPartialExtent, caller.sessionID), references); err != nil {
 		return err
 	}
-	err := kv.ScanPrefix(t.tx, encodeKey(prefixSessionStripe, caller.sessionID), func(key, _ []byte) error {
+	err = kv.ScanPrefix(t.tx, encodeKey(prefixSessionStripe, caller.sessionID), func(key, _ []byte) error {
 		references[decodeNumber(key, 1)] += 0
 		return t.deleteKey(key)
 	})
@@ -100,5 +103,23 @@ func (t *transaction) endSession(caller sessionCaller, command *pb.EndSessionCom
 	if err := t.deleteKey(encodeKey(prefixSession, caller.sessionID)); err != nil {
 		return err
 	}
-	return t.setValue(encodeKey(prefixEndedSession, caller.sessionID), nil)
+	if collectionID := session.UnreferencedCollectionId; collectionID != 0 {
+		if err := t.scheduleSweep(collectionID, t.entry.TimeNanos+int64(ResumptionPeriod)); err != nil {
+			return err
+		}
+	}
+	var endTime []byte
+	if t.entry.Version >= version.Hashed {
+		endTime = appendNumbers(nil, uint64(t.entry.TimeNanos))
+	}
+	return t.setValue(encodeKey(prefixEndedSession, caller.sessionID), endTime)
+}
+
+// getSessionEnd returns the time at which a session ended under version 2, or 0.
+func getSessionEnd(reader kv.Reader, sessionID uint64) (int64, error) {
+	value, _, err := reader.Get(encodeKey(prefixEndedSession, sessionID))
+	if len(value) == 0 {
+		return 0, err
+	}
+	return int64(binary.BigEndian.Uint64(value)), nil
 }

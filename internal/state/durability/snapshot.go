@@ -1,0 +1,134 @@
+package durability
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// A snapshot is the tree of a collection as of one stage: each path has its last entry up to that
+// stage, aborted stages aside, or else its latest copy in the base. A collection has at most one open
+// stage, so stages commit in the order of their IDs, and an older scan never supersedes a newer one.
+
+// GetSnapshotState returns the state of a collection, also of one that has never had a stage.
+func GetSnapshotState(reader kv.Reader, collectionID uint64) (*pb.SnapshotState, error) {
+	state := &pb.SnapshotState{}
+	found, err := kv.GetMessage(reader, encodeKey(prefixSnapshotState, collectionID), state)
+	if err != nil || found {
+		return state, err
+	}
+	// Whatever saves a copy outside the base stores the state too.
+	return state, kv.ScanPrefix(reader, encodeKey(prefixCopy, collectionID), func(_, _ []byte) error {
+		state.HasBase = true
+		return kv.ErrStopScan
+	})
+}
+
+func (t *transaction) saveSnapshotState(collectionID uint64, state *pb.SnapshotState) error {
+	return t.setMessage(encodeKey(prefixSnapshotState, collectionID), state)
+}
+
+func isStageCommitted(state *pb.SnapshotState, stageID uint64) bool {
+	return stageID != 0 && stageID <= state.LastStageId && !slices.Contains(state.AbortedStageIds, stageID)
+}
+
+// IsReferenced reports whether durableCopy is kept until its owner releases or prunes it. Any other
+// copy only lets an interrupted protect resume.
+func IsReferenced(state *pb.SnapshotState, durableCopy *pb.DurableCopy) bool {
+	return !durableCopy.IsAfterBase || durableCopy.IsPinned || durableCopy.WasInSnapshot ||
+		isStageCommitted(state, durableCopy.StageId)
+}
+
+// GetSnapshot returns nil if the collection has no snapshot with id, or no longer has it.
+func GetSnapshot(reader kv.Reader, collectionID, id uint64) (*pb.Snapshot, error) {
+	snapshot := &pb.Snapshot{}
+	if found, err := kv.GetMessage(reader, encodeKey(prefixSnapshot, collectionID, id), snapshot); !found {
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+// ListSnapshots returns the snapshots of a collection by ascending ID, with the pruned ones that are
+// still recoverable.
+func ListSnapshots(reader kv.Reader, collectionID uint64) (snapshots []*pb.Snapshot, err error) {
+	err = kv.ScanPrefix(reader, encodeKey(prefixSnapshot, collectionID), func(_, value []byte) error {
+		snapshot := &pb.Snapshot{}
+		snapshots = append(snapshots, snapshot)
+		return proto.Unmarshal(value, snapshot)
+	})
+	return snapshots, err
+}
+
+func (t *transaction) saveSnapshot(collectionID uint64, snapshot *pb.Snapshot) error {
+	return t.setMessage(encodeKey(prefixSnapshot, collectionID, snapshot.Id), snapshot)
+}
+
+// collectionUpdate applies one command to the snapshots of a collection.
+type collectionUpdate struct {
+	*transaction
+	collectionID uint64
+	state        *pb.SnapshotState
+}
+
+func (t *transaction) beginCollectionUpdate(collectionID uint64) (*collectionUpdate, error) {
+	state, err := GetSnapshotState(t.tx, collectionID)
+	return &collectionUpdate{transaction: t, collectionID: collectionID, state: state}, err
+}
+
+func (u *collectionUpdate) saveState() error { return u.saveSnapshotState(u.collectionID, u.state) }
+
+func (t *transaction) executeSnapshotCommand(command *pb.SnapshotCommand) error {
+	u, err := t.beginCollectionUpdate(command.CollectionId)
+	if err != nil {
+		return err
+	}
+	t.result.Snapshot = &pb.SnapshotResult{}
+	switch variant := command.Command.(type) {
+	case *pb.SnapshotCommand_OpenStage:
+		err = u.openStage(variant.OpenStage)
+	case *pb.SnapshotCommand_StageEntries:
+		err = u.stageEntries(variant.StageEntries)
+	case *pb.SnapshotCommand_CommitStage:
+		err = u.commitStage(variant.CommitStage)
+	case *pb.SnapshotCommand_PruneSnapshots:
+		err = u.pruneSnapshots(variant.PruneSnapshots)
+	case *pb.SnapshotCommand_BeginSweep:
+		err = u.beginSweep()
+	case *pb.SnapshotCommand_SweepPaths:
+		err = u.sweepPaths(variant.SweepPaths.Paths)
+	case *pb.SnapshotCommand_FinishSweep:
+		err = u.finishSweep(variant.FinishSweep)
+	default:
+		err = errcode.New(errcode.Invalid, "snapshot command is empty")
+	}
+	if err != nil {
+		return err
+	}
+	return u.saveState()
+}
+
+// restoreSnapshots aborts the open stages of a backup, and postpones the deletion of its pruned snapshots.
+func (t *transaction) restoreSnapshots(retentionPeriodNanos int64) error {
+	return kv.ScanPrefix(t.tx, encodeKey(prefixSnapshotState), func(key, _ []byte) error {
+		u, err := t.beginCollectionUpdate(decodeNumber(key, 0))
+		if err != nil {
+			return err
+		}
+		snapshots, err := ListSnapshots(t.tx, u.collectionID)
+		if err != nil {
+			return err
+		}
+		isKept := func(snapshot *pb.Snapshot) bool { return snapshot.DeleteAfterNs == 0 }
+		if err := u.releaseSnapshots(slices.DeleteFunc(snapshots, isKept), retentionPeriodNanos); err != nil {
+			return err
+		}
+		if err := u.abortStage(); err != nil {
+			return err
+		}
+		return u.saveState()
+	})
+}

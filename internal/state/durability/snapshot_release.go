@@ -1,0 +1,105 @@
+package durability
+
+import (
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// An unprotect releases its copies in batches. Its first batch aborts the open stage, whose protect
+// then leaves the path out. A protect that begins later makes the unprotect start again. So both end
+// as if one had run before the other.
+
+// maxPathReleaseCount bounds the releases of one collection that a running protect can learn of.
+const maxPathReleaseCount = 1024
+
+// ErrReleaseOvertaken rejects a batch of an unprotect that must start again.
+var ErrReleaseOvertaken = errcode.New(errcode.Conflict, "a protect of the same files began during the unprotect")
+
+func (u *collectionUpdate) scanReleases(visit func(logIndex uint64, release *pb.PathRelease) error) error {
+	if u.state.LastReleaseIndex == 0 {
+		return nil
+	}
+	return kv.ScanPrefix(u.tx, encodeKey(prefixPathRelease, u.collectionID), func(key, value []byte) error {
+		release := &pb.PathRelease{}
+		if err := proto.Unmarshal(value, release); err != nil {
+			return err
+		}
+		return visit(decodeNumber(key, 1), release)
+	})
+}
+
+// listReleasedPaths returns the paths of the releases that began after logIndex.
+func (u *collectionUpdate) listReleasedPaths(logIndex uint64) (paths [][]byte, err error) {
+	if u.state.DroppedReleaseIndex > logIndex {
+		return nil, errcode.New(errcode.Conflict, "over %d paths were released during this protect; run it again",
+			maxPathReleaseCount)
+	}
+	err = u.scanReleases(func(releaseIndex uint64, release *pb.PathRelease) error {
+		if releaseIndex > logIndex {
+			paths = append(paths, release.Path)
+		}
+		return nil
+	})
+	return paths, err
+}
+
+func (u *collectionUpdate) overtakeReleases(isOverlapping func(path []byte) bool) error {
+	return u.scanReleases(func(logIndex uint64, release *pb.PathRelease) error {
+		if release.IsOvertaken || !isOverlapping(release.Path) {
+			return nil
+		}
+		release.IsOvertaken = true
+		return u.setMessage(encodeKey(prefixPathRelease, u.collectionID, logIndex), release)
+	})
+}
+
+func (u *collectionUpdate) beginRelease(path []byte) error {
+	var logIndexes []uint64
+	err := u.scanReleases(func(logIndex uint64, _ *pb.PathRelease) error {
+		logIndexes = append(logIndexes, logIndex)
+		return nil
+	})
+	if err == nil && len(logIndexes) >= maxPathReleaseCount {
+		u.state.DroppedReleaseIndex = logIndexes[0]
+		err = u.deleteKey(encodeKey(prefixPathRelease, u.collectionID, logIndexes[0]))
+	}
+	if err != nil {
+		return err
+	}
+	u.state.LastReleaseIndex = u.entry.Index
+	if err := u.setMessage(encodeKey(prefixPathRelease, u.collectionID, u.entry.Index), &pb.PathRelease{Path: path}); err != nil {
+		return err
+	}
+	return errors.Join(u.abortStage(), u.saveState())
+}
+
+// orderCopyUpdate puts command in order with the protects of its collection. It may reject command.
+func (t *transaction) orderCopyUpdate(command *pb.UpdateCopiesCommand) error {
+	if len(command.Files) == 0 || command.BegunRelease == nil && command.ReleaseIndex == 0 && !command.PinsCopies {
+		return nil
+	}
+	u, err := t.beginCollectionUpdate(command.Files[0].CollectionId)
+	switch {
+	case err != nil:
+		return err
+	case command.BegunRelease != nil:
+		return u.beginRelease(command.BegunRelease.Path)
+	case command.PinsCopies:
+		return u.overtakeReleases(func(path []byte) bool {
+			return slices.ContainsFunc(command.Files, func(file *pb.FileVersion) bool { return names.IsWithin(file.Path, path) })
+		})
+	}
+	release := &pb.PathRelease{}
+	found, err := kv.GetMessage(t.tx, encodeKey(prefixPathRelease, u.collectionID, command.ReleaseIndex), release)
+	if err == nil && (!found || release.IsOvertaken) {
+		return ErrReleaseOvertaken
+	}
+	return err
+}

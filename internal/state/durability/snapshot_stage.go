@@ -1,0 +1,243 @@
+package durability
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+// abortedStageSweepDelay lets one sweep serve many aborted stages.
+const abortedStageSweepDelay = 10 * time.Minute
+
+func (u *collectionUpdate) openStage(request *pb.OpenStageRequest) error {
+	if size := len(request.RequestId); size == 0 || size > maxRequestIDSize {
+		return errcode.New(errcode.Invalid, "request_id has %d bytes; expected 1 to %d", size, maxRequestIDSize)
+	}
+	if err := names.ValidatePrefix(request.Path); err != nil {
+		return err
+	}
+	opened := &pb.OpenStageResponse{}
+	u.result.Snapshot.Opened = opened
+	var err error
+	if request.FirstStageId != 0 {
+		if opened.ReleasedPaths, err = u.listReleasedPaths(request.FirstStageId); err != nil {
+			return err
+		}
+	}
+	if stage := u.state.OpenStage; bytes.Equal(stage.GetRequestId(), request.RequestId) {
+		opened.StageId = stage.Id
+		return nil
+	}
+	last, err := GetSnapshot(u.tx, u.collectionID, u.state.LastSnapshotId)
+	if err != nil {
+		return err
+	}
+	if err := u.abortStage(); err != nil {
+		return err
+	}
+	opened.StageId = u.entry.Index
+	u.state.OpenStage = &pb.SnapshotStage{
+		Id: u.entry.Index, RequestId: request.RequestId, Path: request.Path, RetainUntilNs: request.RetainUntilNs,
+		Counts: cmp.Or(last.GetCounts(), &pb.TreeCounts{}),
+	}
+	if request.FirstStageId != 0 {
+		return nil
+	}
+	return u.overtakeReleases(func(path []byte) bool {
+		return names.IsWithin(path, request.Path) || names.IsWithin(request.Path, path)
+	})
+}
+
+// closeStage reports whether the open stage had entries.
+func (u *collectionUpdate) closeStage() (hadEntries bool, err error) {
+	dueNanos := u.state.OpenStage.GetSweepDueNs()
+	u.state.OpenStage = nil
+	if dueNanos == 0 {
+		return false, nil
+	}
+	return true, u.deleteKey(encodeKey(prefixSweep, uint64(dueNanos), u.collectionID))
+}
+
+func (u *collectionUpdate) abortStage() error {
+	stageID := u.state.OpenStage.GetId()
+	if hadEntries, err := u.closeStage(); err != nil || !hadEntries {
+		return err
+	}
+	u.state.AbortedStageIds = append(u.state.AbortedStageIds, stageID)
+	return u.scheduleSweep(u.collectionID, u.entry.TimeNanos+int64(abortedStageSweepDelay))
+}
+
+// getOpenStage returns nil, and says so in the result, unless the stage with stageID is open.
+func (u *collectionUpdate) getOpenStage(stageID uint64) *pb.SnapshotStage {
+	if stage := u.state.OpenStage; stage != nil && stage.Id == stageID {
+		return stage
+	}
+	u.result.Snapshot.IsAborted = true
+	return nil
+}
+
+// stageEntries is idempotent, and commands with different paths commute.
+func (u *collectionUpdate) stageEntries(command *pb.StageEntriesCommand) (err error) {
+	if err := checkEntries(command.PackedEntries); err != nil {
+		return err
+	}
+	stage := u.getOpenStage(command.StageId)
+	if stage == nil {
+		return nil
+	}
+	stage.LastActivityNs = u.entry.TimeNanos
+	tree, err := NewTreeReader(u.tx, u.collectionID)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, tree.Close()) }()
+	losses, entryIndex := &LossDetector{Reader: u.tx, Table: u.table}, uint32(0)
+	return index.ScanChanges(command.PackedEntries, nil, func(path, value []byte) error {
+		isPending, err := u.stageEntry(tree, losses, path, value)
+		if isPending {
+			u.result.Snapshot.PendingIndexes = append(u.result.Snapshot.PendingIndexes, entryIndex)
+		}
+		entryIndex++
+		return err
+	})
+}
+
+// stageEntry reports whether the content of entry has yet to be saved.
+func (u *collectionUpdate) stageEntry(
+	tree *TreeReader, losses *LossDetector, path []byte, entry TreeEntry,
+) (isPending bool, err error) {
+	stage := u.state.OpenStage
+	previous, previousStageID, err := tree.FindEntry(path, stage.Id)
+	if err != nil {
+		return false, err
+	}
+	isEqual := previousStageID != 0 && bytes.Equal(previous, entry)
+	previousFile, file := &pb.FileVersion{Path: path}, &pb.FileVersion{Path: path}
+	wasPending, err := previous.Decode(previousFile)
+	if wasPending = wasPending && previousStageID == stage.Id; wasPending {
+		var previousCopy *pb.DurableCopy
+		previousCopy, err = tree.FindCopy(previousFile)
+		wasPending = previousCopy.GetStageId() != stage.Id
+	}
+	if err != nil || isEqual && previousStageID == stage.Id {
+		return wasPending, err
+	}
+	needsCopy, err := entry.Decode(file)
+	var durableCopy *pb.DurableCopy
+	if needsCopy {
+		durableCopy, err = findUsableCopy(tree, losses, file)
+	}
+	if err != nil {
+		return false, err
+	}
+	// A released entry never equals a scanned one.
+	if isEqual && (!needsCopy || durableCopy != nil && durableCopy.DeleteAfterNs == 0) {
+		if durableCopy == nil || durableCopy.RetainUntilNs >= stage.RetainUntilNs {
+			return false, nil
+		}
+		durableCopy.RetainUntilNs = stage.RetainUntilNs
+		return false, u.saveCopy(durableCopy)
+	}
+	previous.addCounts(stage.Counts, previousFile, -1)
+	entry.addCounts(stage.Counts, file, 1)
+	if wasPending {
+		stage.PendingCount--
+	}
+	if isPending = needsCopy && durableCopy == nil; isPending {
+		stage.PendingCount++
+	} else if needsCopy {
+		if err := errors.Join(u.claimCopy(durableCopy), u.saveCopy(durableCopy)); err != nil {
+			return false, err
+		}
+	}
+	if stage.SweepDueNs == 0 {
+		if err := u.scheduleStageExpiry(); err != nil {
+			return false, err
+		}
+	}
+	return isPending, u.setValue(encodeEntryKey(u.collectionID, path, stage.Id), entry)
+}
+
+// findUsableCopy returns the copy of file, or nil if it has none or that is lost.
+func findUsableCopy(tree *TreeReader, losses *LossDetector, file *pb.FileVersion) (*pb.DurableCopy, error) {
+	durableCopy, err := tree.FindCopy(file)
+	if durableCopy == nil {
+		return nil, err
+	}
+	if isLost, err := losses.IsCopyLost(durableCopy); err != nil || isLost {
+		return nil, err
+	}
+	return durableCopy, nil
+}
+
+func (u *collectionUpdate) scheduleStageExpiry() error {
+	stage := u.state.OpenStage
+	stage.SweepDueNs = stage.LastActivityNs + int64(ResumptionPeriod)
+	return u.scheduleSweep(u.collectionID, stage.SweepDueNs)
+}
+
+// claimCopy makes the open stage refer to durableCopy, which the caller then saves.
+func (u *collectionUpdate) claimCopy(durableCopy *pb.DurableCopy) error {
+	stage := u.state.OpenStage
+	durableCopy.WasInSnapshot = durableCopy.WasInSnapshot || isStageCommitted(u.state, durableCopy.StageId)
+	durableCopy.StageId, durableCopy.RetainUntilNs = stage.Id, max(durableCopy.RetainUntilNs, stage.RetainUntilNs)
+	// An unprotect has ended the reference of every project's protect.
+	durableCopy.IsPinned = durableCopy.IsPinned && durableCopy.DeleteAfterNs == 0
+	return u.cancelRelease(durableCopy)
+}
+
+// claimIfPending calls claimCopy if the open stage has an entry that waits for durableCopy.
+func (u *collectionUpdate) claimIfPending(tree *TreeReader, durableCopy *pb.DurableCopy) error {
+	stage := u.state.OpenStage
+	if stage.GetPendingCount() == 0 || durableCopy.StageId == stage.Id {
+		return nil
+	}
+	entry, stageID, err := tree.FindEntry(durableCopy.File.Path, stage.Id)
+	if err != nil || stageID != stage.Id {
+		return err
+	}
+	file := &pb.FileVersion{}
+	if needsCopy, err := entry.Decode(file); !needsCopy || !bytes.Equal(file.Hash, durableCopy.File.Hash) {
+		return err
+	}
+	stage.PendingCount--
+	return u.claimCopy(durableCopy)
+}
+
+// commitStage publishes the stage unless it has pending entries. A stage without entries extends the
+// retention of the last snapshot instead.
+func (u *collectionUpdate) commitStage(stageID uint64) error {
+	snapshot, err := GetSnapshot(u.tx, u.collectionID, u.state.LastSnapshotId)
+	if err != nil {
+		return err
+	}
+	if stageID != u.state.LastCommittedStageId || snapshot == nil {
+		stage := u.getOpenStage(stageID)
+		if stage == nil || stage.PendingCount > 0 {
+			return nil
+		}
+		hadEntries, err := u.closeStage()
+		if err != nil {
+			return err
+		}
+		if hadEntries || snapshot == nil {
+			snapshot = &pb.Snapshot{
+				Id: u.state.LastSnapshotId + 1, StageId: stage.Id, Path: stage.Path, Counts: stage.Counts,
+				TimeNs: max(u.entry.TimeNanos, snapshot.GetTimeNs()),
+			}
+		}
+		snapshot.RetainUntilNs = max(snapshot.RetainUntilNs, stage.RetainUntilNs)
+		u.state.LastSnapshotId, u.state.LastStageId, u.state.LastCommittedStageId = snapshot.Id, snapshot.StageId, stageID
+		if err := u.saveSnapshot(u.collectionID, snapshot); err != nil {
+			return err
+		}
+	}
+	u.result.Snapshot.Snapshots = []*pb.Snapshot{snapshot}
+	return nil
+}

@@ -1,0 +1,226 @@
+package durability
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// A sweep deletes the entries that no snapshot shows, and releases the copies that nothing refers to,
+// with no retention period. Its proposer finds the paths, and Apply decides about each of them again.
+
+// ResumptionPeriod is how long the copies and the stage of an interrupted protect are kept.
+const ResumptionPeriod = 7 * 24 * time.Hour
+
+func (t *transaction) scheduleSweep(collectionID uint64, dueNanos int64) error {
+	return t.setValue(encodeKey(prefixSweep, uint64(dueNanos), collectionID), appendNumbers(nil, t.entry.Index))
+}
+
+// FindDueSweep returns a collection whose sweep is due at nowNanos, or 0.
+func FindDueSweep(reader kv.Reader, nowNanos int64) (collectionID uint64, err error) {
+	err = kv.ScanRange(reader, encodeKey(prefixSweep), encodeKey(prefixSweep, uint64(nowNanos)), func(key, _ []byte) error {
+		collectionID = decodeNumber(key, 1)
+		return kv.ErrStopScan
+	})
+	return collectionID, err
+}
+
+func (u *collectionUpdate) beginSweep() error {
+	u.result.Snapshot.TimeNs = u.entry.TimeNanos
+	snapshots, err := ListSnapshots(u.tx, u.collectionID)
+	if err != nil {
+		return err
+	}
+	for _, snapshot := range snapshots {
+		if snapshot.DeleteAfterNs != 0 && snapshot.DeleteAfterNs <= u.entry.TimeNanos {
+			if err := u.deleteKey(encodeKey(prefixSnapshot, u.collectionID, snapshot.Id)); err != nil {
+				return err
+			}
+		}
+	}
+	switch stage := u.state.OpenStage; {
+	case stage.GetSweepDueNs() == 0 || stage.SweepDueNs > u.entry.TimeNanos:
+		return nil
+	case stage.LastActivityNs+int64(ResumptionPeriod) > u.entry.TimeNanos:
+		return u.scheduleStageExpiry()
+	default:
+		return u.abortStage()
+	}
+}
+
+func (u *collectionUpdate) finishSweep(command *pb.FinishSweepCommand) error {
+	u.state.AbortedStageIds = slices.DeleteFunc(u.state.AbortedStageIds, func(id uint64) bool {
+		return slices.Contains(command.AbortedStageIds, id)
+	})
+	end := encodeKey(prefixSweep, uint64(command.BeginTimeNs)+1)
+	err := kv.ScanRange(u.tx, encodeKey(prefixSweep), end, func(key, value []byte) error {
+		if decodeNumber(key, 1) != u.collectionID || binary.BigEndian.Uint64(value) >= command.BeginIndex {
+			return nil
+		}
+		return u.deleteKey(key)
+	})
+	if err != nil || command.NextDueNs == 0 {
+		return err
+	}
+	return u.scheduleSweep(u.collectionID, command.NextDueNs)
+}
+
+// Sweeper decides what a sweep does at each path of a collection.
+type Sweeper struct {
+	*TreeReader
+	// NextDueNanos is the earliest time at which a copy that was kept can be released, or 0.
+	NextDueNanos int64
+
+	reader   kv.Reader
+	nowNanos int64
+	// stageIDs are those of the snapshots, in ascending order.
+	stageIDs []uint64
+}
+
+// NewSweeper returns a sweeper that the caller must close. reader is a point-in-time view.
+func NewSweeper(reader kv.Reader, collectionID uint64, nowNanos int64) (*Sweeper, error) {
+	snapshots, err := ListSnapshots(reader, collectionID)
+	if err != nil {
+		return nil, err
+	}
+	s := &Sweeper{reader: reader, nowNanos: nowNanos}
+	for _, snapshot := range snapshots {
+		s.stageIDs = append(s.stageIDs, snapshot.StageId)
+	}
+	s.TreeReader, err = NewTreeReader(reader, collectionID)
+	return s, err
+}
+
+// pathSweep is what a sweep changes at one path.
+type pathSweep struct {
+	deletedStageIDs []uint64
+	// unclaimedCopies name an aborted stage.
+	unclaimedCopies, releasedCopies []*pb.DurableCopy
+}
+
+// NeedsSweep reports whether a sweep changes anything at path.
+func (s *Sweeper) NeedsSweep(path []byte) (bool, error) {
+	sweep, err := s.planSweep(path)
+	return len(sweep.deletedStageIDs)+len(sweep.unclaimedCopies)+len(sweep.releasedCopies) > 0, err
+}
+
+func (s *Sweeper) planSweep(path []byte) (sweep pathSweep, err error) {
+	copies, err := s.ListCopies(path, nil)
+	if err != nil {
+		return sweep, err
+	}
+	hasBase := slices.ContainsFunc(copies, func(durableCopy *pb.DurableCopy) bool { return !durableCopy.IsAfterBase })
+	var hashes [][]byte
+	if sweep.deletedStageIDs, hashes, err = s.sweepEntries(path, hasBase); err != nil {
+		return sweep, err
+	}
+	for _, durableCopy := range copies {
+		if slices.Contains(s.State.AbortedStageIds, durableCopy.StageId) {
+			sweep.unclaimedCopies = append(sweep.unclaimedCopies, durableCopy)
+		}
+		isShown := slices.ContainsFunc(hashes, func(hash []byte) bool { return bytes.Equal(hash, durableCopy.File.Hash) })
+		if isShown || !durableCopy.IsAfterBase || durableCopy.IsPinned || durableCopy.DeleteAfterNs != 0 {
+			continue
+		}
+		isKept, err := s.isKeptWithoutEntry(durableCopy)
+		if err != nil {
+			return sweep, err
+		}
+		if !isKept {
+			sweep.releasedCopies = append(sweep.releasedCopies, durableCopy)
+		}
+	}
+	return sweep, nil
+}
+
+// sweepEntries returns the stages whose entries at path are not needed, and the hashes that the others need.
+func (s *Sweeper) sweepEntries(path []byte, hasBase bool) (deletedStageIDs []uint64, hashes [][]byte, err error) {
+	var stageIDs []uint64
+	var entries []TreeEntry
+	err = s.entries.scanPath(path, func(key, value []byte) error {
+		if id := decodeFinalNumber(key); slices.Contains(s.State.AbortedStageIds, id) {
+			deletedStageIDs = append(deletedStageIDs, id)
+		} else {
+			stageIDs, entries = append(stageIDs, id), append(entries, bytes.Clone(value))
+		}
+		return nil
+	})
+	// A deletion is needed only while it hides something.
+	hasEarlierContent := hasBase
+	for i := 0; i < len(entries) && err == nil; i++ {
+		// The entry is shown by the snapshots from its own stage up to that of the next entry.
+		first, _ := slices.BinarySearch(s.stageIDs, stageIDs[i])
+		isShown := first < len(s.stageIDs) && (i == len(entries)-1 || s.stageIDs[first] < stageIDs[i+1])
+		if stageIDs[i] != s.State.OpenStage.GetId() && (!isShown || entries[i].IsDeletion() && !hasEarlierContent) {
+			deletedStageIDs = append(deletedStageIDs, stageIDs[i])
+			continue
+		}
+		hasEarlierContent = !entries[i].IsDeletion()
+		file := &pb.FileVersion{Path: path}
+		var needsCopy bool
+		if needsCopy, err = entries[i].Decode(file); needsCopy {
+			hashes = append(hashes, file.Hash)
+		}
+	}
+	return deletedStageIDs, hashes, err
+}
+
+// isKeptWithoutEntry reports whether a hold, a retention or a session refers to durableCopy.
+func (s *Sweeper) isKeptWithoutEntry(durableCopy *pb.DurableCopy) (bool, error) {
+	keepUntilNanos := durableCopy.RetainUntilNs
+	if !IsReferenced(s.State, durableCopy) {
+		endNanos, err := getSessionEnd(s.reader, durableCopy.SessionId)
+		if err != nil {
+			return false, err
+		}
+		keepUntilNanos = max(keepUntilNanos, cmp.Or(endNanos, s.nowNanos)+int64(ResumptionPeriod))
+	}
+	if keepUntilNanos > s.nowNanos {
+		s.NextDueNanos = min(cmp.Or(s.NextDueNanos, keepUntilNanos), keepUntilNanos)
+		return true, nil
+	}
+	file := durableCopy.File
+	projectName, err := FindHold(s.reader, file.CollectionId, file.Path, file.Hash)
+	return projectName != "", err
+}
+
+func (u *collectionUpdate) sweepPaths(paths [][]byte) (err error) {
+	if len(paths) > MaxCopyBatchSize {
+		return errcode.New(errcode.Invalid, "a sweep names %d paths; the maximum is %d", len(paths), MaxCopyBatchSize)
+	}
+	for i, path := range paths {
+		if names.ValidatePrefix(path) != nil || i > 0 && bytes.Compare(paths[i-1], path) >= 0 {
+			return errcode.New(errcode.Invalid, "path %d of a sweep, %.200q, is invalid or out of order", i, path)
+		}
+	}
+	sweeper, err := NewSweeper(u.tx, u.collectionID, u.entry.TimeNanos)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, sweeper.Close()) }()
+	for _, path := range paths {
+		sweep, err := sweeper.planSweep(path)
+		for _, stageID := range sweep.deletedStageIDs {
+			err = cmp.Or(err, u.deleteKey(encodeEntryKey(u.collectionID, path, stageID)))
+		}
+		for _, durableCopy := range sweep.unclaimedCopies {
+			durableCopy.StageId = 0
+			err = cmp.Or(err, u.saveCopy(durableCopy))
+		}
+		for _, durableCopy := range sweep.releasedCopies {
+			err = cmp.Or(err, u.releaseCopy(durableCopy, 0))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package durability
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// pathCursor visits keys that consist of a prefix, a path, a zero byte and a suffix of fixed size.
+// Ascending targets cost one step each when they are dense, and one seek when they are sparse.
+type pathCursor struct {
+	iterator               kv.Iterator
+	target                 []byte
+	prefixSize, suffixSize int
+	isPositioned, isValid  bool
+}
+
+func newPathCursor(reader kv.Reader, prefix byte, collectionID uint64, suffixSize int) (pathCursor, error) {
+	key := encodeKey(prefix, collectionID)
+	iterator, err := reader.NewIterator(key, kv.GetPrefixEnd(key))
+	return pathCursor{iterator: iterator, target: bytes.Clone(key), prefixSize: len(key), suffixSize: suffixSize}, err
+}
+
+func (c *pathCursor) isBehind() bool {
+	return c.isValid && bytes.Compare(c.iterator.Key(), c.target) < 0
+}
+
+// seekPath returns the least path that is not less than target. It is valid until the cursor moves.
+func (c *pathCursor) seekPath(target []byte) ([]byte, bool) {
+	isAscending := c.isPositioned && bytes.Compare(target, c.target[c.prefixSize:]) >= 0
+	c.target, c.isPositioned = append(c.target[:c.prefixSize], target...), true
+	if isAscending && c.isBehind() {
+		c.isValid = c.iterator.Next()
+	}
+	if !isAscending || c.isBehind() {
+		c.isValid = c.iterator.SeekGE(c.target)
+	}
+	if !c.isValid {
+		return nil, false
+	}
+	key := c.iterator.Key()
+	return key[c.prefixSize : len(key)-c.suffixSize-1], true
+}
+
+// scanPath calls visit for each key of path. Its arguments are valid during the call.
+func (c *pathCursor) scanPath(path []byte, visit func(key, value []byte) error) error {
+	if actual, found := c.seekPath(path); found && bytes.Equal(actual, path) {
+		for c.target = append(c.target, 1); c.isBehind(); c.isValid = c.iterator.Next() {
+			if err := visit(c.iterator.Key(), c.iterator.Value()); err != nil {
+				return err
+			}
+		}
+	}
+	if c.isValid {
+		return nil
+	}
+	return c.iterator.GetError()
+}
+
+// TreeReader reads the entries and the copies of one collection by path, fastest in ascending order.
+// It does not observe later writes.
+type TreeReader struct {
+	collectionID    uint64
+	entries, copies pathCursor
+	// State is as it was before the reader was opened.
+	State *pb.SnapshotState
+	entry TreeEntry
+}
+
+// NewTreeReader returns a reader that the caller must close.
+func NewTreeReader(reader kv.Reader, collectionID uint64) (r *TreeReader, err error) {
+	r = &TreeReader{collectionID: collectionID}
+	if r.State, err = GetSnapshotState(reader, collectionID); err != nil {
+		return nil, err
+	}
+	if r.entries, err = newPathCursor(reader, prefixTreeEntry, collectionID, 8); err != nil {
+		return nil, err
+	}
+	if r.copies, err = newPathCursor(reader, prefixCopy, collectionID, hashSize); err != nil {
+		return nil, errors.Join(err, r.entries.iterator.Close())
+	}
+	return r, nil
+}
+
+// Close returns the error, if any, that ended an iteration.
+func (r *TreeReader) Close() error {
+	return errors.Join(r.entries.iterator.Close(), r.copies.iterator.Close())
+}
+
+// SeekPath returns the least path that is not less than target and has an entry of any stage or, if
+// includesCopies is set, a copy. It is valid until the next call of a method.
+func (r *TreeReader) SeekPath(target []byte, includesCopies bool) (path []byte, found bool) {
+	path, found = r.entries.seekPath(target)
+	if includesCopies {
+		if copyPath, hasCopy := r.copies.seekPath(target); hasCopy && (!found || bytes.Compare(copyPath, path) < 0) {
+			return copyPath, true
+		}
+	}
+	return path, found
+}
+
+// FindEntry returns the entry of path as of lastStageID, and the stage that recorded it, which is 0 if
+// none did. The entry is valid until the next call. path must not alias a result of SeekPath.
+func (r *TreeReader) FindEntry(path []byte, lastStageID uint64) (_ TreeEntry, stageID uint64, err error) {
+	r.entry = r.entry[:0]
+	err = r.entries.scanPath(path, func(key, value []byte) error {
+		if id := decodeFinalNumber(key); id <= lastStageID && !slices.Contains(r.State.AbortedStageIds, id) {
+			r.entry, stageID = append(r.entry[:0], value...), id
+		}
+		return nil
+	})
+	return r.entry, stageID, err
+}
+
+// ListCopies returns the copies of path that have hash, or all if hash is nil.
+func (r *TreeReader) ListCopies(path, hash []byte) (copies []*pb.DurableCopy, err error) {
+	err = r.copies.scanPath(path, func(key, value []byte) error {
+		if hash != nil && !bytes.HasSuffix(key, hash) {
+			return nil
+		}
+		durableCopy, err := decodeCopy(bytes.Clone(key), value)
+		copies = append(copies, durableCopy)
+		return err
+	})
+	return copies, err
+}
+
+// FindCopy returns the copy of file, or nil.
+func (r *TreeReader) FindCopy(file *pb.FileVersion) (*pb.DurableCopy, error) {
+	copies, err := r.ListCopies(file.Path, file.Hash)
+	if err != nil || len(copies) == 0 {
+		return nil, err
+	}
+	return copies[0], nil
+}
+
+// FindBaseCopy returns the copy of path in the base that was saved last by atNanos, or nil.
+func (r *TreeReader) FindBaseCopy(path []byte, atNanos int64) (latest *pb.DurableCopy, err error) {
+	if !r.State.HasBase {
+		return nil, nil
+	}
+	copies, err := r.ListCopies(path, nil)
+	latestNanos := int64(math.MinInt64)
+	for _, durableCopy := range copies {
+		if nanos := GetProtectTime(durableCopy, atNanos); err == nil && !durableCopy.IsAfterBase && nanos > latestNanos {
+			latest, latestNanos = durableCopy, nanos
+		}
+	}
+	return latest, err
+}
+
+// GetProtectTime returns the last time up to atNanos at which durableCopy was saved, or math.MinInt64.
+func GetProtectTime(durableCopy *pb.DurableCopy, atNanos int64) int64 {
+	if durableCopy.GetProtectedNs() > atNanos {
+		return math.MinInt64
+	}
+	latestNanos := durableCopy.GetProtectedNs()
+	for _, nanos := range durableCopy.GetReprotectedNs() {
+		if nanos <= atNanos {
+			latestNanos = max(latestNanos, nanos)
+		}
+	}
+	return latestNanos
+}
