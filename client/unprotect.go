@@ -43,6 +43,9 @@ func (c *Client) Unprotect(ctx context.Context, target Target, options Unprotect
 		return pb.NewStorageMaintenanceClient(c.profile.Core).UpdateCopies(ctx, request)
 	}
 	err := watchdog.ReadStream(ctx, c.options.Timeout, open, func(progress *pb.UpdateCopiesProgress) error {
+		if progress.GetIsFirst() {
+			failures = &failureSummary{report: options.ReportFailure}
+		}
 		for _, failure := range progress.GetFailures() {
 			failures.addFailure(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
 		}

@@ -1941,9 +1941,9 @@ type UpdateCopiesCommand struct {
 	RetainUntilNs     int64          `protobuf:"varint,4,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	// With COPY_ACTION_RETAIN: a project's protect refers to the copies.
 	PinsCopies bool `protobuf:"varint,50,opt,name=pins_copies,json=pinsCopies,proto3" json:"pins_copies,omitempty"`
-	// With COPY_ACTION_RELEASE: the first batch of an unprotect of this path.
+	// With COPY_ACTION_RELEASE: an unprotect of this path that has released nothing so far.
 	BegunRelease *PathRelease `protobuf:"bytes,51,opt,name=begun_release,json=begunRelease,proto3" json:"begun_release,omitempty"`
-	// For its later batches: the log index of the first.
+	// For its later batches: the log index of the first that released a copy.
 	ReleaseIndex  uint64 `protobuf:"varint,52,opt,name=release_index,json=releaseIndex,proto3" json:"release_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -198,7 +198,9 @@ type UpdateCopiesProgress struct {
 	DeleteAfterNs int64          `protobuf:"varint,3,opt,name=delete_after_ns,json=deleteAfterNs,proto3" json:"delete_after_ns,omitempty"`
 	Failures      []*FileFailure `protobuf:"bytes,4,rep,name=failures,proto3" json:"failures,omitempty"`
 	// Includes the changes so far.
-	Position      *Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	Position *Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	// The update starts, or starts again, with this message. Earlier failures no longer count.
+	IsFirst       bool `protobuf:"varint,50,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *UpdateCopiesProgress) GetPosition() *Position {
 	return nil
 }
 
+func (x *UpdateCopiesProgress) GetIsFirst() bool {
+	if x != nil {
+		return x.IsFirst
+	}
+	return false
+}
+
 type DeclareStoreLostRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A store of the caller's site.
@@ -329,7 +338,7 @@ const file_fedstore_v1_maintenance_proto_rawDesc = "" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12/\n" +
-	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\"\xe7\x01\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x17.fedstore.v1.CopyActionR\x06action\"\x82\x02\n" +
 	"\x14UpdateCopiesProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
@@ -337,7 +346,8 @@ const file_fedstore_v1_maintenance_proto_rawDesc = "" +
 	"totalBytes\x12&\n" +
 	"\x0fdelete_after_ns\x18\x03 \x01(\x03R\rdeleteAfterNs\x124\n" +
 	"\bfailures\x18\x04 \x03(\v2\x18.fedstore.v1.FileFailureR\bfailures\x121\n" +
-	"\bposition\x18\x05 \x01(\v2\x15.fedstore.v1.PositionR\bposition\"-\n" +
+	"\bposition\x18\x05 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12\x19\n" +
+	"\bis_first\x182 \x01(\bR\aisFirst\"-\n" +
 	"\x17DeclareStoreLostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name2\x8a\x03\n" +
 	"\x12StorageMaintenance\x12@\n" +

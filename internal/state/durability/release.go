@@ -93,6 +93,9 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 			return err
 		}
 	}
+	if command.Action == pb.CopyAction_COPY_ACTION_RELEASE && command.BegunRelease != nil && t.result.DeleteAfterNs != 0 {
+		return t.beginRelease(command.Files[0].CollectionId, command.BegunRelease.Path)
+	}
 	return t.applyReferenceChanges(references)
 }
 

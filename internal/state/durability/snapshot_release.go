@@ -12,15 +12,15 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
-// An unprotect releases its copies in batches. Its first batch aborts the open stage, whose protect
-// then leaves the path out. A protect that begins later makes the unprotect start again. So both end
-// as if one had run before the other.
+// An unprotect releases its copies in batches. The first that releases one aborts the open stage,
+// whose protect then leaves the path out. A protect that begins later makes the unprotect start again.
+// So both end as if one had run before the other.
 
 // maxPathReleaseCount bounds the releases of one collection that a running protect can learn of.
 const maxPathReleaseCount = 1024
 
-// ErrReleaseOvertaken rejects a batch of an unprotect that must start again.
-var ErrReleaseOvertaken = errcode.New(errcode.Conflict, "a protect of the same files began during the unprotect")
+// errReleaseOvertaken rejects a batch of an unprotect that must start again.
+var errReleaseOvertaken = errcode.New(errcode.Conflict, "a protect of the same files began during the unprotect")
 
 func (u *collectionUpdate) scanReleases(visit func(logIndex uint64, release *pb.PathRelease) error) error {
 	if u.state.LastReleaseIndex == 0 {
@@ -60,9 +60,13 @@ func (u *collectionUpdate) overtakeReleases(isOverlapping func(path []byte) bool
 	})
 }
 
-func (u *collectionUpdate) beginRelease(path []byte) error {
+func (t *transaction) beginRelease(collectionID uint64, path []byte) error {
+	u, err := t.beginCollectionUpdate(collectionID)
+	if err != nil {
+		return err
+	}
 	var logIndexes []uint64
-	err := u.scanReleases(func(logIndex uint64, _ *pb.PathRelease) error {
+	err = u.scanReleases(func(logIndex uint64, _ *pb.PathRelease) error {
 		logIndexes = append(logIndexes, logIndex)
 		return nil
 	})
@@ -82,15 +86,13 @@ func (u *collectionUpdate) beginRelease(path []byte) error {
 
 // orderCopyUpdate puts command in order with the protects of its collection. It may reject command.
 func (t *transaction) orderCopyUpdate(command *pb.UpdateCopiesCommand) error {
-	if len(command.Files) == 0 || command.BegunRelease == nil && command.ReleaseIndex == 0 && !command.PinsCopies {
+	if len(command.Files) == 0 || command.ReleaseIndex == 0 && !command.PinsCopies {
 		return nil
 	}
 	u, err := t.beginCollectionUpdate(command.Files[0].CollectionId)
 	switch {
 	case err != nil:
 		return err
-	case command.BegunRelease != nil:
-		return u.beginRelease(command.BegunRelease.Path)
 	case command.PinsCopies:
 		return u.overtakeReleases(func(path []byte) bool {
 			return slices.ContainsFunc(command.Files, func(file *pb.FileVersion) bool { return names.IsWithin(file.Path, path) })
@@ -99,7 +101,7 @@ func (t *transaction) orderCopyUpdate(command *pb.UpdateCopiesCommand) error {
 	release := &pb.PathRelease{}
 	found, err := kv.GetMessage(t.tx, encodeKey(prefixPathRelease, u.collectionID, command.ReleaseIndex), release)
 	if err == nil && (!found || release.IsOvertaken) {
-		return ErrReleaseOvertaken
+		return errReleaseOvertaken
 	}
 	return err
 }

@@ -119,11 +119,14 @@ func (u *collectionUpdate) stageEntry(
 	}
 	isEqual := previousStageID != 0 && bytes.Equal(previous, entry)
 	previousFile, file := &pb.FileVersion{Path: path}, &pb.FileVersion{Path: path}
-	wasPending, err := previous.Decode(previousFile)
-	if wasPending = wasPending && previousStageID == stage.Id; wasPending {
-		var previousCopy *pb.DurableCopy
-		previousCopy, err = tree.FindCopy(previousFile)
-		wasPending = previousCopy.GetStageId() != stage.Id
+	wasPending := false
+	if previousStageID == stage.Id {
+		var pending TreeEntry
+		pending, err = tree.FindPendingEntry(path, stage.Id)
+		wasPending = pending != nil
+	}
+	if err == nil {
+		_, err = previous.Decode(previousFile)
 	}
 	if err != nil || isEqual && previousStageID == stage.Id {
 		return wasPending, err

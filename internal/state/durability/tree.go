@@ -116,6 +116,22 @@ func (r *TreeReader) FindEntry(path []byte, lastStageID uint64) (_ TreeEntry, st
 	return r.entry, stageID, err
 }
 
+// FindPendingEntry returns the entry of path in an open stage if its content has yet to be saved, or nil.
+func (r *TreeReader) FindPendingEntry(path []byte, stageID uint64) (TreeEntry, error) {
+	entry, entryStageID, err := r.FindEntry(path, stageID)
+	if err != nil || entryStageID != stageID {
+		return nil, err
+	}
+	file := &pb.FileVersion{Path: path}
+	if needsCopy, err := entry.Decode(file); !needsCopy {
+		return nil, err
+	}
+	if durableCopy, err := r.FindCopy(file); err != nil || durableCopy.GetStageId() == stageID {
+		return nil, err
+	}
+	return entry, nil
+}
+
 // ListCopies returns the copies of path that have hash, or all if hash is nil.
 func (r *TreeReader) ListCopies(path, hash []byte) (copies []*pb.DurableCopy, err error) {
 	err = r.copies.scanPath(path, func(key, value []byte) error {

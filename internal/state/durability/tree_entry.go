@@ -35,6 +35,9 @@ func (e TreeEntry) IsDeletion() bool { return len(e) == 0 }
 // IsMissing reports whether the path could not be saved.
 func (e TreeEntry) IsMissing() bool { return len(e) > 0 && e[0] == entryMissing }
 
+// GetPackedVersion requires an entry that is no deletion.
+func (e TreeEntry) GetPackedVersion() []byte { return e[1:] }
+
 // Decode sets the fields of file that the entry holds, and reports whether the tree needs a copy of
 // that version. file.Hash aliases e.
 func (e TreeEntry) Decode(file *pb.FileVersion) (needsCopy bool, err error) {
@@ -44,7 +47,7 @@ func (e TreeEntry) Decode(file *pb.FileVersion) (needsCopy bool, err error) {
 	if e[0] > entryMissing {
 		return false, fmt.Errorf("the tree entry of %q has the unknown state %d", file.Path, e[0])
 	}
-	err = index.DecodeVersion(e[1:], file)
+	err = index.DecodeVersion(e.GetPackedVersion(), file)
 	return err == nil && !e.IsMissing() && file.Type != pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY, err
 }
 

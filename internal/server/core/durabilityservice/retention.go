@@ -16,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
@@ -51,27 +52,51 @@ func (s *service) UpdateCopies(request *pb.UpdateCopiesRequest, stream grpc.Serv
 	if err := s.recordChange(caller.GetAddress(), action[request.Action], collection, [][]byte{request.Path}); err != nil {
 		return err
 	}
-	total, hasCopies := &pb.UpdateCopiesProgress{}, false
-	for startAfter := (&pb.FileVersion{}); ; hasCopies = true {
-		files, err := listCopies(s.replica.GetReader(raftgroup.Durability), collection.Id, request.Path, startAfter)
-		if err != nil {
+	for range maxPlanAttempts {
+		if err = s.updateAllCopies(ctx, collection, request, stream.Send); errcode.Get(err) != errcode.Conflict {
 			return err
 		}
-		if len(files) == 0 {
-			break
+		if err := s.replica.WaitLinearizable(ctx, raftgroup.Durability); err != nil {
+			return err
+		}
+	}
+	return errcode.New(errcode.Unavailable, "%v", err)
+}
+
+// updateAllCopies returns errcode.Conflict if a protect has overtaken it.
+func (s *service) updateAllCopies(
+	ctx context.Context, collection *pb.Collection, request *pb.UpdateCopiesRequest, send func(*pb.UpdateCopiesProgress) error,
+) error {
+	total := &pb.UpdateCopiesProgress{}
+	var releaseIndex uint64
+	for startAfter, isFirst := (&pb.FileVersion{}), true; ; isFirst = false {
+		files, err := listCopies(s.replica.GetReader(raftgroup.Durability), collection.Id, request.Path, startAfter)
+		if err == nil && len(files) == 0 && isFirst {
+			return errcode.New(errcode.NotFound, "%q has no durable copy", request.Collection+":"+string(request.Path))
+		}
+		if err != nil || len(files) == 0 {
+			return err
 		}
 		startAfter = files[len(files)-1]
-		if total, err = s.updateCopyBatch(ctx, request, files, total); err != nil {
+		command := &pb.UpdateCopiesCommand{
+			Action: request.Action, Files: files, RetentionPeriodNs: s.trust.GetDirectory().GetRetentionPeriodNs(),
+			ReleaseIndex: releaseIndex,
+		}
+		isRelease := request.Action == pb.CopyAction_COPY_ACTION_RELEASE
+		if isRelease && releaseIndex == 0 && s.replica.GetVersion(raftgroup.Durability) >= version.Hashed {
+			command.BegunRelease = &pb.PathRelease{Path: request.Path}
+		}
+		if total, err = s.updateCopyBatch(ctx, command, total); err != nil {
 			return err
 		}
-		if err := stream.Send(total); err != nil {
+		if command.BegunRelease != nil && total.DeleteAfterNs != 0 {
+			releaseIndex = total.Position.Index
+		}
+		total.IsFirst = isFirst
+		if err := send(total); err != nil {
 			return err
 		}
 	}
-	if !hasCopies {
-		return errcode.New(errcode.NotFound, "%q has no durable copy", request.Collection+":"+string(request.Path))
-	}
-	return nil
 }
 
 // authorizeUpdate lets the owner release copies. An administrator who could transfer the collection may
@@ -79,10 +104,7 @@ func (s *service) UpdateCopies(request *pb.UpdateCopiesRequest, stream grpc.Serv
 func (s *service) authorizeUpdate(caller principal.Principal, request *pb.UpdateCopiesRequest) (*pb.Collection, error) {
 	access := s.replica.GetReader(raftgroup.Access)
 	if caller.Role == principal.RoleUser {
-		if err := membership.VerifyAccess(access, caller, caller.GetAddress()); err != nil {
-			return nil, err
-		}
-		return sharing.GetOwnedCollection(access, caller.GetAddress(), request.Collection)
+		return s.getOwnedCollection(caller, request.Collection)
 	}
 	if request.Action != pb.CopyAction_COPY_ACTION_RESTORE {
 		return nil, errcode.New(errcode.Denied, "%s may cancel a release with --undo, but only an owner releases copies", caller)
@@ -116,7 +138,9 @@ func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetenti
 	if err != nil {
 		return nil, err
 	}
-	command := &pb.UpdateCopiesCommand{Action: pb.CopyAction_COPY_ACTION_RETAIN, RetainUntilNs: request.RetainUntilNs}
+	command := &pb.UpdateCopiesCommand{
+		Action: pb.CopyAction_COPY_ACTION_RETAIN, RetainUntilNs: request.RetainUntilNs, PinsCopies: request.PinsCopies,
+	}
 	var paths [][]byte
 	for _, file := range request.Files {
 		paths = append(paths, file.Path)
@@ -128,7 +152,14 @@ func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetenti
 	if err := s.recordChange(publisher.Owner, "retain", collection, paths); err != nil {
 		return nil, err
 	}
-	return &pb.Empty{}, s.proposeAndApply(ctx, newUpdateCopiesCommand(command))
+	result, logIndex, err := s.proposeCommand(ctx, newUpdateCopiesCommand(command))
+	if err != nil {
+		return nil, err
+	}
+	if absent := result.AbsentIndexes; len(absent) > 0 {
+		return nil, errcode.New(errcode.Unavailable, "the copy of %q was deleted during the protect", paths[absent[0]])
+	}
+	return &pb.Empty{}, s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
 }
 
 // listCopies returns the next batch of the versions within scope that have a durable copy.
@@ -160,13 +191,16 @@ func listCopies(reader kv.Reader, collectionID uint64, scope []byte, startAfter 
 	return files, nil
 }
 
-// updateCopyBatch applies request to files, and returns previous with their counts and failures.
-func (s *service) updateCopyBatch(ctx context.Context, request *pb.UpdateCopiesRequest, files []*pb.FileVersion, previous *pb.UpdateCopiesProgress) (*pb.UpdateCopiesProgress, error) {
+// updateCopyBatch proposes command, and returns previous with the counts and failures of its files.
+func (s *service) updateCopyBatch(
+	ctx context.Context, command *pb.UpdateCopiesCommand, previous *pb.UpdateCopiesProgress,
+) (*pb.UpdateCopiesProgress, error) {
+	files := command.Files
 	progress := &pb.UpdateCopiesProgress{FileCount: previous.FileCount, TotalBytes: previous.TotalBytes}
 	refuse := func(file *pb.FileVersion, format string, argument any) {
 		progress.Failures = append(progress.Failures, &pb.FileFailure{Path: file.Path, Failure: errcode.ToFailure(errcode.New(errcode.Denied, format, argument))})
 	}
-	if request.Action == pb.CopyAction_COPY_ACTION_RELEASE {
+	if command.Action == pb.CopyAction_COPY_ACTION_RELEASE {
 		projectByFile, err := s.findFrozenFiles(ctx, files)
 		if err != nil {
 			return nil, err
@@ -178,9 +212,8 @@ func (s *service) updateCopyBatch(ctx context.Context, request *pb.UpdateCopiesR
 			return projectByFile[file] != ""
 		})
 	}
-	result, logIndex, err := s.proposeCommand(ctx, newUpdateCopiesCommand(&pb.UpdateCopiesCommand{
-		Action: request.Action, Files: files, RetentionPeriodNs: s.trust.GetDirectory().GetRetentionPeriodNs(),
-	}))
+	command.Files = files
+	result, logIndex, err := s.proposeCommand(ctx, newUpdateCopiesCommand(command))
 	if err != nil {
 		return nil, err
 	}

@@ -34,6 +34,7 @@ const maxPlanAttempts = 8
 type service struct {
 	pb.UnimplementedDurabilityServer
 	pb.UnimplementedRepairServer
+	pb.UnimplementedSnapshotsServer
 	pb.UnimplementedStorageMaintenanceServer
 	site         string
 	replica      *consensus.Node
@@ -69,6 +70,7 @@ func New(
 		loops.Go(func() { (&controller{service: s}).runLoop(ctx) })
 		loops.Go(func() { s.runScheduler(ctx) })
 		loops.Go(func() { s.runRetention(ctx) })
+		loops.Go(func() { s.runSweeps(ctx) })
 		loops.Go(func() { s.runProbes(ctx) })
 		loops.Go(func() { s.runTallies(ctx) })
 		loops.Wait()
@@ -85,6 +87,7 @@ func registerService(runtime *node.Runtime, replica *consensus.Node, keyMonitor 
 	pb.RegisterStoreProbesServer(runtime.Server, &s.prober)
 	pb.RegisterDurabilityServer(runtime.Server, s)
 	pb.RegisterRepairServer(runtime.Server, s)
+	pb.RegisterSnapshotsServer(runtime.Server, s)
 	pb.RegisterStorageMaintenanceServer(runtime.Server, s)
 	return s
 }

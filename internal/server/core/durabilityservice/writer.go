@@ -90,7 +90,7 @@ func (s *service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 }
 
 func planReservation(state snapshot, publisher *pb.Publisher, collection *pb.Collection, request *pb.ReserveStripesRequest) (*pb.DurabilityCommand, error) {
-	reservation := &pb.ReserveStripesCommand{RequestId: request.RequestId, RetainUntilNs: request.RetainUntilNs}
+	reservation := &pb.ReserveStripesCommand{RequestId: request.RequestId, RetainUntilNs: request.RetainUntilNs, Purpose: request.Purpose}
 	command := &pb.DurabilityCommand{
 		SessionId: request.SessionId, PublisherId: publisher.Id, Command: &pb.DurabilityCommand_ReserveStripes{ReserveStripes: reservation},
 	}

@@ -1,0 +1,366 @@
+package durabilityservice
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+const (
+	// maxPagePathCount bounds the time for which a scan of a tree holds its iterators.
+	maxPagePathCount = 1 << 16
+	// maxStagingBatchCount is the number of batches of one call that are replicated at once.
+	maxStagingBatchCount = 4
+)
+
+// scanDiff stages the differences between the index and the tree of a stage.
+type scanDiff struct {
+	*service
+	request    *pb.StageScanRequest
+	collection *pb.Collection
+	// failedPaths is sorted.
+	failedPaths                 [][]byte
+	isFailedPath, isOmittedPath map[string]bool
+
+	proposals *errgroup.Group
+	// isAborted is set once the stage is known to be closed.
+	isAborted atomic.Bool
+	// mutex guards the stream and the two fields below.
+	mutex                sync.Mutex
+	stream               grpc.ServerStreamingServer[pb.StageScanProgress]
+	pathCount, lastIndex uint64
+}
+
+// StageScan implements pb.SnapshotsServer.
+func (s *service) StageScan(request *pb.StageScanRequest, stream grpc.ServerStreamingServer[pb.StageScanProgress]) error {
+	ctx := stream.Context()
+	collection, err := s.requireAgentCollection(ctx, request.CollectionId)
+	for _, path := range slices.Concat(request.Paths, request.FailedPaths, request.OmittedPaths) {
+		err = cmp.Or(err, names.ValidatePrefix(path))
+	}
+	if err != nil {
+		return err
+	}
+	if shard := raftgroup.GetIndexID(collection.Shard); request.IndexPosition == nil {
+		err = s.replica.WaitLinearizable(ctx, shard)
+	} else {
+		err = s.replica.WaitApplied(ctx, shard, request.IndexPosition.Index)
+	}
+	if err == nil {
+		err = s.replica.WaitApplied(ctx, raftgroup.Durability, request.StageId)
+	}
+	if err != nil {
+		return err
+	}
+	d := &scanDiff{
+		service: s, request: request, collection: collection, stream: stream,
+		failedPaths:  slices.SortedFunc(slices.Values(request.FailedPaths), bytes.Compare),
+		isFailedPath: newPathSet(request.FailedPaths), isOmittedPath: newPathSet(request.OmittedPaths),
+	}
+	proposals, proposalContext := errgroup.WithContext(ctx)
+	proposals.SetLimit(maxStagingBatchCount)
+	d.proposals = proposals
+	err = d.stageScopes(proposalContext, listScopes(request.Paths))
+	if err := cmp.Or(proposals.Wait(), err); err != nil {
+		return err
+	}
+	return s.replica.WaitApplied(ctx, raftgroup.Durability, d.lastIndex)
+}
+
+func newPathSet(paths [][]byte) map[string]bool {
+	set := make(map[string]bool, len(paths))
+	for _, path := range paths {
+		set[string(path)] = true
+	}
+	return set
+}
+
+// isCovered reports whether path is within one of subtrees.
+func isCovered(subtrees map[string]bool, path []byte) bool {
+	if len(subtrees) > 0 {
+		for ancestor := range names.WalkAncestors(path) {
+			if subtrees[string(ancestor)] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// diffScope is a subtree, or one directory above a subtree.
+type diffScope struct {
+	path       []byte
+	isAncestor bool
+	// start is the least path that has not been compared.
+	start []byte
+}
+
+// listScopes returns paths with their ancestors, in order.
+func listScopes(paths [][]byte) (scopes []*diffScope) {
+	isListed := newPathSet(paths)
+	for _, path := range paths {
+		scopes = append(scopes, &diffScope{path: path})
+		for ancestor := range names.WalkAncestors(path) {
+			if !isListed[string(ancestor)] {
+				isListed[string(ancestor)], scopes = true, append(scopes, &diffScope{path: ancestor, isAncestor: true})
+			}
+		}
+	}
+	slices.SortFunc(scopes, func(a, b *diffScope) int { return bytes.Compare(a.path, b.path) })
+	return scopes
+}
+
+func (d *scanDiff) stageScopes(ctx context.Context, scopes []*diffScope) error {
+	for len(scopes) > 0 && ctx.Err() == nil {
+		page, err := d.openPage()
+		if err != nil {
+			return err
+		}
+		for isDone := true; isDone && err == nil && len(scopes) > 0; {
+			if isDone, err = page.compareScope(scopes[0]); isDone {
+				scopes = scopes[1:]
+			}
+		}
+		if err := errors.Join(err, page.entries.Close(), page.tree.Close()); err != nil {
+			return err
+		}
+		if err := d.sendProgress(page.progress, 0); err != nil {
+			return err
+		}
+		if page.batch.Count > 0 && !d.isAborted.Load() {
+			d.proposals.Go(func() error { return d.proposePage(ctx, page) })
+		}
+	}
+	return ctx.Err()
+}
+
+// sendProgress takes the paths that progress adds as its PathCount.
+func (d *scanDiff) sendProgress(progress *pb.StageScanProgress, logIndex uint64) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.pathCount, d.lastIndex = d.pathCount+progress.PathCount, max(d.lastIndex, logIndex)
+	progress.PathCount = d.pathCount
+	return d.stream.Send(progress)
+}
+
+func (s *service) proposeEntries(ctx context.Context, collectionID, stageID uint64, packed []byte) (*pb.SnapshotResult, uint64, error) {
+	entries := &pb.StageEntriesCommand{StageId: stageID, PackedEntries: packed}
+	return s.proposeSnapshotCommand(ctx, &pb.SnapshotCommand{
+		CollectionId: collectionID, Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries},
+	})
+}
+
+// proposePage also asks the agent for the files whose copies have gone since they were read.
+func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) error {
+	result, logIndex, err := d.proposeEntries(ctx, d.collection.Id, d.request.StageId, page.batch.Packed)
+	if err != nil {
+		return err
+	}
+	if result.IsAborted {
+		d.isAborted.Store(true)
+	}
+	progress := &pb.StageScanProgress{}
+	for _, entryIndex := range result.PendingIndexes {
+		if file := page.savedFiles[entryIndex]; file != nil {
+			progress.UnsavedFiles = append(progress.UnsavedFiles, file)
+		}
+	}
+	return d.sendProgress(progress, logIndex)
+}
+
+// diffPage is the merge join of the index, the tree and the failed paths, for one batch.
+type diffPage struct {
+	*scanDiff
+	entries *index.EntryCursor
+	tree    *durability.TreeReader
+	// losses is nil if every copy is readable.
+	losses *durability.LossDetector
+	// checksCopies is false if an unchanged entry is known to need nothing.
+	checksCopies bool
+
+	batch    durability.EntryBatch
+	progress *pb.StageScanProgress
+	// savedFiles are the entries of batch that had a copy, by index.
+	savedFiles map[uint32]*pb.FileVersion
+	// visitedCount and unsavedPathBytes bound the page.
+	visitedCount, unsavedPathBytes int
+	path                           []byte
+	entry                          durability.TreeEntry
+}
+
+func (d *scanDiff) openPage() (_ *diffPage, err error) {
+	p := &diffPage{scanDiff: d, progress: &pb.StageScanProgress{}, savedFiles: map[uint32]*pb.FileVersion{}}
+	reader := d.replica.GetReader(raftgroup.Durability)
+	table, err := d.loadSiteTable()
+	if err != nil {
+		return nil, err
+	}
+	if durability.CanHaveUnreadableCopies(table) {
+		p.losses = &durability.LossDetector{Reader: reader, Table: table}
+	}
+	if p.tree, err = durability.NewTreeReader(reader, d.collection.Id); err != nil {
+		return nil, err
+	}
+	p.checksCopies = p.losses != nil || p.tree.State.LastReleaseIndex != 0 || d.request.RetainUntilNs != 0
+	shard := d.replica.GetReader(raftgroup.GetIndexID(d.collection.Shard))
+	if p.entries, err = index.NewEntryCursor(shard, d.collection.Id); err != nil {
+		return nil, errors.Join(err, p.tree.Close())
+	}
+	return p, nil
+}
+
+// Seek implements names.PathCursor.
+func (p *diffPage) Seek(target []byte) ([]byte, bool) {
+	path, found := p.entries.Seek(target)
+	selectLeast := func(other []byte, hasOther bool) {
+		if hasOther && (!found || bytes.Compare(other, path) < 0) {
+			path, found = other, true
+		}
+	}
+	selectLeast(p.tree.SeekPath(target, p.tree.State.HasBase))
+	if i, _ := slices.BinarySearchFunc(p.failedPaths, target, bytes.Compare); i < len(p.failedPaths) {
+		selectLeast(p.failedPaths[i], true)
+	}
+	p.path = append(p.path[:0], path...)
+	return p.path, found
+}
+
+func (p *diffPage) hasRoom(path []byte) bool {
+	return p.batch.CanAdd(path) && p.visitedCount < maxPagePathCount && p.unsavedPathBytes < index.MaxBatchPathBytes
+}
+
+// compareScope reports false if the page ended before the scope did.
+func (p *diffPage) compareScope(scope *diffScope) (isDone bool, _ error) {
+	if scope.isAncestor {
+		if !p.hasRoom(scope.path) {
+			return false, nil
+		}
+		return true, p.compareAncestor(scope.path)
+	}
+	for path := range names.WalkSubtree(p, scope.path, scope.start) {
+		if !p.hasRoom(path) {
+			scope.start = bytes.Clone(path)
+			return false, nil
+		}
+		p.visitedCount++
+		if err := p.comparePath(path); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// findIndexedVersion returns the packed version of path, or nil.
+func (p *diffPage) findIndexedVersion(path []byte) []byte {
+	if actual, found := p.entries.Seek(path); found && bytes.Equal(actual, path) {
+		return p.entries.GetValue()
+	}
+	return nil
+}
+
+// findPreviousEntry also reports whether the tree has path, as an entry or in its base.
+func (p *diffPage) findPreviousEntry(path []byte) (previous durability.TreeEntry, isInTree bool, _ error) {
+	previous, stageID, err := p.tree.FindEntry(path, p.request.StageId)
+	if err != nil || stageID != 0 {
+		return previous, !previous.IsDeletion(), err
+	}
+	baseCopy, err := p.tree.FindBaseCopy(path, math.MaxInt64)
+	return nil, baseCopy != nil, err
+}
+
+// compareAncestor records a directory whose other entries carry over.
+func (p *diffPage) compareAncestor(path []byte) error {
+	file, packed := &pb.FileVersion{Path: path}, p.findIndexedVersion(path)
+	if packed == nil {
+		return nil
+	}
+	if err := index.DecodeVersion(packed, file); err != nil {
+		return err
+	}
+	if file.Type != pb.EntryType_ENTRY_TYPE_DIRECTORY && file.Type != pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY {
+		return nil
+	}
+	file.Type = pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
+	entry := durability.AppendTreeEntry(nil, index.AppendVersion(nil, file), false)
+	previous, _, err := p.findPreviousEntry(path)
+	// Only a scan of a missing directory itself can tell that it is complete again.
+	if err == nil && !previous.IsMissing() && !bytes.Equal(previous, entry) {
+		p.batch.AddEntry(path, entry)
+	}
+	return err
+}
+
+// unknownVersion stands for a path that the scan could not read and that the index lacks.
+var unknownVersion = index.AppendVersion(nil, &pb.FileVersion{Hash: make([]byte, content.HashSize)})
+
+func (p *diffPage) comparePath(path []byte) error {
+	previous, isInTree, err := p.findPreviousEntry(path)
+	if err != nil {
+		return err
+	}
+	packed, isFailed := p.findIndexedVersion(path), isCovered(p.isFailedPath, path)
+	if packed == nil && p.isFailedPath[string(path)] {
+		packed = unknownVersion
+	}
+	if packed == nil && !isInTree {
+		return nil
+	}
+	p.progress.PathCount++
+	if packed == nil {
+		p.batch.AddEntry(path, nil)
+		return nil
+	}
+	p.entry = durability.AppendTreeEntry(p.entry[:0], packed, isFailed)
+	isChanged := !bytes.Equal(previous, p.entry)
+	if !isChanged && !p.checksCopies || isCovered(p.isOmittedPath, path) {
+		return nil
+	}
+	needsClaim, err := p.checkCopy(path, isChanged)
+	if isChanged || needsClaim {
+		p.batch.AddEntry(path, p.entry)
+	}
+	return err
+}
+
+// checkCopy lists p.entry as unsaved if it is, and reports whether its copy must change.
+func (p *diffPage) checkCopy(path []byte, isChanged bool) (needsClaim bool, _ error) {
+	file := &pb.FileVersion{CollectionId: p.collection.Id, Path: bytes.Clone(path)}
+	if needsCopy, err := slices.Clone(p.entry).Decode(file); !needsCopy {
+		return false, err
+	}
+	durableCopy, err := p.tree.FindCopy(file)
+	health := durability.CopyReadable
+	if durableCopy != nil && p.losses != nil {
+		health, err = p.losses.GetHealth(durableCopy)
+	}
+	if err != nil {
+		return false, err
+	}
+	if durableCopy == nil || health == durability.CopyLost {
+		p.progress.UnsavedFiles, p.unsavedPathBytes = append(p.progress.UnsavedFiles, file), p.unsavedPathBytes+len(path)
+		return true, nil
+	}
+	if health == durability.CopyOffline {
+		p.progress.OfflinePath = file.Path
+	}
+	needsClaim = durableCopy.DeleteAfterNs != 0 || durableCopy.RetainUntilNs < p.request.RetainUntilNs
+	if isChanged || needsClaim {
+		p.savedFiles[uint32(p.batch.Count)] = file
+	}
+	return needsClaim, nil
+}

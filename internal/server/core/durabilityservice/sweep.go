@@ -1,0 +1,93 @@
+package durabilityservice
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// maxSweepPathBytes bounds the log entry of one batch of a sweep.
+const maxSweepPathBytes = 1 << 20
+
+// runSweeps sweeps the collections that are due while this core leads the durability group.
+func (s *service) runSweeps(ctx context.Context) {
+	for range timing.Repeat(ctx, retentionInterval, timing.FixedDelay) {
+		for s.replica.IsLeader(raftgroup.Durability) {
+			collectionID, err := durability.FindDueSweep(s.replica.GetReader(raftgroup.Durability), s.replica.GetUnixNanos())
+			if err == nil && collectionID != 0 {
+				err = s.sweepCollection(ctx, collectionID)
+			}
+			if err != nil && ctx.Err() == nil {
+				s.logger.Warn("sweeping the snapshots of a collection failed", "collection", collectionID, "error", err)
+			}
+			if err != nil || collectionID == 0 {
+				break
+			}
+		}
+	}
+}
+
+func (s *service) sweepCollection(ctx context.Context, collectionID uint64) error {
+	apply := func(command *pb.SnapshotCommand) (*pb.SnapshotResult, uint64, error) {
+		ctx, cancel := context.WithTimeout(ctx, passTimeout)
+		defer cancel()
+		command.CollectionId = collectionID
+		result, logIndex, err := s.proposeSnapshotCommand(ctx, command)
+		if err == nil {
+			err = s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
+		}
+		return result, logIndex, err
+	}
+	begun, beginIndex, err := apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_BeginSweep{BeginSweep: &pb.Empty{}}})
+	if err != nil {
+		return err
+	}
+	state, err := durability.GetSnapshotState(s.replica.GetReader(raftgroup.Durability), collectionID)
+	if err != nil {
+		return err
+	}
+	finish := &pb.FinishSweepCommand{BeginIndex: beginIndex, BeginTimeNs: begun.TimeNs, AbortedStageIds: state.AbortedStageIds}
+	for start, isDone := []byte(nil), false; !isDone; {
+		batch := &pb.SweepPathsCommand{}
+		if start, isDone, err = s.planSweepPage(collectionID, start, finish, batch); err == nil && len(batch.Paths) > 0 {
+			_, _, err = apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_SweepPaths{SweepPaths: batch}})
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	_, _, err = apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_FinishSweep{FinishSweep: finish}})
+	return err
+}
+
+// planSweepPage fills batch with paths from start on, and lowers finish.NextDueNs.
+func (s *service) planSweepPage(
+	collectionID uint64, start []byte, finish *pb.FinishSweepCommand, batch *pb.SweepPathsCommand,
+) (next []byte, isDone bool, err error) {
+	view := s.replica.OpenView(raftgroup.Durability)
+	defer view.Close()
+	sweeper, err := durability.NewSweeper(view, collectionID, finish.BeginTimeNs)
+	if err != nil {
+		return nil, false, err
+	}
+	sweeper.NextDueNanos = finish.NextDueNs
+	pathBytes := 0
+	next, isDone, err = scanTreePage(sweeper.TreeReader, start, true, func(path []byte) (bool, error) {
+		if len(batch.Paths) == durability.MaxCopyBatchSize || pathBytes >= maxSweepPathBytes {
+			return false, nil
+		}
+		needsSweep, err := sweeper.NeedsSweep(path)
+		if needsSweep {
+			batch.Paths, pathBytes = append(batch.Paths, bytes.Clone(path)), pathBytes+len(path)
+		}
+		return true, err
+	})
+	finish.NextDueNs = sweeper.NextDueNanos
+	return next, isDone, errors.Join(err, sweeper.Close())
+}
