@@ -146,7 +146,7 @@ type Entry struct {
 	IsCopyOffline bool `protobuf:"varint,11,opt,name=is_copy_offline,json=isCopyOffline,proto3" json:"is_copy_offline,omitempty"`
 	// The selected snapshot records the entry as missing, or its copy has been released and deleted.
 	Failure *Failure `protobuf:"bytes,50,opt,name=failure,proto3" json:"failure,omitempty"`
-	// The selected snapshot carries the entry over from the base, which has no record of deletions.
+	// The entry is a copy outside snapshots, for which no deletion is recorded.
 	IsFromBase bool `protobuf:"varint,51,opt,name=is_from_base,json=isFromBase,proto3" json:"is_from_base,omitempty"`
 	// Only with is_for_protect: a project's protect refers to the copy.
 	IsPinned      bool `protobuf:"varint,52,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
@@ -608,11 +608,10 @@ func (x *StatReply) GetFailure() *Failure {
 
 // ListingVersion identifies the items of a project, or a snapshot. It is empty for a collection's index.
 type ListingVersion struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	ProjectId   uint64                 `protobuf:"varint,1,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
-	ItemVersion uint64                 `protobuf:"varint,2,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
-	// 0 selects the base alone, as it was at the request's at_ns.
-	SnapshotId    *uint64 `protobuf:"varint,50,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ProjectId     uint64                 `protobuf:"varint,1,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
+	ItemVersion   uint64                 `protobuf:"varint,2,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
+	SnapshotId    *uint64                `protobuf:"varint,50,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,8 +683,8 @@ type ListRequest struct {
 	// version of the path was saved after it.
 	IsForProtect bool `protobuf:"varint,7,opt,name=is_for_protect,json=isForProtect,proto3" json:"is_for_protect,omitempty"`
 	// As in ResolveFetchRequest.
-	AtNs       int64  `protobuf:"varint,50,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
-	SnapshotId uint64 `protobuf:"varint,51,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	AtNs       int64   `protobuf:"varint,50,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
+	SnapshotId *uint64 `protobuf:"varint,51,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
 	// A recursive listing also has the entries of type PARENT_DIRECTORY, as a fetch does.
 	IncludeParentDirectories bool `protobuf:"varint,60,opt,name=include_parent_directories,json=includeParentDirectories,proto3" json:"include_parent_directories,omitempty"`
 	// The version of the earlier pages. The call fails with DATA_LOSS once the project has another.
@@ -781,8 +780,8 @@ func (x *ListRequest) GetAtNs() int64 {
 }
 
 func (x *ListRequest) GetSnapshotId() uint64 {
-	if x != nil {
-		return x.SnapshotId
+	if x != nil && x.SnapshotId != nil {
+		return *x.SnapshotId
 	}
 	return 0
 }
@@ -878,8 +877,9 @@ type ResolveFetchRequest struct {
 	StartAfter []byte                 `protobuf:"bytes,3,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
 	// When set, resolves to the last snapshot of the collection that was committed by that time.
 	AtNs int64 `protobuf:"varint,4,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
-	// When set, resolves to that snapshot.
-	SnapshotId uint64 `protobuf:"varint,50,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// When set, resolves to that snapshot. 0 stands for the copies outside snapshots, which are those of
+	// the base and of projects' protects: each path has the one that was saved last by at_ns.
+	SnapshotId *uint64 `protobuf:"varint,50,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
 	// Adds the entries of type PARENT_DIRECTORY at and below path, in path order. The first page starts
 	// with those of the ancestors of path, from the root (the empty path) down. A directory can lack its
 	// entry, for example if an agent of version 1 indexed it. Their FetchPage entries name no stripe.
@@ -950,8 +950,8 @@ func (x *ResolveFetchRequest) GetAtNs() int64 {
 }
 
 func (x *ResolveFetchRequest) GetSnapshotId() uint64 {
-	if x != nil {
-		return x.SnapshotId
+	if x != nil && x.SnapshotId != nil {
+		return *x.SnapshotId
 	}
 	return 0
 }
@@ -1220,8 +1220,8 @@ type ProjectRequest struct {
 	KeepsRole   bool `protobuf:"varint,110,opt,name=keeps_role,json=keepsRole,proto3" json:"keeps_role,omitempty"`
 	KeepsExpiry bool `protobuf:"varint,111,opt,name=keeps_expiry,json=keepsExpiry,proto3" json:"keeps_expiry,omitempty"`
 	// For AddItems: pins the versions of a snapshot instead of the current ones; see ResolveFetchRequest.
-	AtNs          int64  `protobuf:"varint,6,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
-	SnapshotId    uint64 `protobuf:"varint,50,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	AtNs          int64   `protobuf:"varint,6,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
+	SnapshotId    *uint64 `protobuf:"varint,50,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1313,8 +1313,8 @@ func (x *ProjectRequest) GetAtNs() int64 {
 }
 
 func (x *ProjectRequest) GetSnapshotId() uint64 {
-	if x != nil {
-		return x.SnapshotId
+	if x != nil && x.SnapshotId != nil {
+		return *x.SnapshotId
 	}
 	return 0
 }
@@ -1558,7 +1558,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fitem_version\x18\x02 \x01(\x04R\vitemVersion\x12$\n" +
 	"\vsnapshot_id\x182 \x01(\x04H\x00R\n" +
 	"snapshotId\x88\x01\x01B\x0e\n" +
-	"\f_snapshot_id\"\xac\x03\n" +
+	"\f_snapshot_id\"\xc1\x03\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12:\n" +
@@ -1568,26 +1568,28 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vstart_after\x18\x06 \x01(\fR\n" +
 	"startAfter\x12$\n" +
 	"\x0eis_for_protect\x18\a \x01(\bR\fisForProtect\x12\x13\n" +
-	"\x05at_ns\x182 \x01(\x03R\x04atNs\x12\x1f\n" +
-	"\vsnapshot_id\x183 \x01(\x04R\n" +
-	"snapshotId\x12<\n" +
+	"\x05at_ns\x182 \x01(\x03R\x04atNs\x12$\n" +
+	"\vsnapshot_id\x183 \x01(\x04H\x00R\n" +
+	"snapshotId\x88\x01\x01\x12<\n" +
 	"\x1ainclude_parent_directories\x18< \x01(\bR\x18includeParentDirectories\x125\n" +
-	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xb5\x01\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversionB\x0e\n" +
+	"\f_snapshot_id\"\xb5\x01\n" +
 	"\bListPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12!\n" +
 	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\x125\n" +
-	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\x89\x02\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\x9e\x02\n" +
 	"\x13ResolveFetchRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1f\n" +
 	"\vstart_after\x18\x03 \x01(\fR\n" +
 	"startAfter\x12\x13\n" +
-	"\x05at_ns\x18\x04 \x01(\x03R\x04atNs\x12\x1f\n" +
-	"\vsnapshot_id\x182 \x01(\x04R\n" +
-	"snapshotId\x12<\n" +
+	"\x05at_ns\x18\x04 \x01(\x03R\x04atNs\x12$\n" +
+	"\vsnapshot_id\x182 \x01(\x04H\x00R\n" +
+	"snapshotId\x88\x01\x01\x12<\n" +
 	"\x1ainclude_parent_directories\x18< \x01(\bR\x18includeParentDirectories\x125\n" +
-	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xcf\x02\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversionB\x0e\n" +
+	"\f_snapshot_id\"\xcf\x02\n" +
 	"\tFetchPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x129\n" +
 	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x12-\n" +
@@ -1608,7 +1610,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x0fpermitted_files\x18\x03 \x03(\rR\x0epermittedFiles\x1aU\n" +
 	"\x11RefusedFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\x05value:\x028\x01\"\xbe\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\x05value:\x028\x01\"\xd3\x02\n" +
 	"\x0eProjectRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x1d\n" +
 	"\n" +
@@ -1619,9 +1621,10 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"keeps_role\x18n \x01(\bR\tkeepsRole\x12!\n" +
 	"\fkeeps_expiry\x18o \x01(\bR\vkeepsExpiry\x12\x13\n" +
-	"\x05at_ns\x18\x06 \x01(\x03R\x04atNs\x12\x1f\n" +
-	"\vsnapshot_id\x182 \x01(\x04R\n" +
-	"snapshotId\"\xf5\x01\n" +
+	"\x05at_ns\x18\x06 \x01(\x03R\x04atNs\x12$\n" +
+	"\vsnapshot_id\x182 \x01(\x04H\x00R\n" +
+	"snapshotId\x88\x01\x01B\x0e\n" +
+	"\f_snapshot_id\"\xf5\x01\n" +
 	"\x0fProjectResponse\x12.\n" +
 	"\aproject\x18\x01 \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x12\x1d\n" +
 	"\n" +
@@ -1800,6 +1803,9 @@ func file_fedstore_v1_catalog_proto_init() {
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_sharing_proto_init()
 	file_fedstore_v1_catalog_proto_msgTypes[8].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[9].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[11].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -33,11 +33,11 @@ func (t *transaction) saveSnapshotState(collectionID uint64, state *pb.SnapshotS
 }
 
 func isStageCommitted(state *pb.SnapshotState, stageID uint64) bool {
-	return stageID != 0 && stageID <= state.LastStageId && !slices.Contains(state.AbortedStageIds, stageID)
+	return stageID != 0 && stageID <= state.GetLastStageId() && !slices.Contains(state.AbortedStageIds, stageID)
 }
 
 // IsReferenced reports whether durableCopy is kept until its owner releases or prunes it. Any other
-// copy only lets an interrupted protect resume.
+// copy only lets an interrupted protect resume. A nil state has no snapshot.
 func IsReferenced(state *pb.SnapshotState, durableCopy *pb.DurableCopy) bool {
 	return !durableCopy.IsAfterBase || durableCopy.IsPinned || durableCopy.WasInSnapshot ||
 		isStageCommitted(state, durableCopy.StageId)

@@ -116,6 +116,22 @@ func (r *TreeReader) FindEntry(path []byte, lastStageID uint64) (_ TreeEntry, st
 	return r.entry, stageID, err
 }
 
+// FindLastSnapshot returns the last of snapshots, which ascend by ID, that has an entry for path, or nil.
+func (r *TreeReader) FindLastSnapshot(path []byte, snapshots []*pb.Snapshot) (*pb.Snapshot, error) {
+	for len(snapshots) > 0 {
+		last := snapshots[len(snapshots)-1]
+		entry, stageID, err := r.FindEntry(path, last.StageId)
+		if err != nil || stageID == 0 {
+			return nil, err
+		}
+		if !entry.IsDeletion() {
+			return last, nil
+		}
+		snapshots = snapshots[:slices.IndexFunc(snapshots, func(snapshot *pb.Snapshot) bool { return snapshot.StageId >= stageID })]
+	}
+	return nil, nil
+}
+
 // FindPendingEntry returns the entry of path in an open stage if its content has yet to be saved, or nil.
 func (r *TreeReader) FindPendingEntry(path []byte, stageID uint64) (TreeEntry, error) {
 	entry, entryStageID, err := r.FindEntry(path, stageID)
@@ -154,15 +170,17 @@ func (r *TreeReader) FindCopy(file *pb.FileVersion) (*pb.DurableCopy, error) {
 	return copies[0], nil
 }
 
-// FindBaseCopy returns the copy of path in the base that was saved last by atNanos, or nil.
-func (r *TreeReader) FindBaseCopy(path []byte, atNanos int64) (latest *pb.DurableCopy, err error) {
-	if !r.State.HasBase {
+// FindBaseCopy returns the copy of path that was saved last by atNanos, among those of the base and, if
+// includesPinned is set, of projects' protects. It returns nil if there is none.
+func (r *TreeReader) FindBaseCopy(path []byte, atNanos int64, includesPinned bool) (latest *pb.DurableCopy, err error) {
+	if !r.State.HasBase && !includesPinned {
 		return nil, nil
 	}
 	copies, err := r.ListCopies(path, nil)
 	latestNanos := int64(math.MinInt64)
 	for _, durableCopy := range copies {
-		if nanos := GetProtectTime(durableCopy, atNanos); err == nil && !durableCopy.IsAfterBase && nanos > latestNanos {
+		isEligible := err == nil && (!durableCopy.IsAfterBase || includesPinned && durableCopy.IsPinned)
+		if nanos := GetProtectTime(durableCopy, atNanos); isEligible && nanos > latestNanos {
 			latest, latestNanos = durableCopy, nanos
 		}
 	}

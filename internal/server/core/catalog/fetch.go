@@ -20,7 +20,7 @@ func (s *server) ResolveFetch(message *pb.ResolveFetchRequest, stream grpc.Serve
 func (r *request) resolveFetch(ctx context.Context, message *pb.ResolveFetchRequest, send func(*pb.FetchPage) error) error {
 	listing := &query{path: message.Path, startAfter: message.StartAfter, recursive: true, includeExtents: true, atNanos: message.AtNs}
 	listing.includeParents = message.IncludeParentDirectories
-	listing.version = message.Version
+	listing.version, listing.snapshotID = message.Version, message.SnapshotId
 	isAudited, lowestKeyID := false, uint64(math.MaxUint64)
 	return r.scanPages(ctx, message.Name, &pb.Consistency{Linearizable: true}, listing, func(resolved *resolution, _ []raftgroup.ID, result *page) error {
 		if !isAudited {

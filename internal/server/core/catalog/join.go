@@ -70,6 +70,10 @@ type joinCursor struct {
 	// entries is nil for an unpublished collection.
 	entries *index.EntryCursor
 	copies  copyCursor
+	// snapshot is nil unless the query selects one.
+	snapshot *snapshotCursor
+	// getSnapshotState is called at the first copy that may have no reference.
+	getSnapshotState func() (*pb.SnapshotState, error)
 	// getLossDetector is called at the first copy, and returns nil if every copy is readable.
 	getLossDetector func() (*durability.LossDetector, error)
 	// path and copyBuffer are reused from one path to the next.
@@ -89,7 +93,12 @@ func (s *server) openJoin(resolved *resolution, collection *pb.Collection, query
 		return nil, err
 	}
 	join := &joinCursor{query: query, copies: copyCursor{cursor: copies}, getLossDetector: sync.OnceValues(s.newLossDetector)}
-	if resolved.Project != nil {
+	join.getSnapshotState = sync.OnceValues(func() (*pb.SnapshotState, error) {
+		return durability.GetSnapshotState(reader, collection.Id)
+	})
+	if query.snapshotID != nil {
+		join.snapshot, err = newSnapshotCursor(reader, collection, query)
+	} else if resolved.Project != nil {
 		join.items, err = index.NewItemCursor(s.getShardReader(collection), resolved.Project.Id, collection.Id, resolved.toCollectionPath(query.path), resolved.visibility)
 	}
 	if err == nil && !collection.Unpublished {
@@ -103,6 +112,9 @@ func (s *server) openJoin(resolved *resolution, collection *pb.Collection, query
 
 func (j *joinCursor) Close() error {
 	err := j.copies.cursor.Close()
+	if j.snapshot != nil {
+		err = errors.Join(err, j.snapshot.Close())
+	}
 	if j.items != nil {
 		err = errors.Join(err, j.items.Close())
 	}
@@ -114,7 +126,7 @@ func (j *joinCursor) Close() error {
 
 func (j *joinCursor) Seek(target []byte) (path []byte, found bool) {
 	path, found = j.seekVersion(target)
-	if j.items == nil && (j.query.includeVersions || j.query.atNanos != 0) {
+	if j.items == nil && j.query.includeVersions {
 		if copyPath, hasCopy := j.copies.seekPath(target); hasCopy && (!found || bytes.Compare(copyPath, path) < 0) {
 			path, found = copyPath, true
 		}
@@ -134,12 +146,15 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 			currentHash = nil
 		}
 	}
+	if j.snapshot != nil {
+		return j.appendSnapshotEntry(entries, currentHash)
+	}
 	// file is the version that the name has at the path, and copyHash selects the copies to read.
 	var file *pb.FileVersion
 	var copyHash []byte
 	if j.items != nil {
 		file, err = j.items.GetFile()
-	} else if currentHash != nil && j.query.atNanos == 0 {
+	} else if currentHash != nil {
 		file, err = j.entries.GetFile()
 	}
 	if err != nil {
@@ -158,16 +173,9 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 		return nil, err
 	}
 	copies := j.copyBuffer
-	atNanos := cmp.Or(j.query.atNanos, math.MaxInt64)
 	slices.SortStableFunc(copies, func(a, b *pb.DurableCopy) int {
-		return cmp.Compare(getProtectTime(b, atNanos), getProtectTime(a, atNanos))
+		return cmp.Compare(durability.GetProtectTime(b, math.MaxInt64), durability.GetProtectTime(a, math.MaxInt64))
 	})
-	if j.query.atNanos != 0 {
-		if len(copies) == 0 || copies[0].ProtectedNs > atNanos {
-			return entries, nil
-		}
-		return j.appendEntry(entries, cmp.Or(file, copies[0].File), currentHash, copies[0])
-	}
 	if file != nil {
 		var fileCopy *pb.DurableCopy
 		copyIndex := slices.IndexFunc(copies, func(durableCopy *pb.DurableCopy) bool { return bytes.Equal(durableCopy.File.Hash, file.Hash) })
@@ -179,7 +187,8 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 			return nil, err
 		}
 		if entry := entries[len(entries)-1]; j.query.isForProtect {
-			entry.Durable = entry.Durable && (copyIndex == 0 || entry.Superseded)
+			entry.Durable = entry.Durable && (copyIndex == 0 || entry.Superseded || fileCopy.IsAfterBase)
+			entry.IsPinned = fileCopy.GetIsPinned()
 			return entries, nil
 		}
 	}
@@ -198,21 +207,12 @@ func (j *joinCursor) appendEntry(entries []*pb.Entry, file *pb.FileVersion, curr
 	if durableCopy == nil || j.query.includeExtents {
 		return entries, nil
 	}
-	return entries, setCopyHealth(entry, durableCopy, j.getLossDetector)
-}
-
-// getProtectTime returns the last time up to atNanos at which durableCopy was saved, or math.MinInt64.
-func getProtectTime(durableCopy *pb.DurableCopy, atNanos int64) int64 {
-	if durableCopy.ProtectedNs > atNanos {
-		return math.MinInt64
-	}
-	latestNanos := durableCopy.ProtectedNs
-	for _, nanos := range durableCopy.ReprotectedNs {
-		if nanos <= atNanos {
-			latestNanos = max(latestNanos, nanos)
+	if !j.query.isForProtect {
+		if err := checkReference(entry, durableCopy, j.getSnapshotState); err != nil {
+			return nil, err
 		}
 	}
-	return latestNanos
+	return entries, setCopyHealth(entry, durableCopy, j.getLossDetector)
 }
 
 // newEntry describes file. currentHash is the indexed hash of its path, and durableCopy its copy;
@@ -229,4 +229,14 @@ func newEntry(file *pb.FileVersion, currentHash []byte, durableCopy *pb.DurableC
 		entry.Extents = durableCopy.Extents
 	}
 	return entry
+}
+
+// checkReference clears entry.Durable if durableCopy is only left over from an unfinished protect.
+func checkReference(entry *pb.Entry, durableCopy *pb.DurableCopy, getState func() (*pb.SnapshotState, error)) error {
+	if durability.IsReferenced(nil, durableCopy) {
+		return nil
+	}
+	state, err := getState()
+	entry.Durable = entry.Durable && durability.IsReferenced(state, durableCopy)
+	return err
 }

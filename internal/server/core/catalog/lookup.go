@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -136,7 +137,10 @@ func (s *server) findEntry(resolved *resolution, path []byte) (*pb.Entry, error)
 			entry := newEntry(file, file.Hash, durableCopy, false)
 			entry.Path = path
 			if durableCopy != nil && err == nil {
-				err = setCopyHealth(entry, durableCopy, s.newLossDetector)
+				err = errors.Join(setCopyHealth(entry, durableCopy, s.newLossDetector),
+					checkReference(entry, durableCopy, func() (*pb.SnapshotState, error) {
+						return durability.GetSnapshotState(s.replica.GetCachedReader(raftgroup.Durability), collection.Id)
+					}))
 			}
 			return entry, err
 		}
@@ -159,7 +163,7 @@ func (s *server) List(message *pb.ListRequest, stream grpc.ServerStreamingServer
 func (r *request) listEntries(ctx context.Context, message *pb.ListRequest, send func(*pb.ListPage) error) error {
 	listing := &query{path: message.Path, startAfter: message.StartAfter, recursive: message.Recursive, includeVersions: message.IncludeVersions, isForProtect: message.IsForProtect}
 	listing.includeParents = message.IncludeParentDirectories && message.Recursive
-	listing.version = message.Version
+	listing.version, listing.atNanos, listing.snapshotID = message.Version, message.AtNs, message.SnapshotId
 	return r.scanPages(ctx, message.Name, message.Consistency, listing, func(_ *resolution, groups []raftgroup.ID, result *page) error {
 		message.StartAfter, message.Version = result.resumeAfter, listing.version
 		return send(&pb.ListPage{

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -35,8 +36,9 @@ type query struct {
 	includeParents bool
 	// isForProtect is pb.ListRequest.is_for_protect.
 	isForProtect bool
-	// atNanos, if not 0, selects the latest version of each path that was protected by then.
-	atNanos int64
+	// atNanos and snapshotID are those of pb.ResolveFetchRequest. A page needs snapshotID if either is set.
+	atNanos    int64
+	snapshotID *uint64
 	// maxPathCount is maxPagePathCount if it is 0.
 	maxPathCount int
 	// version is that of the earlier pages, and nil before the first.
@@ -178,8 +180,8 @@ func (p *page) finishPath(query *query, resumeAfter []byte, added []*pb.Entry) {
 
 // pinVersion sets q.version at the first page, and later returns an error unless resolved has it.
 func (q *query) pinVersion(resolved *resolution) error {
-	if resolved.Project != nil && q.atNanos != 0 {
-		return errcode.New(errcode.Invalid, "--at applies to collections, and %q is a project", resolved.Name)
+	if resolved.Project != nil && q.selectsSnapshot() {
+		return errcode.New(errcode.Invalid, "--at and --snapshot apply to collections, and %q is a project", resolved.Name)
 	}
 	actual := &pb.ListingVersion{ProjectId: resolved.Project.GetId(), ItemVersion: resolved.Project.GetItemVersion()}
 	switch expected := q.version; {
@@ -213,6 +215,9 @@ func (r *request) scanPages(ctx context.Context, name string, consistency *pb.Co
 		if err := query.pinVersion(resolved); err != nil {
 			return err
 		}
+		if err := r.pinSnapshot(resolved, query); err != nil {
+			return err
+		}
 		result, err := r.readPage(resolved, query)
 		if err != nil {
 			return err
@@ -244,21 +249,40 @@ func (r *request) explainAbsence(resolved *resolution, absent *query) error {
 		return err
 	}
 	target := resolved.Name + ":" + string(absent.path)
-	if absent.atNanos != 0 {
-		return errcode.New(errcode.NotFound, "%q has no file that was protected at the requested time", target)
+	problem := "is no longer published"
+	if id := absent.snapshotID; id != nil && *id == 0 {
+		problem = "had not been protected at the requested time"
+	} else if id != nil && len(absent.path) == 0 {
+		return nil
+	} else if id != nil {
+		problem = fmt.Sprintf("is not in snapshot %d", *id)
 	}
 	// A fetch of a collection whose files are all gone must not succeed with no files.
-	if resolved.Project == nil && (len(absent.path) > 0 || absent.includeExtents) {
-		versions, err := r.readPage(resolved, &query{path: absent.path, recursive: true, includeVersions: true, maxPathCount: 1})
-		if err != nil {
+	if resolved.Project == nil && (len(absent.path) > 0 || absent.includeExtents || absent.snapshotID != nil) {
+		advice, err := r.describeLastCopy(resolved, absent.path)
+		switch {
+		case err != nil:
 			return err
-		}
-		if len(versions.entries) > 0 {
-			return errcode.New(errcode.NotFound, "%q is no longer published, but has durable copies: list them with ls --versions and restore them with fetch --at", target)
+		case advice != "" && len(absent.path) == 0 && absent.snapshotID == nil:
+			return r.explainEmptyCollection(resolved)
+		case advice != "":
+			return errcode.New(errcode.NotFound, "%q %s; %s", target, problem, advice)
+		case absent.snapshotID != nil:
+			return errcode.New(errcode.NotFound, "%q %s", target, problem)
 		}
 	}
 	if len(absent.path) > 0 {
 		return errcode.New(errcode.NotFound, "%q does not exist", target)
 	}
 	return nil
+}
+
+// explainEmptyCollection returns nil if the collection has no durable copy either.
+func (r *request) explainEmptyCollection(resolved *resolution) error {
+	versions, err := r.readPage(resolved, &query{recursive: true, includeVersions: true, maxPathCount: 1})
+	if err != nil || len(versions.entries) == 0 {
+		return err
+	}
+	return errcode.New(errcode.NotFound, "%q is no longer published, but has durable copies: see snapshot list and "+
+		"ls --versions, and restore them with fetch --snapshot or fetch --at", resolved.Name+":")
 }

@@ -23,12 +23,14 @@ func isParent(file *pb.FileVersion) bool {
 	return file.GetType() == pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
 }
 
-// getVersionCursor returns nil if the query selects among durable copies only.
+// getVersionCursor returns nil for the index of an unpublished collection.
 func (j *joinCursor) getVersionCursor() versionCursor {
 	switch {
 	case j.items != nil:
 		return j.items
-	case j.entries != nil && j.query.atNanos == 0:
+	case j.snapshot != nil:
+		return j.snapshot
+	case j.entries != nil:
 		return j.entries
 	}
 	return nil

@@ -279,7 +279,7 @@ func (p *diffPage) findPreviousEntry(path []byte) (previous durability.TreeEntry
 	if err != nil || stageID != 0 {
 		return previous, !previous.IsDeletion(), err
 	}
-	baseCopy, err := p.tree.FindBaseCopy(path, math.MaxInt64)
+	baseCopy, err := p.tree.FindBaseCopy(path, math.MaxInt64, false)
 	return nil, baseCopy != nil, err
 }
 

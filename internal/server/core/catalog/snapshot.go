@@ -1,0 +1,182 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// selectsSnapshot reports whether q reads durable copies instead of the index.
+func (q *query) selectsSnapshot() bool { return q.atNanos != 0 || q.snapshotID != nil }
+
+// pinSnapshot sets q.snapshotID, and with it the version of the later pages.
+func (s *server) pinSnapshot(resolved *resolution, q *query) error {
+	if !q.selectsSnapshot() {
+		return nil
+	}
+	if q.includeVersions {
+		return errcode.New(errcode.Invalid, "a listing has either all versions or one snapshot")
+	}
+	if q.snapshotID = cmp.Or(q.snapshotID, q.version.SnapshotId); q.snapshotID == nil {
+		snapshots, err := durability.ListSnapshots(s.replica.GetReader(raftgroup.Durability), resolved.Collection.Id)
+		if err != nil {
+			return err
+		}
+		q.snapshotID = new(uint64)
+		for _, snapshot := range snapshots {
+			if snapshot.TimeNs <= q.atNanos {
+				q.snapshotID = &snapshot.Id
+			}
+		}
+	}
+	q.version.SnapshotId = q.snapshotID
+	return nil
+}
+
+// findLastSnapshot returns the last snapshot of collection that has path, or nil.
+func (s *server) findLastSnapshot(collection *pb.Collection, path []byte) (*pb.Snapshot, error) {
+	reader := s.replica.GetReader(raftgroup.Durability)
+	snapshots, err := durability.ListSnapshots(reader, collection.Id)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := durability.NewTreeReader(reader, collection.Id)
+	if err != nil {
+		return nil, err
+	}
+	last, err := tree.FindLastSnapshot(path, snapshots)
+	return last, errors.Join(err, tree.Close())
+}
+
+// describeLastCopy tells where a path that the selected tree lacks can be restored from, or returns "".
+func (s *server) describeLastCopy(resolved *resolution, path []byte) (string, error) {
+	last, err := s.findLastSnapshot(resolved.Collection, path)
+	if err != nil {
+		return "", err
+	}
+	if last != nil {
+		return fmt.Sprintf("the last snapshot that has it is %d, of %s: restore it with fetch --snapshot %[1]d",
+			last.Id, time.Unix(0, last.TimeNs).UTC().Format(time.RFC3339)), nil
+	}
+	copies, err := s.readPage(resolved, &query{path: path, recursive: true, snapshotID: new(uint64), maxPathCount: 1})
+	if err != nil || len(copies.entries) == 0 {
+		return "", err
+	}
+	return "it has durable copies outside snapshots: list them with ls --versions, and restore them with " +
+		"fetch --snapshot 0 or fetch --at", nil
+}
+
+// snapshotCursor reads the tree of one snapshot. It implements versionCursor.
+type snapshotCursor struct {
+	tree       *durability.TreeReader
+	collection *pb.Collection
+	// snapshot is nil for the copies outside snapshots.
+	snapshot *pb.Snapshot
+	// scopeEnd, if not nil, follows the subtree of the query.
+	scopeEnd  []byte
+	baseNanos int64
+	// file is the version that Seek found. baseCopy is its copy if the snapshot has no entry for it.
+	file      *pb.FileVersion
+	baseCopy  *pb.DurableCopy
+	isMissing bool
+	err       error
+}
+
+func newSnapshotCursor(reader kv.Reader, collection *pb.Collection, q *query) (*snapshotCursor, error) {
+	tree, err := durability.NewTreeReader(reader, collection.Id)
+	if err != nil {
+		return nil, err
+	}
+	c := &snapshotCursor{tree: tree, collection: collection, baseNanos: math.MaxInt64}
+	if len(q.path) > 0 {
+		c.scopeEnd = names.AppendSubtreeEnd(nil, q.path)
+	}
+	if *q.snapshotID == 0 {
+		c.baseNanos = cmp.Or(q.atNanos, c.baseNanos)
+		return c, nil
+	}
+	// Read after the iterators were opened, it shows that no sweep has taken its entries from them.
+	if c.snapshot, err = durability.GetSnapshot(reader, collection.Id, *q.snapshotID); err == nil && c.snapshot == nil {
+		err = errcode.New(errcode.NotFound, "collection %q has no snapshot %d: see snapshot list", collection.Name, *q.snapshotID)
+	}
+	if err != nil {
+		return nil, errors.Join(err, tree.Close())
+	}
+	return c, nil
+}
+
+// Close returns the error, if any, that ended the iteration.
+func (c *snapshotCursor) Close() error { return errors.Join(c.err, c.tree.Close()) }
+
+// Seek implements names.PathCursor.
+func (c *snapshotCursor) Seek(target []byte) ([]byte, bool) {
+	for c.err == nil {
+		path, found := c.tree.SeekPath(target, c.snapshot == nil || c.tree.State.HasBase)
+		if !found || c.scopeEnd != nil && bytes.Compare(path, c.scopeEnd) >= 0 {
+			break
+		}
+		path = append([]byte{}, path...)
+		if c.file, c.err = c.readPath(path); c.file != nil && c.err == nil {
+			return path, true
+		}
+		target = names.AppendSuccessor(nil, path)
+	}
+	return nil, false
+}
+
+// readPath returns nil if the tree lacks path.
+func (c *snapshotCursor) readPath(path []byte) (*pb.FileVersion, error) {
+	entry, stageID, err := c.tree.FindEntry(path, c.snapshot.GetStageId())
+	c.baseCopy, c.isMissing = nil, entry.IsMissing()
+	if err == nil && stageID == 0 {
+		c.baseCopy, err = c.tree.FindBaseCopy(path, c.baseNanos, c.snapshot == nil)
+	}
+	if err != nil || entry.IsDeletion() {
+		return c.baseCopy.GetFile(), err
+	}
+	file := &pb.FileVersion{CollectionId: c.collection.Id, Path: path}
+	if _, err = slices.Clone(entry).Decode(file); c.isMissing && isParent(file) {
+		file.Type = pb.EntryType_ENTRY_TYPE_DIRECTORY
+	}
+	return file, err
+}
+
+func (c *snapshotCursor) IsParent() bool { return isParent(c.file) }
+
+func (c *snapshotCursor) GetFile() (*pb.FileVersion, error) { return c.file, nil }
+
+// appendSnapshotEntry is appendEntries for a snapshot.
+func (j *joinCursor) appendSnapshotEntry(entries []*pb.Entry, currentHash []byte) (_ []*pb.Entry, err error) {
+	c := j.snapshot
+	file, durableCopy := c.file, c.baseCopy
+	if isParent(file) {
+		return append(entries, &pb.Entry{File: file}), nil
+	}
+	if durableCopy == nil && !c.isMissing {
+		if durableCopy, err = c.tree.FindCopy(file); err != nil {
+			return nil, err
+		}
+	}
+	if entries, err = j.appendEntry(entries, file, currentHash, durableCopy); err != nil {
+		return nil, err
+	}
+	entry := entries[len(entries)-1]
+	entry.IsFromBase = c.baseCopy != nil
+	if c.isMissing {
+		entry.Failure = newRefusal(errcode.Corrupt, "snapshot %d is incomplete: this entry could not be saved", c.snapshot.Id)
+	} else if durableCopy == nil {
+		entry.Failure = newRefusal(errcode.NotFound, "its copy in snapshot %d was released with unprotect, and has been deleted", c.snapshot.Id)
+	}
+	return entries, nil
+}
