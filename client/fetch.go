@@ -41,8 +41,10 @@ func (s Source) parseSource() (fetch.Source, error) {
 // FetchOptions configure Fetch.
 type FetchOptions struct {
 	Source Source
-	// At, if set, selects the versions that were protected at that time.
-	At time.Time
+	// At, if set, selects the last snapshot of a collection that was committed by that time. SnapshotID,
+	// if set, selects one by its ID.
+	At         time.Time
+	SnapshotID uint64
 	// Overwrite replaces existing files that differ.
 	Overwrite bool
 	// ReportProgress, if set, is called periodically with the totals so far.
@@ -52,6 +54,9 @@ type FetchOptions struct {
 	// ReportFallback, if set, is called once, when an origin fails and durable copies replace it. The
 	// call may be concurrent with the other callbacks.
 	ReportFallback func(error)
+	// ReportWarning, if set, is called for each entry of a snapshot whose copy has been released, and for the
+	// first that was saved without a snapshot.
+	ReportWarning func(FileFailure)
 }
 
 // FetchResult counts files and symbolic links; directories are counted only when they fail.
@@ -98,9 +103,14 @@ func (c *Client) Fetch(ctx context.Context, target Target, outputDirectory strin
 		defer timing.RepeatInBackground(progressInterval, func() { options.ReportProgress(toFetchResult(counters)) })()
 	}
 	err = c.engine.FetchDirectory(ctx, fetch.DirectoryRequest{
-		Query:  &pb.ResolveFetchRequest{Name: target.Name, Path: []byte(target.Path), AtNs: toNanos(options.At)},
+		Query:  newFetchQuery(target, options.At, options.SnapshotID),
 		Source: source, OutputDirectory: outputDirectory, Overwrite: options.Overwrite, Counters: counters,
 		ReportFailure: failures.addFailure, ReportFallback: options.ReportFallback,
+		ReportWarning: func(path []byte, err error) {
+			if options.ReportWarning != nil {
+				options.ReportWarning(FileFailure{Path: string(path), Err: err})
+			}
+		},
 	})
 	return toFetchResult(counters), failures.getError(err)
 }
@@ -117,8 +127,9 @@ type File struct {
 // OpenOptions configure OpenFile.
 type OpenOptions struct {
 	Source Source
-	// At, if set, selects the version that was protected at that time.
-	At time.Time
+	// At and SnapshotID select a snapshot, as for Fetch.
+	At         time.Time
+	SnapshotID uint64
 }
 
 // OpenFile resolves target to its current version, or in a project to the pinned one. It returns
@@ -131,7 +142,7 @@ func (c *Client) OpenFile(ctx context.Context, target Target, options OpenOption
 	if err != nil {
 		return nil, err
 	}
-	version, err := c.engine.Resolve(ctx, &pb.ResolveFetchRequest{Name: target.Name, Path: []byte(target.Path), AtNs: toNanos(options.At)})
+	version, err := c.engine.Resolve(ctx, newFetchQuery(target, options.At, options.SnapshotID))
 	if err != nil {
 		return nil, err
 	}
@@ -146,4 +157,10 @@ const ToEnd = math.MaxUint64
 // the file's size is an error.
 func (f *File) WriteRange(ctx context.Context, output io.Writer, offset, length uint64) (uint64, error) {
 	return f.engine.ReadRange(ctx, f.version, f.source, offset, length, output)
+}
+
+func newFetchQuery(target Target, at time.Time, snapshotID uint64) *pb.ResolveFetchRequest {
+	return &pb.ResolveFetchRequest{
+		Name: target.Name, Path: []byte(target.Path), AtNs: toNanos(at), SnapshotId: toSnapshotID(snapshotID),
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/fetch"
@@ -39,6 +40,8 @@ type Entry struct {
 	Durable bool
 	// CopyLost is set instead if its copy is damaged beyond repair. Protect saves the original again.
 	CopyLost bool
+	// Missing is set in a snapshot that could not save the entry.
+	Missing bool
 	// Superseded is set if the origin no longer has this version.
 	Superseded bool
 	// These describe the durable copy, and are zero where they do not apply.
@@ -51,8 +54,8 @@ func toEntry(entry *pb.Entry) Entry {
 	converted := Entry{
 		Path: string(entry.GetPath()), Type: TypeFile, Size: file.GetSize(), Hash: hex.EncodeToString(file.GetHash()),
 		Mode: fs.FileMode(file.GetMode()) & fs.ModePerm, Durable: entry.GetDurable(), Superseded: entry.GetSuperseded(),
-		CopyLost: entry.GetIsCopyLost(),
-		Region:   entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),
+		CopyLost: entry.GetIsCopyLost(), Missing: errcode.Code(entry.GetFailure().GetCode()) == errcode.Corrupt,
+		Region: entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),
 		RetainUntil: fromNanos(entry.GetRetainUntilNs()), DeleteAfter: fromNanos(entry.GetDeleteAfterNs()),
 	}
 	if len(file.GetHash()) > 0 || file.GetMtimeNs() != 0 {
@@ -92,6 +95,9 @@ type ListOptions struct {
 	StartAfter string
 	// Linearizable makes the listing reflect every change that was committed before the call.
 	Linearizable bool
+	// At and SnapshotID select a snapshot, as for Fetch.
+	At         time.Time
+	SnapshotID uint64
 }
 
 var errStopped = errors.New("the caller stopped the iteration")
@@ -101,7 +107,8 @@ var errStopped = errors.New("the caller stopped the iteration")
 func (c *Client) List(ctx context.Context, target Target, options ListOptions) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		startAfter, consistency := []byte(options.StartAfter), c.positions.getConsistency()
-		consistency.Linearizable = options.Linearizable
+		isSnapshot := !options.At.IsZero() || options.SnapshotID != 0
+		consistency.Linearizable = options.Linearizable || isSnapshot
 		pin := &fetch.VersionPin{Name: target.Name, GetName: func(ctx context.Context) (*pb.NameInfo, error) {
 			return c.catalog.GetName(ctx, &pb.GetNameRequest{Name: target.Name, Consistency: consistency})
 		}}
@@ -109,9 +116,13 @@ func (c *Client) List(ctx context.Context, target Target, options ListOptions) i
 			return c.catalog.List(ctx, &pb.ListRequest{
 				Name: target.Name, Path: []byte(target.Path), Consistency: consistency, Version: pin.Version,
 				Recursive: options.Recursive, IncludeVersions: options.Versions, StartAfter: startAfter,
+				AtNs: toNanos(options.At), SnapshotId: toSnapshotID(options.SnapshotID),
 			})
 		}
 		visit := func(page *pb.ListPage) error {
+			if isSnapshot && page.GetVersion() == nil {
+				return fetch.ErrNoSnapshots
+			}
 			for _, entry := range page.GetEntries() {
 				if !yield(toEntry(entry), nil) {
 					return errStopped

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"math"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -137,8 +139,9 @@ func (c *Client) CreateProject(ctx context.Context, name string) (Project, error
 
 // ItemOptions configure AddFiles and RemoveFiles.
 type ItemOptions struct {
-	// At, if set, makes AddFiles pin the versions that were protected at that time.
-	At time.Time
+	// At and SnapshotID make AddFiles pin the versions of a snapshot, which they select as for Fetch.
+	At         time.Time
+	SnapshotID uint64
 	// ReportFailure, if set, is called for each path that selects no file. The others take effect.
 	ReportFailure func(FileFailure)
 }
@@ -152,6 +155,14 @@ func (c *Client) AddFiles(ctx context.Context, project string, targets []Target,
 			return 0, err
 		}
 		paths[i] = &pb.ProjectPath{Collection: target.Name, Path: []byte(target.Path)}
+	}
+	// A core of version 1 would ignore the snapshot, and pin the current versions.
+	if options.SnapshotID == OutsideSnapshots && options.At.IsZero() {
+		options.At = time.Unix(0, math.MaxInt64)
+	} else if options.SnapshotID != 0 && options.SnapshotID != OutsideSnapshots && len(targets) > 0 {
+		if snapshots, err := c.ListSnapshots(ctx, targets[0].Name); err != nil || len(snapshots) == 0 {
+			return 0, cmp.Or(err, errcode.New(errcode.NotFound, "collection %q has no snapshot", targets[0].Name))
+		}
 	}
 	return c.changeItems(ctx, c.guardCall(ctx, project, c.catalog.AddItems), project, paths, options)
 }
@@ -178,7 +189,10 @@ func (c *Client) changeItems(ctx context.Context, call projectCall, project stri
 			size += len(paths[pathCount].GetPath())
 		}
 		var reply *pb.ProjectResponse
-		reply, err = c.changeProject(ctx, call, &pb.ProjectRequest{Project: project, Paths: paths[:pathCount], AtNs: toNanos(options.At)})
+		reply, err = c.changeProject(ctx, call, &pb.ProjectRequest{
+			Project: project, Paths: paths[:pathCount], AtNs: toNanos(options.At),
+			SnapshotId: toSnapshotID(options.SnapshotID),
+		})
 		for _, failure := range reply.GetFailures() {
 			failures.addFailure(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
 		}

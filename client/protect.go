@@ -25,6 +25,8 @@ type ProtectOptions struct {
 	ReportProgress func(ProtectResult)
 	// ReportFailure, if set, is called for each entry that could not be saved.
 	ReportFailure func(FileFailure)
+	// ReportWarning, if set, is called for each symbolic link whose target is not in the collection.
+	ReportWarning func(FileFailure)
 }
 
 // ProtectResult counts what a call has newly saved.
@@ -33,12 +35,16 @@ type ProtectResult struct {
 	// StoredBytes is the size of the fragments on disk, with parity.
 	StoredBytes uint64
 	FailedCount uint64
+	// UnresolvedLinkCount links were saved without their targets.
+	UnresolvedLinkCount uint64
+	// SnapshotID is 0 for a project, and under federation version 1.
+	SnapshotID uint64
 	// PlannedBytes and SentBytes measure progress.
 	PlannedBytes, SentBytes uint64
 }
 
 // Protect makes durable copies of the files of target that have none, and returns once they are
-// saved. Only a collection's owner may protect its files; another owner's unprotected file in a
+// saved. For a collection it scans target first, and commits a snapshot of what it found. Only a collection's owner may protect its files; another owner's unprotected file in a
 // project is a failure. Failures of single entries are handled as by Fetch.
 func (c *Client) Protect(ctx context.Context, target Target, options ProtectOptions) (ProtectResult, error) {
 	if err := errors.Join(target.validateFields(), validateText("region", options.Region)); err != nil {
@@ -157,11 +163,12 @@ func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection) e
 	request := &pb.ProtectRequest{Name: r.target.Name, Path: []byte(r.target.Path), Region: r.options.Region, RetainUntilNs: toNanos(r.options.RetainUntil)}
 	earlierFailures := &failureSummary{count: r.failures.count, first: r.failures.first, code: r.failures.code}
 	var earlier ProtectResult
+	var warningCount uint64
 	return agentCall[pb.ProtectProgress]{
 		site: collection.GetAgentSite(), name: collection.GetAgentName(),
 		open: func(ctx context.Context, agent pb.AgentClient) (pb.Agent_ProtectClient, error) {
 			// Each attempt tries every unsaved file, so its failures replace those of the last.
-			earlier = r.result
+			earlier, warningCount = r.result, 0
 			r.failures.count, r.failures.first, r.failures.code = earlierFailures.count, earlierFailures.first, earlierFailures.code
 			return agent.Protect(ctx, request)
 		},
@@ -169,16 +176,22 @@ func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection) e
 			for _, failure := range progress.GetFailures() {
 				r.failures.addFailure(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
 			}
+			for _, warning := range progress.GetWarnings() {
+				if warningCount++; r.options.ReportWarning != nil {
+					r.options.ReportWarning(FileFailure{Path: string(warning.GetPath()), Err: errcode.FromFailure(warning.GetFailure())})
+				}
+			}
 			r.result = ProtectResult{
 				FileCount: earlier.FileCount + progress.GetFileCount(), TotalBytes: earlier.TotalBytes + progress.GetTotalBytes(),
 				StripeCount: earlier.StripeCount + progress.GetStripeCount(), StoredBytes: earlier.StoredBytes + progress.GetStoredBytes(),
 				PlannedBytes: earlier.TotalBytes + progress.GetPlannedBytes(), SentBytes: earlier.TotalBytes + progress.GetSentBytes(),
-				FailedCount: r.failures.count,
+				FailedCount: r.failures.count, UnresolvedLinkCount: warningCount, SnapshotID: progress.GetSnapshotId(),
 			}
 			if r.options.ReportProgress != nil {
 				r.options.ReportProgress(r.result)
 			}
-			work := progress.GetSentBytes() + progress.GetPlannedBytes() + progress.GetStripeCount() + progress.GetFileCount() + r.failures.count
+			work := progress.GetSentBytes() + progress.GetPlannedBytes() + progress.GetStripeCount() + progress.GetFileCount() +
+				progress.GetWorkCount() + r.failures.count
 			return work, r.client.positions.recordPositions(progress.GetPositions())
 		},
 		getDurableWork: func() uint64 { return r.result.FileCount },

@@ -39,6 +39,8 @@ type DirectoryRequest struct {
 	ReportFailure func(path []byte, err error)
 	// ReportFallback, if set, is called once, when an origin fails and durable copies replace it.
 	ReportFallback func(error)
+	// ReportWarning, if set, is called for what a restore should know about an entry that it writes.
+	ReportWarning func(path []byte, err error)
 }
 
 // directoryFetch divides a listing into jobs.
@@ -52,7 +54,8 @@ type directoryFetch struct {
 	next       *job
 	nextWeight int64
 	// originals is used only by the goroutine that reads the listing.
-	originals originalTable
+	originals    originalTable
+	hasBaseEntry bool
 }
 
 // FetchDirectory writes each entry of the query beneath the output directory, which it creates
@@ -121,6 +124,9 @@ func (d *directoryFetch) addPage(ctx context.Context, page *pb.FetchPage) error 
 	}
 	collections, stripes := indexPage(page)
 	for _, entry := range page.GetEntries() {
+		if !d.checkSnapshotEntry(entry) {
+			continue
+		}
 		version := entry.GetFile()
 		f := newFile(entry, collections[version.GetCollectionId()], d.source, 0, content.GetBlockCount(version.GetSize()))
 		if d.nextWeight >= maxJobWeight || d.nextWeight >= minJobWeight && !sharesStripe(d.next.files[len(d.next.files)-1], f) {

@@ -169,10 +169,14 @@ func (j *job) refreshListing() {
 func (t *transfer) listPages(ctx context.Context, timeout time.Duration, startAfter []byte, visit func(*pb.FetchPage) error) error {
 	open := func(ctx context.Context) (PageStream, error) {
 		return t.federation.ResolveFetch(ctx, &pb.ResolveFetchRequest{
-			Name: t.query.GetName(), Path: t.query.GetPath(), AtNs: t.query.GetAtNs(), StartAfter: startAfter,
+			Name: t.query.GetName(), Path: t.query.GetPath(), AtNs: t.query.GetAtNs(), SnapshotId: t.query.SnapshotId,
+			StartAfter: startAfter,
 		})
 	}
 	return watchdog.ReadStream(ctx, timeout, open, func(page *pb.FetchPage) error {
+		if t.query.SnapshotId != nil && page.GetVersion() == nil {
+			return ErrNoSnapshots
+		}
 		if entries := page.GetEntries(); len(entries) > 0 {
 			startAfter = entries[len(entries)-1].GetPath()
 		}

@@ -43,6 +43,9 @@ func (p *VersionPin) checkCurrentVersion(ctx context.Context, timeout time.Durat
 	return nil
 }
 
+// ErrNoSnapshots reports a core that ignores the snapshot of a request.
+var ErrNoSnapshots = errcode.New(errcode.Unavailable, "snapshots need federation version 2, and a core that answered is older")
+
 var errRestartListing = errors.New("the first page preceded the lookup of the project's version")
 
 // ReadListing is watchdog.ReadStream for a listing. It returns errcode.Corrupt unless all pages are

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"time"
@@ -50,6 +51,8 @@ func (e *Engine) Resolve(ctx context.Context, query *pb.ResolveFetchRequest) (*V
 		return nil, errcode.New(errcode.NotFound, "%q does not exist in %q", query.GetPath(), query.GetName())
 	case version.Entry == nil || !bytes.Equal(version.Entry.GetPath(), query.GetPath()) || version.Entry.GetFile().GetType() == pb.EntryType_ENTRY_TYPE_DIRECTORY:
 		return nil, errcode.New(errcode.Invalid, "%q in %q is a directory, not a file", query.GetPath(), query.GetName())
+	case version.Entry.GetFailure() != nil:
+		return nil, fmt.Errorf("%q: %w", query.GetPath(), errcode.FromFailure(version.Entry.GetFailure()))
 	case version.Entry.GetFile().GetType() == pb.EntryType_ENTRY_TYPE_SYMLINK:
 		return nil, errcode.New(errcode.Invalid, "%q in %q is a symbolic link, not a file; fetch restores it as a link",
 			query.GetPath(), query.GetName())

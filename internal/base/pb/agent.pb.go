@@ -322,7 +322,9 @@ type ProtectProgress struct {
 	// Set in the last message of a protect of a collection, from federation version 2 on.
 	SnapshotId uint64 `protobuf:"varint,50,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	// Grows with work that the other counts do not show, such as a scan.
-	WorkCount     uint64 `protobuf:"varint,51,opt,name=work_count,json=workCount,proto3" json:"work_count,omitempty"`
+	WorkCount uint64 `protobuf:"varint,51,opt,name=work_count,json=workCount,proto3" json:"work_count,omitempty"`
+	// Symbolic links whose targets are not saved with them; new since the last message.
+	Warnings      []*FileFailure `protobuf:"bytes,52,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +427,13 @@ func (x *ProtectProgress) GetWorkCount() uint64 {
 		return x.WorkCount
 	}
 	return 0
+}
+
+func (x *ProtectProgress) GetWarnings() []*FileFailure {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 // BlockRun selects consecutive blocks of a file version.
@@ -573,7 +582,7 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12&\n" +
-	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\"\x86\x03\n" +
+	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\"\xbc\x03\n" +
 	"\x0fProtectProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
@@ -589,7 +598,8 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\vsnapshot_id\x182 \x01(\x04R\n" +
 	"snapshotId\x12\x1d\n" +
 	"\n" +
-	"work_count\x183 \x01(\x04R\tworkCount\"z\n" +
+	"work_count\x183 \x01(\x04R\tworkCount\x124\n" +
+	"\bwarnings\x184 \x03(\v2\x18.fedstore.v1.FileFailureR\bwarnings\"z\n" +
 	"\bBlockRun\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
@@ -628,22 +638,23 @@ var file_fedstore_v1_agent_proto_goTypes = []any{
 	(*FileVersion)(nil),       // 8: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_agent_proto_depIdxs = []int32{
-	6, // 0: fedstore.v1.PublishProgress.failures:type_name -> fedstore.v1.FileFailure
-	7, // 1: fedstore.v1.PublishProgress.positions:type_name -> fedstore.v1.Position
-	6, // 2: fedstore.v1.PublishProgress.warnings:type_name -> fedstore.v1.FileFailure
-	6, // 3: fedstore.v1.ProtectProgress.failures:type_name -> fedstore.v1.FileFailure
-	7, // 4: fedstore.v1.ProtectProgress.positions:type_name -> fedstore.v1.Position
-	8, // 5: fedstore.v1.BlockRun.file:type_name -> fedstore.v1.FileVersion
-	4, // 6: fedstore.v1.ReadOriginRequest.runs:type_name -> fedstore.v1.BlockRun
-	0, // 7: fedstore.v1.Agent.Publish:input_type -> fedstore.v1.PublishRequest
-	2, // 8: fedstore.v1.Agent.Protect:input_type -> fedstore.v1.ProtectRequest
-	1, // 9: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
-	3, // 10: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
-	9, // [9:11] is the sub-list for method output_type
-	7, // [7:9] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6,  // 0: fedstore.v1.PublishProgress.failures:type_name -> fedstore.v1.FileFailure
+	7,  // 1: fedstore.v1.PublishProgress.positions:type_name -> fedstore.v1.Position
+	6,  // 2: fedstore.v1.PublishProgress.warnings:type_name -> fedstore.v1.FileFailure
+	6,  // 3: fedstore.v1.ProtectProgress.failures:type_name -> fedstore.v1.FileFailure
+	7,  // 4: fedstore.v1.ProtectProgress.positions:type_name -> fedstore.v1.Position
+	6,  // 5: fedstore.v1.ProtectProgress.warnings:type_name -> fedstore.v1.FileFailure
+	8,  // 6: fedstore.v1.BlockRun.file:type_name -> fedstore.v1.FileVersion
+	4,  // 7: fedstore.v1.ReadOriginRequest.runs:type_name -> fedstore.v1.BlockRun
+	0,  // 8: fedstore.v1.Agent.Publish:input_type -> fedstore.v1.PublishRequest
+	2,  // 9: fedstore.v1.Agent.Protect:input_type -> fedstore.v1.ProtectRequest
+	1,  // 10: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
+	3,  // 11: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
+	10, // [10:12] is the sub-list for method output_type
+	8,  // [8:10] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_agent_proto_init() }

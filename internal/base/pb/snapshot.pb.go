@@ -1171,6 +1171,8 @@ type StageScanRequest struct {
 	// Holds the scan's changes. Absent if the agent has sent none in this epoch.
 	IndexPosition *Position `protobuf:"bytes,6,opt,name=index_position,json=indexPosition,proto3" json:"index_position,omitempty"`
 	RetainUntilNs int64     `protobuf:"varint,7,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
+	// Lists the unsaved files of an interrupted call again.
+	IsRetry       bool `protobuf:"varint,8,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1254,13 @@ func (x *StageScanRequest) GetRetainUntilNs() int64 {
 		return x.RetainUntilNs
 	}
 	return 0
+}
+
+func (x *StageScanRequest) GetIsRetry() bool {
+	if x != nil {
+		return x.IsRetry
+	}
+	return false
 }
 
 type StageScanProgress struct {
@@ -1679,7 +1688,7 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"is_aborted\x18\x02 \x01(\bR\tisAborted\x12'\n" +
 	"\x0fpending_indexes\x18\x03 \x03(\rR\x0ependingIndexes\x123\n" +
 	"\tsnapshots\x18\x04 \x03(\v2\x15.fedstore.v1.SnapshotR\tsnapshots\x12\x17\n" +
-	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\"\x96\x02\n" +
+	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\"\xb1\x02\n" +
 	"\x10StageScanRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\x04R\astageId\x12\x14\n" +
@@ -1687,7 +1696,8 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\ffailed_paths\x18\x04 \x03(\fR\vfailedPaths\x12#\n" +
 	"\romitted_paths\x18\x05 \x03(\fR\fomittedPaths\x12<\n" +
 	"\x0eindex_position\x18\x06 \x01(\v2\x15.fedstore.v1.PositionR\rindexPosition\x12&\n" +
-	"\x0fretain_until_ns\x18\a \x01(\x03R\rretainUntilNs\"\x94\x01\n" +
+	"\x0fretain_until_ns\x18\a \x01(\x03R\rretainUntilNs\x12\x19\n" +
+	"\bis_retry\x18\b \x01(\bR\aisRetry\"\x94\x01\n" +
 	"\x11StageScanProgress\x12=\n" +
 	"\runsaved_files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\funsavedFiles\x12\x1d\n" +
 	"\n" +

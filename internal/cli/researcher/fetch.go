@@ -8,14 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/client"
-	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/fetch/destination"
 )
 
-func addSourceFlags(subcommand *cobra.Command, source *client.Source, at *command.Time) {
+func addSourceFlags(subcommand *cobra.Command, source *client.Source) {
 	subcommand.Flags().StringVar((*string)(source), "source", string(client.SourceAuto), "auto, origin or durable")
 	cobra.CheckErr(subcommand.RegisterFlagCompletionFunc("source", cobra.FixedCompletions([]string{"auto", "origin", "durable"}, cobra.ShellCompDirectiveNoFileComp)))
-	subcommand.Flags().Var(at, "at", "read the versions that were protected at this time")
 }
 
 func (c commands) newFetchCommand() *cobra.Command {
@@ -23,7 +21,7 @@ func (c commands) newFetchCommand() *cobra.Command {
 	fetch := c.newTargetCommand("fetch NAME:PATH OUTPUT_DIR", "Download verified files; again, resume", 2,
 		func(ctx context.Context, user *client.Client, target client.Target, rest []string) error {
 			progress := c.startProgress("fetch")
-			options.ReportFailure = progress.messages.printFailure
+			options.ReportFailure, options.ReportWarning = progress.messages.printFailure, progress.messages.printWarning
 			options.ReportFallback = func(err error) { progress.messages.PrintMessage("Reading durable copies instead of %v", err) }
 			options.ReportProgress = func(result client.FetchResult) {
 				progress.updateProgress(result.OriginBytes+result.DurableBytes+result.PresentBytes, result.PlannedBytes,
@@ -38,7 +36,8 @@ func (c commands) newFetchCommand() *cobra.Command {
 				formatCount(result.FileCount, "file"), humanize.IBytes(result.TotalBytes),
 				humanize.IBytes(result.OriginBytes), humanize.IBytes(result.DurableBytes), humanize.IBytes(result.PresentBytes)))
 		})
-	addSourceFlags(fetch, &options.Source, (*command.Time)(&options.At))
+	addSourceFlags(fetch, &options.Source)
+	addSnapshotFlags(fetch, &options.At, &options.SnapshotID)
 	fetch.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace existing files that differ")
 	return fetch
 }
@@ -61,7 +60,8 @@ func (c commands) newCatCommand() *cobra.Command {
 			_, err = file.WriteRange(ctx, output, offset, length)
 			return err
 		})
-	addSourceFlags(cat, &options.Source, (*command.Time)(&options.At))
+	addSourceFlags(cat, &options.Source)
+	addSnapshotFlags(cat, &options.At, &options.SnapshotID)
 	cat.Flags().Uint64Var(&offset, "offset", 0, "first byte")
 	cat.Flags().Uint64Var(&length, "length", 0, "greatest number of bytes (default: to the end)")
 	return cat

@@ -28,6 +28,7 @@ type entryJSON struct {
 	Hash        string           `json:"hash"`
 	Durable     bool             `json:"durable"`
 	CopyLost    bool             `json:"copy_lost,omitempty"`
+	Missing     bool             `json:"missing,omitempty"`
 	State       string           `json:"state"`
 	Mode        string           `json:"mode,omitempty"`
 	Mtime       string           `json:"mtime,omitempty"`
@@ -42,7 +43,7 @@ func toEntryJSON(entry client.Entry) entryJSON {
 	converted := entryJSON{
 		Path: entry.Path, PathHex: getPathHex(entry.Path), Type: entry.Type, Size: entry.Size, Hash: entry.Hash,
 		Durable: entry.Durable, State: "current", Mtime: command.FormatTime(entry.ModificationTime), Region: entry.Region,
-		CopyLost:    entry.CopyLost,
+		CopyLost: entry.CopyLost, Missing: entry.Missing,
 		ProtectedAt: command.FormatTime(entry.ProtectTime), RetainUntil: command.FormatTime(entry.RetainUntil), DeleteAfter: command.FormatTime(entry.DeleteAfter),
 	}
 	if entry.Superseded {
@@ -72,6 +73,8 @@ func formatLongEntry(entry client.Entry) string {
 		flags[0] = 'D'
 	} else if entry.CopyLost {
 		flags[0] = 'L'
+	} else if entry.Missing {
+		flags[0] = 'M'
 	}
 	if entry.Superseded {
 		flags[1] = 'S'
@@ -135,8 +138,9 @@ func (c commands) newListCommand() *cobra.Command {
 			return c.printListing(ctx, user, target, selected)
 		})
 	list.Flags().BoolVarP(&selected.options.Recursive, "recursive", "r", false, "list the whole subtree")
-	list.Flags().BoolVarP(&selected.isLong, "long", "l", false, "show mode, D (durable), L (copy lost), S (superseded), size, mtime and hash")
+	list.Flags().BoolVarP(&selected.isLong, "long", "l", false, "show mode, D (durable), L (copy lost), M (missing), S (superseded), size, mtime and hash")
 	list.Flags().BoolVar(&selected.options.Versions, "versions", false, "include durable copies of changed and deleted files")
+	addSnapshotFlags(list, &selected.options.At, &selected.options.SnapshotID)
 	return selected.addNullFlag(list)
 }
 
@@ -234,6 +238,7 @@ func (c commands) newFindCommand() *cobra.Command {
 	flags.StringVar(&conditions.hash, "hash", "", "BLAKE3 hash of the content")
 	flags.BoolVarP(&selected.isLong, "long", "l", false, "show the columns of ls -l")
 	flags.BoolVar(&selected.options.Versions, "versions", false, "include durable copies of changed and deleted files")
+	addSnapshotFlags(find, &selected.options.At, &selected.options.SnapshotID)
 	return selected.addNullFlag(find)
 }
 

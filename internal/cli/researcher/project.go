@@ -91,7 +91,7 @@ func (c commands) newProjectAddCommand() *cobra.Command {
 			return c.printFileCount("added", arguments[0], fileCount, err)
 		})
 	add.Flags().StringVar(&collection, "collection", "", "the collection of all operands, which are then paths as ls and find print them")
-	add.Flags().Var((*command.Time)(&options.At), "at", "pin the versions that were protected at this time")
+	addSnapshotFlags(add, &options.At, &options.SnapshotID)
 	return command.AddFilesFromFlag(add, &listPath)
 }
 

@@ -15,27 +15,41 @@ import (
 
 func (c commands) newProtectCommand() *cobra.Command {
 	var options client.ProtectOptions
-	protect := c.newTargetCommand("protect NAME:PATH", "Save durable copies at partner sites; again, save only what is new", 1,
+	protect := c.newTargetCommand("protect NAME:PATH", "Scan, and save a snapshot at partner sites; again, save only what is new", 1,
 		func(ctx context.Context, user *client.Client, target client.Target, _ []string) error {
 			if !options.RetainUntil.IsZero() && options.RetainUntil.Before(time.Now()) {
 				return errcode.New(errcode.Invalid, "--retain-until %s is in the past, so it would retain nothing", command.FormatTime(options.RetainUntil))
 			}
 			progress := c.startProgress("protect")
-			options.ReportFailure = progress.messages.printFailure
+			options.ReportFailure, options.ReportWarning = progress.messages.printFailure, progress.messages.printWarning
 			options.ReportProgress = func(result client.ProtectResult) {
 				progress.updateProgress(min(result.SentBytes, result.PlannedBytes), result.PlannedBytes, formatCount(result.FileCount, "file")+" saved")
 			}
 			result, err := user.Protect(ctx, target, options)
 			progress.removeBar()
-			return c.printOutcome(err, result.FileCount+result.FailedCount > 0, map[string]any{
-				"file_count": result.FileCount, "total_bytes": result.TotalBytes, "stripe_count": result.StripeCount,
-				"stored_bytes": result.StoredBytes, "failed_count": result.FailedCount,
-			}, fmt.Sprintf("Saved %s, %s, in %s with %s of fragments", formatCount(result.FileCount, "new file"),
-				humanize.IBytes(result.TotalBytes), formatCount(result.StripeCount, "stripe"), humanize.IBytes(result.StoredBytes)))
+			value, text := formatProtectResult(result)
+			return c.printOutcome(err, result.FileCount+result.FailedCount > 0, value, text)
 		})
 	protect.Flags().StringVar(&options.Region, "region", "", "narrow the collection's legal region")
 	protect.Flags().Var((*command.Time)(&options.RetainUntil), "retain-until", "refuse to release the copies before this date")
 	return protect
+}
+
+func formatProtectResult(result client.ProtectResult) (map[string]any, string) {
+	value := map[string]any{
+		"file_count": result.FileCount, "total_bytes": result.TotalBytes, "stripe_count": result.StripeCount,
+		"stored_bytes": result.StoredBytes, "failed_count": result.FailedCount,
+		"unresolved_link_count": result.UnresolvedLinkCount, "snapshot_id": nil,
+	}
+	text := fmt.Sprintf("Saved %s, %s, in %s with %s of fragments", formatCount(result.FileCount, "new file"),
+		humanize.IBytes(result.TotalBytes), formatCount(result.StripeCount, "stripe"), humanize.IBytes(result.StoredBytes))
+	if result.SnapshotID != 0 {
+		value["snapshot_id"], text = result.SnapshotID, fmt.Sprintf("%s; snapshot %d", text, result.SnapshotID)
+	}
+	if result.UnresolvedLinkCount > 0 {
+		text += fmt.Sprintf("; %s without a target in the collection", formatCount(result.UnresolvedLinkCount, "link"))
+	}
+	return value, text
 }
 
 type unprotectJSON struct {

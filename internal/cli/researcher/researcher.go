@@ -28,6 +28,9 @@ func AddCommands(root *cobra.Command, environment *command.Environment) {
 		c.newGrantCommand(), c.newRevokeCommand(), c.newTransferCommand(), c.newAuditCommand(),
 		c.newFetchCommand(), c.newCatCommand(),
 	)
+	command.GetGroup(root, "snapshot", "List, compare and prune the trees that protect has saved").AddCommand(
+		c.newSnapshotListCommand(), c.newSnapshotDiffCommand(), c.newSnapshotPruneCommand(),
+	)
 	command.GetGroup(root, "project", "Build projects from specific files").AddCommand(
 		c.newProjectCreateCommand(), c.newProjectShowCommand(), c.newProjectAddCommand(), c.newProjectRemoveCommand(),
 		c.newProjectUpdateCommand(), c.newProjectFreezeCommand(), c.newProjectManifestCommand(),

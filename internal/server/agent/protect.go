@@ -3,30 +3,28 @@ package agent
 import (
 	"cmp"
 	"context"
-	"errors"
 	"iter"
-	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
 )
 
-// retentionBatchSize keeps a request with the longest paths near 2 MiB.
-const retentionBatchSize = 512
+// protectJob is one call of Protect.
+type protectJob struct {
+	*agent
+	request  *pb.ProtectRequest
+	source   *source
+	reporter *protectReporter
+}
 
 // protectTarget is the part of a request that lies in one collection.
 type protectTarget struct {
 	collection *pb.Collection
 	// path is within the requested name, which may be a project.
 	path []byte
-	// conflict is set if an existing copy cannot be read now.
-	conflict error
-	// hasShorterRetention is set if an earlier copy is retained for less time than the request asks.
-	hasShorterRetention bool
-	// failureCount counts the earlier attempts whose epoch ended.
-	failureCount int
 }
 
 // Protect implements pb.AgentServer.
@@ -39,62 +37,55 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 	if err != nil {
 		return err
 	}
-	source := a.newSource()
-	defer source.closeRoots()
-	totals := &pb.ProtectProgress{}
-	var conflict error
-	for i := 0; i < len(targets); i++ {
-		target, earlierTotals := targets[i], totals
-		reportProgress := func() { _ = stream.Send(protect.AddCounts(&pb.ProtectProgress{}, totals)) }
-		regions, err := a.beginRegionPolicy(ctx, request, target.collection, target.path)
-		if err != nil {
-			return err
+	job := &protectJob{agent: a, request: request, source: a.newSource(), reporter: newProtectReporter(stream)}
+	defer job.source.closeRoots()
+	for _, target := range targets {
+		if errcode.Get(err) != errcode.Unavailable {
+			err = cmp.Or(err, job.saveTarget(ctx, target))
 		}
-		current, incompleteErr, err := a.completeIndex(ctx, target.collection.Name, reportProgress)
-		if err != nil {
-			return err
-		}
-		target.collection = a.findCollection(target.collection.Name)
-		// The epoch vouches for the listing, so its confirmation runs beside the uploads that follow it.
-		collection := target.collection
-		confirmEpoch := sync.OnceValue(func() error { return a.confirmEpoch(ctx, current, collection) })
-		listFiles := func(yield func(*pb.FileVersion, error) bool) {
-			a.listUnsavedFiles(ctx, request, target)(yield)
-			go func() { _ = confirmEpoch() }()
-		}
-		err = regions.saveFiles(ctx, protect.Job{
-			Runtime: a.runtime, Source: source, Collection: target.collection, RetainUntilNanos: request.RetainUntilNs,
-			Files: listFiles,
-			Report: func(progress *pb.ProtectProgress) {
-				totals = protect.AddCounts(progress, earlierTotals)
-				if request.Name != target.collection.Name {
-					for _, failure := range totals.Failures {
-						failure.Path = names.JoinProjectPath(target.collection.Name, failure.Path)
-					}
-				}
-				_ = stream.Send(totals) // A broken stream cancels ctx.
-			},
-		})
-		if err != nil {
-			return err
-		}
-		if err := a.extendRetention(ctx, request, target, reportProgress); err != nil {
-			return err
-		}
-		err = confirmEpoch()
-		if errors.Is(err, errEpochEnded) && target.failureCount+1 < maxUpdateAttemptCount {
-			targets = append(targets, &protectTarget{
-				collection: target.collection, path: target.path,
-				failureCount: target.failureCount + 1,
-			})
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		conflict = cmp.Or(conflict, regions.confirmRegions(ctx), target.conflict, incompleteErr)
 	}
-	return conflict
+	return err
+}
+
+func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isProject := j.request.Name != target.collection.Name
+	defer j.reporter.beginCollection(j.getUpdater(target.collection.Name), isProject)()
+	regions, err := j.beginRegionPolicy(ctx, j.request, target.collection, target.path)
+	if err != nil {
+		return err
+	}
+	switch hasSnapshots := version.Decode(j.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.Hashed; {
+	case isProject && hasSnapshots:
+		err = j.saveListedFiles(ctx, target, regions, pb.SessionPurpose_SESSION_PURPOSE_PROJECT)
+	case isProject:
+		err = j.saveListedFiles(ctx, target, regions, pb.SessionPurpose_SESSION_PURPOSE_BASE)
+	case hasSnapshots:
+		err = j.saveSnapshot(ctx, target, regions)
+	default:
+		err = j.saveWithoutSnapshot(ctx, target, regions)
+	}
+	if err != nil {
+		return err
+	}
+	return regions.confirmRegions(ctx)
+}
+
+// saveFiles uploads files, which ascend by path as far as possible.
+func (j *protectJob) saveFiles(
+	ctx context.Context, target *protectTarget, regions *regionPolicy, purpose pb.SessionPurpose,
+	files iter.Seq2[*pb.FileVersion, error],
+) error {
+	return regions.saveFiles(ctx, protect.Job{
+		Runtime: j.runtime, Source: j.source, Collection: target.collection, Purpose: purpose,
+		RetainUntilNanos: j.request.RetainUntilNs, Files: files, Report: j.reporter.beginUploads(),
+	})
+}
+
+func newOfflineError(path []byte) error {
+	return errcode.New(errcode.Unavailable,
+		"the durable copy of %q cannot be read now: too many of its sites or stores are down or unconfirmed", path)
 }
 
 // findProtectTargets returns at least one target.
@@ -124,53 +115,4 @@ func (a *agent) findProtectTargets(ctx context.Context, request *pb.ProtectReque
 		return nil, errcode.New(errcode.NotFound, "agent %q publishes nothing at path %q of %q", a.runtime.Principal.GetAddress(), request.Path, request.Name)
 	}
 	return targets, nil
-}
-
-// listUnsavedFiles iterates over the versions in target that have no durable copy, or must be saved again.
-func (a *agent) listUnsavedFiles(ctx context.Context, request *pb.ProtectRequest, target *protectTarget) iter.Seq2[*pb.FileVersion, error] {
-	return func(yield func(*pb.FileVersion, error) bool) {
-		for entry, err := range a.listEntries(ctx, &pb.ListRequest{Name: request.Name, Path: target.path, IsForProtect: true}) {
-			// A project still names a collection after all its items have been removed.
-			if errcode.Get(err) == errcode.NotFound && len(request.Path) == 0 && len(target.path) > 0 {
-				return
-			}
-			if (err != nil || target.selectEntry(request, entry)) && !yield(entry.GetFile(), err) {
-				return
-			}
-		}
-	}
-}
-
-// selectEntry reports whether entry must be saved, and notes what else the request needs for it.
-func (t *protectTarget) selectEntry(request *pb.ProtectRequest, entry *pb.Entry) bool {
-	if entry.IsCopyOffline && t.conflict == nil {
-		t.conflict = errcode.New(errcode.Unavailable, "the durable copy of %q cannot be read now: too many of its sites or stores are down", entry.Path)
-	}
-	t.hasShorterRetention = t.hasShorterRetention || entry.Durable && entry.RetainUntilNs < request.RetainUntilNs
-	return !entry.Durable
-}
-
-// extendRetention applies the request's retention to the copies in target that were saved earlier.
-func (a *agent) extendRetention(ctx context.Context, request *pb.ProtectRequest, target *protectTarget, reportProgress func()) error {
-	if !target.hasShorterRetention {
-		return nil
-	}
-	batch := &pb.ExtendRetentionRequest{RetainUntilNs: request.RetainUntilNs}
-	sendBatch := func() error {
-		_, err := pb.NewDurabilityClient(a.runtime.Core).ExtendRetention(ctx, batch)
-		batch.Files = nil
-		reportProgress()
-		return err
-	}
-	for entry, err := range a.listEntries(ctx, &pb.ListRequest{Name: request.Name, Path: target.path}) {
-		if entry.GetDurable() && entry.RetainUntilNs < request.RetainUntilNs {
-			if batch.Files = append(batch.Files, entry.File); len(batch.Files) == retentionBatchSize {
-				err = sendBatch()
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return sendBatch()
 }

@@ -79,9 +79,6 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 			epoch: current, collection: collection, isIndexEmpty: isEmpty, confirmsEpoch: !isEmpty, targets: scan.WholeTree, job: job,
 		})
 		reporter.addPosition(position, false)
-		if err == nil && !request.DryRun {
-			a.markScanned(collection)
-		}
 		return err
 	})
 	stopReports()

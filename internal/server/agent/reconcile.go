@@ -23,10 +23,6 @@ func (u *updater) reconcileCache(ctx context.Context, update indexUpdate, cache 
 	}
 	entries := func(func(*pb.Entry, error) bool) {}
 	if !update.isIndexEmpty {
-		// The index may lack files that were published, and the records are about to lose them too.
-		if err := cache.SetNeedsScan(true); err != nil {
-			return err
-		}
 		entries = u.agent.listEntries(ctx, &pb.ListRequest{Name: update.collection.Name, IncludeParentDirectories: true})
 	}
 	if err := u.copyEntries(entries, cache); err != nil {

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
@@ -34,6 +36,8 @@ type updater struct {
 	// lock holds a token during an update.
 	lock      chan struct{}
 	workCount atomic.Uint64
+	// stageLock is held while a protect opens its first stage, and from its second stage to its end.
+	stageLock *semaphore.Weighted
 	// registrationError is set from a refused registration after a restore until the next that succeeds.
 	registrationError atomic.Pointer[error]
 
@@ -63,7 +67,7 @@ func (a *agent) getUpdater(name string) *updater {
 
 func (a *agent) getUpdaterLocked(name string) *updater {
 	if a.updaters[name] == nil {
-		a.updaters[name] = &updater{agent: a, name: name, lock: make(chan struct{}, 1)}
+		a.updaters[name] = &updater{agent: a, name: name, lock: make(chan struct{}, 1), stageLock: semaphore.NewWeighted(1)}
 	}
 	return a.updaters[name]
 }

@@ -45,6 +45,8 @@ type Job struct {
 	// Region narrows the collection's region if it is not empty.
 	Region           string
 	RetainUntilNanos int64
+	// Purpose tells what will refer to the copies.
+	Purpose pb.SessionPurpose
 	// Files yields the versions that have no durable copy, in path order.
 	Files iter.Seq2[*pb.FileVersion, error]
 	// Report receives the job's cumulative counts when they change. Calls do not overlap, and the

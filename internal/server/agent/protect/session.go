@@ -44,6 +44,7 @@ func newSession(durability pb.DurabilityClient, job Job) *session {
 		template: &pb.ReserveStripesRequest{
 			SessionId:    binary.BigEndian.Uint64(random[:]) | 1,
 			CollectionId: job.Collection.GetId(), Region: job.Region, RetainUntilNs: job.RetainUntilNanos,
+			Purpose: job.Purpose,
 		},
 	}
 }
@@ -58,7 +59,7 @@ func callCore[Request, Response any](ctx context.Context, call func(context.Cont
 func (s *session) reserveStripe(ctx context.Context, payloadSize uint64) (*pb.ReserveStripesResponse, error) {
 	response, err := callCore(ctx, s.durability.ReserveStripes, &pb.ReserveStripesRequest{
 		SessionId: s.template.SessionId, RequestId: []byte(rand.Text()), CollectionId: s.template.CollectionId,
-		Region: s.template.Region, RetainUntilNs: s.template.RetainUntilNs,
+		Region: s.template.Region, RetainUntilNs: s.template.RetainUntilNs, Purpose: s.template.Purpose,
 		PayloadSizes: []uint64{payloadSize}, AvoidSites: s.sites.ListPenalized(),
 	})
 	if err == nil && (len(response.GetStripes()) != 1 || response.GetStripes()[0].GetPayloadSize() != payloadSize) {

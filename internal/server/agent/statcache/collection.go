@@ -15,7 +15,6 @@ import (
 const (
 	keyCheckpoint = 'c'
 	keyMountPoint = 'm' // then the path
-	keyNeedsScan  = 'n'
 	keyRecord     = 'r' // then the path
 	keyReconciled = 's'
 	keyPage       = 't' // then the path, a NUL byte, the tier and the page index
@@ -75,23 +74,6 @@ func (c Collection) IsReconciled(incarnation uint64) (bool, error) {
 func (c Collection) MarkReconciled(incarnation uint64) error {
 	return c.database.commitBatch(func(batch *pebble.Batch) {
 		_ = batch.Set(c.getKey(keyReconciled, ""), binary.BigEndian.AppendUint64(nil, incarnation), nil)
-	})
-}
-
-// NeedsScan reports whether the records were copied from the index after the last full scan.
-func (c Collection) NeedsScan() (bool, error) {
-	value, err := c.database.getValue(c.getKey(keyNeedsScan, ""))
-	return len(value) > 0, err
-}
-
-// SetNeedsScan sets the result of NeedsScan.
-func (c Collection) SetNeedsScan(needsScan bool) error {
-	return c.database.commitBatch(func(batch *pebble.Batch) {
-		if key := c.getKey(keyNeedsScan, ""); needsScan {
-			_ = batch.Set(key, []byte{1}, nil)
-		} else {
-			_ = batch.Delete(key, nil)
-		}
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -37,8 +36,8 @@ func (s *server) AddItems(ctx context.Context, message *pb.ProjectRequest) (*pb.
 	return serveUnary(ctx, s, message, (*request).addItems, pb.CatalogClient.AddItems, principal.RoleUser)
 }
 
-// addItems pins the current versions within each path. For a path with no current file it pins the
-// latest durable versions, so a deleted file can be granted but is never added implicitly.
+// addItems pins the current versions within each path. For a path with no current file it pins those
+// of the last snapshot that has it, so a deleted file can be granted but is never added implicitly.
 func (r *request) addItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
 	selectors, err := parseSelectors(message.Paths)
 	if err != nil {
@@ -60,7 +59,7 @@ func (r *request) addItems(ctx context.Context, message *pb.ProjectRequest) (*pb
 		sources[source.Name] = source
 	}
 	stage := r.newStager(resolved.Project)
-	if message.AtNs == 0 {
+	if message.AtNs == 0 && message.SnapshotId == nil {
 		for _, selected := range selectors {
 			if err := stage.addSubtree(ctx, sources[selected.collectionName].Collection, selected, &pb.IndexRun{Prefix: selected.path}); err != nil {
 				return nil, err
@@ -74,34 +73,11 @@ func (r *request) addItems(ctx context.Context, message *pb.ProjectRequest) (*pb
 		if selected.isMatched {
 			continue
 		}
-		if err := r.stageDurableVersions(ctx, stage, sources[selected.collectionName], selected, cmp.Or(message.AtNs, math.MaxInt64)); err != nil {
+		if err := r.stageDurableVersions(ctx, stage, sources[selected.collectionName], selected, message); err != nil {
 			return nil, err
 		}
 	}
 	return r.publishStage(ctx, message, stage, selectors)
-}
-
-func (r *request) stageDurableVersions(ctx context.Context, stage *stager, source *resolution, selected *selector, atNanos int64) error {
-	if err := r.confirmGroups(ctx, raftgroup.Durability); err != nil {
-		return err
-	}
-	selected.isDurable = true
-	for versions := (&query{path: selected.path, recursive: true, atNanos: atNanos}); ; {
-		result, err := r.readPage(source, versions)
-		if err != nil {
-			return err
-		}
-		for _, entry := range result.entries {
-			selected.countFile(entry.File)
-			if err := stage.addFile(ctx, source.Collection, entry.File); err != nil {
-				return err
-			}
-		}
-		versions.startAfter = result.resumeAfter
-		if !result.isFull {
-			return nil
-		}
-	}
 }
 
 // publishStage makes the staged items visible. It fails if no selector has matched.

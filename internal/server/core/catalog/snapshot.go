@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -179,4 +180,48 @@ func (j *joinCursor) appendSnapshotEntry(entries []*pb.Entry, currentHash []byte
 		entry.Failure = newRefusal(errcode.NotFound, "its copy in snapshot %d was released with unprotect, and has been deleted", c.snapshot.Id)
 	}
 	return entries, nil
+}
+
+// stageDurableVersions stages selected from the snapshot of message, or else from the last that has it.
+func (r *request) stageDurableVersions(
+	ctx context.Context, stage *stager, source *resolution, selected *selector, message *pb.ProjectRequest,
+) error {
+	if err := r.confirmGroups(ctx, raftgroup.Durability); err != nil {
+		return err
+	}
+	selected.isDurable = true
+	versions := &query{
+		path: selected.path, recursive: true, includeParents: true,
+		atNanos: message.AtNs, snapshotID: message.SnapshotId, version: &pb.ListingVersion{},
+	}
+	if !versions.selectsSnapshot() {
+		last, err := r.findLastSnapshot(source.Collection, selected.path)
+		if err != nil {
+			return err
+		}
+		versions.snapshotID = new(last.GetId())
+	}
+	if err := r.pinSnapshot(source, versions); err != nil {
+		return err
+	}
+	for isFull := true; isFull; {
+		result, err := r.readPage(source, versions)
+		if err != nil {
+			return err
+		}
+		for _, entry := range result.entries {
+			if entry.Failure != nil {
+				return fmt.Errorf("%q: %w", source.Name+":"+string(entry.Path), errcode.FromFailure(entry.Failure))
+			}
+			if !names.IsWithin(entry.File.Path, selected.path) {
+				continue
+			}
+			selected.countFile(entry.File)
+			if err := stage.addFile(ctx, source.Collection, entry.File); err != nil {
+				return err
+			}
+		}
+		versions.startAfter, isFull = result.resumeAfter, result.isFull
+	}
+	return nil
 }

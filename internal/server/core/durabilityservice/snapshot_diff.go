@@ -216,7 +216,7 @@ func (d *scanDiff) openPage() (_ *diffPage, err error) {
 	if p.tree, err = durability.NewTreeReader(reader, d.collection.Id); err != nil {
 		return nil, err
 	}
-	p.checksCopies = p.losses != nil || p.tree.State.LastReleaseIndex != 0 || d.request.RetainUntilNs != 0
+	p.checksCopies = p.losses != nil || p.tree.State.LastReleaseIndex != 0 || d.request.RetainUntilNs != 0 || d.request.IsRetry
 	shard := d.replica.GetReader(raftgroup.GetIndexID(d.collection.Shard))
 	if p.entries, err = index.NewEntryCursor(shard, d.collection.Id); err != nil {
 		return nil, errors.Join(err, p.tree.Close())

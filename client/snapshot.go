@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"math"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/fetch"
+)
+
+// OutsideSnapshots is the SnapshotID of the copies that protects of projects, and of federation version 1,
+// have saved. Each path has the one that was saved last, by At if that is set. They record no deletion.
+const OutsideSnapshots uint64 = math.MaxUint64
+
+// toSnapshotID converts the SnapshotID of an option.
+func toSnapshotID(id uint64) *uint64 {
+	switch id {
+	case 0:
+		return nil
+	case OutsideSnapshots:
+		return new(uint64)
+	}
+	return &id
+}
+
+// Snapshot is the tree of a collection as one protect left it.
+type Snapshot struct {
+	ID   uint64
+	Time time.Time
+	// Path is what the protect scanned. The other paths carried over from the previous snapshot.
+	Path string
+	// The counts cover the whole tree, without its directories and the copies of federation version 1.
+	// MissingCount entries could not be saved.
+	FileCount, TotalBytes, MissingCount uint64
+	// RetainUntil, if set, is the time before which it is not pruned.
+	RetainUntil time.Time
+	// DeleteAfter is set once it has been pruned. Until then it can still be read.
+	DeleteAfter time.Time
+}
+
+func (c *Client) readSnapshots(
+	ctx context.Context, collection string,
+	call func(context.Context, pb.SnapshotsClient) (grpc.ServerStreamingClient[pb.SnapshotPage], error),
+) (snapshots []Snapshot, _ error) {
+	if err := names.ValidateName(collection); err != nil {
+		return nil, err
+	}
+	open := func(ctx context.Context) (grpc.ServerStreamingClient[pb.SnapshotPage], error) {
+		snapshots = nil
+		return call(ctx, pb.NewSnapshotsClient(c.profile.Core))
+	}
+	err := watchdog.ReadStream(ctx, c.options.Timeout, open, func(page *pb.SnapshotPage) error {
+		for _, snapshot := range page.GetSnapshots() {
+			counts := snapshot.GetCounts()
+			snapshots = append(snapshots, Snapshot{
+				ID: snapshot.GetId(), Time: fromNanos(snapshot.GetTimeNs()), Path: string(snapshot.GetPath()),
+				FileCount: uint64(counts.GetFileCount()), TotalBytes: uint64(counts.GetTotalBytes()),
+				MissingCount: uint64(counts.GetMissingCount()),
+				RetainUntil:  fromNanos(snapshot.GetRetainUntilNs()), DeleteAfter: fromNanos(snapshot.GetDeleteAfterNs()),
+			})
+		}
+		return nil
+	})
+	if err != nil && strings.Contains(err.Error(), "unknown service "+pb.Snapshots_ServiceDesc.ServiceName) {
+		err = fetch.ErrNoSnapshots
+	}
+	return snapshots, err
+}
+
+// ListSnapshots returns the snapshots of a collection of the user by ascending ID, with the pruned ones
+// that can still be read.
+func (c *Client) ListSnapshots(ctx context.Context, collection string) ([]Snapshot, error) {
+	return c.readSnapshots(ctx, collection, func(ctx context.Context, core pb.SnapshotsClient) (pb.Snapshots_ListSnapshotsClient, error) {
+		return core.ListSnapshots(ctx, &pb.ListSnapshotsRequest{Collection: collection})
+	})
+}
+
+// PruneOptions select the snapshots that PruneSnapshots keeps. They count only complete snapshots.
+type PruneOptions struct {
+	KeepLastCount uint32
+	// These keep the last snapshot of each of the latest days and months, in UTC, that have one.
+	KeepDailyCount, KeepMonthlyCount uint32
+	// DryRun only returns what would be pruned.
+	DryRun bool
+}
+
+// PruneSnapshots releases and returns the snapshots that options do not keep. The last snapshot and the
+// retained ones are always kept. The others can be read for the federation's retention period.
+func (c *Client) PruneSnapshots(ctx context.Context, collection string, options PruneOptions) ([]Snapshot, error) {
+	rules := &pb.PruneRules{
+		KeepLastCount: options.KeepLastCount, KeepDailyCount: options.KeepDailyCount, KeepMonthlyCount: options.KeepMonthlyCount,
+	}
+	return c.readSnapshots(ctx, collection, func(ctx context.Context, core pb.SnapshotsClient) (pb.Snapshots_PruneSnapshotsClient, error) {
+		return core.PruneSnapshots(ctx, &pb.PruneSnapshotsRequest{Collection: collection, Rules: rules, DryRun: options.DryRun})
+	})
+}
+
+// DiffSnapshots yields the differences between two snapshots of a collection, in byte order of path. A
+// newID of 0 stands for the index. An error is the last value.
+func (c *Client) DiffSnapshots(ctx context.Context, collection string, oldID, newID uint64) iter.Seq2[Difference, error] {
+	listTree := func(id uint64) iter.Seq2[Entry, error] {
+		return c.List(ctx, Target{Name: collection}, ListOptions{Recursive: true, Linearizable: true, SnapshotID: id})
+	}
+	return compareListings(listTree(oldID), listTree(newID))
+}

@@ -1,0 +1,84 @@
+package agent
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// retentionBatchSize keeps a request with the longest paths near 2 MiB.
+const retentionBatchSize = 512
+
+// saveWithoutSnapshot is the protect of a collection under federation version 1.
+func (j *protectJob) saveWithoutSnapshot(ctx context.Context, target *protectTarget, regions *regionPolicy) (err error) {
+	for range maxUpdateAttemptCount {
+		paths := [][]byte{target.path}
+		var confirmScan func(context.Context) error
+		confirmScan, err = j.scanTarget(ctx, target, func(scanned *pb.StageScanRequest) error {
+			if !bytes.Equal(scanned.Paths[0], target.path) {
+				paths = append(paths, scanned.Paths...)
+			}
+			return nil
+		})
+		for _, path := range paths {
+			if err == nil {
+				part := &protectTarget{collection: target.collection, path: path}
+				err = j.saveListedFiles(ctx, part, regions, pb.SessionPurpose_SESSION_PURPOSE_BASE)
+			}
+		}
+		if err == nil {
+			err = confirmScan(ctx)
+		}
+		if !errors.Is(err, errEpochEnded) {
+			break
+		}
+		j.reporter.discardFindings()
+	}
+	return err
+}
+
+// saveListedFiles saves the versions that the requested name lists within target, and changes no snapshot.
+func (j *protectJob) saveListedFiles(
+	ctx context.Context, target *protectTarget, regions *regionPolicy, purpose pb.SessionPurpose,
+) error {
+	update := &pb.ExtendRetentionRequest{
+		RetainUntilNs: j.request.RetainUntilNs, PinsCopies: purpose == pb.SessionPurpose_SESSION_PURPOSE_PROJECT,
+	}
+	updateCopies := func() (err error) {
+		if len(update.Files) > 0 {
+			_, err = pb.NewDurabilityClient(j.runtime.Core).ExtendRetention(ctx, update)
+		}
+		update.Files = nil
+		return err
+	}
+	var offlineErr error
+	listUnsavedFiles := func(yield func(*pb.FileVersion, error) bool) {
+		for entry, err := range j.listEntries(ctx, &pb.ListRequest{Name: j.request.Name, Path: target.path, IsForProtect: true}) {
+			// A project still names a collection after all its items have been removed.
+			if errcode.Get(err) == errcode.NotFound && len(j.request.Path) == 0 && len(target.path) > 0 {
+				return
+			}
+			j.reporter.workCount.Add(1)
+			if entry.GetIsCopyOffline() && offlineErr == nil {
+				offlineErr = newOfflineError(entry.Path)
+			}
+			if entry.GetDurable() && (entry.RetainUntilNs < update.RetainUntilNs || update.PinsCopies && !entry.IsPinned) {
+				if update.Files = append(update.Files, entry.File); len(update.Files) == retentionBatchSize {
+					err = updateCopies()
+				}
+			}
+			if (err != nil || !entry.Durable) && (!yield(entry.GetFile(), err) || err != nil) {
+				return
+			}
+		}
+		if err := updateCopies(); err != nil {
+			yield(nil, err)
+		}
+	}
+	err := j.saveFiles(ctx, target, regions, purpose, listUnsavedFiles)
+	return cmp.Or(err, offlineErr)
+}

@@ -1,0 +1,151 @@
+package agent
+
+import (
+	"cmp"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/server/agent/protect"
+)
+
+// maxHeldFindingCount bounds the failures and warnings that wait for the end of an attempt.
+const maxHeldFindingCount = 1 << 14
+
+// protectReporter turns the progress of a protect into messages. It holds back the failures of an attempt,
+// since a later scan may save those files. It is safe for concurrent use.
+type protectReporter struct {
+	stream    pb.Agent_ProtectServer
+	workCount atomic.Uint64
+
+	mutex sync.Mutex
+	// updater is that of the current collection. pathPrefix precedes its paths in a project.
+	updater    *updater
+	pathPrefix string
+	// totals has the counts of all uploads so far, and the positions that have not been sent.
+	totals             *pb.ProtectProgress
+	failures, warnings []*pb.FileFailure
+	// failedPaths holds the first paths that have failed in this attempt.
+	failedPaths  map[string]bool
+	failureCount int
+	lastMessage  *pb.ProtectProgress
+}
+
+func newProtectReporter(stream pb.Agent_ProtectServer) *protectReporter {
+	return &protectReporter{stream: stream, totals: &pb.ProtectProgress{}, failedPaths: map[string]bool{}}
+}
+
+// beginCollection reports progress until the returned function is called, which sends what is held.
+func (r *protectReporter) beginCollection(u *updater, isProject bool) (end func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.updater != nil {
+		r.workCount.Add(r.updater.workCount.Load())
+	}
+	if r.updater, r.pathPrefix = u, ""; isProject {
+		r.pathPrefix = u.name + "/"
+	}
+	send := func(isLast bool) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.sendLocked(isLast)
+	}
+	stopReports := timing.RepeatInBackground(progressInterval, func() { send(false) })
+	return func() {
+		stopReports()
+		send(true)
+	}
+}
+
+// beginUploads returns the protect.Job.Report of the next uploads.
+func (r *protectReporter) beginUploads() func(*pb.ProtectProgress) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	earlier := r.totals
+	return func(progress *pb.ProtectProgress) {
+		for _, failure := range progress.Failures {
+			r.addFailure(string(failure.Path), errcode.FromFailure(failure.Failure))
+		}
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		// A protect that waits for this one must see progress too.
+		r.updater.workCount.Add(1)
+		progress.Failures, progress.Positions = nil, append(r.totals.Positions, progress.Positions...)
+		r.totals = protect.AddCounts(progress, earlier)
+	}
+}
+
+func (r *protectReporter) addFailure(path string, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.addFailureLocked(path, err)
+}
+
+func (r *protectReporter) addFailureLocked(path string, err error) {
+	if r.failureCount++; r.failureCount <= maxHeldFindingCount {
+		r.failedPaths[path] = true
+	}
+	r.addFinding(&r.failures, path, err)
+}
+
+func (r *protectReporter) addLinkWarning(path string, reason error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.addFinding(&r.warnings, path, fmt.Errorf("only the link is saved: %w", reason))
+}
+
+func (r *protectReporter) addFinding(findings *[]*pb.FileFailure, path string, err error) {
+	*findings = append(*findings, &pb.FileFailure{Path: []byte(cmp.Or(r.pathPrefix+path, ".")), Failure: errcode.ToFailure(err)})
+	if len(r.failures)+len(r.warnings) >= maxHeldFindingCount {
+		r.sendLocked(true)
+	}
+}
+
+// discardFindings forgets the held failures and warnings, before a scan that will find them again.
+func (r *protectReporter) discardFindings() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.failures, r.warnings, r.failureCount = nil, nil, 0
+	clear(r.failedPaths)
+}
+
+// addCommit also names each missing entry that no upload has reported.
+func (r *protectReporter) addCommit(progress *pb.CommitSnapshotProgress) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, path := range progress.MissingPaths {
+		if !r.failedPaths[string(path)] && r.failureCount <= maxHeldFindingCount {
+			r.addFailureLocked(string(path), errcode.New(errcode.Unavailable, "its content was not saved; run protect again"))
+		}
+	}
+	if progress.Snapshot != nil {
+		r.totals.SnapshotId, r.totals.Positions = progress.Snapshot.Id, []*pb.Position{progress.Position}
+	}
+}
+
+// sendLocked sends a message if anything has changed.
+func (r *protectReporter) sendLocked(sendsFindings bool) {
+	for {
+		message := proto.CloneOf(r.totals)
+		message.WorkCount = r.workCount.Load() + r.updater.workCount.Load()
+		if sendsFindings {
+			failureCount, warningCount := min(len(r.failures), maxPendingReportCount/2), min(len(r.warnings), maxPendingReportCount/2)
+			message.Failures, r.failures = r.failures[:failureCount], r.failures[failureCount:]
+			message.Warnings, r.warnings = r.warnings[:warningCount], r.warnings[warningCount:]
+		}
+		if !proto.Equal(message, r.lastMessage) {
+			_ = r.stream.Send(message) // A broken stream cancels the job's context.
+		}
+		r.totals.Positions = nil
+		r.lastMessage = proto.CloneOf(r.totals)
+		r.lastMessage.WorkCount = message.WorkCount
+		if !sendsFindings || len(r.failures)+len(r.warnings) == 0 {
+			return
+		}
+	}
+}

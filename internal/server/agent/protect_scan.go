@@ -1,0 +1,120 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
+)
+
+// maxFailedPathBytes keeps a pb.StageScanRequest under gRPC's limit of 4 MiB, beside maxScannedPathBytes.
+const (
+	maxFailedPathBytes  = 2 << 20
+	maxScannedPathBytes = 1 << 20
+)
+
+var errEpochEnded = errors.New("the index may have been restored or written by another process")
+
+var errWrittenDuringScan = errcode.New(errcode.Corrupt, "content changed: it was being rewritten during the scan")
+
+// failedPaths collects what one scan could not read. It is safe for concurrent use.
+type failedPaths struct {
+	mutex     sync.Mutex
+	paths     [][]byte
+	byteCount int
+}
+
+// addPath adds the directory of a path that is too long.
+func (f *failedPaths) addPath(path string) {
+	for len(path) > names.MaxPathSize {
+		path, _ = dataset.SplitPath(path)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.byteCount += len(path) + 4; f.byteCount <= maxFailedPathBytes {
+		f.paths = append(f.paths, []byte(path))
+	}
+}
+
+// scanTarget makes the index current for target and for what its symbolic links need. It passes the
+// scanned paths to visit in batches, and nothing changes the index until the last call has returned. A
+// nil result of confirmScan proves that no other process did either.
+func (j *protectJob) scanTarget(
+	ctx context.Context, target *protectTarget, visit func(*pb.StageScanRequest) error,
+) (confirmScan func(context.Context) error, _ error) {
+	name := target.collection.Name
+	u := j.getUpdater(name)
+	if monitor := j.getMonitor(name); monitor != nil {
+		monitor.interruptRound()
+	}
+	err := u.runExclusive(ctx, func(current *epoch) error {
+		collection := j.findCollection(name)
+		if refusal := u.registrationError.Load(); refusal != nil {
+			return *refusal
+		}
+		if collection.Unpublished {
+			return errcode.New(errcode.NotFound, "collection %q is unpublished, so it has nothing to protect", name)
+		}
+		j.reporter.discardFindings()
+		if err := j.scanInEpoch(ctx, indexUpdate{epoch: current, collection: collection}, string(target.path), visit); err != nil {
+			return err
+		}
+		// The core refuses this empty batch after a restore, an unpublish or another process's epoch.
+		sendErr := (&batcher{updater: u, session: current.session, collectionID: collection.Id}).sendBatch(ctx)
+		confirmScan = func(ctx context.Context) error {
+			_, err := current.session.Flush(ctx)
+			if err = cmp.Or(sendErr, err); err != nil && current.hasEnded() {
+				return errcode.New(errcode.Unavailable, "%w: %v", errEpochEnded, err)
+			}
+			return err
+		}
+		return nil
+	})
+	return confirmScan, err
+}
+
+func (j *protectJob) scanInEpoch(ctx context.Context, update indexUpdate, path string, visit func(*pb.StageScanRequest) error) error {
+	u, failed := j.getUpdater(update.collection.Name), &failedPaths{}
+	reportFailure := func(path string, err error) {
+		failed.addPath(path)
+		j.reporter.addFailure(path, err)
+	}
+	update.job = scan.Job{Counts: &scan.Counts{}, ReportFailure: reportFailure, ReportUnstable: func(path string) {
+		reportFailure(path, errWrittenDuringScan)
+		j.queueChange(u.name, path, 0)
+	}}
+	visitPaths := func(paths []string) error {
+		if failed.byteCount > maxFailedPathBytes {
+			return errcode.New(errcode.Other, "the scan could not read over %d paths, so no snapshot is recorded", len(failed.paths))
+		}
+		position, err := update.epoch.session.Flush(ctx)
+		for len(paths) > 0 && err == nil {
+			request := &pb.StageScanRequest{CollectionId: update.collection.Id, FailedPaths: failed.paths, IndexPosition: position}
+			for byteCount := 0; len(paths) > 0 && byteCount < maxScannedPathBytes; paths = paths[1:] {
+				request.Paths, byteCount = append(request.Paths, []byte(paths[0])), byteCount+len(paths[0])
+			}
+			err = visit(request)
+		}
+		return err
+	}
+	update.targets = map[string]scan.Scope{}
+	for ancestor := range names.WalkAncestors([]byte(path)) {
+		update.targets[string(ancestor)] = 0
+	}
+	update.targets[path] = scan.ScopeSubtree
+	if _, err := u.updateIndex(ctx, update); err != nil {
+		return err
+	}
+	if err := visitPaths([]string{path}); err != nil {
+		return err
+	}
+	update.targets = map[string]scan.Scope{path: scan.ScopeSubtree}
+	_, err := u.scanLinkTargets(ctx, update, visitPaths, j.reporter.addLinkWarning)
+	return err
+}

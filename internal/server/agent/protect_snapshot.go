@@ -1,0 +1,200 @@
+package agent
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+)
+
+const (
+	// maxStageAttemptCount bounds the scans of one protect. Only an unprotect or a restore aborts the second.
+	maxStageAttemptCount = 8
+	// stageTimeout bounds the silence of a core. It is below a command's default timeout, so that the
+	// user sees the core's reason.
+	stageTimeout = 45 * time.Second
+	// maxNarrowedTargetCount bounds the link targets that get the requested region one by one.
+	maxNarrowedTargetCount = 256
+)
+
+var errStageAborted = errcode.New(errcode.Unavailable, "other commands kept changing the collection's snapshots")
+
+// snapshotWriter takes one protect of a collection through its stages.
+type snapshotWriter struct {
+	*protectJob
+	target  *protectTarget
+	regions *regionPolicy
+	// targetRegions are those of the link targets outside target, by path, if a region was requested.
+	targetRegions  map[string]*regionPolicy
+	snapshots      pb.SnapshotsClient
+	firstStageID   uint64
+	hasLinkTargets bool
+}
+
+// saveSnapshot scans target, saves the content that has no copy, and commits a snapshot. If another command
+// aborts its stage, it finishes its uploads and scans again, and from then on other protects wait for it.
+func (j *protectJob) saveSnapshot(ctx context.Context, target *protectTarget, regions *regionPolicy) (err error) {
+	w := &snapshotWriter{
+		protectJob: j, target: target, regions: regions, targetRegions: map[string]*regionPolicy{},
+		snapshots: pb.NewSnapshotsClient(j.runtime.Core),
+	}
+	stageLock := j.getUpdater(target.collection.Name).stageLock
+	if err := stageLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	stage, err := w.openStage(ctx)
+	stageLock.Release(1)
+	if err == nil {
+		err = w.writeStage(ctx, stage)
+	}
+	if isSuperseded(err) {
+		if err := stageLock.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer stageLock.Release(1)
+	}
+	for attemptCount := 1; isSuperseded(err) && attemptCount < maxStageAttemptCount; attemptCount++ {
+		if stage, err = w.openStage(ctx); err == nil {
+			err = w.writeStage(ctx, stage)
+		}
+	}
+	for _, policy := range w.targetRegions {
+		if err == nil {
+			err = policy.confirmRegions(ctx)
+		}
+	}
+	return err
+}
+
+func isSuperseded(err error) bool {
+	return errors.Is(err, errStageAborted) || errors.Is(err, errEpochEnded)
+}
+
+func (w *snapshotWriter) openStage(ctx context.Context) (*pb.OpenStageResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, stageTimeout)
+	defer cancel()
+	stage, err := w.snapshots.OpenStage(ctx, &pb.OpenStageRequest{
+		CollectionId: w.target.collection.Id, RequestId: []byte(rand.Text()), Path: w.target.path,
+		RetainUntilNs: w.request.RetainUntilNs, FirstStageId: w.firstStageID,
+	})
+	w.firstStageID = cmp.Or(w.firstStageID, stage.GetStageId())
+	return stage, err
+}
+
+func (w *snapshotWriter) writeStage(ctx context.Context, stage *pb.OpenStageResponse) error {
+	// The uploads take their files from a queue, so that the index is locked only while it is compared.
+	unsaved := newFileQueue(w.runtime.Config.StateDirectories)
+	defer unsaved.discardFile()
+	uploads, uploadContext := errgroup.WithContext(ctx)
+	uploads.Go(func() error {
+		return w.saveFiles(ctx, w.target, w.regions, pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, unsaved.listFiles)
+	})
+	var offlinePath []byte
+	confirmScan, scanErr := w.scanTarget(uploadContext, w.target, func(request *pb.StageScanRequest) error {
+		request.StageId, request.OmittedPaths, request.RetainUntilNs = stage.StageId, stage.ReleasedPaths, w.request.RetainUntilNs
+		return w.stageScan(ctx, request, func(progress *pb.StageScanProgress) error {
+			if progress.OfflinePath != nil {
+				offlinePath = progress.OfflinePath
+			}
+			return unsaved.addFiles(progress.UnsavedFiles)
+		})
+	})
+	unsaved.closeQueue(scanErr)
+	if err := cmp.Or(uploads.Wait(), scanErr); err != nil {
+		return err
+	}
+	if err := confirmScan(ctx); err != nil {
+		return err
+	}
+	if offlinePath != nil {
+		return newOfflineError(offlinePath)
+	}
+	for _, path := range stage.ReleasedPaths {
+		if w.isScanned(path) {
+			w.reporter.addFailure(string(path), errcode.New(errcode.Conflict,
+				"left out, because unprotect released it during this protect; run protect again to save it"))
+		}
+	}
+	return w.commitStage(ctx, stage.StageId)
+}
+
+// isScanned reports whether the subtree at path overlaps the target or one of its link targets.
+func (w *snapshotWriter) isScanned(path []byte) bool {
+	return w.hasLinkTargets || names.IsWithin(path, w.target.path) || names.IsWithin(w.target.path, path)
+}
+
+// stageScan passes each unsaved file to visit, once unless a core fails.
+func (w *snapshotWriter) stageScan(ctx context.Context, request *pb.StageScanRequest, visit func(*pb.StageScanProgress) error) error {
+	isTarget := bytes.Equal(request.Paths[0], w.target.path)
+	if !isTarget {
+		w.hasLinkTargets = true
+		if err := w.narrowLinkTargets(ctx, request.Paths); err != nil {
+			return err
+		}
+	}
+	var pathCount uint64
+	// The files up to listedPath have been listed by an earlier call.
+	var listedPath, lastPath []byte
+	callCount := 0
+	open := func(ctx context.Context) (pb.Snapshots_StageScanClient, error) {
+		if callCount++; isTarget {
+			listedPath = lastPath
+		}
+		request.IsRetry = callCount > 1
+		return pb.NewSnapshotsClient(w.runtime.Core.WithLane(bulkLane)).StageScan(ctx, request)
+	}
+	err := watchdog.ReadStream(ctx, stageTimeout, open, func(progress *pb.StageScanProgress) error {
+		w.getUpdater(w.target.collection.Name).workCount.Add(1)
+		pathCount = max(pathCount, progress.PathCount)
+		progress.UnsavedFiles = slices.DeleteFunc(progress.UnsavedFiles, func(file *pb.FileVersion) bool {
+			if bytes.Compare(file.Path, lastPath) > 0 {
+				lastPath = file.Path
+			}
+			return bytes.Compare(file.Path, listedPath) <= 0
+		})
+		return visit(progress)
+	})
+	if err == nil && isTarget && pathCount == 0 && len(w.target.path) > 0 {
+		return errcode.New(errcode.NotFound, "%q does not exist, or is excluded", w.request.Name+":"+string(w.target.path))
+	}
+	return err
+}
+
+// narrowLinkTargets gives the requested region, if there is one, to the targets of links.
+func (w *snapshotWriter) narrowLinkTargets(ctx context.Context, paths [][]byte) (err error) {
+	for _, path := range paths {
+		if w.request.Region == "" || w.targetRegions[string(path)] != nil || err != nil {
+			continue
+		}
+		if len(w.targetRegions) == maxNarrowedTargetCount {
+			return errcode.New(errcode.Invalid, "the links in %q have over %d targets outside it, such as %q: "+
+				"use --region with a directory that holds both", w.target.path, maxNarrowedTargetCount, path)
+		}
+		w.targetRegions[string(path)], err = w.beginRegionPolicy(ctx, w.request, w.target.collection, path)
+	}
+	return err
+}
+
+func (w *snapshotWriter) commitStage(ctx context.Context, stageID uint64) error {
+	open := func(ctx context.Context) (pb.Snapshots_CommitSnapshotClient, error) {
+		return w.snapshots.CommitSnapshot(ctx, &pb.CommitSnapshotRequest{CollectionId: w.target.collection.Id, StageId: stageID})
+	}
+	return watchdog.ReadStream(ctx, stageTimeout, open, func(progress *pb.CommitSnapshotProgress) error {
+		w.reporter.workCount.Add(1)
+		if progress.IsAborted {
+			return errStageAborted
+		}
+		w.reporter.addCommit(progress)
+		return nil
+	})
+}
