@@ -100,6 +100,8 @@ func (c *Client) GetUser() string { return c.profile.Principal.GetAddress() }
 // Target is a file or a subtree of a collection or project.
 type Target struct {
 	Name, Path string
+	// Tag, if set, selects a tagged version of a project for Stat, List, Fetch and OpenFile.
+	Tag string
 }
 
 // ParseTarget parses NAME:PATH. It removes empty and "." components from PATH.
@@ -111,6 +113,9 @@ func ParseTarget(text string) (Target, error) {
 func (t Target) String() string { return t.Name + ":" + t.Path }
 
 func (t Target) validateFields() error {
+	if t.Tag != "" {
+		return errcode.New(errcode.Invalid, "the operation on %q takes no tag, but has %.80q", t.Name, t.Tag)
+	}
 	return errors.Join(names.ValidateName(t.Name), names.ValidatePrefix([]byte(t.Path)))
 }
 

@@ -90,7 +90,7 @@ func toFetchResult(counters *fetch.Counters) FetchResult {
 func (c *Client) Fetch(ctx context.Context, target Target, outputDirectory string, options FetchOptions) (FetchResult, error) {
 	source, err := options.Source.parseSource()
 	if err == nil {
-		err = target.validateFields()
+		err = c.checkReadTarget(ctx, target)
 	}
 	if err == nil && outputDirectory == "" {
 		err = errcode.New(errcode.Invalid, "the output directory is empty")
@@ -137,7 +137,7 @@ type OpenOptions struct {
 func (c *Client) OpenFile(ctx context.Context, target Target, options OpenOptions) (*File, error) {
 	source, err := options.Source.parseSource()
 	if err == nil {
-		err = target.validateFields()
+		err = c.checkReadTarget(ctx, target)
 	}
 	if err != nil {
 		return nil, err
@@ -161,6 +161,6 @@ func (f *File) WriteRange(ctx context.Context, output io.Writer, offset, length 
 
 func newFetchQuery(target Target, at time.Time, snapshotID uint64) *pb.ResolveFetchRequest {
 	return &pb.ResolveFetchRequest{
-		Name: target.Name, Path: []byte(target.Path), AtNs: toNanos(at), SnapshotId: toSnapshotID(snapshotID),
+		Name: target.getTaggedName(), Path: []byte(target.Path), AtNs: toNanos(at), SnapshotId: toSnapshotID(snapshotID),
 	}
 }

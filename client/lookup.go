@@ -44,6 +44,8 @@ type Entry struct {
 	Missing bool
 	// Superseded is set if the origin no longer has this version.
 	Superseded bool
+	// Withdrawn is set for an item that stays in the list of a frozen project or a tag, but cannot be read.
+	Withdrawn bool
 	// These describe the durable copy, and are zero where they do not apply.
 	Region                                string
 	ProtectTime, RetainUntil, DeleteAfter time.Time
@@ -55,7 +57,8 @@ func toEntry(entry *pb.Entry) Entry {
 		Path: string(entry.GetPath()), Type: TypeFile, Size: file.GetSize(), Hash: hex.EncodeToString(file.GetHash()),
 		Mode: fs.FileMode(file.GetMode()) & fs.ModePerm, Durable: entry.GetDurable(), Superseded: entry.GetSuperseded(),
 		CopyLost: entry.GetIsCopyLost(), Missing: errcode.Code(entry.GetFailure().GetCode()) == errcode.Corrupt,
-		Region: entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),
+		Withdrawn: entry.GetIsWithdrawn(),
+		Region:    entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),
 		RetainUntil: fromNanos(entry.GetRetainUntilNs()), DeleteAfter: fromNanos(entry.GetDeleteAfterNs()),
 	}
 	if len(file.GetHash()) > 0 || file.GetMtimeNs() != 0 {
@@ -73,11 +76,11 @@ func toEntry(entry *pb.Entry) Entry {
 // Stat looks up one entry at the nearest replica. The second result is an upper bound of how far
 // that replica lags.
 func (c *Client) Stat(ctx context.Context, target Target) (Entry, time.Duration, error) {
-	if err := target.validateFields(); err != nil {
+	if err := c.checkReadTarget(ctx, target); err != nil {
 		return Entry{}, 0, err
 	}
 	reply, err := lookUp(ctx, c, func(ctx context.Context, consistency *pb.Consistency) (*pb.StatResponse, error) {
-		return c.lookups.Stat(ctx, &pb.StatRequest{Name: target.Name, Path: []byte(target.Path), Consistency: consistency})
+		return c.lookups.Stat(ctx, &pb.StatRequest{Name: target.getTaggedName(), Path: []byte(target.Path), Consistency: consistency})
 	})
 	if err != nil {
 		return Entry{}, 0, err
@@ -109,12 +112,12 @@ func (c *Client) List(ctx context.Context, target Target, options ListOptions) i
 		startAfter, consistency := []byte(options.StartAfter), c.positions.getConsistency()
 		isSnapshot := !options.At.IsZero() || options.SnapshotID != 0
 		consistency.Linearizable = options.Linearizable || isSnapshot
-		pin := &fetch.VersionPin{Name: target.Name, GetName: func(ctx context.Context) (*pb.NameInfo, error) {
-			return c.catalog.GetName(ctx, &pb.GetNameRequest{Name: target.Name, Consistency: consistency})
+		pin := &fetch.VersionPin{Name: target.getTaggedName(), GetName: func(ctx context.Context) (*pb.NameInfo, error) {
+			return c.catalog.GetName(ctx, &pb.GetNameRequest{Name: target.getTaggedName(), Consistency: consistency})
 		}}
 		open := func(ctx context.Context) (pb.Catalog_ListClient, error) {
 			return c.catalog.List(ctx, &pb.ListRequest{
-				Name: target.Name, Path: []byte(target.Path), Consistency: consistency, Version: pin.Version,
+				Name: target.getTaggedName(), Path: []byte(target.Path), Consistency: consistency, Version: pin.Version,
 				Recursive: options.Recursive, IncludeVersions: options.Versions, StartAfter: startAfter,
 				AtNs: toNanos(options.At), SnapshotId: toSnapshotID(options.SnapshotID),
 			})
@@ -133,7 +136,7 @@ func (c *Client) List(ctx context.Context, target Target, options ListOptions) i
 			}
 			return nil
 		}
-		err := target.validateFields()
+		err := c.checkReadTarget(ctx, target)
 		if err == nil {
 			err = fetch.ReadListing(ctx, c.options.Timeout, pin, open, visit)
 		}

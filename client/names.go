@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,7 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
-	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/checksums"
 )
 
 // Unpublish empties the index of a collection. Its originals and durable copies stay intact.
@@ -47,35 +46,45 @@ func (c *Client) changeName(
 	return c.positions.recordPositions(reply.GetPositions())
 }
 
-var manifestEscaper = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
-
 // WriteManifest writes one line for each regular file of project, in the format that
 // `b3sum --check` reads in the output directory of a fetch. It returns the number of lines, and the
 // BLAKE3 hash of the manifest in hexadecimal.
 func (c *Client) WriteManifest(ctx context.Context, project string, output io.Writer) (fileCount uint64, manifestHash string, err error) {
+	return c.WriteVersionManifest(ctx, project, output, ManifestOptions{})
+}
+
+// ManifestOptions configure WriteVersionManifest.
+type ManifestOptions struct {
+	// Tag is empty for the current version.
+	Tag string
+	// ReportWithdrawn, if set, is called with the path of each withdrawn file, which keeps its line.
+	ReportWithdrawn func(path string)
+}
+
+// WriteVersionManifest is WriteManifest with options.
+func (c *Client) WriteVersionManifest(
+	ctx context.Context, project string, output io.Writer, options ManifestOptions,
+) (fileCount uint64, manifestHash string, err error) {
 	if _, err := c.GetProject(ctx, project); err != nil {
 		return 0, "", err
 	}
-	hasher := content.NewHasher()
-	output = io.MultiWriter(hasher, output)
-	for entry, err := range c.List(ctx, Target{Name: project}, ListOptions{Recursive: true, Linearizable: true}) {
+	manifest, target := checksums.NewWriter(output), Target{Name: project, Tag: options.Tag}
+	for entry, err := range c.List(ctx, target, ListOptions{Recursive: true, Linearizable: true}) {
 		if err != nil {
 			return 0, "", err
 		}
 		if entry.Type != TypeFile {
 			continue
 		}
-		line := entry.Hash + "  " + manifestEscaper.Replace(entry.Path) + "\n"
-		if strings.Contains(line, `\`) {
-			line = `\` + line
-		}
-		if _, err := io.WriteString(output, line); err != nil {
+		if err := manifest.AddFile(entry.Path, entry.Hash); err != nil {
 			return 0, "", err
 		}
-		fileCount++
+		if entry.Withdrawn && options.ReportWithdrawn != nil {
+			options.ReportWithdrawn(entry.Path)
+		}
 	}
-	hash := hasher.Sum()
-	return fileCount, hex.EncodeToString(hash[:]), nil
+	fileCount, hash := manifest.GetSummary()
+	return fileCount, hex.EncodeToString(hash), nil
 }
 
 // AuditRecord is one change of a name, or one authorized read through it.

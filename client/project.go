@@ -90,7 +90,7 @@ func newRequestID() []byte {
 
 // changeProject makes one mutation, which takes effect at most once however often it is retried.
 func (c *Client) changeProject(ctx context.Context, call projectCall, request *pb.ProjectRequest) (*pb.ProjectResponse, error) {
-	if err := names.ValidateName(request.GetProject()); err != nil {
+	if _, _, err := names.ParseTaggedName(request.GetProject()); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
@@ -142,6 +142,8 @@ type ItemOptions struct {
 	// At and SnapshotID make AddFiles pin the versions of a snapshot, which they select as for Fetch.
 	At         time.Time
 	SnapshotID uint64
+	// Tag, if set, makes RemoveFiles withdraw the files from that tag only.
+	Tag string
 	// ReportFailure, if set, is called for each path that selects no file. The others take effect.
 	ReportFailure func(FileFailure)
 }
@@ -168,7 +170,7 @@ func (c *Client) AddFiles(ctx context.Context, project string, targets []Target,
 }
 
 // RemoveFiles revokes the files beneath paths, each COLLECTION or COLLECTION/PATH, and returns their
-// number.
+// number. It also withdraws them from every tag. Only their collection's owner withdraws from a frozen project.
 func (c *Client) RemoveFiles(ctx context.Context, project string, paths []string, options ItemOptions) (fileCount uint64, err error) {
 	converted := make([]*pb.ProjectPath, len(paths))
 	for i, projectPath := range paths {
@@ -178,7 +180,11 @@ func (c *Client) RemoveFiles(ctx context.Context, project string, paths []string
 		}
 		converted[i] = &pb.ProjectPath{Collection: collection, Path: path}
 	}
-	return c.changeItems(ctx, c.catalog.RemoveItems, project, converted, options)
+	if err := c.checkTag(ctx, project, options.Tag); err != nil {
+		return 0, err
+	}
+	fileCount, err = c.changeItems(ctx, c.catalog.RemoveItems, names.JoinTaggedName(project, options.Tag), converted, options)
+	return fileCount, c.explainFrozenRefusal(ctx, project, err)
 }
 
 func (c *Client) changeItems(ctx context.Context, call projectCall, project string, paths []*pb.ProjectPath, options ItemOptions) (fileCount uint64, err error) {
@@ -206,12 +212,6 @@ func (c *Client) changeItems(ctx context.Context, call projectCall, project stri
 func (c *Client) UpdateFiles(ctx context.Context, project string) (fileCount uint64, err error) {
 	reply, err := c.changeProject(ctx, c.guardCall(ctx, project, c.catalog.UpdateItems), &pb.ProjectRequest{Project: project})
 	return reply.GetFileCount(), err
-}
-
-// FreezeProject makes the file list of project immutable.
-func (c *Client) FreezeProject(ctx context.Context, project string) error {
-	_, err := c.changeProject(ctx, c.guardCall(ctx, project, c.catalog.FreezeProject), &pb.ProjectRequest{Project: project})
-	return err
 }
 
 // validateText rejects what a protobuf string cannot hold.

@@ -147,6 +147,7 @@ func (r *protectRun) checkForeignCollection(ctx context.Context, collection *pb.
 func (r *protectRun) checkForeignCopy(entry Entry, refusal error) error {
 	sites := r.client.profile.Trust.GetDirectory().GetSites()
 	switch {
+	case entry.Withdrawn:
 	case !entry.Durable:
 		return refusal
 	case r.options.Region != "" && !region.IsInside(sites, entry.Region, r.options.Region):

@@ -84,7 +84,12 @@ func runOtherCommands(t *testing.T, federation *simtest.Federation) {
 	const joiningSite = "site07"
 	runAsOwner := func(arguments ...string) { federation.RunAsUser(t, ownerSite, arguments...) }
 	publishFiles(t, federation, "data", map[string][]byte{"changing": fileVersions[0]})
+	runAsOwner("project", "tag", "study", "v1", "--allow-unprotected")
 	runAsOwner("project", "update", "study")
+	runAsOwner("project", "tag", "study", "v2", "--allow-unprotected")
+	runAsOwner("project", "remove", "study", "data/changing", "--tag", "v1")
+	runAsOwner("project", "remove", "paper", "cited/a")
+	runAsOwner("project", "tag", "study", "v1", "--delete")
 	runAsOwner("protect", "study:")
 	runAsOwner("unprotect", "released:", "--undo")
 	runAsOwner("unprotect", "released:")

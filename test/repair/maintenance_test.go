@@ -101,7 +101,7 @@ func TestUnprotectDeletesOnlyAfterTheRetentionPeriod(t *testing.T) {
 	freezeFile := func(project, path string) {
 		federation.RunAsUser(t, owner, "project", "create", project)
 		federation.RunAsUser(t, owner, "project", "add", project, "data:"+path)
-		federation.RunAsUser(t, owner, "project", "freeze", project)
+		federation.RunAsUser(t, owner, "project", "freeze", project, "--allow-unprotected")
 	}
 	freezeFile("cited", "file3")
 	federation.RequireExit(t, 3, federation.GetUserProfile("site02"), "unprotect", "data:")

@@ -118,7 +118,7 @@ func TestFrozenProjectKeepsItsFiles(t *testing.T) {
 	s.changeSource()
 	s.requireExit(3, owner, "project", "update", "study")
 	s.requireExit(3, owner, "project", "add", "study", "data:")
-	s.requireExit(3, owner, "project", "remove", "study", "data/kept.csv")
+	s.requireExit(3, reader, "project", "remove", "study", "data/kept.csv")
 	result, _ := s.RunCommand(t.Context(), s.GetUserProfile(owner), "unprotect", "data:raw/deleted.bin")
 	require.NotZero(t, result.ExitCode)
 	require.Contains(t, string(result.Stderr), "frozen")

@@ -28,12 +28,14 @@ type AuditRecord struct {
 	// NAME@SITE that acted. Empty for an expiry or a restore.
 	User string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	// Changes: publish, unpublish, create, add, remove, grant, revoke, expire, freeze, transfer,
-	// approve-transfer, restore.
+	// approve-transfer, restore, tag, delete-tag.
 	// Changes of durable copies: protect, retain, unprotect, undo-unprotect.
 	// Reads: fetch, read-origin, read-fragments, read-keys.
 	Action    string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
 	Name      string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	IsProject bool   `protobuf:"varint,5,opt,name=is_project,json=isProject,proto3" json:"is_project,omitempty"`
+	// The tag that was created, deleted, withdrawn from or read.
+	Tag string `protobuf:"bytes,90,opt,name=tag,proto3" json:"tag,omitempty"`
 	// Paths within name.
 	Paths            [][]byte `protobuf:"bytes,6,rep,name=paths,proto3" json:"paths,omitempty"`
 	OmittedPathCount uint64   `protobuf:"varint,7,opt,name=omitted_path_count,json=omittedPathCount,proto3" json:"omitted_path_count,omitempty"`
@@ -116,6 +118,13 @@ func (x *AuditRecord) GetIsProject() bool {
 		return x.IsProject
 	}
 	return false
+}
+
+func (x *AuditRecord) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
 }
 
 func (x *AuditRecord) GetPaths() [][]byte {
@@ -354,14 +363,15 @@ var File_fedstore_v1_audit_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/audit.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\x94\x03\n" +
+	"\x17fedstore/v1/audit.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xa6\x03\n" +
 	"\vAuditRecord\x12\x17\n" +
 	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
 	"\x06action\x18\x03 \x01(\tR\x06action\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"is_project\x18\x05 \x01(\bR\tisProject\x12\x14\n" +
+	"is_project\x18\x05 \x01(\bR\tisProject\x12\x10\n" +
+	"\x03tag\x18Z \x01(\tR\x03tag\x12\x14\n" +
 	"\x05paths\x18\x06 \x03(\fR\x05paths\x12,\n" +
 	"\x12omitted_path_count\x18\a \x01(\x04R\x10omittedPathCount\x12\x1f\n" +
 	"\vtarget_user\x18\b \x01(\tR\n" +

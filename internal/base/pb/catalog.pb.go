@@ -149,7 +149,9 @@ type Entry struct {
 	// The entry is a copy outside snapshots, for which no deletion is recorded.
 	IsFromBase bool `protobuf:"varint,51,opt,name=is_from_base,json=isFromBase,proto3" json:"is_from_base,omitempty"`
 	// Only with is_for_protect: a project's protect refers to the copy.
-	IsPinned      bool `protobuf:"varint,52,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	IsPinned bool `protobuf:"varint,52,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	// The item stays in the manifest of a frozen project or a tag, but cannot be read.
+	IsWithdrawn   bool `protobuf:"varint,90,opt,name=is_withdrawn,json=isWithdrawn,proto3" json:"is_withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *Entry) GetIsFromBase() bool {
 func (x *Entry) GetIsPinned() bool {
 	if x != nil {
 		return x.IsPinned
+	}
+	return false
+}
+
+func (x *Entry) GetIsWithdrawn() bool {
+	if x != nil {
+		return x.IsWithdrawn
 	}
 	return false
 }
@@ -1512,7 +1521,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
 	"\vConsistency\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
-	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xf6\x03\n" +
+	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\x99\x04\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x18\n" +
@@ -1532,7 +1541,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\afailure\x182 \x01(\v2\x14.fedstore.v1.FailureR\afailure\x12 \n" +
 	"\fis_from_base\x183 \x01(\bR\n" +
 	"isFromBase\x12\x1b\n" +
-	"\tis_pinned\x184 \x01(\bR\bisPinned\"`\n" +
+	"\tis_pinned\x184 \x01(\bR\bisPinned\x12!\n" +
+	"\fis_withdrawn\x18Z \x01(\bR\visWithdrawn\"`\n" +
 	"\x0eGetNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x18.fedstore.v1.ConsistencyR\vconsistency\"u\n" +

@@ -91,6 +91,8 @@ type SharingCommand struct {
 	//	*SharingCommand_TransferName
 	//	*SharingCommand_AbandonStages
 	//	*SharingCommand_ApproveTransfer
+	//	*SharingCommand_AcceptHold
+	//	*SharingCommand_DeleteTag
 	Command isSharingCommand_Command `protobuf_oneof:"command"`
 	// The caller, if any. The command fails if its credentials are revoked.
 	Actor *Subject `protobuf:"bytes,16,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -267,6 +269,24 @@ func (x *SharingCommand) GetApproveTransfer() *TransferApproval {
 	return nil
 }
 
+func (x *SharingCommand) GetAcceptHold() *HeldVersion {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_AcceptHold); ok {
+			return x.AcceptHold
+		}
+	}
+	return nil
+}
+
+func (x *SharingCommand) GetDeleteTag() string {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_DeleteTag); ok {
+			return x.DeleteTag
+		}
+	}
+	return ""
+}
+
 func (x *SharingCommand) GetActor() *Subject {
 	if x != nil {
 		return x.Actor
@@ -326,6 +346,7 @@ type SharingCommand_ExpireGrants struct {
 }
 
 type SharingCommand_FreezeProject struct {
+	// Version 1 only.
 	FreezeProject *Empty `protobuf:"bytes,12,opt,name=freeze_project,json=freezeProject,proto3,oneof"`
 }
 
@@ -341,6 +362,14 @@ type SharingCommand_AbandonStages struct {
 type SharingCommand_ApproveTransfer struct {
 	// user is the approving administrator.
 	ApproveTransfer *TransferApproval `protobuf:"bytes,15,opt,name=approve_transfer,json=approveTransfer,proto3,oneof"`
+}
+
+type SharingCommand_AcceptHold struct {
+	AcceptHold *HeldVersion `protobuf:"bytes,90,opt,name=accept_hold,json=acceptHold,proto3,oneof"`
+}
+
+type SharingCommand_DeleteTag struct {
+	DeleteTag string `protobuf:"bytes,91,opt,name=delete_tag,json=deleteTag,proto3,oneof"`
 }
 
 func (*SharingCommand_RegisterCollection) isSharingCommand_Command() {}
@@ -367,6 +396,10 @@ func (*SharingCommand_AbandonStages) isSharingCommand_Command() {}
 
 func (*SharingCommand_ApproveTransfer) isSharingCommand_Command() {}
 
+func (*SharingCommand_AcceptHold) isSharingCommand_Command() {}
+
+func (*SharingCommand_DeleteTag) isSharingCommand_Command() {}
+
 // SharingResult is the result of a SharingCommand. project omits its grants.
 type SharingResult struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -379,6 +412,7 @@ type SharingResult struct {
 	MissingApprovalCount uint32 `protobuf:"varint,5,opt,name=missing_approval_count,json=missingApprovalCount,proto3" json:"missing_approval_count,omitempty"`
 	// What add_grant has stored, from federation version 2 on.
 	Grant         *Grant `protobuf:"bytes,110,opt,name=grant,proto3" json:"grant,omitempty"`
+	Tag           *Tag   `protobuf:"bytes,90,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +485,13 @@ func (x *SharingResult) GetMissingApprovalCount() uint32 {
 func (x *SharingResult) GetGrant() *Grant {
 	if x != nil {
 		return x.Grant
+	}
+	return nil
+}
+
+func (x *SharingResult) GetTag() *Tag {
+	if x != nil {
+		return x.Tag
 	}
 	return nil
 }
@@ -732,7 +773,8 @@ func (x *ProjectStage) GetOmittedPathCount() uint64 {
 	return 0
 }
 
-// AbandonedStages can no longer be published, so their items may be deleted.
+// AbandonedStages can no longer be published, so their items may be deleted. A HoldAttempt is
+// aborted in the same way.
 type AbandonedStages struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ProjectId     uint64                 `protobuf:"varint,1,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
@@ -786,8 +828,10 @@ func (x *AbandonedStages) GetStageIds() []uint64 {
 }
 
 type ProjectRemoval struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Paths         []*ProjectPath         `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Paths []*ProjectPath         `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Withdraws the paths from this tag only.
+	Tag           string `protobuf:"bytes,90,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -829,6 +873,208 @@ func (x *ProjectRemoval) GetPaths() []*ProjectPath {
 	return nil
 }
 
+func (x *ProjectRemoval) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
+// Tag names one version of a project's items.
+type Tag struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The project version that created the tag.
+	Id          uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	ItemVersion uint64 `protobuf:"varint,3,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
+	TimeNs      int64  `protobuf:"varint,4,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// Regular files, which are the lines of the manifest.
+	FileCount     uint64 `protobuf:"varint,5,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	ManifestHash  []byte `protobuf:"bytes,6,opt,name=manifest_hash,json=manifestHash,proto3" json:"manifest_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tag) Reset() {
+	*x = Tag{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tag) ProtoMessage() {}
+
+func (x *Tag) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tag.ProtoReflect.Descriptor instead.
+func (*Tag) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Tag) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Tag) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Tag) GetItemVersion() uint64 {
+	if x != nil {
+		return x.ItemVersion
+	}
+	return 0
+}
+
+func (x *Tag) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *Tag) GetFileCount() uint64 {
+	if x != nil {
+		return x.FileCount
+	}
+	return 0
+}
+
+func (x *Tag) GetManifestHash() []byte {
+	if x != nil {
+		return x.ManifestHash
+	}
+	return nil
+}
+
+// HeldVersion tags or freezes the items for which an attempt has committed holds.
+type HeldVersion struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AttemptId uint64                 `protobuf:"varint,1,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	// Without id and time_ns. An empty name freezes the project.
+	Tag           *Tag `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldVersion) Reset() {
+	*x = HeldVersion{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldVersion) ProtoMessage() {}
+
+func (x *HeldVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldVersion.ProtoReflect.Descriptor instead.
+func (*HeldVersion) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HeldVersion) GetAttemptId() uint64 {
+	if x != nil {
+		return x.AttemptId
+	}
+	return 0
+}
+
+func (x *HeldVersion) GetTag() *Tag {
+	if x != nil {
+		return x.Tag
+	}
+	return nil
+}
+
+// ProjectWithdrawal makes items unreadable in a frozen project and in tags. They stay in the manifest.
+type ProjectWithdrawal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 covers every version of the items that is older than the withdrawal.
+	TagId         uint64                       `protobuf:"varint,1,opt,name=tag_id,json=tagId,proto3" json:"tag_id,omitempty"`
+	Removals      []*ProjectItemChange_Removal `protobuf:"bytes,2,rep,name=removals,proto3" json:"removals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProjectWithdrawal) Reset() {
+	*x = ProjectWithdrawal{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProjectWithdrawal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProjectWithdrawal) ProtoMessage() {}
+
+func (x *ProjectWithdrawal) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProjectWithdrawal.ProtoReflect.Descriptor instead.
+func (*ProjectWithdrawal) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ProjectWithdrawal) GetTagId() uint64 {
+	if x != nil {
+		return x.TagId
+	}
+	return 0
+}
+
+func (x *ProjectWithdrawal) GetRemovals() []*ProjectItemChange_Removal {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
 // ProjectItemChange is the stored change of one project version: a stage or removals.
 type ProjectItemChange struct {
 	state         protoimpl.MessageState       `protogen:"open.v1"`
@@ -840,7 +1086,7 @@ type ProjectItemChange struct {
 
 func (x *ProjectItemChange) Reset() {
 	*x = ProjectItemChange{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +1098,7 @@ func (x *ProjectItemChange) String() string {
 func (*ProjectItemChange) ProtoMessage() {}
 
 func (x *ProjectItemChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +1111,7 @@ func (x *ProjectItemChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectItemChange.ProtoReflect.Descriptor instead.
 func (*ProjectItemChange) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProjectItemChange) GetStageId() uint64 {
@@ -905,7 +1151,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1163,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1176,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Collection) GetId() uint64 {
@@ -1029,7 +1275,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1287,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1300,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Grant) GetUser() string {
@@ -1098,13 +1344,16 @@ type Project struct {
 	Frozen bool `protobuf:"varint,10,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// Latest version that removed paths, from federation version 2 on.
 	RemovalVersion uint64 `protobuf:"varint,110,opt,name=removal_version,json=removalVersion,proto3" json:"removal_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Latest version that withdrew items or deleted a tag, after which holds may end.
+	HoldVersion   uint64 `protobuf:"varint,90,opt,name=hold_version,json=holdVersion,proto3" json:"hold_version,omitempty"`
+	TagCount      uint32 `protobuf:"varint,91,opt,name=tag_count,json=tagCount,proto3" json:"tag_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Project) Reset() {
 	*x = Project{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1365,7 @@ func (x *Project) String() string {
 func (*Project) ProtoMessage() {}
 
 func (x *Project) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1378,7 @@ func (x *Project) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Project.ProtoReflect.Descriptor instead.
 func (*Project) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Project) GetId() uint64 {
@@ -1209,6 +1458,20 @@ func (x *Project) GetRemovalVersion() uint64 {
 	return 0
 }
 
+func (x *Project) GetHoldVersion() uint64 {
+	if x != nil {
+		return x.HoldVersion
+	}
+	return 0
+}
+
+func (x *Project) GetTagCount() uint32 {
+	if x != nil {
+		return x.TagCount
+	}
+	return 0
+}
+
 type ProjectItemChange_Removal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -1219,7 +1482,7 @@ type ProjectItemChange_Removal struct {
 
 func (x *ProjectItemChange_Removal) Reset() {
 	*x = ProjectItemChange_Removal{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1494,7 @@ func (x *ProjectItemChange_Removal) String() string {
 func (*ProjectItemChange_Removal) ProtoMessage() {}
 
 func (x *ProjectItemChange_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1507,7 @@ func (x *ProjectItemChange_Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectItemChange_Removal.ProtoReflect.Descriptor instead.
 func (*ProjectItemChange_Removal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{8, 0}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *ProjectItemChange_Removal) GetCollectionId() uint64 {
@@ -1265,7 +1528,7 @@ var File_fedstore_v1_sharing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x19fedstore/v1/options.proto\"\xc7\a\n" +
+	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x19fedstore/v1/options.proto\"\xb1\b\n" +
 	"\x0eSharingCommand\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1282,12 +1545,16 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x0efreeze_project\x18\f \x01(\v2\x12.fedstore.v1.EmptyH\x00R\rfreezeProject\x12%\n" +
 	"\rtransfer_name\x18\r \x01(\tH\x00R\ftransferName\x12E\n" +
 	"\x0eabandon_stages\x18\x0e \x01(\v2\x1c.fedstore.v1.AbandonedStagesH\x00R\rabandonStages\x12J\n" +
-	"\x10approve_transfer\x18\x0f \x01(\v2\x1d.fedstore.v1.TransferApprovalH\x00R\x0fapproveTransfer\x12*\n" +
+	"\x10approve_transfer\x18\x0f \x01(\v2\x1d.fedstore.v1.TransferApprovalH\x00R\x0fapproveTransfer\x12A\n" +
+	"\vaccept_hold\x18Z \x01(\v2\x18.fedstore.v1.HeldVersionB\x04\x88\xb5\x18\x02H\x00R\n" +
+	"acceptHold\x12%\n" +
+	"\n" +
+	"delete_tag\x18[ \x01(\tB\x04\x88\xb5\x18\x02H\x00R\tdeleteTag\x12*\n" +
 	"\x05actor\x18\x10 \x01(\v2\x14.fedstore.v1.SubjectR\x05actor\x12#\n" +
 	"\n" +
 	"keeps_role\x18n \x01(\bB\x04\x88\xb5\x18\x02R\tkeepsRole\x12'\n" +
 	"\fkeeps_expiry\x18o \x01(\bB\x04\x88\xb5\x18\x02R\vkeepsExpiryB\t\n" +
-	"\acommand\"\x91\x02\n" +
+	"\acommand\"\xb5\x02\n" +
 	"\rSharingResult\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.fedstore.v1.CollectionR\n" +
@@ -1297,7 +1564,8 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
 	"file_count\x18\x04 \x01(\x04R\tfileCount\x124\n" +
 	"\x16missing_approval_count\x18\x05 \x01(\rR\x14missingApprovalCount\x12(\n" +
-	"\x05grant\x18n \x01(\v2\x12.fedstore.v1.GrantR\x05grant\"\\\n" +
+	"\x05grant\x18n \x01(\v2\x12.fedstore.v1.GrantR\x05grant\x12\"\n" +
+	"\x03tag\x18Z \x01(\v2\x10.fedstore.v1.TagR\x03tag\"\\\n" +
 	"\x10TransferApproval\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
 	"\tnew_owner\x18\x02 \x01(\tR\bnewOwner\x12\x17\n" +
@@ -1326,9 +1594,25 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x0fAbandonedStages\x12\x1d\n" +
 	"\n" +
 	"project_id\x18\x01 \x01(\x04R\tprojectId\x12\x1b\n" +
-	"\tstage_ids\x18\x02 \x03(\x04R\bstageIds\"@\n" +
+	"\tstage_ids\x18\x02 \x03(\x04R\bstageIds\"X\n" +
 	"\x0eProjectRemoval\x12.\n" +
-	"\x05paths\x18\x01 \x03(\v2\x18.fedstore.v1.ProjectPathR\x05paths\"\xb6\x01\n" +
+	"\x05paths\x18\x01 \x03(\v2\x18.fedstore.v1.ProjectPathR\x05paths\x12\x16\n" +
+	"\x03tag\x18Z \x01(\tB\x04\x88\xb5\x18\x02R\x03tag\"\xa9\x01\n" +
+	"\x03Tag\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
+	"\fitem_version\x18\x03 \x01(\x04R\vitemVersion\x12\x17\n" +
+	"\atime_ns\x18\x04 \x01(\x03R\x06timeNs\x12\x1d\n" +
+	"\n" +
+	"file_count\x18\x05 \x01(\x04R\tfileCount\x12#\n" +
+	"\rmanifest_hash\x18\x06 \x01(\fR\fmanifestHash\"P\n" +
+	"\vHeldVersion\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x01 \x01(\x04R\tattemptId\x12\"\n" +
+	"\x03tag\x18\x02 \x01(\v2\x10.fedstore.v1.TagR\x03tag\"n\n" +
+	"\x11ProjectWithdrawal\x12\x15\n" +
+	"\x06tag_id\x18\x01 \x01(\x04R\x05tagId\x12B\n" +
+	"\bremovals\x18\x02 \x03(\v2&.fedstore.v1.ProjectItemChange.RemovalR\bremovals\"\xb6\x01\n" +
 	"\x11ProjectItemChange\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\x04R\astageId\x12B\n" +
 	"\bremovals\x18\x02 \x03(\v2&.fedstore.v1.ProjectItemChange.RemovalR\bremovals\x1aB\n" +
@@ -1356,7 +1640,7 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.fedstore.v1.GrantRoleR\x04role\x12\x1d\n" +
 	"\n" +
-	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\xf8\x02\n" +
+	"expires_ns\x18\x03 \x01(\x03R\texpiresNs\"\xb8\x03\n" +
 	"\aProject\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1369,7 +1653,9 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\tpositions\x18\t \x03(\v2\x15.fedstore.v1.PositionR\tpositions\x12\x16\n" +
 	"\x06frozen\x18\n" +
 	" \x01(\bR\x06frozen\x12'\n" +
-	"\x0fremoval_version\x18n \x01(\x04R\x0eremovalVersion*:\n" +
+	"\x0fremoval_version\x18n \x01(\x04R\x0eremovalVersion\x12!\n" +
+	"\fhold_version\x18Z \x01(\x04R\vholdVersion\x12\x1b\n" +
+	"\ttag_count\x18[ \x01(\rR\btagCount*:\n" +
 	"\tGrantRole\x12\x15\n" +
 	"\x11GRANT_ROLE_READER\x10\x00\x12\x16\n" +
 	"\x12GRANT_ROLE_MANAGER\x10\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
@@ -1387,7 +1673,7 @@ func file_fedstore_v1_sharing_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_sharing_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_sharing_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fedstore_v1_sharing_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_fedstore_v1_sharing_proto_goTypes = []any{
 	(GrantRole)(0),                    // 0: fedstore.v1.GrantRole
 	(*SharingCommand)(nil),            // 1: fedstore.v1.SharingCommand
@@ -1398,41 +1684,48 @@ var file_fedstore_v1_sharing_proto_goTypes = []any{
 	(*ProjectStage)(nil),              // 6: fedstore.v1.ProjectStage
 	(*AbandonedStages)(nil),           // 7: fedstore.v1.AbandonedStages
 	(*ProjectRemoval)(nil),            // 8: fedstore.v1.ProjectRemoval
-	(*ProjectItemChange)(nil),         // 9: fedstore.v1.ProjectItemChange
-	(*Collection)(nil),                // 10: fedstore.v1.Collection
-	(*Grant)(nil),                     // 11: fedstore.v1.Grant
-	(*Project)(nil),                   // 12: fedstore.v1.Project
-	(*ProjectItemChange_Removal)(nil), // 13: fedstore.v1.ProjectItemChange.Removal
-	(*Empty)(nil),                     // 14: fedstore.v1.Empty
-	(*Subject)(nil),                   // 15: fedstore.v1.Subject
-	(*Position)(nil),                  // 16: fedstore.v1.Position
+	(*Tag)(nil),                       // 9: fedstore.v1.Tag
+	(*HeldVersion)(nil),               // 10: fedstore.v1.HeldVersion
+	(*ProjectWithdrawal)(nil),         // 11: fedstore.v1.ProjectWithdrawal
+	(*ProjectItemChange)(nil),         // 12: fedstore.v1.ProjectItemChange
+	(*Collection)(nil),                // 13: fedstore.v1.Collection
+	(*Grant)(nil),                     // 14: fedstore.v1.Grant
+	(*Project)(nil),                   // 15: fedstore.v1.Project
+	(*ProjectItemChange_Removal)(nil), // 16: fedstore.v1.ProjectItemChange.Removal
+	(*Empty)(nil),                     // 17: fedstore.v1.Empty
+	(*Subject)(nil),                   // 18: fedstore.v1.Subject
+	(*Position)(nil),                  // 19: fedstore.v1.Position
 }
 var file_fedstore_v1_sharing_proto_depIdxs = []int32{
 	4,  // 0: fedstore.v1.SharingCommand.register_collection:type_name -> fedstore.v1.CollectionOptions
-	14, // 1: fedstore.v1.SharingCommand.unpublish_collection:type_name -> fedstore.v1.Empty
-	14, // 2: fedstore.v1.SharingCommand.create_project:type_name -> fedstore.v1.Empty
+	17, // 1: fedstore.v1.SharingCommand.unpublish_collection:type_name -> fedstore.v1.Empty
+	17, // 2: fedstore.v1.SharingCommand.create_project:type_name -> fedstore.v1.Empty
 	6,  // 3: fedstore.v1.SharingCommand.publish_stage:type_name -> fedstore.v1.ProjectStage
 	8,  // 4: fedstore.v1.SharingCommand.remove_items:type_name -> fedstore.v1.ProjectRemoval
-	11, // 5: fedstore.v1.SharingCommand.add_grant:type_name -> fedstore.v1.Grant
-	14, // 6: fedstore.v1.SharingCommand.expire_grants:type_name -> fedstore.v1.Empty
-	14, // 7: fedstore.v1.SharingCommand.freeze_project:type_name -> fedstore.v1.Empty
+	14, // 5: fedstore.v1.SharingCommand.add_grant:type_name -> fedstore.v1.Grant
+	17, // 6: fedstore.v1.SharingCommand.expire_grants:type_name -> fedstore.v1.Empty
+	17, // 7: fedstore.v1.SharingCommand.freeze_project:type_name -> fedstore.v1.Empty
 	7,  // 8: fedstore.v1.SharingCommand.abandon_stages:type_name -> fedstore.v1.AbandonedStages
 	3,  // 9: fedstore.v1.SharingCommand.approve_transfer:type_name -> fedstore.v1.TransferApproval
-	15, // 10: fedstore.v1.SharingCommand.actor:type_name -> fedstore.v1.Subject
-	10, // 11: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
-	12, // 12: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
-	11, // 13: fedstore.v1.SharingResult.grant:type_name -> fedstore.v1.Grant
-	16, // 14: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
-	5,  // 15: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
-	13, // 16: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
-	0,  // 17: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
-	11, // 18: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
-	16, // 19: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 10: fedstore.v1.SharingCommand.accept_hold:type_name -> fedstore.v1.HeldVersion
+	18, // 11: fedstore.v1.SharingCommand.actor:type_name -> fedstore.v1.Subject
+	13, // 12: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
+	15, // 13: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
+	14, // 14: fedstore.v1.SharingResult.grant:type_name -> fedstore.v1.Grant
+	9,  // 15: fedstore.v1.SharingResult.tag:type_name -> fedstore.v1.Tag
+	19, // 16: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
+	5,  // 17: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
+	9,  // 18: fedstore.v1.HeldVersion.tag:type_name -> fedstore.v1.Tag
+	16, // 19: fedstore.v1.ProjectWithdrawal.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	16, // 20: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	0,  // 21: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
+	14, // 22: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
+	19, // 23: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_sharing_proto_init() }
@@ -1455,6 +1748,8 @@ func file_fedstore_v1_sharing_proto_init() {
 		(*SharingCommand_TransferName)(nil),
 		(*SharingCommand_AbandonStages)(nil),
 		(*SharingCommand_ApproveTransfer)(nil),
+		(*SharingCommand_AcceptHold)(nil),
+		(*SharingCommand_DeleteTag)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1462,7 +1757,7 @@ func file_fedstore_v1_sharing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_sharing_proto_rawDesc), len(file_fedstore_v1_sharing_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

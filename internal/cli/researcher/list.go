@@ -29,6 +29,7 @@ type entryJSON struct {
 	Durable     bool             `json:"durable"`
 	CopyLost    bool             `json:"copy_lost,omitempty"`
 	Missing     bool             `json:"missing,omitempty"`
+	Withdrawn   bool             `json:"withdrawn,omitempty"`
 	State       string           `json:"state"`
 	Mode        string           `json:"mode,omitempty"`
 	Mtime       string           `json:"mtime,omitempty"`
@@ -43,7 +44,7 @@ func toEntryJSON(entry client.Entry) entryJSON {
 	converted := entryJSON{
 		Path: entry.Path, PathHex: getPathHex(entry.Path), Type: entry.Type, Size: entry.Size, Hash: entry.Hash,
 		Durable: entry.Durable, State: "current", Mtime: command.FormatTime(entry.ModificationTime), Region: entry.Region,
-		CopyLost: entry.CopyLost, Missing: entry.Missing,
+		CopyLost: entry.CopyLost, Missing: entry.Missing, Withdrawn: entry.Withdrawn,
 		ProtectedAt: command.FormatTime(entry.ProtectTime), RetainUntil: command.FormatTime(entry.RetainUntil), DeleteAfter: command.FormatTime(entry.DeleteAfter),
 	}
 	if entry.Superseded {
@@ -75,6 +76,8 @@ func formatLongEntry(entry client.Entry) string {
 		flags[0] = 'L'
 	} else if entry.Missing {
 		flags[0] = 'M'
+	} else if entry.Withdrawn {
+		flags[0] = 'W'
 	}
 	if entry.Superseded {
 		flags[1] = 'S'
@@ -124,8 +127,12 @@ func (c commands) printListing(ctx context.Context, user *client.Client, target 
 
 func (c commands) newListCommand() *cobra.Command {
 	var selected listing
+	var tag string
 	list := c.newCommand("ls [NAME:PATH]", "List files, or your collections and projects", cobra.MaximumNArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
+			if len(arguments) == 0 && tag != "" {
+				return errcode.New(errcode.Invalid, "--tag needs a PROJECT:PATH to list")
+			}
 			if len(arguments) == 0 {
 				return c.printNames(ctx, user)
 			}
@@ -133,15 +140,16 @@ func (c commands) newListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			target.Tag = tag
 			// Versions of one path differ only in the long columns.
 			selected.isLong = selected.isLong || selected.options.Versions
 			return c.printListing(ctx, user, target, selected)
 		})
 	list.Flags().BoolVarP(&selected.options.Recursive, "recursive", "r", false, "list the whole subtree")
-	list.Flags().BoolVarP(&selected.isLong, "long", "l", false, "show mode, D (durable), L (copy lost), M (missing), S (superseded), size, mtime and hash")
+	list.Flags().BoolVarP(&selected.isLong, "long", "l", false, "show mode, D (durable), L (copy lost), M (missing), W (withdrawn), S (superseded), size, mtime and hash")
 	list.Flags().BoolVar(&selected.options.Versions, "versions", false, "include durable copies of changed and deleted files")
 	addSnapshotFlags(list, &selected.options.At, &selected.options.SnapshotID)
-	return selected.addNullFlag(list)
+	return addTagFlag(selected.addNullFlag(list), &tag)
 }
 
 func (c commands) printNames(ctx context.Context, user *client.Client) error {
@@ -243,6 +251,9 @@ func (c commands) newFindCommand() *cobra.Command {
 }
 
 func formatDurability(value entryJSON) string {
+	if value.Withdrawn {
+		return "false: it has been withdrawn"
+	}
 	if value.CopyLost {
 		return "false: its copy is lost"
 	}

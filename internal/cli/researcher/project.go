@@ -97,7 +97,8 @@ func (c commands) newProjectAddCommand() *cobra.Command {
 
 func (c commands) newProjectRemoveCommand() *cobra.Command {
 	var listPath string
-	return command.AddFilesFromFlag(c.newCommand("remove PROJECT COLLECTION/PATH...", "Revoke files", cobra.MinimumNArgs(1),
+	options := client.ItemOptions{ReportFailure: c.printFailure}
+	remove := command.AddFilesFromFlag(c.newCommand("remove PROJECT COLLECTION/PATH...", "Revoke files", cobra.MinimumNArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
 			paths, err := command.ReadOperands(arguments[1:], listPath)
 			if err != nil {
@@ -114,54 +115,75 @@ func (c commands) newProjectRemoveCommand() *cobra.Command {
 				}
 				paths[i] = string(cleaned)
 			}
-			fileCount, err := user.RemoveFiles(ctx, arguments[0], paths, client.ItemOptions{ReportFailure: c.printFailure})
+			fileCount, err := user.RemoveFiles(ctx, arguments[0], paths, options)
+			if options.Tag != "" && fileCount > 0 {
+				c.printKeepingTags(ctx, user, arguments[0], options.Tag)
+			}
 			return c.printFileCount("removed", arguments[0], fileCount, err)
 		}), &listPath)
+	return addTagFlag(remove, &options.Tag)
 }
 
 func (c commands) newProjectUpdateCommand() *cobra.Command {
 	return c.newCommand("update PROJECT", "Pin the newer versions of changed files", cobra.ExactArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
 			fileCount, err := user.UpdateFiles(ctx, arguments[0])
+			if fileCount > 0 {
+				c.printKeepingTags(ctx, user, arguments[0], "")
+			}
 			return c.printFileCount("updated", arguments[0], fileCount, err)
 		})
 }
 
-func (c commands) printManifestHash(ctx context.Context, user *client.Client, project string) error {
-	fileCount, manifestHash, err := user.WriteManifest(ctx, project, io.Discard)
-	if err != nil {
-		return err
+// writeManifest names each withdrawn file in a message, and returns the summary for --json and as text.
+func (c commands) writeManifest(
+	ctx context.Context, user *client.Client, project, tag string, output io.Writer,
+) (map[string]any, string, error) {
+	withdrawnCount := 0
+	options := client.ManifestOptions{Tag: tag, ReportWithdrawn: func(path string) {
+		withdrawnCount++
+		c.PrintMessage("%q has been withdrawn", path)
+	}}
+	fileCount, manifestHash, err := user.WriteVersionManifest(ctx, project, output, options)
+	summary := map[string]any{
+		"name": project, "file_count": fileCount, "manifest_hash": manifestHash, "withdrawn_count": withdrawnCount,
 	}
-	return c.PrintResult(map[string]any{"name": project, "file_count": fileCount, "manifest_hash": manifestHash},
-		fmt.Sprintf("%s: %s, manifest hash %s", project, formatCount(fileCount, "file"), manifestHash))
+	return summary, fmt.Sprintf("%s: %s, manifest hash %s", project, formatCount(fileCount, "file"), manifestHash), err
+}
+
+func (c commands) printManifestHash(ctx context.Context, user *client.Client, project, tag string) error {
+	summary, text, err := c.writeManifest(ctx, user, project, tag, io.Discard)
+	return c.printOutcome(err, false, summary, text)
 }
 
 func (c commands) newProjectFreezeCommand() *cobra.Command {
-	return c.newCommand("freeze PROJECT", "Make the file list immutable and citable", cobra.ExactArgs(1),
+	var options client.HoldOptions
+	return c.addHoldFlags(c.newCommand("freeze PROJECT", "Make the file list immutable and citable", cobra.ExactArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
-			if err := user.FreezeProject(ctx, arguments[0]); err != nil {
+			if err := user.FreezeProject(ctx, arguments[0], options); err != nil {
 				return err
 			}
-			return c.printManifestHash(ctx, user, arguments[0])
-		})
+			return c.printManifestHash(ctx, user, arguments[0], "")
+		}), &options)
 }
 
 func (c commands) newProjectManifestCommand() *cobra.Command {
-	return c.newCommand("manifest PROJECT", "Print the file list for b3sum --check", cobra.ExactArgs(1),
+	var tag string
+	return addTagFlag(c.newCommand("manifest PROJECT", "Print the file list for b3sum --check", cobra.ExactArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
 			if c.JSON {
-				return c.printManifestHash(ctx, user, arguments[0])
+				return c.printManifestHash(ctx, user, arguments[0], tag)
 			}
 			buffered := bufio.NewWriter(c.Stdout)
 			var output io.Writer = buffered
 			if isTerminal(c.Stdout) {
 				output = lineEscaper{buffered}
 			}
-			if _, _, err := user.WriteManifest(ctx, arguments[0], output); err != nil {
+			if _, _, err := c.writeManifest(ctx, user, arguments[0], tag, output); err != nil {
 				return err
 			}
 			return buffered.Flush()
-		})
+		}), &tag)
 }
 
 // lineEscaper escapes control characters. Each Write is one line.

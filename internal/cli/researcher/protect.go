@@ -65,6 +65,9 @@ func (c commands) newUnprotectCommand() *cobra.Command {
 	unprotect := c.newTargetCommand("unprotect COLLECTION:PATH", "Release the durable copies of every version of a file or subtree, after the retention period", 1,
 		func(ctx context.Context, user *client.Client, target client.Target, _ []string) error {
 			counts, err := user.Unprotect(ctx, target, options)
+			if !options.Undo && counts.FileCount+counts.FailedCount > 0 {
+				c.printServingProjects(ctx, user, target, client.ServingOptions{})
+			}
 			value, text := formatUnprotectResult(counts, options.Undo)
 			return c.printOutcome(err, counts.FileCount+counts.FailedCount > 0, value, text)
 		})

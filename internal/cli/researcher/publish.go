@@ -22,6 +22,9 @@ func (c commands) newPublishCommand() *cobra.Command {
 			}
 			result, err := user.Publish(ctx, arguments[0], name, options)
 			progress.removeBar()
+			if len(options.Excludes) > 0 && !options.DryRun && !result.Created && (err == nil || result.FailedCount > 0) {
+				c.printServingProjects(ctx, user, client.Target{Name: name}, client.ServingOptions{OnlyUnpublished: true})
+			}
 			verb := "Published"
 			if options.DryRun {
 				verb = "Would publish"
@@ -51,6 +54,7 @@ func (c commands) newUnpublishCommand() *cobra.Command {
 			if err := user.Unpublish(ctx, arguments[0]); err != nil {
 				return err
 			}
+			c.printServingProjects(ctx, user, client.Target{Name: arguments[0]}, client.ServingOptions{})
 			return c.PrintResult(map[string]any{"name": arguments[0]}, "Unpublished "+arguments[0])
 		})
 }

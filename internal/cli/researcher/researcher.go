@@ -24,9 +24,9 @@ func AddCommands(root *cobra.Command, environment *command.Environment) {
 	c := commands{environment}
 	root.AddCommand(
 		c.newPublishCommand(), c.newUnpublishCommand(), c.newProtectCommand(), c.newUnprotectCommand(),
-		c.newListCommand(), c.newStatCommand(), c.newFindCommand(),
+		c.newListCommand(), addTagFlag(c.newStatCommand(), new(string)), addTagFlag(c.newFindCommand(), new(string)),
 		c.newGrantCommand(), c.newRevokeCommand(), c.newTransferCommand(), c.newAuditCommand(),
-		c.newFetchCommand(), c.newCatCommand(),
+		addTagFlag(c.newFetchCommand(), new(string)), addTagFlag(c.newCatCommand(), new(string)),
 	)
 	command.GetGroup(root, "snapshot", "List, compare and prune the trees that protect has saved").AddCommand(
 		c.newSnapshotListCommand(), c.newSnapshotDiffCommand(), c.newSnapshotPruneCommand(),
@@ -34,6 +34,7 @@ func AddCommands(root *cobra.Command, environment *command.Environment) {
 	command.GetGroup(root, "project", "Build projects from specific files").AddCommand(
 		c.newProjectCreateCommand(), c.newProjectShowCommand(), c.newProjectAddCommand(), c.newProjectRemoveCommand(),
 		c.newProjectUpdateCommand(), c.newProjectFreezeCommand(), c.newProjectManifestCommand(),
+		c.newProjectTagCommand(), c.newProjectDiffCommand(), c.newProjectListCommand(),
 	)
 }
 
@@ -55,13 +56,17 @@ func (c commands) newCommand(usage, summary string, checkArguments cobra.Positio
 	}
 }
 
-// newTargetCommand is newCommand for argumentCount arguments, of which the first is NAME:PATH.
+// newTargetCommand is newCommand for argumentCount arguments, of which the first is NAME:PATH. If the
+// command has --tag, that selects the target's tag.
 func (c commands) newTargetCommand(
 	usage, summary string, argumentCount int, body func(ctx context.Context, user *client.Client, target client.Target, rest []string) error,
 ) *cobra.Command {
 	var target client.Target
-	parseTarget := func(_ *cobra.Command, arguments []string) (err error) {
+	parseTarget := func(subcommand *cobra.Command, arguments []string) (err error) {
 		target, err = client.ParseTarget(arguments[0])
+		if flag := subcommand.Flags().Lookup("tag"); flag != nil {
+			target.Tag = flag.Value.String()
+		}
 		return err
 	}
 	return c.newCommand(usage, summary, cobra.MatchAll(cobra.ExactArgs(argumentCount), parseTarget),

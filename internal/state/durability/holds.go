@@ -210,6 +210,9 @@ func (t *transaction) removeHolds(set *pb.HoldSet, removal *pb.HoldRemoval) erro
 		if err := t.setHoldingProject(set, collectionID, hasHold); err != nil {
 			return err
 		}
+		if err := t.scheduleSweep(collectionID, t.entry.TimeNanos); err != nil {
+			return err
+		}
 	}
 	if removal.HoldVersion != nil {
 		set.HoldVersion, set.HasAbandonedHolds = *removal.HoldVersion, false

@@ -45,7 +45,7 @@ func stampHeader(tx kv.Writer, entry kv.LogEntry) error {
 	if err != nil {
 		return err
 	}
-	header.FormatVersion = GetFormatVersion(entry.Version)
+	header.FormatVersion, header.AreHoldsIncomplete = GetFormatVersion(entry.Version), true
 	return kv.SetMessage(tx, encodeKey(prefixHeader), header)
 }
 

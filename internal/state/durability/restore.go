@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // IsPreserved reports whether a store must keep an unreferenced fragment of generation, because a
@@ -41,6 +42,7 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64, retenti
 	t.keepsFragments = true
 	t.header.Restores = append(t.header.Restores, &pb.MetadataRestore{BackupLogIndex: backupIndex, LogIndex: entry.Index, BackupLastStripeId: t.header.LastStripeId})
 	t.header.LastStripeId, t.header.FormatVersion = entry.Index, GetFormatVersion(entry.Version)
+	t.header.AreHoldsIncomplete = entry.Version >= version.Hashed
 	err = ScanSessions(tx, func(sessionID uint64, session *pb.ProtectSession) error {
 		return t.endSession(sessionCaller{sessionID, session.PublisherId}, &pb.EndSessionCommand{})
 	})

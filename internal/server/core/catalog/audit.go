@@ -42,6 +42,7 @@ func (s *server) runAuditRepairs(ctx context.Context) {
 // recordRead completes record and returns once it is durable.
 func (s *server) recordRead(resolved *resolution, record *pb.AuditRecord) error {
 	record.User, record.Name, record.IsProject, record.Site = resolved.User, resolved.Name, resolved.Project != nil, s.runtime.Principal.Site
+	record.Tag = resolved.tag.GetName()
 	return s.auditLog.Append(record)
 }
 

@@ -269,8 +269,8 @@ func (e *evaluation) checkPackSeed(ctx context.Context, stripeID uint64) error {
 	if collection == nil {
 		return nil
 	}
-	if project := e.resolved.Project; project != nil {
-		isCovered, err := e.coverages.getCoverage(coverageKey{visibilityKey{project.Id, project.ItemVersion}, stripeID}, func() (bool, error) {
+	if e.resolved.Project != nil {
+		isCovered, err := e.coverages.getCoverage(coverageKey{e.resolved.view, stripeID}, func() (bool, error) {
 			items, err := e.openCursor(ctx, collection)
 			if err != nil {
 				return false, err

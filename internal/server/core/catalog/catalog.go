@@ -26,6 +26,7 @@ import (
 type server struct {
 	pb.UnimplementedCatalogServer
 	pb.UnimplementedPublishingServer
+	pb.UnimplementedTagsServer
 
 	runtime     *node.Runtime
 	replica     *consensus.Node
@@ -57,6 +58,7 @@ func registerServer(runtime *node.Runtime, replica *consensus.Node, keyMonitor *
 	s.auditLog.SetClock(replica.GetUnixNanos)
 	pb.RegisterCatalogServer(runtime.Server, s)
 	pb.RegisterPublishingServer(runtime.Server, s)
+	pb.RegisterTagsServer(runtime.Server, s)
 	runtime.Server.SetLookupHandler(s.serveLookups)
 	return s
 }

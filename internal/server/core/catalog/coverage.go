@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/cache"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
@@ -17,7 +18,7 @@ const maxCachedCoverageCount = 1 << 16
 // coverageKey names two immutable sets: the items of one version of a project, and the records of a
 // committed stripe. No ID is ever reused.
 type coverageKey struct {
-	visibilityKey
+	view     sharing.View
 	stripeID uint64
 }
 

@@ -99,7 +99,11 @@ func (s *server) openJoin(resolved *resolution, collection *pb.Collection, query
 	if query.snapshotID != nil {
 		join.snapshot, err = newSnapshotCursor(reader, collection, query)
 	} else if resolved.Project != nil {
-		join.items, err = index.NewItemCursor(s.getShardReader(collection), resolved.Project.Id, collection.Id, resolved.toCollectionPath(query.path), resolved.visibility)
+		visibility := resolved.visibility
+		if !query.isForProtect {
+			visibility = visibility.IncludeWithdrawn()
+		}
+		join.items, err = index.NewItemCursor(s.getShardReader(collection), resolved.Project.Id, collection.Id, resolved.toCollectionPath(query.path), visibility)
 	}
 	if err == nil && !collection.Unpublished {
 		join.entries, err = index.NewEntryCursor(s.getShardReader(collection), collection.Id)

@@ -32,6 +32,11 @@ func (s *server) runMaintenance(ctx context.Context) error {
 			return s.pruneShards(ctx, time.Unix(0, s.replica.GetUnixNanos()).Add(-pruneDelay))
 		})
 	})
+	loops.Go(func() {
+		s.repeatPass(ctx, holdInterval, "maintain holds", func(ctx context.Context) error {
+			return s.maintainHolds(ctx, time.Unix(0, s.replica.GetUnixNanos()).Add(-attemptTimeout))
+		})
+	})
 	loops.Wait()
 	return nil
 }
@@ -95,9 +100,14 @@ func (s *server) pruneItems(ctx context.Context, shard uint32, view kv.Reader, m
 	if err != nil {
 		return err
 	}
+	// A tag that is created after this read names a version no older than that of visibility.
+	visibilities, err := s.loadTagVisibilities(mark.ProjectId)
+	if err != nil {
+		return err
+	}
 	pruning, pruningBytes := &pb.IndexPruning{Mark: mark}, 0
 	command := &pb.IndexCommand{Command: &pb.IndexCommand_PruneItems{PruneItems: pruning}}
-	err = index.ScanInvisibleItems(view, mark, []index.Visibility{visibility}, func(item *pb.IndexPruning_Item) error {
+	err = index.ScanInvisibleItems(view, mark, append(visibilities, visibility), func(item *pb.IndexPruning_Item) error {
 		pruning.Items = append(pruning.Items, item)
 		if pruningBytes += index.GetItemSize(item.Path); pruningBytes < plannedStageBytes {
 			return nil

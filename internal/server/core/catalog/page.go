@@ -152,6 +152,7 @@ func (p *page) appendRun(resolved *resolution, collection *pb.Collection, join *
 		path = resolved.toNamePath(collection, path)
 		for _, entry := range added {
 			entry.Path = path
+			resolved.markIfWithdrawn(entry)
 		}
 		if isRoot {
 			continue // No startAfter stands for the position after a root.
@@ -180,9 +181,6 @@ func (p *page) finishPath(query *query, resumeAfter []byte, added []*pb.Entry) {
 
 // pinVersion sets q.version at the first page, and later returns an error unless resolved has it.
 func (q *query) pinVersion(resolved *resolution) error {
-	if resolved.Project != nil && q.selectsSnapshot() {
-		return errcode.New(errcode.Invalid, "--at and --snapshot apply to collections, and %q is a project", resolved.Name)
-	}
 	actual := &pb.ListingVersion{ProjectId: resolved.Project.GetId(), ItemVersion: resolved.Project.GetItemVersion()}
 	switch expected := q.version; {
 	case expected == nil:
@@ -211,6 +209,9 @@ func (r *request) scanPages(ctx context.Context, name string, consistency *pb.Co
 		resolved, groups, err := r.prepareRead(ctx, name, query.path, consistency)
 		if err != nil {
 			return err
+		}
+		if resolved.Project != nil && query.selectsSnapshot() {
+			return r.newProjectTimeError(resolved.Project)
 		}
 		if err := query.pinVersion(resolved); err != nil {
 			return err

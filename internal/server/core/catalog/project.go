@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -41,10 +43,6 @@ func (s *server) CreateProject(ctx context.Context, message *pb.ProjectRequest) 
 	return s.changeProject(ctx, message, &pb.SharingCommand{Command: &pb.SharingCommand_CreateProject{CreateProject: &pb.Empty{}}})
 }
 
-func (s *server) FreezeProject(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
-	return s.changeProject(ctx, message, &pb.SharingCommand{Command: &pb.SharingCommand_FreezeProject{FreezeProject: &pb.Empty{}}})
-}
-
 func (s *server) AddGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
 	grant := &pb.Grant{User: message.Grant.GetUser(), Role: message.Grant.GetRole(), ExpiresNs: message.Grant.GetExpiresNs()}
 	if _, _, err := principal.ParseAddress(grant.User); err != nil {
@@ -74,22 +72,41 @@ func (r *request) removeItems(ctx context.Context, message *pb.ProjectRequest) (
 		// The leader must recognize the removal if the count is forwarded to it.
 		message.RequestId = []byte(rand.Text())
 	}
-	removal := &pb.SharingCommand_RemoveItems{RemoveItems: &pb.ProjectRemoval{Paths: message.Paths}}
-	response, err := r.proposeProjectChange(ctx, r.caller, message, &pb.SharingCommand{Command: removal})
+	// message keeps its tagged name, because it may be forwarded.
+	untagged, removal := proto.CloneOf(message), &pb.SharingCommand_RemoveItems{RemoveItems: &pb.ProjectRemoval{Paths: message.Paths}}
+	if untagged.Project, removal.RemoveItems.Tag, err = names.ParseTaggedName(message.Project); err != nil {
+		return nil, err
+	}
+	response, err := r.proposeProjectChange(ctx, r.caller, untagged, &pb.SharingCommand{Command: removal})
 	if err != nil {
 		return nil, err
 	}
 	if err := r.waitApplied(ctx, raftgroup.Access, response.Positions[0].Index); err != nil {
 		return nil, err
 	}
-	reader, project := r.replica.GetReader(raftgroup.Access), response.Project
+	project, tagName := response.Project, removal.RemoveItems.Tag
+	if !project.Frozen && tagName == "" {
+		if err := r.countRemoval(ctx, project, selectors); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.finishWithdrawal(ctx, project, tagName, selectors); err != nil {
+		return nil, err
+	}
+	response.FileCount, response.Failures = summarizeSelectors(selectors, "%q is not in the project")
+	return response, nil
+}
+
+// countRemoval counts what selectors covered in the version before that of project.
+func (r *request) countRemoval(ctx context.Context, project *pb.Project, selectors []*selector) error {
+	reader := r.replica.GetReader(raftgroup.Access)
 	previous, err := sharing.LoadVisibility(reader, project.Id, project.Version-1)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	collections, err := sharing.ListProjectCollections(reader, project)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, collection := range collections {
 		if slices.ContainsFunc(selectors, func(selected *selector) bool { return selected.collectionName == collection.Name }) {
@@ -100,15 +117,14 @@ func (r *request) removeItems(ctx context.Context, message *pb.ProjectRequest) (
 				continue
 			}
 			if err := r.waitForItems(ctx, project, []raftgroup.ID{raftgroup.GetIndexID(collection.Shard)}); err != nil {
-				return nil, err
+				return err
 			}
 			if err := r.countItems(project, collection, previous, selected); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	response.FileCount, response.Failures = summarizeSelectors(selectors, "%q is not in the project")
-	return response, nil
+	return nil
 }
 
 // countItems counts the visible items within selected. Items that were removed before match it

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fedstore/fedstore/internal/base/cache"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -29,8 +31,11 @@ type resolution struct {
 	*sharing.Access
 	// collections is the collection itself, or those of the project in the order of their paths.
 	collections []*pb.Collection
-	// visibility is nil for a collection.
+	// visibility is nil for a collection. It hides withdrawn items.
 	visibility *sharing.Visibility
+	view       sharing.View
+	// tag is set if the name selects one. Project.ItemVersion is then the tag's.
+	tag *pb.Tag
 }
 
 // compareCollectionNames orders collections as the paths "NAME/..." sort.
@@ -116,8 +121,6 @@ type resolutionKey struct {
 	name      string
 }
 
-type visibilityKey struct{ projectID, itemVersion uint64 }
-
 // resolutionCache memoizes reads of the access state. Every applied access entry invalidates all
 // resolutions, so a cached one equals a fresh read and cannot outlive a revocation.
 type resolutionCache struct {
@@ -127,14 +130,14 @@ type resolutionCache struct {
 	// appliedIndex is the access position at which all of resolutions were read.
 	appliedIndex uint64
 	resolutions  *cache.Cache[resolutionKey, *resolution]
-	visibilities *cache.Cache[visibilityKey, *sharing.Visibility]
+	visibilities *cache.Cache[sharing.View, *sharing.Visibility]
 }
 
 func newResolutionCache(replica *consensus.Node) *resolutionCache {
 	return &resolutionCache{
 		replica:      replica,
 		resolutions:  cache.New[resolutionKey, *resolution](maxCachedCollectionCount),
-		visibilities: cache.New[visibilityKey, *sharing.Visibility](maxCachedVisibilityRecordCount),
+		visibilities: cache.New[sharing.View, *sharing.Visibility](maxCachedVisibilityRecordCount),
 	}
 }
 
@@ -148,7 +151,8 @@ func (c *resolutionCache) resolveName(principal principal.Principal, name string
 	if isCached && isCurrent {
 		return resolved, nil
 	}
-	if err := names.ValidateName(name); err != nil {
+	name, tagName, err := names.ParseTaggedName(name)
+	if err != nil {
 		return nil, err
 	}
 	view := c.replica.OpenView(raftgroup.Access)
@@ -161,7 +165,11 @@ func (c *resolutionCache) resolveName(principal principal.Principal, name string
 	if err != nil {
 		return nil, err
 	}
-	if resolved, err = c.loadResolution(view, access); err != nil {
+	tag, err := getSelectedTag(view, access, tagName)
+	if err != nil {
+		return nil, err
+	}
+	if resolved, err = c.loadResolution(view, access, tag); err != nil {
 		return nil, err
 	}
 	c.mutex.Lock()
@@ -176,7 +184,45 @@ func (c *resolutionCache) resolveName(principal principal.Principal, name string
 	return resolved, nil
 }
 
-func (c *resolutionCache) loadResolution(reader kv.Reader, access *sharing.Access) (*resolution, error) {
+// getSelectedTag returns nil if tagName is empty.
+func getSelectedTag(reader kv.Reader, access *sharing.Access, tagName string) (*pb.Tag, error) {
+	if tagName == "" {
+		return nil, nil
+	}
+	if err := access.RequireProject(sharing.RoleReader); err != nil {
+		return nil, err
+	}
+	return sharing.GetTag(reader, access.Project, tagName)
+}
+
+// resolveHeldViews returns a project, or nil, with resolutions for no user of its frozen version and
+// its tags, newest first.
+func (c *resolutionCache) resolveHeldViews(projectID uint64) (_ *pb.Project, views []*resolution, _ error) {
+	reader := c.replica.OpenView(raftgroup.Access)
+	defer reader.Close()
+	project, err := sharing.FindProject(reader, projectID)
+	if err != nil || !sharing.NeedsHolds(project) {
+		return project, nil, err
+	}
+	tags, err := sharing.ListTags(reader, projectID)
+	if err != nil {
+		return nil, nil, err
+	}
+	if project.Frozen {
+		tags = append(tags, nil)
+	}
+	for _, tag := range slices.Backward(tags) {
+		resolved, err := c.loadResolution(reader, &sharing.Access{Name: project.Name, Project: project}, tag)
+		if err != nil {
+			return nil, nil, err
+		}
+		views = append(views, resolved)
+	}
+	return project, views, nil
+}
+
+// loadResolution takes ownership of access. tag may be nil.
+func (c *resolutionCache) loadResolution(reader kv.Reader, access *sharing.Access, tag *pb.Tag) (*resolution, error) {
 	if access.Project == nil {
 		return &resolution{Access: access, collections: []*pb.Collection{access.Collection}}, nil
 	}
@@ -185,18 +231,23 @@ func (c *resolutionCache) loadResolution(reader kv.Reader, access *sharing.Acces
 		return nil, err
 	}
 	slices.SortFunc(collections, func(a, b *pb.Collection) int { return compareCollectionNames(a.Name, b.Name) })
-	visibility, err := c.loadVisibility(reader, visibilityKey{access.Project.Id, access.Project.ItemVersion})
-	return &resolution{Access: access, collections: collections, visibility: visibility}, err
+	view := sharing.GetView(access.Project, tag)
+	if tag != nil {
+		access.Project = proto.CloneOf(access.Project)
+		access.Project.ItemVersion = tag.ItemVersion
+	}
+	visibility, err := c.loadVisibility(reader, view)
+	return &resolution{Access: access, collections: collections, visibility: visibility, view: view, tag: tag}, err
 }
 
-func (c *resolutionCache) loadVisibility(reader kv.Reader, key visibilityKey) (*sharing.Visibility, error) {
+func (c *resolutionCache) loadVisibility(reader kv.Reader, key sharing.View) (*sharing.Visibility, error) {
 	c.mutex.RLock()
 	visibility, isCached := c.visibilities.Get(key)
 	c.mutex.RUnlock()
 	if isCached {
 		return visibility, nil
 	}
-	visibility, err := sharing.LoadVisibility(reader, key.projectID, key.itemVersion)
+	visibility, err := key.LoadVisibility(reader)
 	if err != nil {
 		return nil, err
 	}

@@ -237,8 +237,14 @@ func newUpdateCopiesCommand(command *pb.UpdateCopiesCommand) *pb.DurabilityComma
 }
 
 // findFrozenFiles returns, for each of files that a frozen project pins, that project's name. files
-// belong to one collection.
+// belong to one collection. Once the holds are complete it returns none, and Apply decides.
 func (s *service) findFrozenFiles(ctx context.Context, files []*pb.FileVersion) (map[*pb.FileVersion]string, error) {
+	// The version is read first, so that a header from before the activation is never taken as complete.
+	isActivated := s.replica.GetVersion(raftgroup.Durability) >= version.Hashed
+	header, err := durability.GetHeader(s.replica.GetReader(raftgroup.Durability))
+	if err != nil || isActivated && !header.AreHoldsIncomplete {
+		return nil, err
+	}
 	access := s.replica.GetReader(raftgroup.Access)
 	collection, err := sharing.GetCollection(access, files[0].CollectionId)
 	if err != nil {

@@ -128,8 +128,8 @@ func MergePosition(positions []*pb.Position, position *pb.Position) []*pb.Positi
 }
 
 // removeItems hides every item within paths. A manager removes any item. The owner of a collection
-// withdraws its files even after losing their role on the project.
-func (m *mutation) removeItems(paths []*pb.ProjectPath) (*pb.SharingResult, error) {
+// withdraws its files even after losing their role on the project, and from a frozen project.
+func (m *mutation) removeItems(paths []*pb.ProjectPath, tagName string) (*pb.SharingResult, error) {
 	if len(paths) == 0 || len(paths) > maxRemovalPathCount {
 		return nil, errcode.New(errcode.Invalid, "removal has %d paths, expected 1 to %d", len(paths), maxRemovalPathCount)
 	}
@@ -161,6 +161,9 @@ func (m *mutation) removeItems(paths []*pb.ProjectPath) (*pb.SharingResult, erro
 			return nil, hiddenErr
 		case !isOwner && access.Role < RoleManager:
 			return nil, access.RequireRole(RoleManager)
+		case !isOwner && collection != nil && project.Frozen && m.entry.Version >= version.Hashed:
+			return nil, errcode.New(errcode.Denied, "project %q is frozen, so only the owner of collection %q withdraws its files",
+				project.Name, collection.Name)
 		case collection == nil:
 			return nil, errcode.New(errcode.NotFound, "project %q has no files of collection %.80q: its paths are COLLECTION/PATH", project.Name, path.Collection)
 		}
@@ -173,27 +176,20 @@ func (m *mutation) removeItems(paths []*pb.ProjectPath) (*pb.SharingResult, erro
 		}
 	}
 	record.OmittedPathCount = uint64(len(paths) - len(record.Paths))
-	if err := CheckUnfrozen(project); err != nil {
+	if m.entry.Version < version.Hashed && project.Frozen {
+		return nil, CheckUnfrozen(project)
+	}
+	if err := m.withdrawItems(project, tagName, change.Removals); err != nil {
 		return nil, err
+	}
+	if project.Frozen || tagName != "" {
+		record.Tag = tagName
+		return m.saveProject(project, record)
 	}
 	if err := m.appendItemChange(project, change); err != nil {
 		return nil, err
 	}
 	return m.saveRemoval(project, record)
-}
-
-func (m *mutation) freezeProject() (*pb.SharingResult, error) {
-	project, err := m.getProject(RoleOwner)
-	if err != nil || project.Frozen {
-		return &pb.SharingResult{Project: project}, err
-	}
-	project.Frozen = true
-	for _, collectionID := range project.CollectionIds {
-		if err := m.tx.Set(makeKey(tableFrozen, collectionID, project.Id), nil); err != nil {
-			return nil, err
-		}
-	}
-	return m.saveProject(project, &pb.AuditRecord{Action: "freeze"})
 }
 
 // appendItemChange stores change under the version that saveProject creates next.

@@ -39,6 +39,11 @@ const (
 	tableAbandoned  = 'x' // project ID, stage ID -> empty
 )
 
+const (
+	tableTag        = 'T' // project ID, tag name -> Tag
+	tableWithdrawal = 'W' // project ID, version -> ProjectWithdrawal
+)
+
 func makeKey(table byte, ids ...uint64) []byte {
 	key := append(make([]byte, 0, 64), 's', table)
 	for _, id := range ids {
@@ -102,13 +107,17 @@ func (m *mutation) applyCommand() (*pb.SharingResult, error) {
 	case *pb.SharingCommand_PublishStage:
 		return m.publishStage(variant.PublishStage)
 	case *pb.SharingCommand_RemoveItems:
-		return m.removeItems(variant.RemoveItems.GetPaths())
+		return m.removeItems(variant.RemoveItems.GetPaths(), variant.RemoveItems.GetTag())
 	case *pb.SharingCommand_AddGrant:
 		return m.addGrant(variant.AddGrant)
 	case *pb.SharingCommand_RevokeGrant:
 		return m.revokeGrant(variant.RevokeGrant)
 	case *pb.SharingCommand_FreezeProject:
-		return m.freezeProject()
+		return m.freezeWithoutHold()
+	case *pb.SharingCommand_AcceptHold:
+		return m.acceptHold(variant.AcceptHold)
+	case *pb.SharingCommand_DeleteTag:
+		return m.deleteTag(variant.DeleteTag)
 	case *pb.SharingCommand_TransferName:
 		return m.transferName(variant.TransferName)
 	default:

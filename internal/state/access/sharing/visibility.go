@@ -17,6 +17,8 @@ type Visibility struct {
 	// removalVersions maps a collection ID and a path to the latest version that removed it.
 	removalVersions map[uint64]map[string]uint64
 	recordCount     int
+	// withdrawals is nil unless the version is frozen or tagged, and has withdrawn items.
+	withdrawals map[withdrawnPath]bool
 }
 
 // LatestVersion makes LoadVisibility use the latest version that its reader has.
@@ -49,6 +51,9 @@ func LoadVisibility(reader kv.Reader, projectID, version uint64) (*Visibility, e
 
 // GetItemVersion implements index.Visibility.
 func (v *Visibility) GetItemVersion(stageID, collectionID uint64, path []byte) uint64 {
+	if v.IsWithdrawn(collectionID, path) {
+		return 0
+	}
 	if version := v.stageVersions[stageID]; version != 0 && version > v.GetRemovalVersion(collectionID, path) {
 		return version
 	}

@@ -1,0 +1,285 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+)
+
+// Tag names one version of a project, whose durable copies cannot be released while it exists.
+type Tag struct {
+	Name string
+	Time time.Time
+	// FileCount and ManifestHash are those of WriteManifest.
+	FileCount    uint64
+	ManifestHash string
+}
+
+func toTag(tag *pb.Tag) Tag {
+	return Tag{
+		Name: tag.GetName(), Time: fromNanos(tag.GetTimeNs()),
+		FileCount: tag.GetFileCount(), ManifestHash: hex.EncodeToString(tag.GetManifestHash()),
+	}
+}
+
+// HoldOptions configure FreezeProject and CreateTag.
+type HoldOptions struct {
+	// AllowUnprotected accepts files without a durable copy, which are lost once their originals change.
+	AllowUnprotected bool
+	// ReportFailure, if set, is called for each such file otherwise.
+	ReportFailure func(FileFailure)
+}
+
+// getFederationVersion asks a core unless the cached directory has the highest version.
+func (c *Client) getFederationVersion(ctx context.Context) (uint32, error) {
+	if c.profile.Trust.GetDirectory().GetFederationVersion() == version.Supported {
+		return version.Supported, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	directory, err := pb.NewMembershipClient(c.profile.Core).GetDirectory(ctx, &pb.GetDirectoryRequest{})
+	return version.Decode(directory.GetFederationVersion()), err
+}
+
+// requireActivation returns KindUnavailable, naming feature, while federation version 1 is active.
+func (c *Client) requireActivation(ctx context.Context, feature string) error {
+	active, err := c.getFederationVersion(ctx)
+	if err == nil && active < version.Hashed {
+		return errcode.New(errcode.Unavailable, "%s needs federation version %d, which is activated once every site "+
+			"has upgraded; version %d is active", feature, version.Hashed, active)
+	}
+	return err
+}
+
+// checkTag validates a tag of project, unless it is empty.
+func (c *Client) checkTag(ctx context.Context, project, tag string) error {
+	if err := names.ValidateName(project); err != nil || tag == "" {
+		return err
+	}
+	if err := names.ValidateTag(tag); err != nil {
+		return err
+	}
+	return c.requireActivation(ctx, "a tag")
+}
+
+// checkReadTarget is Target.validateFields for the calls that accept a tag.
+func (c *Client) checkReadTarget(ctx context.Context, target Target) error {
+	if err := (Target{Name: target.Name, Path: target.Path}).validateFields(); err != nil {
+		return err
+	}
+	return c.checkTag(ctx, target.Name, target.Tag)
+}
+
+// getTaggedName returns the name under which requests read t.
+func (t Target) getTaggedName() string { return names.JoinTaggedName(t.Name, t.Tag) }
+
+// holdProject tags the current version of project, or freezes it if tag is empty.
+func (c *Client) holdProject(ctx context.Context, project, tag string, options HoldOptions) (created Tag, _ error) {
+	request := &pb.HoldProjectRequest{Project: project, Tag: tag, AllowUnprotected: options.AllowUnprotected}
+	failures := &failureSummary{report: options.ReportFailure}
+	open := func(ctx context.Context) (pb.Tags_HoldProjectClient, error) {
+		return pb.NewTagsClient(c.profile.Core).HoldProject(ctx, request)
+	}
+	err := watchdog.ReadStream(ctx, c.options.Timeout, open, func(progress *pb.HoldProjectProgress) error {
+		for _, failure := range progress.GetFailures() {
+			failures.addFailure(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
+		}
+		if progress.GetPosition() == nil {
+			return nil
+		}
+		created = toTag(progress.GetTag())
+		return c.positions.recordPositions([]*pb.Position{progress.GetPosition()})
+	})
+	return created, err
+}
+
+// FreezeProject makes the file list of project immutable, and holds its durable copies. The owner of
+// a collection can still withdraw files, which then stay in the list as Entry.Withdrawn.
+func (c *Client) FreezeProject(ctx context.Context, project string, options HoldOptions) error {
+	if err := names.ValidateName(project); err != nil {
+		return err
+	}
+	active, err := c.getFederationVersion(ctx)
+	if err != nil {
+		return err
+	}
+	if active >= version.Hashed {
+		_, err := c.holdProject(ctx, project, "", options)
+		return err
+	}
+	if !options.AllowUnprotected {
+		if err := c.checkProtected(ctx, project, options); err != nil {
+			return err
+		}
+	}
+	_, err = c.changeProject(ctx, c.catalog.FreezeProject, &pb.ProjectRequest{Project: project})
+	return err
+}
+
+// checkProtected makes the check of a freeze that the cores make from version.Hashed on.
+func (c *Client) checkProtected(ctx context.Context, name string, options HoldOptions) error {
+	if project, err := c.GetProject(ctx, name); err != nil || project.Frozen {
+		return err
+	}
+	failures := &failureSummary{report: options.ReportFailure}
+	for entry, err := range c.List(ctx, Target{Name: name}, ListOptions{Recursive: true, Linearizable: true}) {
+		if err != nil {
+			return err
+		}
+		if entry.Type != TypeDirectory && !entry.Durable {
+			failures.addFailure([]byte(entry.Path), errcode.New(errcode.Denied, "this version has no durable copy"))
+		}
+	}
+	if err := failures.getError(nil); err != nil {
+		return errcode.New(errcode.Denied, "%w: protect project %q first, or pass --allow-unprotected", err, name)
+	}
+	return nil
+}
+
+// CreateTag names the current version of project, and holds its durable copies as FreezeProject does.
+// It succeeds again only while the project has the same version.
+func (c *Client) CreateTag(ctx context.Context, project, tag string, options HoldOptions) (Tag, error) {
+	if err := cmp.Or(names.ValidateTag(tag), c.checkTag(ctx, project, tag)); err != nil {
+		return Tag{}, err
+	}
+	return c.holdProject(ctx, project, tag, options)
+}
+
+// DeleteTag makes the version of a tag unreadable, and ends the holds that no other tag needs.
+func (c *Client) DeleteTag(ctx context.Context, project, tag string) error {
+	if err := cmp.Or(names.ValidateTag(tag), c.checkTag(ctx, project, tag)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	request := &pb.TagRequest{Project: project, Tag: tag, RequestId: newRequestID()}
+	position, err := pb.NewTagsClient(c.profile.Core).DeleteTag(ctx, request)
+	if err != nil {
+		return err
+	}
+	return c.positions.recordPositions([]*pb.Position{position})
+}
+
+// ListTags returns the tags of project, oldest first.
+func (c *Client) ListTags(ctx context.Context, project string) (tags []Tag, _ error) {
+	if err := cmp.Or(names.ValidateName(project), c.requireActivation(ctx, "a tag")); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	list, err := pb.NewTagsClient(c.profile.Core).ListTags(ctx, &pb.TagRequest{Project: project})
+	for _, tag := range list.GetTags() {
+		tags = append(tags, toTag(tag))
+	}
+	return tags, err
+}
+
+// ProjectChange is one path that differs between two versions of a project.
+type ProjectChange struct {
+	Path string
+	// Change is "added", "removed" or "changed". A change of mode or modification time counts.
+	Change string
+}
+
+// DiffProject yields the differences from the manifest of oldTag to that of newTag, in byte order of
+// path. An empty tag is the current version. An error is the last value.
+func (c *Client) DiffProject(ctx context.Context, project, oldTag, newTag string) iter.Seq2[ProjectChange, error] {
+	return func(yield func(ProjectChange, error) bool) {
+		options := ListOptions{Recursive: true, Linearizable: true}
+		nextOld, stopOld := iter.Pull2(c.List(ctx, Target{Name: project, Tag: oldTag}, options))
+		defer stopOld()
+		nextNew, stopNew := iter.Pull2(c.List(ctx, Target{Name: project, Tag: newTag}, options))
+		defer stopNew()
+		before, oldErr, hasOld := nextOld()
+		after, newErr, hasNew := nextNew()
+		for oldErr == nil && newErr == nil && (hasOld || hasNew) {
+			isOld := hasOld && (!hasNew || before.Path <= after.Path)
+			isNew := hasNew && (!hasOld || after.Path <= before.Path)
+			var change ProjectChange
+			switch {
+			case !isNew:
+				change = ProjectChange{Path: before.Path, Change: "removed"}
+			case !isOld:
+				change = ProjectChange{Path: after.Path, Change: "added"}
+			case before.Type != after.Type || before.Hash != after.Hash || before.Mode != after.Mode ||
+				!before.ModificationTime.Equal(after.ModificationTime):
+				change = ProjectChange{Path: after.Path, Change: "changed"}
+			}
+			if change.Change != "" && !yield(change, nil) {
+				return
+			}
+			if isOld {
+				before, oldErr, hasOld = nextOld()
+			}
+			if isNew {
+				after, newErr, hasNew = nextNew()
+			}
+		}
+		if err := cmp.Or(oldErr, newErr); err != nil {
+			yield(ProjectChange{}, err)
+		}
+	}
+}
+
+// ServingProject is a project through which a file of the user's collection can be read.
+type ServingProject struct {
+	Name, Owner string
+	Frozen      bool
+	// Current is set if the project's current version has such a file, and Tags are those that have one.
+	Current bool
+	Tags    []string
+	// FirstPath is the path in the collection of one such file.
+	FirstPath string
+}
+
+// ServingOptions configure ListServingProjects.
+type ServingOptions struct {
+	// OnlyUnpublished considers only the paths that the collection no longer publishes.
+	OnlyUnpublished bool
+}
+
+// ListServingProjects returns the projects that have a readable file within target, which names a
+// collection of the user, whether or not the user has a role on them.
+func (c *Client) ListServingProjects(ctx context.Context, target Target, options ServingOptions) ([]ServingProject, error) {
+	if err := target.validateFields(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	list, err := pb.NewTagsClient(c.profile.Core).ListServingProjects(ctx, &pb.ListServingProjectsRequest{
+		Collection: target.Name, Path: []byte(target.Path), OnlyUnindexed: options.OnlyUnpublished,
+	})
+	if errcode.Get(err) == errcode.Other && !errors.Is(err, context.Canceled) {
+		// A core of the previous release lacks the service.
+		err = cmp.Or(c.requireActivation(ctx, "listing the projects of a path"), err)
+	}
+	var projects []ServingProject
+	for _, project := range list.GetProjects() {
+		projects = append(projects, ServingProject{
+			Name: project.GetName(), Owner: project.GetOwner(), Frozen: project.GetIsFrozen(),
+			Current: project.GetIsCurrent(), Tags: project.GetTags(), FirstPath: string(project.GetFirstPath()),
+		})
+	}
+	return projects, err
+}
+
+// explainFrozenRefusal returns err, the failure of a removal from project, or KindUnavailable if a
+// later federation version would accept the removal.
+func (c *Client) explainFrozenRefusal(ctx context.Context, name string, err error) error {
+	if errcode.Get(err) != errcode.Denied {
+		return err
+	}
+	if project, _ := c.GetProject(ctx, name); !project.Frozen {
+		return err
+	}
+	return cmp.Or(c.requireActivation(ctx, "a withdrawal from a frozen project"), err)
+}

@@ -1,0 +1,194 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+const holdInterval = 2 * time.Second
+
+// hasHolds reports whether the groups that holds and tags need have been activated.
+func (s *server) hasHolds() bool {
+	return min(s.replica.GetVersion(raftgroup.Access), s.replica.GetVersion(raftgroup.Durability)) >= version.Hashed
+}
+
+// maintainHolds makes the holds equal to the items of frozen projects and tags, if this core leads
+// the durability group. It abandons the attempts that were last renewed before cutoff.
+func (s *server) maintainHolds(ctx context.Context, cutoff time.Time) error {
+	if !s.replica.IsLeader(raftgroup.Durability) || !s.hasHolds() {
+		return nil
+	}
+	errs := []error{s.completeHolds(ctx)}
+	sets, err := durability.ListHoldSets(s.replica.GetReader(raftgroup.Durability))
+	for _, set := range sets {
+		for _, attempt := range set.Attempts {
+			if attempt.RenewedNs < cutoff.UnixNano() || kv.IsFutureTime(attempt.RenewedNs, s.replica.GetUnixNanos()) {
+				errs = append(errs, s.closeAttempt(ctx, set.ProjectId, attempt.Id, false))
+			}
+		}
+		project, err := sharing.FindProject(s.replica.GetReader(raftgroup.Access), set.ProjectId)
+		isOutdated := set.HasAbandonedHolds || set.HoldVersion != project.GetHoldVersion() ||
+			!sharing.NeedsHolds(project) && len(set.CollectionIds) > 0
+		if err == nil && isOutdated {
+			err = (&request{server: s}).endHolds(ctx, set.ProjectId, nil)
+		}
+		// A conflict means that an attempt is open, after which the next pass continues.
+		if errcode.Get(err) != errcode.Conflict {
+			errs = append(errs, err)
+		}
+	}
+	return errors.Join(append(errs, err)...)
+}
+
+// completeHolds gives every frozen project and tag its holds after the activation or a restore, and
+// then lets released copies expire again.
+func (s *server) completeHolds(ctx context.Context) error {
+	header, err := durability.GetHeader(s.replica.GetReader(raftgroup.Durability))
+	if err != nil || !header.AreHoldsIncomplete {
+		return err
+	}
+	r := &request{server: s}
+	if err := r.confirmGroups(ctx, raftgroup.Access); err != nil {
+		return err
+	}
+	projects, err := sharing.ListProjects(s.replica.GetReader(raftgroup.Access), sharing.NeedsHolds)
+	if err != nil {
+		return err
+	}
+	for _, project := range projects {
+		attempt, err := s.openAttempt(ctx, project)
+		if err != nil {
+			return err
+		}
+		// An attempt that is not accepted makes the next pass end the holds that no view needs.
+		if err := errors.Join(r.holdViews(ctx, attempt), s.closeAttempt(ctx, project.Id, attempt.id, false)); err != nil {
+			return err
+		}
+	}
+	_, err = s.proposeHolds(ctx, &pb.HoldCommand{Command: &pb.HoldCommand_ConfirmComplete{ConfirmComplete: &pb.Empty{}}})
+	return err
+}
+
+func (r *request) holdViews(ctx context.Context, attempt *holdAttempt) error {
+	_, views, err := r.loadHeldViews(ctx, attempt.projectID)
+	if err != nil {
+		return err
+	}
+	for _, resolved := range views {
+		if err := attempt.addHolds(ctx, resolved, ctx.Err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadHeldViews returns a project, or nil, with its frozen version and its tags, whose items the local
+// replica then holds.
+func (r *request) loadHeldViews(ctx context.Context, projectID uint64) (*pb.Project, []*resolution, error) {
+	project, views, err := r.resolutions.resolveHeldViews(projectID)
+	if err != nil || len(views) == 0 {
+		return project, nil, err
+	}
+	return project, views, r.waitForItems(ctx, project, appendShardGroups(nil, views[0].collections))
+}
+
+// endHolds ends the holds of a project that neither its frozen version nor a tag needs: those within
+// selectors, or all if there is no selector. It fails with errcode.Conflict during a freeze or tag.
+func (r *request) endHolds(ctx context.Context, projectID uint64, selectors []*selector) error {
+	set, err := durability.GetHoldSet(r.replica.GetReader(raftgroup.Durability), projectID)
+	if err != nil || set == nil {
+		return err
+	}
+	if len(set.Attempts) > 0 {
+		return errcode.New(errcode.Conflict, "project %q is being frozen or tagged", set.ProjectName)
+	}
+	// A read that starts now has the outcome of every attempt up to set.Generation.
+	r = &request{server: r.server}
+	if err := r.confirmGroups(ctx, raftgroup.Access); err != nil {
+		return err
+	}
+	project, views, err := r.loadHeldViews(ctx, projectID)
+	if err != nil {
+		return err
+	}
+	var batch holdBatch
+	commitBatch := func(holdVersion *uint64) error {
+		removal := &pb.HoldRemoval{Generation: set.Generation, Files: batch.takeFiles(), HoldVersion: holdVersion}
+		_, err := r.proposeHolds(ctx, &pb.HoldCommand{ProjectId: projectID, Command: &pb.HoldCommand_RemoveHolds{RemoveHolds: removal}})
+		return err
+	}
+	for _, collectionID := range set.CollectionIds {
+		err := r.scanUnneededHolds(projectID, collectionID, views, selectors, func(path, hash []byte) error {
+			if batch.addFile(collectionID, bytes.Clone(path), bytes.Clone(hash)) {
+				return commitBatch(nil)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	switch {
+	case selectors == nil:
+		return commitBatch(new(project.GetHoldVersion()))
+	case len(batch.files) > 0:
+		return commitBatch(nil)
+	}
+	return nil
+}
+
+// scanUnneededHolds visits the holds in one collection that are not a readable item of any of views.
+func (s *server) scanUnneededHolds(
+	projectID, collectionID uint64, views []*resolution, selectors []*selector, visit func(path, hash []byte) error,
+) (err error) {
+	var cursors []*index.ItemCursor
+	defer func() {
+		for _, cursor := range cursors {
+			err = errors.Join(err, cursor.Close())
+		}
+	}()
+	var collection *pb.Collection
+	for _, resolved := range views {
+		if collection = resolved.findCollection(collectionID); collection == nil {
+			break
+		}
+		cursor, err := index.NewItemCursor(s.getShardReader(collection), projectID, collectionID, nil, resolved.visibility)
+		if err != nil {
+			return err
+		}
+		cursors = append(cursors, cursor)
+	}
+	if selectors == nil {
+		selectors = []*selector{{collectionName: collection.GetName()}}
+	}
+	isOutside := func(selected *selector) bool {
+		return selected.parent != nil || selected.collectionName != collection.GetName()
+	}
+	reader := s.replica.GetReader(raftgroup.Durability)
+	for _, selected := range slices.DeleteFunc(slices.Clone(selectors), isOutside) {
+		err := durability.ScanHolds(reader, projectID, collectionID, selected.path, func(path, hash []byte) error {
+			for _, cursor := range cursors {
+				if pinnedHash, err := cursor.FindHash(path); err != nil || bytes.Equal(pinnedHash, hash) {
+					return err
+				}
+			}
+			return visit(path, hash)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package sharing
+
+import (
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// withdrawnPath is a file or subtree of a collection.
+type withdrawnPath struct {
+	collectionID uint64
+	path         string
+}
+
+// withdrawItems withdraws paths from the tag with tagName or, if that is empty, from every tag and
+// from a frozen project. The record has the version that saveProject creates next.
+func (m *mutation) withdrawItems(project *pb.Project, tagName string, paths []*pb.ProjectItemChange_Removal) error {
+	withdrawal := &pb.ProjectWithdrawal{Removals: paths}
+	if tagName != "" {
+		tag, err := GetTag(m.tx, project, tagName)
+		if err != nil {
+			return err
+		}
+		withdrawal.TagId = tag.Id
+	}
+	if !NeedsHolds(project) {
+		return nil
+	}
+	project.HoldVersion = project.Version + 1
+	return kv.SetMessage(m.tx, makeKey(tableWithdrawal, project.Id, project.HoldVersion), withdrawal)
+}
+
+// View identifies an immutable set of items: one version of a project, less what had been withdrawn
+// from it by HoldVersion.
+type View struct {
+	ProjectID, ItemVersion, TagID, HoldVersion uint64
+}
+
+// GetView returns the view of tag or, if that is nil, of the current version of project.
+func GetView(project *pb.Project, tag *pb.Tag) View {
+	view := View{ProjectID: project.Id, ItemVersion: project.ItemVersion, HoldVersion: project.HoldVersion}
+	if tag != nil {
+		view.ItemVersion, view.TagID = tag.ItemVersion, tag.Id
+	}
+	return view
+}
+
+// LoadVisibility returns a visibility that hides the withdrawn items.
+func (v View) LoadVisibility(reader kv.Reader) (*Visibility, error) {
+	visibility, err := LoadVisibility(reader, v.ProjectID, v.ItemVersion)
+	if err != nil || v.HoldVersion <= v.ItemVersion {
+		return visibility, err
+	}
+	lower := makeKey(tableWithdrawal, v.ProjectID, v.ItemVersion+1)
+	upper := makeKey(tableWithdrawal, v.ProjectID, v.HoldVersion+1)
+	visibility.withdrawals = map[withdrawnPath]bool{}
+	err = kv.ScanRange(reader, lower, upper, func(key, value []byte) error {
+		var withdrawal pb.ProjectWithdrawal
+		err := decodeValue(key, value, &withdrawal)
+		if withdrawal.TagId == 0 || withdrawal.TagId == v.TagID {
+			for _, removal := range withdrawal.Removals {
+				visibility.withdrawals[withdrawnPath{removal.CollectionId, string(removal.Path)}] = true
+			}
+		}
+		return err
+	})
+	visibility.recordCount += len(visibility.withdrawals)
+	return visibility, err
+}
+
+// IsWithdrawn reports whether a withdrawal covers path.
+func (v *Visibility) IsWithdrawn(collectionID uint64, path []byte) bool {
+	if len(v.withdrawals) == 0 {
+		return false
+	}
+	for ancestor := range names.WalkAncestors(path) {
+		if v.withdrawals[withdrawnPath{collectionID, string(ancestor)}] {
+			return true
+		}
+	}
+	return false
+}
+
+// IncludeWithdrawn returns the visibility of the version's manifest, which no withdrawal changes.
+func (v *Visibility) IncludeWithdrawn() *Visibility {
+	manifest := *v
+	manifest.withdrawals = nil
+	return &manifest
+}
