@@ -44,7 +44,8 @@ func compareListings(oldEntries, newEntries iter.Seq2[Entry, error]) iter.Seq2[D
 			} else if !isNew {
 				difference = Difference{Path: oldEntry.Path, Change: ChangeRemoved}
 			}
-			if !(isOld && isNew && isSameVersion(oldEntry, newEntry)) && !yield(difference, nil) {
+			isEqual := isOld && isNew && isSameVersion(oldEntry, newEntry)
+			if !isEqual && !yield(difference, nil) {
 				return
 			}
 			if isOld {
