@@ -46,10 +46,11 @@ func TestImpossiblePlacementIsRefused(t *testing.T) {
 		require.Contains(t, []string{"site02", "site03", "site04", "site05", "site06"}, fragment.Site)
 	}
 
-	// A version that is saved again stays in its narrower region.
-	for _, data := range [][]byte{{1}, simtest.GenerateBytes(1, 1<<20)} {
+	// A file that returns to an earlier version reuses its copy, which stays in its narrower region.
+	for index, data := range [][]byte{{1}, simtest.GenerateBytes(1, 1<<20)} {
 		federation.RunAsUser(t, origin, "publish", federation.WriteFiles(t, "data", map[string][]byte{"file": data}), "--name", "data")
-		require.Contains(t, string(federation.RunAsUser(t, origin, "protect", "data:").Stdout), "Saved 1 new file")
+		require.Contains(t, string(federation.RunAsUser(t, origin, "protect", "data:").Stdout),
+			[]string{"Saved 1 new file", "Saved 0 new files"}[index])
 	}
 	require.Contains(t, string(federation.RunAsUser(t, origin, "stat", "data:file", "--json").Stdout), `"region":"north"`)
 }
