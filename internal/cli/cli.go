@@ -43,6 +43,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		addCommands(root, environment)
 	}
 
+	command.UseDecimalIntegers(root)
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)

@@ -1,13 +1,17 @@
 package command
 
-import "github.com/dustin/go-humanize"
+import (
+	"github.com/dustin/go-humanize"
+
+	"github.com/fedstore/fedstore/internal/base/quantity"
+)
 
 // ByteSize is a flag value such as 4096, 6MB or 20GiB.
 type ByteSize uint64
 
 // Set implements pflag.Value.
 func (s *ByteSize) Set(text string) error {
-	size, err := humanize.ParseBytes(text)
+	size, err := quantity.ParseSize(text)
 	*s = ByteSize(size)
 	return err
 }

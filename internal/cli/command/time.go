@@ -3,15 +3,14 @@ package command
 import (
 	"errors"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
 
-	"github.com/fedstore/fedstore/internal/network/config"
+	"github.com/fedstore/fedstore/internal/base/quantity"
 )
 
-// duration is a flag value that holds a positive duration, which may be a number of days such as 30d.
+// duration is a flag value that holds a positive duration.
 type duration time.Duration
 
 // AddDurationFlag defines a flag that stores a positive duration in value.
@@ -21,7 +20,7 @@ func AddDurationFlag(flags *pflag.FlagSet, value *time.Duration, name string, de
 }
 
 func (d *duration) Set(text string) error {
-	parsed, err := config.ParseDuration(text)
+	parsed, err := quantity.ParseDuration(text)
 	*d = duration(parsed)
 	return err
 }
@@ -30,8 +29,8 @@ func (d *duration) String() string {
 	switch value := time.Duration(*d); {
 	case value == 0:
 		return "0"
-	case value%config.Day == 0:
-		return strconv.Itoa(int(value/config.Day)) + "d"
+	case value%quantity.Day == 0:
+		return strconv.Itoa(int(value/quantity.Day)) + "d"
 	default:
 		return value.String()
 	}
@@ -39,18 +38,27 @@ func (d *duration) String() string {
 
 func (*duration) Type() string { return "duration" }
 
-// Time is a flag value that holds an ISO 8601 date or time, local unless it has an offset.
+// FileTime is a flag value that holds any time of quantity.ParseTime, local unless it has a zone.
+type FileTime struct{ Time }
+
+// Set implements pflag.Value.
+func (t *FileTime) Set(text string) error {
+	parsed, err := quantity.ParseTime(text, time.Now())
+	t.Time = Time(parsed)
+	return err
+}
+
+// Time is FileTime for a value that is sent in nanoseconds since 1970.
 type Time time.Time
 
 // Set implements pflag.Value.
 func (t *Time) Set(text string) error {
-	for _, layout := range []string{time.RFC3339Nano, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
-		if parsed, err := time.ParseInLocation(layout, strings.Replace(strings.TrimSpace(text), " ", "T", 1), time.Local); err == nil {
-			*t = Time(parsed)
-			return nil
-		}
+	parsed, err := quantity.ParseTime(text, time.Now())
+	if err == nil && !time.Unix(0, parsed.UnixNano()).Equal(parsed) {
+		err = errors.New("the time is out of range, expected the years 1678 to 2261")
 	}
-	return errors.New("expected a date such as 2030-01-31, or a time such as 2030-01-31T12:00:00Z")
+	*t = Time(parsed)
+	return err
 }
 
 func (t *Time) String() string { return FormatTime(time.Time(*t)) }

@@ -22,11 +22,16 @@ func TestTimeFlag(t *testing.T) {
 	}
 }
 
+func TestOnlyAFileTimeExceedsTheRangeOfNanoseconds(t *testing.T) {
+	require.ErrorContains(t, new(Time).Set("2400-01-01"), "out of range")
+	require.NoError(t, new(FileTime).Set("2400-01-01"))
+}
+
 func TestLifeTime(t *testing.T) {
 	var flag duration
 	require.NoError(t, flag.Set("30d"))
 	require.Equal(t, 720*time.Hour, time.Duration(flag))
-	for _, text := range []string{"0s", "-1h", "0d", "1.5d", "30", "999999d"} {
+	for _, text := range []string{"0s", "-1h", "0d", "30", "999999d"} {
 		require.Error(t, flag.Set(text), text)
 	}
 }

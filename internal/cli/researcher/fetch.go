@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/fetch/destination"
 )
 
@@ -62,7 +63,7 @@ func (c commands) newCatCommand() *cobra.Command {
 		})
 	addSourceFlags(cat, &options.Source)
 	addSnapshotFlags(cat, &options.At, &options.SnapshotID)
-	cat.Flags().Uint64Var(&offset, "offset", 0, "first byte")
-	cat.Flags().Uint64Var(&length, "length", 0, "greatest number of bytes (default: to the end)")
+	cat.Flags().Var((*command.ByteSize)(&offset), "offset", "first byte")
+	cat.Flags().Var((*command.ByteSize)(&length), "length", "greatest number of bytes (default: to the end)")
 	return cat
 }

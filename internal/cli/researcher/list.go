@@ -202,7 +202,7 @@ func (c commands) newStatCommand() *cobra.Command {
 type filter struct {
 	namePattern, hash string
 	minSize           command.ByteSize
-	newerThan         time.Time
+	newerThan         command.FileTime
 }
 
 func (f *filter) validateConditions() error {
@@ -225,8 +225,9 @@ func (f *filter) matchesEntry(entry client.Entry) bool {
 			return false
 		}
 	}
+	newerThan := time.Time(f.newerThan.Time)
 	return entry.Size >= uint64(f.minSize) && (f.hash == "" || strings.EqualFold(f.hash, entry.Hash)) &&
-		(f.newerThan.IsZero() || entry.ModificationTime.After(f.newerThan))
+		(newerThan.IsZero() || entry.ModificationTime.After(newerThan))
 }
 
 func (c commands) newFindCommand() *cobra.Command {
@@ -242,7 +243,7 @@ func (c commands) newFindCommand() *cobra.Command {
 	flags := find.Flags()
 	flags.StringVar(&conditions.namePattern, "name", "", "`GLOB` for the file name, or for the whole path if it has a slash")
 	flags.Var(&conditions.minSize, "min-size", "least size, such as 4096 or 1GiB")
-	flags.Var((*command.Time)(&conditions.newerThan), "newer", "modified after this date")
+	flags.Var(&conditions.newerThan, "newer", "modified after this date")
 	flags.StringVar(&conditions.hash, "hash", "", "BLAKE3 hash of the content")
 	flags.BoolVarP(&selected.isLong, "long", "l", false, "show the columns of ls -l")
 	flags.BoolVar(&selected.options.Versions, "versions", false, "include durable copies of changed and deleted files")

@@ -72,8 +72,8 @@ func newIndexCommand(environment *command.Environment) *cobra.Command {
 	flags.IntVar(&options.load.AgentCount, "agent-count", options.load.AgentCount, "synthetic publishers")
 	flags.IntVar(&options.load.FileCount, "file-count", options.load.FileCount, "files that the publishers hold in all")
 	flags.IntVar(&options.measured.LargeFileCount, "large-file-count", 1_000_000, "files of the rescan or of the project")
-	flags.DurationVar(&options.measured.Duration, "duration", 10*time.Second, "length of the run")
-	flags.DurationVar(&options.measured.WarmUp, "warm-up", 0, "length of the load before the measurement")
+	command.AddDurationFlag(flags, &options.measured.Duration, "duration", 10*time.Second, "length of the run")
+	command.AddDurationFlag(flags, &options.measured.WarmUp, "warm-up", 0, "length of the load before the measurement")
 	return subcommand
 }
 

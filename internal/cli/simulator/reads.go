@@ -39,7 +39,7 @@ func newContentionCommand(environment *command.Environment) *cobra.Command {
 	flags.IntVar(&options.UserCount, "user-count", 100, "number of readers, spread over the sites")
 	flags.Var((*command.ByteSize)(&options.SharedBytes), "shared-size", "size of the file that each site shares")
 	flags.Var((*command.ByteSize)(&options.ProtectedBytes), "protected-size", "size of the file that each site protects")
-	flags.DurationVar(&options.Duration, "duration", 15*time.Second, "how long users start new reads")
+	command.AddDurationFlag(flags, &options.Duration, "duration", 15*time.Second, "how long users start new reads")
 	flags.StringVar(&topologyPath, "topology", "", "topology file (default: 14 sites)")
 	return subcommand
 }

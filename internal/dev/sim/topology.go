@@ -7,9 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/quantity"
 	"github.com/fedstore/fedstore/internal/dev/sim/wan"
 	"github.com/fedstore/fedstore/internal/network/config"
 )
@@ -84,8 +83,8 @@ func (t *Topology) validateSettings() error {
 		return fmt.Errorf("%d sites exceed the limit of %d", len(t.Sites), maxSiteCount)
 	}
 	problems := []error{validateAmount("round_trip_ms", t.RoundTripMS), validateAmount("link_mbit", t.LinkMbit)}
-	if period, err := time.ParseDuration(cmp.Or(t.RepairGracePeriod, "24h")); err != nil || period <= 0 {
-		problems = append(problems, fmt.Errorf("repair_grace_period %q is not a positive duration such as \"20s\"", t.RepairGracePeriod))
+	if _, err := quantity.ParseDuration(cmp.Or(t.RepairGracePeriod, "24h")); err != nil {
+		problems = append(problems, fmt.Errorf("repair_grace_period %q: %w", t.RepairGracePeriod, err))
 	}
 	for index, site := range t.Sites {
 		if site.Name == "" || strings.Trim(site.Name, "abcdefghijklmnopqrstuvwxyz0123456789-") != "" {
@@ -97,8 +96,8 @@ func (t *Topology) validateSettings() error {
 		if count := site.getDiskCount(); count < 1 || count > maxDiskCount {
 			return fmt.Errorf("site %q: disk_count %d is outside 1 to %d", site.Name, count, maxDiskCount)
 		}
-		if _, err := humanize.ParseBytes(site.getPledge()); err != nil {
-			return fmt.Errorf("site %q: pledge %q is not a size such as \"20GiB\"", site.Name, site.Pledge)
+		if _, err := quantity.ParseSize(site.getPledge()); err != nil {
+			return fmt.Errorf("site %q: pledge %q: %w", site.Name, site.Pledge, err)
 		}
 		problems = append(problems, validateAmount(site.Name+": link_mbit", site.LinkMbit))
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/quantity"
 	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
@@ -132,19 +133,19 @@ func (n *Node) OpenState() *statedir.Store {
 
 // GetBackupInterval returns BackupInterval, or the default if that is empty.
 func (n *Node) GetBackupInterval() time.Duration {
-	interval, _ := ParseDuration(n.BackupInterval) // Validate rejects a bad one.
+	interval, _ := quantity.ParseDuration(n.BackupInterval) // Validate rejects a bad one.
 	return cmp.Or(interval, defaultBackupInterval)
 }
 
 // GetScrubInterval returns ScrubInterval, or the default if that is empty.
 func (n *Node) GetScrubInterval() time.Duration {
-	interval, _ := ParseDuration(n.ScrubInterval) // Validate rejects a bad one.
+	interval, _ := quantity.ParseDuration(n.ScrubInterval) // Validate rejects a bad one.
 	return cmp.Or(interval, defaultScrubInterval)
 }
 
 // GetRescanInterval returns RescanInterval, or the default if that is empty.
 func (n *Node) GetRescanInterval() time.Duration {
-	interval, _ := ParseDuration(n.RescanInterval) // Validate rejects a bad one.
+	interval, _ := quantity.ParseDuration(n.RescanInterval) // Validate rejects a bad one.
 	return cmp.Or(interval, defaultRescanInterval)
 }
 
@@ -222,7 +223,7 @@ func validateFile(path string) error {
 }
 
 func validateInterval(text string) error {
-	if _, err := ParseDuration(text); text != "" && err != nil {
+	if _, err := quantity.ParseDuration(text); text != "" && err != nil {
 		return err
 	}
 	return nil
