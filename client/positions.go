@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/network/profile"
 )
 
 // positionsDirectory is the subdirectory of a profile that holds its log positions. Its name has the
@@ -18,10 +19,12 @@ const positionsDirectory = "positions-v1"
 //
 // On disk, each position is an empty file named GROUP-INDEX, and the greatest index of a group
 // counts. A writer creates its file before it removes smaller ones, so concurrent processes need no
-// lock and never lose a position.
+// lock and never lose a position. A read-only profile cannot know what other processes have written, so
+// its lookups are linearizable.
 type positionStore struct {
 	// directory is empty if the positions are kept only in memory.
-	directory string
+	directory  string
+	isReadOnly func() bool
 
 	mutex   sync.Mutex
 	indexes map[uint32]uint64
@@ -29,6 +32,7 @@ type positionStore struct {
 
 func newPositionStore(profileDirectory string) *positionStore {
 	s := &positionStore{indexes: map[uint32]uint64{}}
+	s.isReadOnly = sync.OnceValue(func() bool { return s.directory != "" && !profile.IsWritable(s.directory) })
 	if profileDirectory != "" {
 		s.directory = filepath.Join(profileDirectory, positionsDirectory)
 		s.mergeFiles()
@@ -77,7 +81,7 @@ func (s *positionStore) recordPositions(positions []*pb.Position) error {
 	for i := 0; i < len(paths) && err == nil; i++ {
 		err = os.WriteFile(paths[i], nil, 0o600)
 	}
-	if err != nil {
+	if err != nil && profile.IsWritable(s.directory) {
 		return fmt.Errorf("the change is committed, but the profile cannot record it, so the next lookup may not show it yet: %w", err)
 	}
 	s.mergeFiles()
@@ -85,6 +89,9 @@ func (s *positionStore) recordPositions(positions []*pb.Position) error {
 }
 
 func (s *positionStore) getConsistency() *pb.Consistency {
+	if s.isReadOnly() {
+		return &pb.Consistency{Linearizable: true}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	consistency := &pb.Consistency{}

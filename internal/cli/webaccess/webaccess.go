@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/pem"
 	"fmt"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/enrollment"
 	"github.com/fedstore/fedstore/internal/network/profile"
@@ -96,18 +94,15 @@ func callGateway[Response any](ctx context.Context, environment *command.Environ
 		func(gateway pb.WebAccessClient) (*Response, error) { return call(ctx, gateway) })
 }
 
-// saveCertificate writes the endpoint's self-signed certificate into the profile and returns its path,
+// saveCertificate saves the endpoint's self-signed certificate and returns its path,
 // or "" if it has none. The name depends on the content, because each gateway has its own.
 func saveCertificate(environment *command.Environment, endpoint *pb.WebEndpoint) (string, error) {
 	if len(endpoint.GetCertificatePem()) == 0 {
 		return "", nil
 	}
 	digest := sha256.Sum256(endpoint.CertificatePem)
-	path, err := filepath.Abs(filepath.Join(profile.ResolveDirectory(environment.ProfileDirectory), fmt.Sprintf("gateway-%x.pem", digest[:4])))
-	if err != nil {
-		return "", err
-	}
-	return path, statedir.WriteFile(path, endpoint.CertificatePem)
+	name := fmt.Sprintf("gateway-%x.pem", digest[:4])
+	return profile.SavePublicFile(environment.ProfileDirectory, name, endpoint.CertificatePem)
 }
 
 // formatExport returns a line for a POSIX shell.

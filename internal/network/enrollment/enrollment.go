@@ -102,7 +102,8 @@ func EnrollNode(
 }
 
 // RenewCertificate replaces the certificate of credentials, even an expired one, and saves it in
-// state. It uses the site's authority if state holds it, and otherwise asks a gateway.
+// state. It uses the site's authority if state holds it, and otherwise asks a gateway. If only the
+// saving fails, credentials has the new certificate.
 func RenewCertificate(ctx context.Context, credentials *identity.Credentials, state *statedir.Store, trust *identity.Trust, proxy transport.Proxy) error {
 	principal := credentials.GetPrincipal()
 	var certificate []byte

@@ -1,7 +1,7 @@
 // Package profile opens the identity of a user or administrator on a client machine.
 //
 // A profile directory holds profile.toml, the private key with its certificate, and a cache of the
-// federation's directory. Any number of processes may use it at once.
+// federation's directory. Any number of processes may use it at once, and it may be read-only.
 package profile
 
 import (
@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -20,17 +19,11 @@ import (
 	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/network/coreclient"
-	"github.com/fedstore/fedstore/internal/network/enrollment"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
-const (
-	settingsFile = "profile.toml"
-	// earlyRenewalTimeout is the most that renewing a valid certificate delays a command.
-	earlyRenewalTimeout   = time.Second
-	expiredRenewalTimeout = 30 * time.Second
-)
+const settingsFile = "profile.toml"
 
 // Settings is the content of profile.toml.
 type Settings struct {
@@ -123,16 +116,8 @@ func Open(directory string) (*Profile, error) {
 	if err != nil {
 		return nil, err
 	}
-	if certificate := credentials.GetCertificate(); certificate.IsRenewalDue(time.Now()) {
-		isExpired, timeout := certificate.NotAfter.Before(time.Now()), earlyRenewalTimeout
-		if isExpired {
-			timeout = expiredRenewalTimeout
-		}
-		ctx, cancel := context.WithTimeout(context.Background(), timeout)
-		defer cancel()
-		if err := enrollment.RenewCertificate(ctx, credentials, state, trust, proxy); err != nil && isExpired {
-			return nil, fmt.Errorf("renew the expired certificate of %s: %w", certificate.Principal, err)
-		}
+	if err := renewIfDue(directory, credentials, trust, proxy); err != nil {
+		return nil, err
 	}
 	profile := New(credentials, trust, proxy)
 	profile.Settings, profile.Directory = settings, directory
