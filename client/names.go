@@ -95,11 +95,14 @@ type AuditRecord struct {
 	Action string
 	// Name is the collection or project. A collection's records include those of its projects.
 	Name string
-	// Paths may be a prefix of the affected paths; OmittedPathCount is the number of others.
+	// Paths are files or subtrees. One change or read can have several records. OmittedPathCount is the
+	// number of paths that an addition of federation version 1 has not stored with this record.
 	Paths            []string
 	OmittedPathCount uint64
 	// TargetUser and Role describe a grant, revocation or transfer.
 	TargetUser, Role string
+	// Expiry is that of a grant, or zero.
+	Expiry time.Time
 	// Site authorized the read.
 	Site string
 }
@@ -107,18 +110,29 @@ type AuditRecord struct {
 // ReadAudit passes the records of name since a time to visit, in time order. It returns the sites
 // whose records are missing because they are unreachable. If a site has lost records, it also returns an error.
 func (c *Client) ReadAudit(ctx context.Context, name string, since time.Time, visit func(AuditRecord) error) (unreachableSites []string, err error) {
-	if err := names.ValidateName(name); err != nil {
+	return c.ReadPathAudit(ctx, Target{Name: name}, since, visit)
+}
+
+// ReadPathAudit is ReadAudit for the records that concern a file or subtree. They name everyone who was
+// authorized to read it, and have only the paths at, above or beneath it.
+func (c *Client) ReadPathAudit(
+	ctx context.Context, target Target, since time.Time, visit func(AuditRecord) error,
+) (unreachableSites []string, err error) {
+	if err := target.validateFields(); err != nil {
 		return nil, err
 	}
-	hasVisited := false
+	name, hasVisited := target.Name, false
 	var lossErr error
 	open := func(ctx context.Context) (pb.Catalog_ReadAuditClient, error) {
 		if hasVisited {
 			return nil, errcode.New(errcode.Other, "the connection broke while the audit log of %q was read; the records so far are incomplete", name)
 		}
-		return c.catalog.ReadAudit(ctx, &pb.ReadAuditRequest{Name: name, SinceNs: toNanos(since)})
+		return c.catalog.ReadAudit(ctx, &pb.ReadAuditRequest{Name: name, Path: []byte(target.Path), SinceNs: toNanos(since)})
 	}
 	err = watchdog.ReadStream(ctx, c.options.Timeout, open, func(page *pb.AuditPage) error {
+		if target.Path != "" && !page.GetIsFiltered() {
+			return errcode.New(errcode.Unavailable, "the core runs a release that cannot audit a path; its site must upgrade")
+		}
 		hasVisited, unreachableSites = true, append(unreachableSites, page.GetUnreachableSites()...)
 		for _, loss := range page.GetLosses() {
 			lossErr = errors.Join(lossErr, errcode.FromFailure(loss))
@@ -127,6 +141,7 @@ func (c *Client) ReadAudit(ctx context.Context, name string, since time.Time, vi
 			converted := AuditRecord{
 				Time: fromNanos(record.GetTimeNs()), User: record.GetUser(), Action: record.GetAction(), OmittedPathCount: record.GetOmittedPathCount(),
 				TargetUser: record.GetTargetUser(), Role: record.GetRole(), Site: record.GetSite(), Name: record.GetName(),
+				Expiry: fromNanos(record.GetExpiresNs()),
 			}
 			for _, path := range record.GetPaths() {
 				converted.Paths = append(converted.Paths, string(path))

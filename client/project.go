@@ -22,25 +22,6 @@ const (
 	maxRequestPathSize  = 1 << 20
 )
 
-// Role is what a grant permits.
-type Role string
-
-// A reader fetches. A manager also grants and revokes.
-const (
-	RoleReader  Role = "reader"
-	RoleManager Role = "manager"
-)
-
-// Grant gives one user access to a project.
-type Grant struct {
-	// User is NAME@SITE.
-	User string
-	// Role is RoleReader if empty.
-	Role Role
-	// Expiry is zero for a grant that never expires.
-	Expiry time.Time
-}
-
 // Project is a set of pinned file versions with the grants to read them.
 type Project struct {
 	Name, Owner string
@@ -55,11 +36,7 @@ type Project struct {
 func toProject(project *pb.Project) Project {
 	converted := Project{Name: project.GetName(), Owner: project.GetOwner(), Version: project.GetVersion(), Frozen: project.GetFrozen()}
 	for _, grant := range project.GetGrants() {
-		role := RoleReader
-		if grant.GetRole() == pb.GrantRole_GRANT_ROLE_MANAGER {
-			role = RoleManager
-		}
-		converted.Grants = append(converted.Grants, Grant{User: grant.GetUser(), Role: role, Expiry: fromNanos(grant.GetExpiresNs())})
+		converted.Grants = append(converted.Grants, toGrant(grant))
 	}
 	return converted
 }
@@ -103,17 +80,26 @@ func (c *Client) changeProject(ctx context.Context, call projectCall, request *p
 	return reply, c.positions.recordPositions(reply.GetPositions())
 }
 
+// readCurrentProject is a linearizable read. It returns nil for a collection.
+func (c *Client) readCurrentProject(ctx context.Context, name string) (*pb.Project, error) {
+	if err := names.ValidateName(name); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	info, err := c.catalog.GetName(ctx, &pb.GetNameRequest{Name: name, Consistency: &pb.Consistency{Linearizable: true}})
+	return info.GetProject(), err
+}
+
 // guardCall makes call carry the version that project has now. A grant or addition then fails if a
-// revocation commits in between, so that a delayed request cannot restore access.
+// revocation of its users or paths commits in between, so that a delayed request cannot restore access.
 //
 // Version 0 is valid until the first revocation, so it is tried while the version is being read.
 // The read ends with ctx.
 func (c *Client) guardCall(ctx context.Context, project string, call projectCall) projectCall {
 	getVersion := sync.OnceValues(func() (uint64, error) {
-		ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
-		defer cancel()
-		info, err := c.catalog.GetName(ctx, &pb.GetNameRequest{Name: project, Consistency: &pb.Consistency{Linearizable: true}})
-		return info.GetProject().GetVersion(), err
+		current, err := c.readCurrentProject(ctx, project)
+		return current.GetVersion(), err
 	})
 	var version uint64
 	return func(ctx context.Context, request *pb.ProjectRequest, options ...grpc.CallOption) (*pb.ProjectResponse, error) {
@@ -222,29 +208,4 @@ func validateText(parameter string, values ...string) error {
 		}
 	}
 	return nil
-}
-
-// AddGrant gives grant.User access to project, or changes that user's role and expiry.
-func (c *Client) AddGrant(ctx context.Context, project string, grant Grant) error {
-	role, ok := map[Role]pb.GrantRole{"": pb.GrantRole_GRANT_ROLE_READER, RoleReader: pb.GrantRole_GRANT_ROLE_READER, RoleManager: pb.GrantRole_GRANT_ROLE_MANAGER}[grant.Role]
-	if !ok {
-		return errcode.New(errcode.Invalid, "role %q is neither %q nor %q", grant.Role, RoleReader, RoleManager)
-	}
-	if err := validateText("user", grant.User); err != nil {
-		return err
-	}
-	_, err := c.changeProject(ctx, c.guardCall(ctx, project, c.catalog.AddGrant), &pb.ProjectRequest{
-		Project: project, Grant: &pb.Grant{User: grant.User, Role: role, ExpiresNs: toNanos(grant.Expiry)},
-	})
-	return err
-}
-
-// RevokeGrant ends the access of user to project. Once it has returned nil, no new fetch by that
-// user succeeds at any site.
-func (c *Client) RevokeGrant(ctx context.Context, project, user string) error {
-	err := validateText("user", user)
-	if err == nil {
-		_, err = c.changeProject(ctx, c.catalog.RevokeGrant, &pb.ProjectRequest{Project: project, Grant: &pb.Grant{User: user}})
-	}
-	return err
 }

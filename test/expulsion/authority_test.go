@@ -45,7 +45,7 @@ func testAuthorityIsReplaced(t *testing.T, f *simtest.Federation, data []byte) {
 	f.RequireExit(t, 3, user, "cat", "study:data/file")
 	name, _, _ := strings.Cut(sim.GetUser(site), "@")
 	tokenPath := filepath.Join(t.TempDir(), "token")
-	require.NoError(t, os.WriteFile(tokenPath, f.RunAsAdmin(t, site, "user", "add", name).Stdout, 0o600))
+	require.NoError(t, os.WriteFile(tokenPath, f.RunAsAdmin(t, site, "user", "add", name, "--existing").Stdout, 0o600))
 	f.RunAsUser(t, site, "login", "--token-file", tokenPath, "--replace",
 		"--proxy", gateway.Proxy, "--no-proxy", strings.Join(gateway.NoProxy, ","))
 	require.Equal(t, data, f.RunAsUser(t, site, "cat", "--source", "durable", "study:data/file").Stdout)

@@ -195,7 +195,9 @@ type ReadAuditRequest struct {
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	SinceNs int64                  `protobuf:"varint,2,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"`
 	// Limits the records to those that concern this file or subtree of name.
-	Path          []byte `protobuf:"bytes,110,opt,name=path,proto3" json:"path,omitempty"`
+	Path []byte `protobuf:"bytes,110,opt,name=path,proto3" json:"path,omitempty"`
+	// A site sends only the records that have a stage_id, also those without a path of the collection name.
+	SelectsStages bool `protobuf:"varint,111,opt,name=selects_stages,json=selectsStages,proto3" json:"selects_stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,13 +253,22 @@ func (x *ReadAuditRequest) GetPath() []byte {
 	return nil
 }
 
+func (x *ReadAuditRequest) GetSelectsStages() bool {
+	if x != nil {
+		return x.SelectsStages
+	}
+	return false
+}
+
 type AuditPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*AuditRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// Sites whose reads are missing or incomplete. Set in the last page.
 	UnreachableSites []string `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
 	// For each of those sites that answered and has lost records.
-	Losses        []*Failure `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
+	Losses []*Failure `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
+	// The core has applied ReadAuditRequest.path, which the release of version 1 ignores.
+	IsFiltered    bool `protobuf:"varint,110,opt,name=is_filtered,json=isFiltered,proto3" json:"is_filtered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +322,13 @@ func (x *AuditPage) GetLosses() []*Failure {
 		return x.Losses
 	}
 	return nil
+}
+
+func (x *AuditPage) GetIsFiltered() bool {
+	if x != nil {
+		return x.IsFiltered
+	}
+	return false
 }
 
 // AuditInventory lists what a site's log must hold. It is kept on one more disk than the log.
@@ -384,15 +402,18 @@ const file_fedstore_v1_audit_proto_rawDesc = "" +
 	"\n" +
 	"expires_ns\x18n \x01(\x03R\texpiresNs\x12'\n" +
 	"\x0fproject_version\x18o \x01(\x04R\x0eprojectVersion\x12\x19\n" +
-	"\bstage_id\x18p \x01(\x04R\astageId\"U\n" +
+	"\bstage_id\x18p \x01(\x04R\astageId\"|\n" +
 	"\x10ReadAuditRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bsince_ns\x18\x02 \x01(\x03R\asinceNs\x12\x12\n" +
-	"\x04path\x18n \x01(\fR\x04path\"\x9a\x01\n" +
+	"\x04path\x18n \x01(\fR\x04path\x12%\n" +
+	"\x0eselects_stages\x18o \x01(\bR\rselectsStages\"\xbb\x01\n" +
 	"\tAuditPage\x122\n" +
 	"\arecords\x18\x01 \x03(\v2\x18.fedstore.v1.AuditRecordR\arecords\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12,\n" +
-	"\x06losses\x18\x03 \x03(\v2\x14.fedstore.v1.FailureR\x06losses\"\xa5\x01\n" +
+	"\x06losses\x18\x03 \x03(\v2\x14.fedstore.v1.FailureR\x06losses\x12\x1f\n" +
+	"\vis_filtered\x18n \x01(\bR\n" +
+	"isFiltered\"\xa5\x01\n" +
 	"\x0eAuditInventory\x12R\n" +
 	"\rsegment_sizes\x18\x01 \x03(\v2-.fedstore.v1.AuditInventory.SegmentSizesEntryR\fsegmentSizes\x1a?\n" +
 	"\x11SegmentSizesEntry\x12\x10\n" +

@@ -1342,9 +1342,11 @@ type AddUserRequest struct {
 	LifetimeNs     int64                  `protobuf:"varint,3,opt,name=lifetime_ns,json=lifetimeNs,proto3" json:"lifetime_ns,omitempty"`
 	// The next account of the identity provider that signs in under the name becomes the user. The
 	// credentials of an earlier account are revoked.
-	AllowsSignIn  bool `protobuf:"varint,4,opt,name=allows_sign_in,json=allowsSignIn,proto3" json:"allows_sign_in,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowsSignIn bool `protobuf:"varint,4,opt,name=allows_sign_in,json=allowsSignIn,proto3" json:"allows_sign_in,omitempty"`
+	// The request fails if another one has created the user.
+	RequiresNewUser bool `protobuf:"varint,110,opt,name=requires_new_user,json=requiresNewUser,proto3" json:"requires_new_user,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AddUserRequest) Reset() {
@@ -1401,6 +1403,13 @@ func (x *AddUserRequest) GetLifetimeNs() int64 {
 func (x *AddUserRequest) GetAllowsSignIn() bool {
 	if x != nil {
 		return x.AllowsSignIn
+	}
+	return false
+}
+
+func (x *AddUserRequest) GetRequiresNewUser() bool {
+	if x != nil {
+		return x.RequiresNewUser
 	}
 	return false
 }
@@ -1970,13 +1979,14 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x19\n" +
 	"\bstart_ns\x18\x02 \x01(\x03R\astartNs\x12\x1f\n" +
 	"\vduration_ns\x18\x03 \x01(\x03R\n" +
-	"durationNs\"\x9b\x01\n" +
+	"durationNs\"\xcd\x01\n" +
 	"\x0eAddUserRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x10token_public_key\x18\x02 \x01(\fR\x0etokenPublicKey\x12\x1f\n" +
 	"\vlifetime_ns\x18\x03 \x01(\x03R\n" +
 	"lifetimeNs\x12*\n" +
-	"\x0eallows_sign_in\x18\x04 \x01(\bB\x04\x88\xb5\x18\x02R\fallowsSignIn\"s\n" +
+	"\x0eallows_sign_in\x18\x04 \x01(\bB\x04\x88\xb5\x18\x02R\fallowsSignIn\x120\n" +
+	"\x11requires_new_user\x18n \x01(\bB\x04\x88\xb5\x18\x02R\x0frequiresNewUser\"s\n" +
 	"\x16SetUserDisabledRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bdisabled\x18\x02 \x01(\bR\bdisabled\x12)\n" +

@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/quantity"
 	"github.com/fedstore/fedstore/internal/cli/command"
 )
 
@@ -24,16 +25,34 @@ func describeGrant(grant client.Grant) string {
 	return fmt.Sprintf("%s (%s, until %s)", grant.User, grant.Role, grant.Expiry.UTC().Format(time.RFC3339))
 }
 
+// grantExpiry is the value of --expires.
+type grantExpiry struct{ grant *client.Grant }
+
+func (e grantExpiry) Set(text string) error {
+	e.grant.Expiry, e.grant.RemovesExpiry = time.Time{}, text == "never"
+	if e.grant.RemovesExpiry {
+		return nil
+	}
+	lifetime, durationErr := quantity.ParseDuration(text)
+	if durationErr == nil {
+		e.grant.Expiry = time.Now().Add(lifetime)
+	} else if timeErr := (*command.Time)(&e.grant.Expiry).Set(text); timeErr != nil {
+		return fmt.Errorf("it is not \"never\"; as a duration: %w; as a time: %w", durationErr, timeErr)
+	}
+	return nil
+}
+
+func (e grantExpiry) String() string { return command.FormatTime(e.grant.Expiry) }
+
+func (grantExpiry) Type() string { return "duration" }
+
 func (c commands) newGrantCommand() *cobra.Command {
-	var grant client.Grant
-	var lifetime time.Duration
+	var requested client.Grant
 	subcommand := c.newCommand("grant PROJECT USER", "Give NAME@SITE access to a project", cobra.ExactArgs(2),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
-			grant.User = arguments[1]
-			if lifetime > 0 {
-				grant.Expiry = time.Now().Add(lifetime)
-			}
-			if err := user.AddGrant(ctx, arguments[0], grant); err != nil {
+			requested.User = arguments[1]
+			grant, err := user.SetGrant(ctx, arguments[0], requested)
+			if err != nil {
 				return err
 			}
 			return c.PrintResult(struct {
@@ -42,15 +61,37 @@ func (c commands) newGrantCommand() *cobra.Command {
 			}{arguments[0], grantJSON{User: grant.User, Role: grant.Role, Expires: command.FormatTime(grant.Expiry)}},
 				names.EscapeText(arguments[0]+": granted to "+describeGrant(grant)))
 		})
-	subcommand.Flags().StringVar((*string)(&grant.Role), "role", string(client.RoleReader), "reader, or manager, who also grants and revokes")
-	command.AddDurationFlag(subcommand.Flags(), &lifetime, "expires", 0, "revoke the grant after this long, such as 12h or 30d")
+	subcommand.Flags().StringVar((*string)(&requested.Role), "role", "",
+		"reader, or manager, who also grants and revokes (default: as before, else reader)")
+	subcommand.Flags().Var(grantExpiry{&requested}, "expires",
+		"revoke the grant after a duration such as 30d, at a time, or never (default: as before, else never)")
 	return subcommand
+}
+
+// namesakeLookupTimeout bounds the delay that the hint after a revocation adds.
+const namesakeLookupTimeout = 2 * time.Second
+
+// printNamesakes names the users with the name of address at other sites who have a grant on project.
+func (c commands) printNamesakes(ctx context.Context, user *client.Client, project, address string) {
+	ctx, cancel := context.WithTimeout(ctx, namesakeLookupTimeout)
+	defer cancel()
+	current, _ := user.GetProject(ctx, project) // The revocation holds without the hint.
+	name, _, _ := strings.Cut(address, "@")
+	for _, grant := range current.Grants {
+		if strings.HasPrefix(grant.User, name+"@") {
+			c.PrintMessage("%s still has a grant on %s", describeGrant(grant), project)
+		}
+	}
 }
 
 func (c commands) newRevokeCommand() *cobra.Command {
 	return c.newCommand("revoke PROJECT USER", "End a user's access; no new fetch succeeds afterwards", cobra.ExactArgs(2),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
-			if err := user.RevokeGrant(ctx, arguments[0], arguments[1]); err != nil {
+			err := user.RevokeGrant(ctx, arguments[0], arguments[1])
+			if err == nil || client.GetErrorKind(err) == client.KindNotFound {
+				c.printNamesakes(ctx, user, arguments[0], arguments[1])
+			}
+			if err != nil {
 				return err
 			}
 			return c.PrintResult(map[string]any{"name": arguments[0], "user": arguments[1]}, names.EscapeText(arguments[0]+": revoked from "+arguments[1]))
@@ -78,6 +119,7 @@ type auditJSON struct {
 	OmittedPathCount uint64   `json:"omitted_path_count,omitempty"`
 	TargetUser       string   `json:"target_user,omitempty"`
 	Role             string   `json:"role,omitempty"`
+	Expires          string   `json:"expires,omitempty"`
 	Site             string   `json:"site,omitempty"`
 }
 
@@ -94,6 +136,7 @@ func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 	value := auditJSON{
 		Time: command.FormatTime(record.Time), User: record.User, Action: record.Action, Paths: append([]string{}, record.Paths...),
 		OmittedPathCount: record.OmittedPathCount, TargetUser: record.TargetUser, Role: record.Role, Site: record.Site, Name: record.Name,
+		Expires: command.FormatTime(record.Expiry),
 	}
 	if slices.ContainsFunc(record.Paths, func(path string) bool { return getPathHex(path) != "" }) {
 		for _, path := range record.Paths {
@@ -101,6 +144,9 @@ func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 		}
 	}
 	subject := strings.TrimSpace(record.TargetUser + " " + record.Role)
+	if !record.Expiry.IsZero() {
+		subject += " until " + record.Expiry.UTC().Format(time.RFC3339)
+	}
 	if len(record.Paths) > 0 {
 		subject = strconv.Quote(record.Paths[0])
 		if otherCount := uint64(len(record.Paths)-1) + record.OmittedPathCount; otherCount > 0 {
@@ -123,9 +169,14 @@ func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 
 func (c commands) newAuditCommand() *cobra.Command {
 	var since time.Time
-	audit := c.newCommand("audit NAME", "Show grants, revocations, authorized reads and changes of durable copies", cobra.ExactArgs(1),
+	audit := c.newCommand("audit NAME[:PATH]", "Show grants, revocations, authorized reads and changes of durable copies", cobra.ExactArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
-			unreachableSites, err := user.ReadAudit(ctx, arguments[0], since, (&auditPrinter{commands: c, name: arguments[0]}).printRecord)
+			name, path, _ := strings.Cut(arguments[0], ":")
+			target, err := client.ParseTarget(name + ":" + path)
+			if err != nil {
+				return err
+			}
+			unreachableSites, err := user.ReadPathAudit(ctx, target, since, (&auditPrinter{commands: c, name: name}).printRecord)
 			if err == nil && len(unreachableSites) > 0 {
 				return errcode.New(errcode.Unavailable, "the reads authorized at these unreachable sites are missing: %s", strings.Join(unreachableSites, ", "))
 			}

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/enrollment"
 	"github.com/fedstore/fedstore/internal/network/profile"
@@ -38,12 +40,13 @@ func printUser(environment *command.Environment, user *pb.User) error {
 
 func newUserAddCommand(environment *command.Environment) *cobra.Command {
 	var lifetime time.Duration
-	var allowsSignIn bool
+	var allowsSignIn, isExisting bool
 	subcommand := &cobra.Command{
 		Use:   "add NAME",
 		Short: "Create a user and print a single-use token for 'fedstore login'",
-		Long:  "Create a user and print a single-use token for 'fedstore login'. For an existing user, it prints a token for\nanother machine, which replaces any unused one.",
-		Args:  cobra.ExactArgs(1),
+		Long: "Create a user and print a single-use token for 'fedstore login'. With --existing, it\n" +
+			"prints a token for another machine of an existing user, which replaces any unused one.",
+		Args: cobra.ExactArgs(1),
 		RunE: runWithProfile(environment, func(ctx context.Context, admin *profile.Profile, arguments []string) error {
 			name, err := parseUserName(admin, arguments[0])
 			if err != nil {
@@ -54,13 +57,24 @@ func newUserAddCommand(environment *command.Environment) *cobra.Command {
 				return err
 			}
 			request := &pb.AddUserRequest{Name: name, TokenPublicKey: token.GetPublicKey(), LifetimeNs: int64(lifetime), AllowsSignIn: allowsSignIn}
-			if _, err := pb.NewMembershipClient(admin.Core).AddUser(ctx, request); err != nil {
+			core := pb.NewMembershipClient(admin.Core)
+			user, err := core.GetUser(ctx, &pb.GetUserRequest{Name: name})
+			switch {
+			case err == nil && !isExisting && !allowsSignIn:
+				return cmp.Or(membership.VerifyEnabled(user), membership.NewUserExistsError(user))
+			case errcode.Get(err) == errcode.NotFound && !isExisting:
+				request.RequiresNewUser = admin.Trust.GetDirectory().GetFederationVersion() >= version.Hashed
+			case err != nil:
+				return err
+			}
+			if _, err := core.AddUser(ctx, request); err != nil {
 				return err
 			}
 			return printToken(environment, token, lifetime, "fedstore login --token-file FILE")
 		}),
 	}
 	registerLifetimeFlag(subcommand, &lifetime)
+	subcommand.Flags().BoolVar(&isExisting, "existing", false, "print a token for a user who exists")
 	subcommand.Flags().BoolVar(&allowsSignIn, "allow-sign-in", false,
 		"give an existing user to the next account of the identity provider that signs in under the name")
 	return subcommand
@@ -127,7 +141,7 @@ func newUserStateCommand(environment *command.Environment, usage, summary string
 					return err
 				}
 				request.ExpectedVersion = user.Version
-				environment.PrintMessage("Earlier credentials stay revoked. For a new token, run: fedstore user add %s", request.Name)
+				environment.PrintMessage("Earlier credentials stay revoked. For a new token, run: fedstore user add %s --existing", request.Name)
 			}
 			if user, err = core.SetUserDisabled(ctx, request); err != nil {
 				return err
@@ -155,7 +169,7 @@ func newRevokeCredentialsCommand(environment *command.Environment) *cobra.Comman
 			}
 			address := name + "@" + admin.Principal.Site
 			return environment.PrintResult(map[string]string{"user": address},
-				fmt.Sprintf("Revoked all credentials of %s. For a new token, run: fedstore user add %s", address, name))
+				fmt.Sprintf("Revoked all credentials of %s. For a new token, run: fedstore user add %s --existing", address, name))
 		}),
 	}
 }

@@ -112,7 +112,10 @@ func (p *project) grantAccess(ctx context.Context, managerSite, projectName, use
 func (p *project) revokeAccess(ctx context.Context, managerSite, userSite string) error {
 	user := sim.GetUser(userSite)
 	return p.recordOperation(history.Event{Kind: history.Revoke, Site: managerSite, Name: p.name, User: user}, func(*history.Event) error {
-		return p.clients[managerSite].RevokeGrant(ctx, p.name, user)
+		if err := p.clients[managerSite].RevokeGrant(ctx, p.name, user); !errors.Is(err, client.ErrNoGrant) {
+			return err
+		}
+		return nil // The revocation has committed, and must fence the grants in flight.
 	})
 }
 

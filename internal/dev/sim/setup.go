@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/disklabel"
@@ -177,6 +178,9 @@ func (f *Federation) AddUser(ctx context.Context, site, name string) (string, er
 
 func (f *Federation) enrollUser(ctx context.Context, current *state, site, name, profile string) error {
 	tokenFile, err := f.createTokenFile(ctx, site, profile, "user", "add", name)
+	if err != nil && strings.Contains(err.Error(), "--existing") {
+		tokenFile, err = f.createTokenFile(ctx, site, profile, "user", "add", name, "--existing")
+	}
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/cache"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -23,6 +24,10 @@ import (
 
 // siteAuditTimeout is how long a site may take to begin its answer before it counts as unreachable.
 const siteAuditTimeout = 5 * time.Second
+
+// auditProgressInterval is far below a client's default timeout, and above siteAuditTimeout: a client fails
+// over only before the first page.
+const auditProgressInterval = 2 * siteAuditTimeout
 
 // auditRepairInterval is how long the audit log can stay on one disk after the other is replaced. It is
 // below the time in which the replica's mirror is rebuilt, after which an operator replaces the next.
@@ -43,6 +48,7 @@ func (s *server) runAuditRepairs(ctx context.Context) {
 func (s *server) recordRead(resolved *resolution, record *pb.AuditRecord) error {
 	record.User, record.Name, record.IsProject, record.Site = resolved.User, resolved.Name, resolved.Project != nil, s.runtime.Principal.Site
 	record.Tag = resolved.tag.GetName()
+	record.ProjectVersion = resolved.Project.GetVersion()
 	return s.auditLog.Append(record)
 }
 
@@ -66,10 +72,14 @@ func (r *request) recordAddition(project string, staged *pb.ProjectStage) error 
 // reads of its files through projects, without the paths of other collections.
 func (s *server) scanLocalReads(message *pb.ReadAuditRequest, visit func(*pb.AuditRecord) error) error {
 	return s.auditLog.Scan(message.SinceNs, func(record *pb.AuditRecord) error {
-		if record.Name != message.Name && !keepCollectionPaths(record, message.Name) {
-			return nil
+		isSelected := record.Name == message.Name || keepCollectionPaths(record, message.Name)
+		if message.SelectsStages {
+			isSelected = record.StageId != 0
 		}
-		return visit(record)
+		if isSelected {
+			return visit(record)
+		}
+		return nil
 	})
 }
 
@@ -83,19 +93,29 @@ func keepCollectionPaths(record *pb.AuditRecord, collection string) bool {
 
 // auditPager sends records in pages of about maxPageBytes.
 type auditPager struct {
-	send func(*pb.AuditPage) error
-	page *pb.AuditPage
-	size int
+	send     func(*pb.AuditPage) error
+	page     *pb.AuditPage
+	size     int
+	sendTime time.Time
+}
+
+func newAuditPager(send func(*pb.AuditPage) error) *auditPager {
+	return &auditPager{send: send, page: &pb.AuditPage{}, sendTime: time.Now()}
 }
 
 func (p *auditPager) addRecord(record *pb.AuditRecord) error {
-	p.page.Records = append(p.page.Records, record)
-	if p.size += proto.Size(record); p.size < maxPageBytes {
+	p.page.Records, p.size = append(p.page.Records, record), p.size+proto.Size(record)
+	return p.sendIfDue()
+}
+
+// sendIfDue sends the page if it is full, or to show the progress of a scan that skips most records.
+func (p *auditPager) sendIfDue() error {
+	if p.size < maxPageBytes && time.Since(p.sendTime) < auditProgressInterval {
 		return nil
 	}
-	full := p.page
-	p.page, p.size = &pb.AuditPage{}, 0
-	return p.send(full)
+	due := p.page
+	p.page, p.size, p.sendTime = &pb.AuditPage{}, 0, time.Now()
+	return p.send(due)
 }
 
 func (s *server) ReadSiteAudit(message *pb.ReadAuditRequest, stream grpc.ServerStreamingServer[pb.AuditPage]) error {
@@ -109,7 +129,7 @@ func (s *server) ReadSiteAudit(message *pb.ReadAuditRequest, stream grpc.ServerS
 	if err := stream.Send(&pb.AuditPage{}); err != nil {
 		return err
 	}
-	pager := &auditPager{send: stream.Send, page: &pb.AuditPage{}}
+	pager := newAuditPager(stream.Send)
 	scanErr := s.scanLocalReads(message, pager.addRecord)
 	if err := stream.Send(pager.page); err != nil {
 		return err
@@ -179,6 +199,9 @@ func (s *server) ReadAudit(message *pb.ReadAuditRequest, stream grpc.ServerStrea
 }
 
 func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, send func(*pb.AuditPage) error) error {
+	if err := names.ValidatePrefix(message.Path); err != nil {
+		return err
+	}
 	if err := r.confirmGroups(ctx, raftgroup.Access); err != nil {
 		return err
 	}
@@ -197,17 +220,27 @@ func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, s
 		}
 		historyIDs = append(historyIDs, projectIDs...)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	sources := r.startAuditSources(ctx, historyIDs, message)
-	defer func() {
-		cancel()
-		for _, source := range sources {
-			for range source.records {
-			}
+	pager := newAuditPager(func(page *pb.AuditPage) error {
+		page.IsFiltered = true
+		return send(page)
+	})
+	filter := &auditFilter{
+		request: r, resolved: resolved, path: message.Path, historyIDs: historyIDs,
+		seeds: cache.New[uint64, *seedContent](maxCachedSeedPathCount),
+	}
+	if len(message.Path) > 0 {
+		if err := filter.loadChanges(ctx, pager.sendIfDue); err != nil {
+			return err
 		}
-	}()
-	pager := &auditPager{send: send, page: &pb.AuditPage{}}
-	if err := mergeAuditSources(sources, pager.addRecord); err != nil {
+	}
+	siteMessage := &pb.ReadAuditRequest{Name: message.Name, SinceNs: message.SinceNs}
+	sources, err := r.mergeAuditLogs(ctx, historyIDs, siteMessage, func(record *pb.AuditRecord) error {
+		if err := filter.filterRecord(record, pager.addRecord); err != nil {
+			return err
+		}
+		return pager.sendIfDue()
+	})
+	if err != nil {
 		return err
 	}
 	for _, source := range sources {
@@ -222,15 +255,28 @@ func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, s
 			pager.page.Losses = append(pager.page.Losses, errcode.ToFailure(loss))
 		}
 	}
-	return send(pager.page)
+	return pager.send(pager.page)
 }
 
-// scanHistory visits the changes of the name with id. Of a project other than message.Name, which then is
-// a collection, it omits the additions and removals that are known to concern other collections only.
+// mergeAuditLogs visits, in time order, the histories with historyIDs and the logs of all sites. The
+// sources that it returns have ended.
+func (s *server) mergeAuditLogs(
+	ctx context.Context, historyIDs []uint64, message *pb.ReadAuditRequest, visit func(*pb.AuditRecord) error,
+) ([]*auditSource, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	sources := s.startAuditSources(ctx, historyIDs, message)
+	err := mergeAuditSources(sources, visit)
+	cancel()
+	for _, source := range sources {
+		for range source.records {
+		}
+	}
+	return sources, err
+}
+
 func (s *server) scanHistory(id uint64, message *pb.ReadAuditRequest, visit func(*pb.AuditRecord) error) error {
 	return sharing.ScanHistory(s.replica.GetReader(raftgroup.Access), id, func(record *pb.AuditRecord) error {
-		hasOtherPaths := record.Name != message.Name && len(record.Paths) > 0
-		if record.TimeNs < message.SinceNs || hasOtherPaths && !keepCollectionPaths(record, message.Name) && record.OmittedPathCount == 0 {
+		if record.TimeNs < message.SinceNs {
 			return nil
 		}
 		return visit(record)

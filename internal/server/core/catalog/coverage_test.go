@@ -27,7 +27,7 @@ func TestCachedCoverageServesOnlyItsProjectVersionAndStripe(t *testing.T) {
 	require.Equal(t, 4, f.server.coverages.results.Len())
 	lines, err := f.readAudit(alice, "first")
 	require.NoError(t, err)
-	require.Equal(t, 2, strings.Count(strings.Join(lines, "\n"), "bob@site01 read-keys [data]"))
+	require.Equal(t, 2, strings.Count(strings.Join(lines, "\n"), "bob@site01 read-keys [data/a data/b]"))
 
 	_, err = f.authorizeRead(carol, "second", keys, nil, stripeIDs...)
 	requireCode(t, errcode.NotFound, err)

@@ -36,26 +36,11 @@ func (s *server) proposeProjectChange(ctx context.Context, user principal.Princi
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ProjectResponse{Project: result.Project, FileCount: result.FileCount, Positions: []*pb.Position{position}}, nil
+	return &pb.ProjectResponse{Project: result.Project, FileCount: result.FileCount, Grant: result.Grant, Positions: []*pb.Position{position}}, nil
 }
 
 func (s *server) CreateProject(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
 	return s.changeProject(ctx, message, &pb.SharingCommand{Command: &pb.SharingCommand_CreateProject{CreateProject: &pb.Empty{}}})
-}
-
-func (s *server) AddGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
-	grant := &pb.Grant{User: message.Grant.GetUser(), Role: message.Grant.GetRole(), ExpiresNs: message.Grant.GetExpiresNs()}
-	if _, _, err := principal.ParseAddress(grant.User); err != nil {
-		return nil, err
-	}
-	return s.changeProject(ctx, message, &pb.SharingCommand{Command: &pb.SharingCommand_AddGrant{AddGrant: grant}})
-}
-
-func (s *server) RevokeGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
-	if _, _, err := principal.ParseAddress(message.Grant.GetUser()); err != nil {
-		return nil, err
-	}
-	return s.changeProject(ctx, message, &pb.SharingCommand{Command: &pb.SharingCommand_RevokeGrant{RevokeGrant: message.Grant.User}})
 }
 
 func (s *server) RemoveItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {

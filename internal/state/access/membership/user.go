@@ -103,7 +103,8 @@ func (t *transaction) addUser(request *pb.AddUserRequest) (*pb.User, error) {
 		return nil, err
 	}
 	user, err := t.getEnabledUser(request.Name)
-	if errcode.Get(err) == errcode.NotFound {
+	isNew := errcode.Get(err) == errcode.NotFound
+	if isNew {
 		user = &pb.User{Address: request.Name + "@" + t.actorSite, MayBindAccount: t.entry.Version >= version.Hashed}
 		user, err = t.saveUser(request.Name, user)
 	}
@@ -114,12 +115,21 @@ func (t *transaction) addUser(request *pb.AddUserRequest) (*pb.User, error) {
 	if previous, err := GetUserToken(t, t.actorSite, request.Name); err != nil || bytes.Equal(previous.GetPublicKey(), token.PublicKey) {
 		return user, err
 	}
+	if request.RequiresNewUser && !isNew {
+		return nil, NewUserExistsError(user)
+	}
 	if request.AllowsSignIn {
 		if user, err = t.unbindAccount(request.Name, user); err != nil {
 			return nil, err
 		}
 	}
 	return user, kv.SetMessage(t, getMemberKey(userTokenPrefix, t.actorSite, request.Name), token)
+}
+
+// NewUserExistsError refuses a new user with the name of user.
+func NewUserExistsError(user *pb.User) error {
+	return errcode.New(errcode.Conflict, "user %s exists; choose another name for another person, "+
+		"or use --existing for a token to that user's data and grants", user.Address)
 }
 
 // unbindAccount lets the next sign-in bind user. Nothing that an earlier account obtained stays valid.

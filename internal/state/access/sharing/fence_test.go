@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
@@ -69,4 +71,31 @@ func TestManagerAppointsNoManagerBeyondOwnExpiry(t *testing.T) {
 	}
 	f.requireCode(errcode.OK, owner, "study", newGrant(reader, managerRole, 0))
 	f.requireCode(errcode.OK, manager, "study", newGrant(reader, managerRole, 9000))
+}
+
+func TestHistoryHasEveryRemovedPath(t *testing.T) {
+	for _, isFrozen := range []bool{false, true} {
+		f := newFixture(t)
+		var expected, actual [][]byte
+		for i, pathCount := range []int{1, 600, 300, 2, 400} {
+			if i == 3 && isFrozen {
+				f.requireCode(errcode.OK, owner, "study", freezeCommand)
+			}
+			if i == 3 {
+				f.entry.Version = version.Hashed
+			}
+			removal := &pb.ProjectRemoval{}
+			for range pathCount {
+				removal.Paths = append(removal.Paths, &pb.ProjectPath{Collection: "data", Path: fmt.Append(nil, len(expected))})
+				expected = append(expected, fmt.Appendf(nil, "data/%d", len(expected)))
+			}
+			f.requireCode(errcode.OK, owner, "study", &pb.SharingCommand{Command: &pb.SharingCommand_RemoveItems{RemoveItems: removal}})
+			f.requireCode(errcode.OK, owner, "study", newGrant(reader, readerRole, 0))
+		}
+		require.NoError(t, ScanHistory(f.state, f.project.Id, func(record *pb.AuditRecord) error {
+			actual = append(actual, record.Paths...)
+			return nil
+		}))
+		require.Equal(t, expected, actual)
+	}
 }

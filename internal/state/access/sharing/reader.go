@@ -182,17 +182,6 @@ func ListGrants(reader kv.Reader, projectID uint64) ([]*pb.Grant, error) {
 	return grants, err
 }
 
-// ScanHistory visits the changes of the collection or project with id, oldest first.
-func ScanHistory(reader kv.Reader, id uint64, visit func(*pb.AuditRecord) error) error {
-	return kv.ScanPrefix(reader, makeKey(tableHistory, id), func(key, value []byte) error {
-		record := &pb.AuditRecord{}
-		if err := decodeValue(key, value, record); err != nil {
-			return err
-		}
-		return visit(record)
-	})
-}
-
 // ListProjectIDs returns the projects that hold or have held files of a collection. It reads every project.
 func ListProjectIDs(reader kv.Reader, collectionID uint64) (projectIDs []uint64, _ error) {
 	err := kv.ScanPrefix(reader, makeKey(tableProject), func(key, value []byte) error {

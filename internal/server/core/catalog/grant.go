@@ -1,0 +1,77 @@
+package catalog
+
+import (
+	"context"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+)
+
+func (s *server) AddGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	r, err := s.beginDirectRequest(ctx, principal.RoleUser)
+	if err != nil {
+		return nil, err
+	}
+	grant := &pb.Grant{User: message.Grant.GetUser(), Role: message.Grant.GetRole(), ExpiresNs: message.Grant.GetExpiresNs()}
+	if _, _, err := principal.ParseAddress(grant.User); err != nil {
+		return nil, err
+	}
+	// The state machine of version 1 does not check the delegation.
+	if grant.Role == pb.GrantRole_GRANT_ROLE_MANAGER && s.replica.GetVersion(raftgroup.Access) < version.Hashed {
+		if err := r.checkDelegation(ctx, message.Project, grant); err != nil {
+			return nil, err
+		}
+	}
+	return s.proposeProjectChange(ctx, r.caller, message, &pb.SharingCommand{
+		Command: &pb.SharingCommand_AddGrant{AddGrant: grant}, KeepsRole: message.KeepsRole, KeepsExpiry: message.KeepsExpiry,
+	})
+}
+
+func (r *request) checkDelegation(ctx context.Context, project string, grant *pb.Grant) error {
+	if err := r.confirmGroups(ctx, raftgroup.Access); err != nil {
+		return err
+	}
+	resolved, err := r.resolveName(ctx, project)
+	if err == nil {
+		err = resolved.RequireProject(sharing.RoleManager)
+	}
+	if err != nil {
+		return err
+	}
+	return sharing.CheckDelegation(r.replica.GetReader(raftgroup.Access), resolved.Project, resolved.User, grant)
+}
+
+func (s *server) RevokeGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	return serveUnary(ctx, s, message, (*request).revokeGrant, pb.CatalogClient.RevokeGrant, principal.RoleUser)
+}
+
+// revokeGrant commits the revocation for any user, because it fences a grant in flight. It then tells a
+// repeated revocation from one that names the wrong user.
+func (r *request) revokeGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	user := message.Grant.GetUser()
+	if _, _, err := principal.ParseAddress(user); err != nil {
+		return nil, err
+	}
+	_, accessErr := sharing.GetAccess(r.replica.GetReader(raftgroup.Access), user, message.Project)
+	command := &pb.SharingCommand{Command: &pb.SharingCommand_RevokeGrant{RevokeGrant: user}}
+	response, err := r.proposeProjectChange(ctx, r.caller, message, command)
+	if err != nil || accessErr == nil {
+		return response, err
+	}
+	if err := r.waitApplied(ctx, raftgroup.Access, response.Positions[0].Index); err != nil {
+		return nil, err
+	}
+	response.WasNeverGranted = true
+	err = sharing.ScanHistory(r.replica.GetReader(raftgroup.Access), response.Project.Id, func(record *pb.AuditRecord) error {
+		if record.Action == "grant" && record.TargetUser == user {
+			response.WasNeverGranted = false
+			return kv.ErrStopScan
+		}
+		return nil
+	})
+	return response, err
+}

@@ -1,0 +1,28 @@
+package grants
+
+import (
+	"bytes"
+
+	"github.com/stretchr/testify/require"
+)
+
+var awkwardPaths = []string{
+	"line\nfeed", `line\nfeed`, "-r", "--json", "a:b", "d:e/f:g", "\xff\xfelatin\xe9", "space ", " ", `"quoted"`, "return\r",
+	"\ufeffmark", "tab\t/\x1b[0m", "#comment", "*",
+}
+
+func checkPipedLists(s *study) {
+	s.publishFiles(awkwardPaths...)
+	saveOnWindows := func(list []byte) []byte {
+		return append([]byte("\ufeff"), bytes.ReplaceAll(list, []byte("\n"), []byte("\r\n\r\n"))...)
+	}
+	for _, test := range []struct {
+		listCommand []string
+		convert     func([]byte) []byte
+	}{{[]string{"find"}, bytes.Clone}, {[]string{"ls", "-r"}, saveOnWindows}, {[]string{"find", "-0"}, bytes.Clone}} {
+		list := test.convert(s.runAsOwner(append(test.listCommand, s.collection+":")...).Stdout)
+		require.Equal(s.t, len(awkwardPaths), s.pipeList(list, "project", "add", s.project, "--collection", s.collection))
+		list = test.convert(s.runAsOwner(append(test.listCommand, s.project+":")...).Stdout)
+		require.Equal(s.t, len(awkwardPaths), s.pipeList(list, "project", "remove", s.project))
+	}
+}
