@@ -48,7 +48,7 @@ writer now syncs such a file before it completes the header. Mean time to upload
 fragments, in alternating runs on a loaded machine: 75, 74, 63 and 82 ms before, and 79, 70, 70 and 83 ms after.
 Smaller fragments get no second sync; they rely on the file system to extend a file only after its data.
 
-What remains: an old image counts as whole from the store's start until the pass reaches the stripe. That
+What remained, until [disk confirmation](disk-confirmation.md): an old image counted as whole from the store's start until the pass reaches the stripe. That
 is seconds with a valid cache, and up to a pass over all headers without one. `status` says "not yet" meanwhile.
 Withholding the heartbeat until then was rejected, because a restart within 10 s is never seen as down, and
 an upgrade would take each full store down for half an hour.

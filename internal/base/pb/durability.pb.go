@@ -30,9 +30,13 @@ type DiskReport struct {
 	FreeBytes     uint64 `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	Failed        bool   `protobuf:"varint,5,opt,name=failed,proto3" json:"failed,omitempty"`
 	// It answers far more slowly than a working disk does.
-	Slow          bool `protobuf:"varint,20,opt,name=slow,proto3" json:"slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Slow bool `protobuf:"varint,20,opt,name=slow,proto3" json:"slow,omitempty"`
+	// Random, and new whenever the disk may have been exchanged for an older image of itself.
+	AttachmentId uint64 `protobuf:"fixed64,120,opt,name=attachment_id,json=attachmentId,proto3" json:"attachment_id,omitempty"`
+	// The disk's value in unconfirmed_log_indexes at the start of the last reconciliation that left no fault on it.
+	ReconciledLogIndex uint64 `protobuf:"varint,121,opt,name=reconciled_log_index,json=reconciledLogIndex,proto3" json:"reconciled_log_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DiskReport) Reset() {
@@ -107,6 +111,20 @@ func (x *DiskReport) GetSlow() bool {
 	return false
 }
 
+func (x *DiskReport) GetAttachmentId() uint64 {
+	if x != nil {
+		return x.AttachmentId
+	}
+	return 0
+}
+
+func (x *DiskReport) GetReconciledLogIndex() uint64 {
+	if x != nil {
+		return x.ReconciledLogIndex
+	}
+	return 0
+}
+
 // ReportStoreRequest registers the calling store and is its heartbeat, sent every 2 seconds.
 type ReportStoreRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -178,8 +196,10 @@ type ReportStoreResponse struct {
 	DamageLogIndex uint64 `protobuf:"varint,11,opt,name=damage_log_index,json=damageLogIndex,proto3" json:"damage_log_index,omitempty"`
 	// The instance epoch that the log now has for the store; 0 before version 2.
 	InstanceEpoch uint64 `protobuf:"varint,40,opt,name=instance_epoch,json=instanceEpoch,proto3" json:"instance_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// StorageDisk.unconfirmed_log_index of the store's unconfirmed disks, by disk ID.
+	UnconfirmedLogIndexes map[uint64]uint64 `protobuf:"bytes,120,rep,name=unconfirmed_log_indexes,json=unconfirmedLogIndexes,proto3" json:"unconfirmed_log_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReportStoreResponse) Reset() {
@@ -238,6 +258,13 @@ func (x *ReportStoreResponse) GetInstanceEpoch() uint64 {
 		return x.InstanceEpoch
 	}
 	return 0
+}
+
+func (x *ReportStoreResponse) GetUnconfirmedLogIndexes() map[uint64]uint64 {
+	if x != nil {
+		return x.UnconfirmedLogIndexes
+	}
+	return nil
 }
 
 // FragmentDeletion names a fragment that is neither reserved nor referenced.
@@ -1240,7 +1267,9 @@ type StripeCounts struct {
 	Degraded   uint64 `protobuf:"varint,3,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	Unreadable uint64 `protobuf:"varint,4,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
 	// Readable stripes, indexed by the number of further site losses that they survive: 0, 1 or 2.
-	ByMargin      []uint64 `protobuf:"varint,5,rep,packed,name=by_margin,json=byMargin,proto3" json:"by_margin,omitempty"`
+	ByMargin []uint64 `protobuf:"varint,5,rep,packed,name=by_margin,json=byMargin,proto3" json:"by_margin,omitempty"`
+	// With a readable group on an unconfirmed disk. The other counts treat that group as unreadable.
+	Unconfirmed   uint64 `protobuf:"varint,120,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1308,6 +1337,13 @@ func (x *StripeCounts) GetByMargin() []uint64 {
 		return x.ByMargin
 	}
 	return nil
+}
+
+func (x *StripeCounts) GetUnconfirmed() uint64 {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return 0
 }
 
 type SiteStatus struct {
@@ -1797,7 +1833,7 @@ var File_fedstore_v1_durability_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1afedstore/v1/snapshot.proto\"\xa2\x01\n" +
+	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1afedstore/v1/snapshot.proto\"\xf9\x01\n" +
 	"\n" +
 	"DiskReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1806,18 +1842,24 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\x04 \x01(\x04R\tfreeBytes\x12\x16\n" +
 	"\x06failed\x18\x05 \x01(\bR\x06failed\x12\x12\n" +
-	"\x04slow\x18\x14 \x01(\bR\x04slow\"|\n" +
+	"\x04slow\x18\x14 \x01(\bR\x04slow\x12#\n" +
+	"\rattachment_id\x18x \x01(\x06R\fattachmentId\x120\n" +
+	"\x14reconciled_log_index\x18y \x01(\x04R\x12reconciledLogIndex\"|\n" +
 	"\x12ReportStoreRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12-\n" +
-	"\x05disks\x18\x03 \x03(\v2\x17.fedstore.v1.DiskReportR\x05disks\"\xb7\x01\n" +
+	"\x05disks\x18\x03 \x03(\v2\x17.fedstore.v1.DiskReportR\x05disks\"\xf6\x02\n" +
 	"\x13ReportStoreResponse\x12#\n" +
 	"\rhas_deletions\x18\x01 \x01(\bR\fhasDeletions\x12*\n" +
 	"\x11restore_log_index\x18\n" +
 	" \x01(\x04R\x0frestoreLogIndex\x12(\n" +
 	"\x10damage_log_index\x18\v \x01(\x04R\x0edamageLogIndex\x12%\n" +
-	"\x0einstance_epoch\x18( \x01(\x04R\rinstanceEpoch\"\xcd\x01\n" +
+	"\x0einstance_epoch\x18( \x01(\x04R\rinstanceEpoch\x12s\n" +
+	"\x17unconfirmed_log_indexes\x18x \x03(\v2;.fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntryR\x15unconfirmedLogIndexes\x1aH\n" +
+	"\x1aUnconfirmedLogIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcd\x01\n" +
 	"\x10FragmentDeletion\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x1b\n" +
 	"\tstripe_id\x18\x02 \x01(\x04R\bstripeId\x12\x1e\n" +
@@ -1900,7 +1942,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"startAfter\";\n" +
 	"\n" +
 	"StripePage\x12-\n" +
-	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\"\x99\x01\n" +
+	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\"\xbb\x01\n" +
 	"\fStripeCounts\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x1a\n" +
 	"\breserved\x18\x02 \x01(\x04R\breserved\x12\x1a\n" +
@@ -1908,7 +1950,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x04 \x01(\x04R\n" +
 	"unreadable\x12\x1b\n" +
-	"\tby_margin\x18\x05 \x03(\x04R\bbyMargin\"\x8f\x04\n" +
+	"\tby_margin\x18\x05 \x03(\x04R\bbyMargin\x12 \n" +
+	"\vunconfirmed\x18x \x01(\x04R\vunconfirmed\"\x8f\x04\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
@@ -1994,7 +2037,7 @@ func file_fedstore_v1_durability_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_durability_proto_rawDescData
 }
 
-var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*DiskReport)(nil),             // 0: fedstore.v1.DiskReport
 	(*ReportStoreRequest)(nil),     // 1: fedstore.v1.ReportStoreRequest
@@ -2019,75 +2062,77 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*FederationStatus)(nil),       // 20: fedstore.v1.FederationStatus
 	(*PendingDeletions)(nil),       // 21: fedstore.v1.PendingDeletions
 	(*RepairStatus)(nil),           // 22: fedstore.v1.RepairStatus
-	nil,                            // 23: fedstore.v1.FederationStatus.LeadersEntry
-	(SessionPurpose)(0),            // 24: fedstore.v1.SessionPurpose
-	(*Stripe)(nil),                 // 25: fedstore.v1.Stripe
-	(*PackItem)(nil),               // 26: fedstore.v1.PackItem
-	(*GroupAcknowledgement)(nil),   // 27: fedstore.v1.GroupAcknowledgement
-	(*FileVersion)(nil),            // 28: fedstore.v1.FileVersion
-	(*Subject)(nil),                // 29: fedstore.v1.Subject
-	(SiteState)(0),                 // 30: fedstore.v1.SiteState
-	(*MaintenanceTimes)(nil),       // 31: fedstore.v1.MaintenanceTimes
-	(*KeyStatus)(nil),              // 32: fedstore.v1.KeyStatus
-	(*ReplicaMismatch)(nil),        // 33: fedstore.v1.ReplicaMismatch
-	(*Warning)(nil),                // 34: fedstore.v1.Warning
-	(*Empty)(nil),                  // 35: fedstore.v1.Empty
-	(*Position)(nil),               // 36: fedstore.v1.Position
+	nil,                            // 23: fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
+	nil,                            // 24: fedstore.v1.FederationStatus.LeadersEntry
+	(SessionPurpose)(0),            // 25: fedstore.v1.SessionPurpose
+	(*Stripe)(nil),                 // 26: fedstore.v1.Stripe
+	(*PackItem)(nil),               // 27: fedstore.v1.PackItem
+	(*GroupAcknowledgement)(nil),   // 28: fedstore.v1.GroupAcknowledgement
+	(*FileVersion)(nil),            // 29: fedstore.v1.FileVersion
+	(*Subject)(nil),                // 30: fedstore.v1.Subject
+	(SiteState)(0),                 // 31: fedstore.v1.SiteState
+	(*MaintenanceTimes)(nil),       // 32: fedstore.v1.MaintenanceTimes
+	(*KeyStatus)(nil),              // 33: fedstore.v1.KeyStatus
+	(*ReplicaMismatch)(nil),        // 34: fedstore.v1.ReplicaMismatch
+	(*Warning)(nil),                // 35: fedstore.v1.Warning
+	(*Empty)(nil),                  // 36: fedstore.v1.Empty
+	(*Position)(nil),               // 37: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
-	3,  // 1: fedstore.v1.FragmentDeletions.deletions:type_name -> fedstore.v1.FragmentDeletion
-	24, // 2: fedstore.v1.ReserveStripesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
-	25, // 3: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
-	26, // 4: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
-	27, // 5: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	28, // 6: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
-	25, // 7: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
-	26, // 8: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	29, // 9: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
-	15, // 10: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
-	25, // 11: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	30, // 12: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	31, // 13: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	18, // 14: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	19, // 15: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	23, // 16: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	32, // 17: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
-	22, // 18: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	33, // 19: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	34, // 20: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
-	21, // 21: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
-	1,  // 22: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	35, // 23: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 24: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 25: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 26: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 27: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 28: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 29: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 30: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 31: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	13, // 32: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	16, // 33: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	35, // 34: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 35: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 36: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	35, // 37: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 38: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	14, // 39: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 40: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	35, // 41: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	35, // 42: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	36, // 43: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	35, // 44: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
-	14, // 45: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	17, // 46: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	20, // 47: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	35, // [35:48] is the sub-list for method output_type
-	22, // [22:35] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	23, // 1: fedstore.v1.ReportStoreResponse.unconfirmed_log_indexes:type_name -> fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
+	3,  // 2: fedstore.v1.FragmentDeletions.deletions:type_name -> fedstore.v1.FragmentDeletion
+	25, // 3: fedstore.v1.ReserveStripesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
+	26, // 4: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
+	27, // 5: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
+	28, // 6: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	29, // 7: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
+	26, // 8: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
+	27, // 9: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
+	30, // 10: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
+	15, // 11: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
+	26, // 12: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	31, // 13: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	32, // 14: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	18, // 15: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	19, // 16: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	24, // 17: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	33, // 18: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
+	22, // 19: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	34, // 20: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	35, // 21: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	21, // 22: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
+	1,  // 23: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	36, // 24: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 25: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 26: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 27: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 28: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 29: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 30: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 31: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 32: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	13, // 33: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	16, // 34: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	36, // 35: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 36: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 37: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	36, // 38: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 39: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	14, // 40: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 41: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	36, // 42: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	36, // 43: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	37, // 44: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	36, // 45: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
+	14, // 46: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	17, // 47: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	20, // 48: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	36, // [36:49] is the sub-list for method output_type
+	23, // [23:36] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }
@@ -2108,7 +2153,7 @@ func file_fedstore_v1_durability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_proto_rawDesc), len(file_fedstore_v1_durability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

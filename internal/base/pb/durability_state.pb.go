@@ -347,9 +347,17 @@ type StorageDisk struct {
 	// An administrator is removing the disk. It takes no new fragments.
 	Evacuating bool `protobuf:"varint,8,opt,name=evacuating,proto3" json:"evacuating,omitempty"`
 	// The disk is slow. full is then set too, so that it takes no new fragments.
-	Slow          bool `protobuf:"varint,20,opt,name=slow,proto3" json:"slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Slow bool `protobuf:"varint,20,opt,name=slow,proto3" json:"slow,omitempty"`
+	// That of its last report.
+	AttachmentId uint64 `protobuf:"fixed64,120,opt,name=attachment_id,json=attachmentId,proto3" json:"attachment_id,omitempty"`
+	// Log index of its last return with fragments. It may lack what it acknowledged for an earlier reservation.
+	ReturnLogIndex uint64 `protobuf:"varint,121,opt,name=return_log_index,json=returnLogIndex,proto3" json:"return_log_index,omitempty"`
+	// Not 0 while its fragments of the stripes up to unconfirmed_stripe_id may be missing: the log index of the
+	// entry that made them so. An update has DiskReport.reconciled_log_index here.
+	UnconfirmedLogIndex uint64 `protobuf:"varint,122,opt,name=unconfirmed_log_index,json=unconfirmedLogIndex,proto3" json:"unconfirmed_log_index,omitempty"`
+	UnconfirmedStripeId uint64 `protobuf:"varint,123,opt,name=unconfirmed_stripe_id,json=unconfirmedStripeId,proto3" json:"unconfirmed_stripe_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StorageDisk) Reset() {
@@ -443,6 +451,34 @@ func (x *StorageDisk) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *StorageDisk) GetAttachmentId() uint64 {
+	if x != nil {
+		return x.AttachmentId
+	}
+	return 0
+}
+
+func (x *StorageDisk) GetReturnLogIndex() uint64 {
+	if x != nil {
+		return x.ReturnLogIndex
+	}
+	return 0
+}
+
+func (x *StorageDisk) GetUnconfirmedLogIndex() uint64 {
+	if x != nil {
+		return x.UnconfirmedLogIndex
+	}
+	return 0
+}
+
+func (x *StorageDisk) GetUnconfirmedStripeId() uint64 {
+	if x != nil {
+		return x.UnconfirmedStripeId
+	}
+	return 0
 }
 
 type StorageStore struct {
@@ -2515,7 +2551,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\bKeyUsage\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12!\n" +
 	"\fstripe_count\x18\x02 \x01(\x04R\vstripeCount\x12!\n" +
-	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\"\x91\x02\n" +
+	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\"\xe0\x03\n" +
 	"\vStorageDisk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -2528,7 +2564,11 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
 	"evacuating\x18\b \x01(\bR\n" +
 	"evacuating\x12\x18\n" +
-	"\x04slow\x18\x14 \x01(\bB\x04\x88\xb5\x18\x02R\x04slowJ\x04\b\t\x10\n" +
+	"\x04slow\x18\x14 \x01(\bB\x04\x88\xb5\x18\x02R\x04slow\x12)\n" +
+	"\rattachment_id\x18x \x01(\x06B\x04\x88\xb5\x18\x02R\fattachmentId\x12.\n" +
+	"\x10return_log_index\x18y \x01(\x04B\x04\x88\xb5\x18\x02R\x0ereturnLogIndex\x128\n" +
+	"\x15unconfirmed_log_index\x18z \x01(\x04B\x04\x88\xb5\x18\x02R\x13unconfirmedLogIndex\x128\n" +
+	"\x15unconfirmed_stripe_id\x18{ \x01(\x04B\x04\x88\xb5\x18\x02R\x13unconfirmedStripeIdJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\v\"\xd8\x05\n" +
 	"\fStorageStore\x12\x0e\n" +

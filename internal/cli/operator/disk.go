@@ -34,6 +34,8 @@ type diskJSON struct {
 	State         string `json:"state"`
 	CapacityBytes uint64 `json:"capacity_bytes"`
 	UsedBytes     uint64 `json:"used_bytes"`
+	// Unconfirmed is set until the store has reconciled the disk after its return, or after a restore.
+	Unconfirmed bool `json:"unconfirmed"`
 	// hasFailed also holds for a failed disk in the state "evacuating".
 	hasFailed bool
 	siteState pb.SiteState
@@ -59,7 +61,11 @@ func getDiskState(site *pb.StorageSite, store *pb.StorageStore, disk *pb.Storage
 }
 
 func newDiskJSON(site *pb.StorageSite, store *pb.StorageStore, disk *pb.StorageDisk) diskJSON {
-	return diskJSON{disk.Id, site.Name, store.Name, disk.Path, getDiskState(site, store, disk), disk.CapacityBytes, disk.UsedBytes, disk.Failed, site.State}
+	return diskJSON{
+		ID: disk.Id, Site: site.Name, Store: store.Name, Path: disk.Path, State: getDiskState(site, store, disk),
+		CapacityBytes: disk.CapacityBytes, UsedBytes: disk.UsedBytes, Unconfirmed: placement.IsUnconfirmed(disk, 0),
+		hasFailed: disk.Failed, siteState: site.State,
+	}
 }
 
 // listDisks returns the disks of the named site, or of every site if name is empty.
@@ -105,8 +111,12 @@ func (s session) findStoreDisk(ctx context.Context, storeName string, diskID uin
 }
 
 func (s session) printDisk(disk diskJSON) error {
-	return s.PrintResult(disk, names.EscapeText(fmt.Sprintf("%16d  %s@%s  %-10s  %9s of %9s  %s",
-		disk.ID, disk.Store, disk.Site, disk.State, humanize.IBytes(disk.UsedBytes), humanize.IBytes(disk.CapacityBytes), disk.Path)))
+	text := fmt.Sprintf("%16d  %s@%s  %-10s  %9s of %9s  %s", disk.ID, disk.Store, disk.Site, disk.State,
+		humanize.IBytes(disk.UsedBytes), humanize.IBytes(disk.CapacityBytes), disk.Path)
+	if disk.Unconfirmed {
+		text += "  (unconfirmed)"
+	}
+	return s.PrintResult(disk, names.EscapeText(text))
 }
 
 func newDiskListCommand(environment *command.Environment) *cobra.Command {

@@ -26,6 +26,8 @@ type stripeCountsJSON struct {
 	Degraded   uint64 `json:"degraded"`
 	Unreadable uint64 `json:"unreadable"`
 	Reserved   uint64 `json:"reserved"`
+	// Unconfirmed stripes have a group that gives no margin until its store has reconciled a disk.
+	Unconfirmed uint64 `json:"unconfirmed"`
 	// ByMargin is indexed by the number of further site losses that a stripe survives.
 	ByMargin []uint64 `json:"by_margin"`
 }
@@ -146,7 +148,7 @@ func toStatusJSON(status *pb.FederationStatus) statusJSON {
 		AnsweredBy: status.Site, Current: status.Current, Repair: toRepairJSON(status.Repair),
 		Stripes: stripeCountsJSON{
 			Total: stripes.GetTotal(), Degraded: stripes.GetDegraded(), Unreadable: stripes.GetUnreadable(),
-			Reserved: stripes.GetReserved(), ByMargin: stripes.GetByMargin(),
+			Reserved: stripes.GetReserved(), Unconfirmed: stripes.GetUnconfirmed(), ByMargin: stripes.GetByMargin(),
 		},
 		Voters: append([]string{}, status.Voters...), Leaders: map[string]uint32{}, Sites: []siteJSON{},
 		KeyEpoch: status.KeyEpoch, KeyThreshold: status.KeyThreshold, KeyHolders: append([]string{}, status.KeyHolders...),
@@ -192,6 +194,10 @@ func formatStatus(status *pb.FederationStatus) string {
 	stripes := status.GetStripes()
 	fmt.Fprintf(&text, "Stripes:        %d saved, %d degraded, %d unreadable, %d reserved\n",
 		stripes.GetTotal(), stripes.GetDegraded(), stripes.GetUnreadable(), stripes.GetReserved())
+	if count := stripes.GetUnconfirmed(); count > 0 {
+		fmt.Fprintf(&text, "Unconfirmed:    %d have a group that counts as unreadable until its disk is reconciled; "+
+			"see 'fedstore disk list'\n", count)
+	}
 	if margins := stripes.GetByMargin(); len(margins) == 3 && stripes.GetTotal() > 0 {
 		fmt.Fprintf(&text, "Margin:         %d survive two more site losses, %d one, %d none\n", margins[2], margins[1], margins[0])
 	}

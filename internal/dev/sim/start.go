@@ -149,10 +149,11 @@ type Health struct {
 		DiskCount int    `json:"disk_count"`
 	} `json:"sites"`
 	Stripes struct {
-		Total      int `json:"total"`
-		Degraded   int `json:"degraded"`
-		Unreadable int `json:"unreadable"`
-		Reserved   int `json:"reserved"`
+		Total       int `json:"total"`
+		Degraded    int `json:"degraded"`
+		Unreadable  int `json:"unreadable"`
+		Reserved    int `json:"reserved"`
+		Unconfirmed int `json:"unconfirmed"`
 	} `json:"stripes"`
 }
 
@@ -177,6 +178,9 @@ func (f *Federation) waitUntilReady(ctx context.Context, current *state, newSite
 		isDurable := len(liveSites) >= minDurableSiteCount && len(current.Destroyed) == 0
 		if len(health.Leaders) == 0 || len(health.Voters) < min(newSiteCount, maxVoterCount) || (isDurable && !health.DurableWritesReady) {
 			return fmt.Errorf("the federation is not ready: voters %v, leaders %v, durable writes ready %t", health.Voters, health.Leaders, health.DurableWritesReady)
+		}
+		if count := health.Stripes.Unconfirmed; count > 0 {
+			return fmt.Errorf("%d stripes have a group on an unconfirmed disk", count)
 		}
 		diskCounts := map[string]int{}
 		for _, site := range health.Sites {

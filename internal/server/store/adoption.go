@@ -45,7 +45,8 @@ func (v *stripeView) mustKeep(disks *diskSet, header *erasure.Header) bool {
 func (v *stripeView) hasPlacedCopy(disks *diskSet, header *erasure.Header) bool {
 	group := v.stripe.GetGroups()[header.GroupIndex]
 	if v.current.GetGroup() != group {
-		return !group.GetUnavailable() && group.GetGeneration() >= durability.GetRestoreLogIndex(v.restores)
+		return !group.GetUnavailable() && !group.GetUnconfirmed() &&
+			group.GetGeneration() >= durability.GetRestoreLogIndex(v.restores)
 	}
 	diskID := group.GetFragments()[header.FragmentIndex].GetDiskId()
 	return v.verifyFragment(context.Background(), disks, header, diskID) == nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -61,6 +62,7 @@ type disk struct {
 	checkStart time.Time
 	// syncedDirectory is a stripe directory whose own entry is known to be durable.
 	syncedDirectory string
+	confirmation    diskConfirmation
 	// replacements has its own mutex.
 	replacements directoryReplacements
 }
@@ -185,7 +187,10 @@ func (s *diskSet) checkDisk(target *disk) error {
 		target.sharingFailure = s.checkIndependence(target)
 	}
 	failure := target.getFailure()
-	if isFirstCheck && !errors.Is(err, errUnbound) || wasUsable != (failure == nil) || previousID != target.id {
+	// Another image of the disk may have been mounted between two checks.
+	isRemounted := target.hold.isNew.Swap(false) && failure == nil
+	isChanged := wasUsable != (failure == nil) || previousID != target.id || isRemounted
+	if isFirstCheck && !errors.Is(err, errUnbound) || isChanged {
 		s.announceChange(target)
 	}
 	return failure
@@ -220,6 +225,7 @@ func (s *diskSet) announceChange(target *disk) {
 	if failure := target.getFailure(); failure != nil {
 		s.logger.Error("disk failed", "path", target.path, "disk_id", target.id, "error", failure)
 	} else {
+		target.confirmation.attachmentID = rand.Uint64() | 1
 		s.logger.Info("disk is usable", "path", target.path, "disk_id", target.id)
 		notifyChannel(s.attached)
 	}
@@ -346,6 +352,9 @@ func (s *diskSet) getReports() []*pb.DiskReport {
 			FreeBytes:     reported.usage.freeBytes,
 			Failed:        reported.getFailure() != nil,
 			Slow:          reported.latency.isSlow,
+
+			AttachmentId:       reported.confirmation.attachmentID,
+			ReconciledLogIndex: reported.confirmation.reconciledLogIndex,
 		}
 		if attached[reported.id] == reported {
 			reports[index].Id = reported.id

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fedstore/fedstore/internal/base/blockdevice"
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -20,6 +21,8 @@ type diskHold struct {
 	info     fs.FileInfo
 	devices  []string
 	isClosed bool
+	// isNew is set whenever the lock is taken.
+	isNew atomic.Bool
 }
 
 // acquireLock locks the disk that is at path now, unless it already has, and returns its devices.
@@ -37,6 +40,7 @@ func (h *diskHold) acquireLock(path string) (devices []string, err error) {
 	h.lock, h.info = nil, info
 	if h.devices, err = blockdevice.List(path); err == nil {
 		h.lock, err = lockDisk(path)
+		h.isNew.Store(true)
 	}
 	return h.devices, err
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,8 @@ const (
 	minReconciliationInterval       = time.Minute
 	maxReconciliationInterval       = 30 * time.Minute
 	reconciliationIntervalPerStripe = 5 * time.Millisecond
+	// minConfirmationDelay follows the first pass that leaves a disk unconfirmed, and doubles with each further one.
+	minConfirmationDelay = time.Second
 	// reconciliationBatchSize stripes are checked on all disks in parallel.
 	reconciliationBatchSize = 1024
 )
@@ -64,6 +67,7 @@ func (r *reconciliationSchedule) listWarnings(now time.Time) []*pb.Warning {
 
 // runReconciliations reconciles the disks at start, whenever s.disks.attached receives a value, and periodically.
 func (s *server) runReconciliations(ctx context.Context) {
+	confirmationDelay := minConfirmationDelay
 	for interval := time.Duration(0); s.waitUntilReady(ctx) == nil; {
 		select {
 		case <-s.disks.attached:
@@ -87,6 +91,11 @@ func (s *server) runReconciliations(ctx context.Context) {
 		} else if ctx.Err() == nil {
 			s.logger.Warn("the reconciliation is incomplete", "error", err)
 		}
+		if len(s.disks.listConfirmationRequests()) == 0 {
+			confirmationDelay = minConfirmationDelay
+		} else if confirmationDelay < interval {
+			interval, confirmationDelay = confirmationDelay, 2*confirmationDelay
+		}
 	}
 }
 
@@ -99,12 +108,17 @@ type reconciliation struct {
 	correcting errgroup.Group
 	// skipError is the last reason why a file or a directory was not checked.
 	skipError error
+	// requests is the result of listConfirmationRequests at the start. faultyDisks has the IDs of the disks with
+	// a fragment that was not checked, or is still not intact.
+	requests    map[uint64]uint64
+	faultyDisks sync.Map
 }
 
 // reconcileDisks corrects the stripes with a file that is unreferenced, missing, incomplete, or not the one
 // that the manifest names. It waits out a loss of the cores. An error means that something was not checked.
 func (s *server) reconcileDisks(ctx context.Context) (stripeCount int, err error) {
 	pass := &reconciliation{server: s, targets: s.disks.listWritable(), caches: map[uint64]*headerCache{}}
+	pass.requests = s.disks.listConfirmationRequests()
 	pass.correcting.SetLimit(maxLocalRepairCount)
 	for diskID, source := range pass.targets {
 		cache, err := callDisk(ctx, s.disks, diskID, func() (*headerCache, error) {
@@ -117,7 +131,7 @@ func (s *server) reconcileDisks(ctx context.Context) (stripeCount int, err error
 	for lastStripeID, isListed := uint64(0), false; !isListed && ctx.Err() == nil; {
 		var batch []*inventoryEntry
 		isListed = true
-		for entry, err := range s.listInventory(ctx, lastStripeID, pass.recordSkip) {
+		for entry, err := range s.listInventory(ctx, lastStripeID, pass.recordInventorySkip) {
 			if err != nil {
 				isListed = false
 				break
@@ -138,7 +152,18 @@ func (s *server) reconcileDisks(ctx context.Context) (stripeCount int, err error
 		return stripeCount, context.Cause(ctx)
 	}
 	pass.saveCaches(ctx)
+	pass.confirmDisks()
 	return stripeCount, pass.skipError
+}
+
+// recordInventorySkip takes the error of a directory, whose fragments are still checked by name, or of a manifest.
+func (r *reconciliation) recordInventorySkip(err error) {
+	r.recordSkip(err)
+	if _, isFileError := errors.AsType[syscall.Errno](err); !isFileError {
+		for diskID := range r.targets {
+			r.faultyDisks.Store(diskID, true)
+		}
+	}
 }
 
 func (r *reconciliation) recordSkip(err error) {
@@ -152,7 +177,7 @@ func (r *reconciliation) recordSkip(err error) {
 }
 
 func (r *reconciliation) reconcileBatch(ctx context.Context, batch []*inventoryEntry) {
-	damaged := map[uint64]bool{}
+	damagedDiskIDs := map[uint64][]uint64{} // by stripe ID
 	var mutex sync.Mutex
 	var checking sync.WaitGroup
 	for diskID, cache := range maps.Clone(r.caches) {
@@ -167,8 +192,9 @@ func (r *reconciliation) reconcileBatch(ctx context.Context, batch []*inventoryE
 			}
 			for stripeID, failure := range failures {
 				if isDamage(failure) {
-					damaged[stripeID] = true
+					damagedDiskIDs[stripeID] = append(damagedDiskIDs[stripeID], diskID)
 				} else {
+					r.faultyDisks.Store(diskID, true)
 					r.recordSkip(failure)
 				}
 			}
@@ -177,12 +203,15 @@ func (r *reconciliation) reconcileBatch(ctx context.Context, batch []*inventoryE
 	checking.Wait()
 	for _, entry := range batch {
 		scope := removeOrphans
-		if damaged[entry.stripeID] {
+		if damagedDiskIDs[entry.stripeID] != nil {
 			scope = correctAll
 		} else if !entry.hasUnreferencedFiles() {
 			continue
 		}
-		r.correcting.Go(func() error { return r.correctStripe(ctx, entry.stripeID, scope) })
+		r.correcting.Go(func() error {
+			defer r.recheckStripe(ctx, entry.stripeID, damagedDiskIDs[entry.stripeID])
+			return r.correctStripe(ctx, entry.stripeID, scope)
+		})
 	}
 }
 

@@ -196,6 +196,9 @@ func (s *server) sendReport(ctx context.Context) error {
 	if err == nil && s.instanceEpoch.Swap(response.InstanceEpoch) != response.InstanceEpoch && s.isReady() {
 		notifyChannel(s.disks.attached) // Another instance may have taken groups meanwhile.
 	}
+	if err == nil {
+		s.disks.updateConfirmationRequests(response.GetUnconfirmedLogIndexes())
+	}
 	if err == nil && (response.GetHasDeletions() || !s.isReady()) {
 		notifyChannel(s.deletionsPending)
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 // adoptGroup places a group where a store has found its fragments. It needs no free pledge, since
-// the bytes are already on the disks, and it aborts the stripe's repairs.
+// the bytes are already on the disks, and it aborts the stripe's repairs. The disk of a fragment
+// that the store lacks is unconfirmed until the store has rebuilt it.
 func (t *transaction) adoptGroup(command *pb.AdoptGroupCommand) error {
 	request := command.GetGroup()
 	stripe, fragmentBytes, err := loadCommittedStripe(t.tx, request.GetStripeId())
@@ -49,6 +50,10 @@ func (t *transaction) adoptGroup(command *pb.AdoptGroupCommand) error {
 	}
 	if err := t.replaceGroups(stripe, groups, fragmentBytes); err != nil {
 		return err
+	}
+	if missingIndex := slices.Index(request.DiskIds, 0); missingIndex >= 0 {
+		disk := placement.GetDisk(t.editStore(adopted), adopted.Fragments[missingIndex].DiskId)
+		t.requireConfirmation(disk, stripe.Id)
 	}
 	stripe.RetiredGroups = slices.DeleteFunc(stripe.RetiredGroups, isAtChangedSite)
 	return t.saveStripe(stripe)

@@ -44,7 +44,7 @@ func (t *transaction) commitStripe(caller sessionCaller, command *pb.CommitStrip
 		if position < 0 {
 			return errcode.New(errcode.Invalid, "group %d of stripe %d has no acknowledgement", groupIndex, stripe.Id)
 		}
-		if !t.isWorking(group) || !isAcknowledged(stripe.Id, group, command.Acknowledgements[position]) {
+		if !t.isWorking(group, group.Generation) || !isAcknowledged(stripe.Id, group, command.Acknowledgements[position]) {
 			t.result.StaleGroupIndexes = append(t.result.StaleGroupIndexes, uint32(groupIndex))
 		}
 	}
@@ -92,12 +92,12 @@ func setFragmentHashes(stripe *pb.Stripe, hashes [][]byte) error {
 	return nil
 }
 
-// isWorking reports whether none of the site, store and disks of group is known to be down, and the
-// store has had one instance since group was placed.
-func (t *transaction) isWorking(group *pb.Group) bool {
+// isWorking reports whether none of the site, store and disks of group is known to be down, or has
+// returned since the reservation at logIndex.
+func (t *transaction) isWorking(group *pb.Group, logIndex uint64) bool {
 	store := t.table.GetStore(group.Site, group.Store)
 	return placement.IsStoreOnline(t.table.GetSite(group.Site), store) && placement.CountFailedDisks(store, group) == 0 &&
-		group.Generation >= store.InstanceLogIndex
+		!t.hasReturnedSince(group, logIndex)
 }
 
 // isAcknowledged reports whether acknowledgement has the generation, disks and hashes of group.

@@ -98,10 +98,11 @@ func (w *copyWriter) addCopy(file *pb.FileVersion, extents []*pb.Extent, isNew b
 }
 
 // selectExtents keeps the extents of an existing copy in the same region, so that concurrent readers
-// are not disturbed. A copy that is lost or in another region gets the new ones.
+// are not disturbed. A copy that is lost, offline or in another region gets the new ones.
 func (w *copyWriter) selectExtents(existing *pb.DurableCopy, file *pb.FileVersion, extents []*pb.Extent) ([]*pb.Extent, error) {
-	isLost, err := w.losses.IsCopyLost(existing)
-	if !isLost && existing.Region == w.stripe.Region && existing.File.Size == file.Size {
+	health, err := w.losses.GetHealth(existing)
+	isUsable := health == CopyReadable || health == CopyOffline && w.entry.Version < version.Hashed
+	if isUsable && existing.Region == w.stripe.Region && existing.File.Size == file.Size {
 		return existing.Extents, err
 	}
 	return extents, err

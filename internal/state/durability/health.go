@@ -8,8 +8,8 @@ import (
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
-// CountStripes classifies the stripes by margin. With no failed disk in use and at most two stores
-// offline it reads counters only; otherwise it merges the indexes of the affected stores.
+// CountStripes classifies the stripes by margin. With no failed or unconfirmed disk in use and at most
+// two stores offline it reads counters only; otherwise it merges the indexes of the affected stores.
 func CountStripes(reader kv.Reader, table *SiteTable) (*pb.StripeCounts, error) {
 	header, err := GetHeader(reader)
 	if err != nil {
@@ -33,8 +33,8 @@ func CountStripes(reader kv.Reader, table *SiteTable) (*pb.StripeCounts, error) 
 		}
 	}
 	if needsScan || len(offlineStores) > placement.ParityGroupCount {
-		err = ScanGroups(reader, table, isImpaired, 0, func(_ uint64, groups []IndexedGroup) error {
-			addStripe(counts, groups)
+		err = ScanGroups(reader, table, isImpaired, 0, func(stripeID uint64, groups []IndexedGroup) error {
+			addStripe(counts, stripeID, groups)
 			return nil
 		})
 	} else {
@@ -52,18 +52,23 @@ func CountStripes(reader kv.Reader, table *SiteTable) (*pb.StripeCounts, error) 
 
 // isImpaired reports whether some fragment in store may be unavailable.
 func isImpaired(site *pb.StorageSite, store *pb.StorageStore) bool {
-	return !placement.IsStoreOnline(site, store) || store.DamagedGroupCount > 0 ||
+	return !placement.IsStoreOnline(site, store) || store.DamagedGroupCount > 0 || HasUnconfirmedDisk(store) ||
 		slices.ContainsFunc(store.Disks, func(disk *pb.StorageDisk) bool { return disk.Failed && disk.UsedBytes > 0 })
 }
 
 // addStripe counts a stripe, given its groups in impaired stores.
-func addStripe(counts *pb.StripeCounts, groups []IndexedGroup) {
-	margin, degraded := placement.ParityGroupCount, false
+func addStripe(counts *pb.StripeCounts, stripeID uint64, groups []IndexedGroup) {
+	margin, degraded, isUnconfirmed := placement.ParityGroupCount, false, false
 	for _, group := range groups {
 		if !group.IsReadable() {
 			margin--
+		} else if !group.isConfirmed(stripeID) {
+			margin, isUnconfirmed = margin-1, true
 		}
 		degraded = degraded || group.CountDisks((*pb.StorageDisk).GetFailed) > 0
+	}
+	if isUnconfirmed {
+		counts.Unconfirmed++
 	}
 	switch {
 	case margin < 0:

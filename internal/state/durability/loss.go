@@ -14,7 +14,7 @@ type CopyHealth int
 // The states of a copy, which is as healthy as its worst stripe.
 const (
 	CopyReadable CopyHealth = iota
-	// CopyOffline is unreadable until a site or store returns.
+	// CopyOffline is not known to be readable until a site or store returns, or confirms its disks.
 	CopyOffline
 	// CopyLost has lost more groups than its code can rebuild. What is only offline does not count.
 	CopyLost
@@ -81,7 +81,7 @@ func (d *LossDetector) getStripeHealth(stripeID uint64) (CopyHealth, error) {
 		if d.Table.GetSite(group.Site).GetState() == pb.SiteState_SITE_STATE_LOST || d.Table.IsDamaged(group) {
 			lostCount++
 		}
-		if !d.Table.IsReadable(group) {
+		if !d.Table.IsReadable(group) || !d.Table.IsConfirmed(group, stripeID) {
 			unreadableCount++
 		}
 	}
@@ -109,7 +109,7 @@ func FindDependentStripe(reader kv.Reader, table *SiteTable, siteName string) (d
 		for _, group := range groups {
 			if group.Site.Name == siteName {
 				hasGroup = true
-			} else if !group.IsReadable() {
+			} else if !group.IsReadable() || !group.isConfirmed(stripeID) {
 				unreadableCount++
 			}
 		}

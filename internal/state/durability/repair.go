@@ -215,7 +215,8 @@ func (t *transaction) isRepaired(stripe *pb.Stripe, pending *pb.GroupPlacement, 
 	for i, fragment := range pending.Group.Fragments {
 		expected.Fragments = append(expected.Fragments, &pb.Fragment{DiskId: fragment.DiskId, Hash: current.Fragments[i].Hash})
 	}
-	return bytes.Equal(digest, DigestAcknowledgement(expected)) && t.isWorking(pending.Group) && placement.Validate(stripe, t.table) == nil, nil
+	return bytes.Equal(digest, DigestAcknowledgement(expected)) && t.isWorking(pending.Group, pending.LogIndex) &&
+		placement.Validate(stripe, t.table) == nil, nil
 }
 
 // commitRepair replaces a group with pending, and retires the fragments that it supersedes.

@@ -178,7 +178,7 @@ func (t *transaction) reassignGroups(caller sessionCaller, command *pb.ReassignG
 		if current.Generation != proposal.Group.Generation {
 			return errcode.New(errcode.Conflict, "group %d of stripe %d has generation %d, not %d", proposal.GroupIndex, stripe.Id, current.Generation, proposal.Group.Generation)
 		}
-		if placement.HasSameDisks(current, replacement) {
+		if placement.HasSameDisks(current, replacement) && !t.hasReturnedSince(current, current.Generation) {
 			continue // the writer repeats its upload
 		}
 		t.retireGroup(stripe, proposal.GroupIndex, placement.SubtractGroup(current, replacement), fragmentBytes)

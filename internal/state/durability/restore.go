@@ -30,7 +30,8 @@ func GetRestoreLogIndex(restores []*pb.MetadataRestore) uint64 {
 
 // PrepareRestore adapts the state of a backup taken at backupIndex to a new history that starts at
 // entry, whose index must exceed every log index and stripe ID of the lost one. It ends all sessions
-// and repairs without deleting their fragments, and postpones each release by retentionPeriodNanos.
+// and repairs without deleting their fragments, postpones each release by retentionPeriodNanos, and makes
+// every disk unconfirmed.
 func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64, retentionPeriodNanos int64) error {
 	t, err := beginTransaction(tx, entry)
 	if err != nil {
@@ -74,6 +75,14 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64, retenti
 	})
 	if err != nil {
 		return err
+	}
+	// The lost entries may have deleted or moved any fragment.
+	for _, site := range t.table.Sites {
+		for _, store := range t.editSite(site.Name).Stores {
+			for _, disk := range store.Disks {
+				t.requireConfirmation(disk, t.header.LastStripeId)
+			}
+		}
 	}
 	if err := errors.Join(t.restoreSnapshots(retentionPeriodNanos), t.flushTable()); err != nil {
 		return err

@@ -81,6 +81,7 @@ func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 		site.Stores = append(site.Stores, store)
 	}
 	t.changedSites[site.Name] = true
+	wasDown := store.Down
 	t.setStoreDown(store, update.Down || store.Unreadable)
 	if update.Down {
 		return nil
@@ -89,7 +90,9 @@ func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 	if update.InstanceEpoch != 0 && update.InstanceEpoch != store.InstanceEpoch {
 		store.InstanceEpoch, store.InstanceLogIndex = update.InstanceEpoch, t.entry.Index
 	}
+	wasFailed := map[uint64]bool{}
 	for _, disk := range store.Disks {
+		wasFailed[disk.Id] = disk.Failed
 		if !disk.Failed {
 			disk.Failed, disk.FailedSinceNs = true, t.entry.TimeNanos
 		}
@@ -113,6 +116,7 @@ func (t *transaction) updateStore(command *pb.UpdateStoreCommand) error {
 		disk.Slow = diskUpdate.Slow
 		if !disk.Failed {
 			disk.FailedSinceNs = 0
+			t.updateConfirmation(disk, diskUpdate, wasFailed[disk.Id] || wasDown && !store.Down)
 		}
 	}
 	return nil

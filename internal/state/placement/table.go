@@ -107,11 +107,25 @@ func (t *Table) IsDamaged(group *pb.Group) bool {
 	return group.Damaged || CountFailedDisks(t.GetStore(group.Site, group.Store), group) > 1
 }
 
-// Annotate sets store_address and unavailable in the current and pending groups of stripe.
+// IsUnconfirmed reports whether disk works, but has yet to show that it has its fragment of stripeID.
+// Stripe ID 0 stands for any.
+func IsUnconfirmed(disk *pb.StorageDisk, stripeID uint64) bool {
+	return disk.GetUnconfirmedLogIndex() != 0 && !disk.Failed && stripeID <= disk.UnconfirmedStripeId
+}
+
+// IsConfirmed reports whether no fragment of group, which belongs to stripeID, is unconfirmed.
+func (t *Table) IsConfirmed(group *pb.Group, stripeID uint64) bool {
+	store := t.GetStore(group.Site, group.Store)
+	return !slices.ContainsFunc(group.Fragments, func(fragment *pb.Fragment) bool {
+		return IsUnconfirmed(GetDisk(store, fragment.DiskId), stripeID)
+	})
+}
+
+// Annotate sets store_address, unavailable and unconfirmed in the current and pending groups of stripe.
 func (t *Table) Annotate(stripe *pb.Stripe) {
 	annotateGroup := func(group *pb.Group) {
 		group.StoreAddress = t.GetStore(group.Site, group.Store).GetAddress()
-		group.Unavailable = !t.IsReadable(group)
+		group.Unavailable, group.Unconfirmed = !t.IsReadable(group), !t.IsConfirmed(group, stripe.Id)
 	}
 	for _, group := range stripe.Groups {
 		annotateGroup(group)

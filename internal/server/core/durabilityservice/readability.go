@@ -157,7 +157,7 @@ func (s *service) checkLeave(ctx context.Context, table *durability.SiteTable, l
 }
 
 // checkStoresWereRead requires that every store with a group, which may be a moved one, is online and
-// was read within maxAge.
+// confirmed, and was read within maxAge.
 func checkStoresWereRead(table *durability.SiteTable, tally probeTally, maxAge time.Duration) error {
 	var unproven error
 	for _, site := range table.Sites {
@@ -167,6 +167,8 @@ func checkStoresWereRead(table *durability.SiteTable, tally probeTally, maxAge t
 			case durability.GetSharedStripeCount(store, store) == 0:
 			case !placement.IsStoreOnline(site, store):
 				return errcode.New(errcode.Unavailable, "%s may hold moved groups, and is down or unreadable", target)
+			case durability.HasUnconfirmedDisk(store):
+				return errcode.New(errcode.Unavailable, "%s may hold moved groups, and has yet to reconcile a disk", target)
 			case unproven == nil && !tally.wasRead(site.Name, store, maxAge):
 				unproven = errcode.New(errcode.Unavailable,
 					"%s may hold moved groups, and most sites have yet to read from it", target)

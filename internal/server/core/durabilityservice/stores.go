@@ -74,11 +74,12 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 		s.heartbeats.recordHeartbeat(caller.Name)
 	}
 	update := newStoreUpdate(caller.Name, known, request)
-	for _, disk := range update.Disks {
-		disk.Slow = disk.Slow && s.replica.GetVersion(raftgroup.Durability) >= version.Hashed
-	}
 	if s.replica.GetVersion(raftgroup.Durability) >= version.Hashed {
 		update.InstanceEpoch = transport.GetInstanceEpoch(ctx)
+	} else {
+		for _, disk := range update.Disks {
+			disk.Slow, disk.AttachmentId, disk.UnconfirmedLogIndex = false, 0, 0
+		}
 	}
 	hasNewEpoch := update.InstanceEpoch != 0 && update.InstanceEpoch != known.GetInstanceEpoch()
 	if hasNewEpoch {
@@ -99,8 +100,18 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 		if err := s.updateStore(ctx, caller.Site, update); err != nil {
 			return nil, err
 		}
+		table, err := s.loadSiteTable()
+		if err != nil {
+			return nil, err
+		}
+		known = table.GetStore(caller.Site, caller.Name)
 	}
-	response.InstanceEpoch = update.InstanceEpoch
+	response.InstanceEpoch, response.UnconfirmedLogIndexes = update.InstanceEpoch, map[uint64]uint64{}
+	for _, disk := range known.GetDisks() {
+		if disk.UnconfirmedLogIndex != 0 {
+			response.UnconfirmedLogIndexes[disk.Id] = disk.UnconfirmedLogIndex
+		}
+	}
 	return response, nil
 }
 
@@ -123,10 +134,9 @@ func (s *service) newReportResponse(state snapshot, known *pb.StorageStore) (*pb
 }
 
 func (s *service) updateStore(ctx context.Context, site string, store *pb.StorageStore) error {
-	_, _, err := s.proposeCommand(ctx, &pb.DurabilityCommand{
+	return s.proposeAndApply(ctx, &pb.DurabilityCommand{
 		Command: &pb.DurabilityCommand_UpdateStore{UpdateStore: &pb.UpdateStoreCommand{Site: site, Store: store}},
 	})
-	return err
 }
 
 func validateReport(request *pb.ReportStoreRequest) error {
@@ -171,6 +181,7 @@ func newStoreUpdate(name string, known *pb.StorageStore, request *pb.ReportStore
 		update.Disks = append(update.Disks, &pb.StorageDisk{
 			Id: report.Id, Path: report.Path, CapacityBytes: capacityBytes,
 			Full: report.FreeBytes < reserveBytes || report.Slow, Slow: report.Slow,
+			AttachmentId: report.AttachmentId, UnconfirmedLogIndex: report.ReconciledLogIndex,
 		})
 	}
 	return update
@@ -185,6 +196,10 @@ func isStoreChanged(known, update *pb.StorageStore) bool {
 		knownDisk := placement.GetDisk(known, disk.Id)
 		if knownDisk == nil || knownDisk.Failed || knownDisk.Path != disk.Path ||
 			knownDisk.CapacityBytes != disk.CapacityBytes || knownDisk.Full != disk.Full || knownDisk.Slow != disk.Slow {
+			return true
+		}
+		isConfirmation := disk.UnconfirmedLogIndex != 0 && disk.UnconfirmedLogIndex == knownDisk.UnconfirmedLogIndex
+		if isConfirmation || disk.AttachmentId != 0 && disk.AttachmentId != knownDisk.AttachmentId {
 			return true
 		}
 	}

@@ -42,6 +42,8 @@ type State struct {
 	Items     map[uint64][]*pb.PackItem
 	Writer    *pb.Subject
 	Restores  []*pb.MetadataRestore
+	// UnconfirmedLogIndexes is in the response to every report.
+	UnconfirmedLogIndexes map[uint64]uint64
 	// ListsStoreGroups enables ListStoreGroups. Without it, stores run no reconciliation and no scrub.
 	ListsStoreGroups bool
 	// StaleGroupIndexes is the answer to the next commit.
@@ -134,7 +136,9 @@ func (s *State) RetireGroup(stripe *pb.Stripe, groupIndex uint32) {
 func (c *Core) ReportStore(ctx context.Context, request *pb.ReportStoreRequest) (*pb.ReportStoreResponse, error) {
 	return handleCall(ctx, c, func(state *State, caller *pb.Subject) (*pb.ReportStoreResponse, error) {
 		state.Reports[caller.GetSite()] = request
-		return &pb.ReportStoreResponse{HasDeletions: len(state.Deletions[caller.GetSite()]) > 0}, nil
+		return &pb.ReportStoreResponse{
+			HasDeletions: len(state.Deletions[caller.GetSite()]) > 0, UnconfirmedLogIndexes: state.UnconfirmedLogIndexes,
+		}, nil
 	})
 }
 

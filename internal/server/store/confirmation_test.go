@@ -1,0 +1,62 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/store/storetest"
+)
+
+// runConfirmation has the core request the confirmation of every disk, and returns the disks' answers to it.
+func (f *maintenanceFixture) runConfirmation(logIndex uint64) (areConfirmed []bool) {
+	f.core.Update(func(state *storetest.State) {
+		state.UnconfirmedLogIndexes = map[uint64]uint64{}
+		for _, disk := range state.Reports[testSite].Disks {
+			state.UnconfirmedLogIndexes[disk.Id] = logIndex
+		}
+	})
+	notifyChannel(f.server.disks.changed)
+	f.waitUntil(func(state *storetest.State) bool {
+		return f.server.disks.listConfirmationRequests()[state.Reports[testSite].Disks[0].Id] == logIndex
+	})
+	require.NoError(f, f.reconcileDisks())
+	for _, report := range f.server.disks.getReports() {
+		areConfirmed = append(areConfirmed, report.ReconciledLogIndex == logIndex)
+	}
+	return areConfirmed
+}
+
+func TestDiskIsConfirmedOnlyWithoutAnUnrecordedFault(t *testing.T) {
+	f := newMaintenanceFixture(t)
+	stripe := f.commitStripe(5000, false)
+	require.NoError(t, os.Remove(f.getFragmentPath(stripe, 1)))
+	require.NotContains(t, f.runConfirmation(1), false, "local parity rebuilds one fragment")
+	require.Len(t, f.listFragments(stripe), 4)
+
+	// The fixture's core drops the report of the damage.
+	require.NoError(t, os.Remove(f.getFragmentPath(stripe, 1)))
+	require.NoError(t, os.Remove(f.getFragmentPath(stripe, 2)))
+	require.Equal(t, []bool{true, false, false, true, true}, f.runConfirmation(2))
+
+	f.updateStripe(stripe.Id, func(_ *storetest.State, stripe *pb.Stripe) { stripe.Groups[0].Damaged = true })
+	require.NotContains(t, f.runConfirmation(3), false)
+}
+
+func TestImageThatIsMountedBetweenTwoChecksGetsANewAttachment(t *testing.T) {
+	f := newMaintenanceFixture(t)
+	disks := f.server.disks
+	before := disks.getReports()
+	directory := filepath.Join(f.diskPaths[0], fragmentDirectoryName)
+	require.NoError(t, os.Rename(directory, directory+".old"))
+	require.NoError(t, os.Mkdir(directory, directoryMode))
+	for _, target := range disks.listAll() {
+		require.NoError(t, disks.checkDisk(target))
+	}
+	for i, after := range disks.getReports() {
+		require.Equal(t, i != 0, before[i].AttachmentId == after.AttachmentId, "disk %d", i)
+	}
+}
