@@ -12,8 +12,10 @@ import (
 
 // PublishOptions configure Publish.
 type PublishOptions struct {
-	// Excludes are glob patterns. If there are none, those of the last call apply.
+	// Excludes are glob patterns, or paths on this machine. They are added to those of earlier calls.
 	Excludes []string
+	// RemovedExcludes are patterns of earlier calls that no longer apply.
+	RemovedExcludes []string
 	// Region is the legal region of durable copies. The default is the site's.
 	Region string
 	// DryRun counts the changes without making them.
@@ -36,6 +38,9 @@ type PublishResult struct {
 	FileCount, TotalBytes                   uint64
 	ChangedCount, SkippedCount, FailedCount uint64
 	HashedBytes                             uint64
+	// OmissionCounts counts, by reason, the entries that are not indexed completely, such as those with an
+	// "acl" and each "external_link". docs/agent.md lists the reasons, and ReportWarning names the entries.
+	OmissionCounts map[string]uint64
 	// Created is set if the collection is new.
 	Created bool
 }
@@ -62,8 +67,11 @@ func (c *Client) Publish(ctx context.Context, directory, collection string, opti
 		return PublishResult{}, err
 	}
 	request := &pb.PublishRequest{
-		Name: collection, Root: []byte(root), Excludes: options.Excludes, Region: options.Region,
+		Name: collection, Root: []byte(root), Region: options.Region,
 		DryRun: options.DryRun, ConfirmDeletions: options.ConfirmDeletions, ExpectedPublicKey: agentKey,
+	}
+	if err := c.setExclusions(ctx, request, options); err != nil {
+		return PublishResult{}, err
 	}
 	var result PublishResult
 	var earlierChangedCount uint64
@@ -90,7 +98,7 @@ func (c *Client) Publish(ctx context.Context, directory, collection string, opti
 			result = PublishResult{
 				FileCount: progress.GetFileCount(), TotalBytes: progress.GetTotalBytes(), ChangedCount: earlierChangedCount + progress.GetChangedCount(),
 				SkippedCount: progress.GetSkippedCount(), FailedCount: failures.count, HashedBytes: progress.GetHashedBytes(),
-				Created: result.Created || progress.GetCreated(),
+				Created: result.Created || progress.GetCreated(), OmissionCounts: progress.GetOmissionCounts(),
 			}
 			if options.ReportProgress != nil {
 				options.ReportProgress(result)

@@ -26,10 +26,12 @@ type PublishRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Absolute.
 	Root []byte `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
-	// Empty keeps the remembered patterns.
+	// Added to the remembered patterns. An agent of version 1 replaces those unless this is empty.
 	Excludes []string `protobuf:"bytes,3,rep,name=excludes,proto3" json:"excludes,omitempty"`
-	Region   string   `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
-	DryRun   bool     `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Taken out of the remembered patterns.
+	RemovedExcludes []string `protobuf:"bytes,60,rep,name=removed_excludes,json=removedExcludes,proto3" json:"removed_excludes,omitempty"`
+	Region          string   `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
+	DryRun          bool     `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Applies deletions that are otherwise withheld because a file system may be unmounted.
 	ConfirmDeletions bool `protobuf:"varint,6,opt,name=confirm_deletions,json=confirmDeletions,proto3" json:"confirm_deletions,omitempty"`
 	// If set, an agent with another key refuses: root is a path on the machine of that enrolment.
@@ -89,6 +91,13 @@ func (x *PublishRequest) GetExcludes() []string {
 	return nil
 }
 
+func (x *PublishRequest) GetRemovedExcludes() []string {
+	if x != nil {
+		return x.RemovedExcludes
+	}
+	return nil
+}
+
 func (x *PublishRequest) GetRegion() string {
 	if x != nil {
 		return x.Region
@@ -133,9 +142,11 @@ type PublishProgress struct {
 	// Skipped entries that do not make the command fail, such as a file that is still being written.
 	Warnings []*FileFailure `protobuf:"bytes,9,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Grows with all work on the collection, also work that the other counts do not show.
-	WorkCount     uint64 `protobuf:"varint,10,opt,name=work_count,json=workCount,proto3" json:"work_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WorkCount uint64 `protobuf:"varint,10,opt,name=work_count,json=workCount,proto3" json:"work_count,omitempty"`
+	// The entries that the index does not describe completely, by the name of the reason. warnings names them.
+	OmissionCounts map[string]uint64 `protobuf:"bytes,60,rep,name=omission_counts,json=omissionCounts,proto3" json:"omission_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PublishProgress) Reset() {
@@ -236,6 +247,13 @@ func (x *PublishProgress) GetWorkCount() uint64 {
 		return x.WorkCount
 	}
 	return 0
+}
+
+func (x *PublishProgress) GetOmissionCounts() map[string]uint64 {
+	if x != nil {
+		return x.OmissionCounts
+	}
+	return nil
 }
 
 // ProtectRequest saves the files under name:path that belong to the agent's collections.
@@ -554,15 +572,16 @@ var File_fedstore_v1_agent_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/agent.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xe2\x01\n" +
+	"\x17fedstore/v1/agent.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\x8d\x02\n" +
 	"\x0ePublishRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1a\n" +
-	"\bexcludes\x18\x03 \x03(\tR\bexcludes\x12\x16\n" +
+	"\bexcludes\x18\x03 \x03(\tR\bexcludes\x12)\n" +
+	"\x10removed_excludes\x18< \x03(\tR\x0fremovedExcludes\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12+\n" +
 	"\x11confirm_deletions\x18\x06 \x01(\bR\x10confirmDeletions\x12.\n" +
-	"\x13expected_public_key\x18( \x01(\fR\x11expectedPublicKey\"\x98\x03\n" +
+	"\x13expected_public_key\x18( \x01(\fR\x11expectedPublicKey\"\xb6\x04\n" +
 	"\x0fPublishProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
@@ -577,7 +596,11 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\bwarnings\x18\t \x03(\v2\x18.fedstore.v1.FileFailureR\bwarnings\x12\x1d\n" +
 	"\n" +
 	"work_count\x18\n" +
-	" \x01(\x04R\tworkCount\"x\n" +
+	" \x01(\x04R\tworkCount\x12Y\n" +
+	"\x0fomission_counts\x18< \x03(\v20.fedstore.v1.PublishProgress.OmissionCountsEntryR\x0eomissionCounts\x1aA\n" +
+	"\x13OmissionCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"x\n" +
 	"\x0eProtectRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x16\n" +
@@ -625,7 +648,7 @@ func file_fedstore_v1_agent_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_agent_proto_rawDescData
 }
 
-var file_fedstore_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_fedstore_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_fedstore_v1_agent_proto_goTypes = []any{
 	(*PublishRequest)(nil),    // 0: fedstore.v1.PublishRequest
 	(*PublishProgress)(nil),   // 1: fedstore.v1.PublishProgress
@@ -633,28 +656,30 @@ var file_fedstore_v1_agent_proto_goTypes = []any{
 	(*ProtectProgress)(nil),   // 3: fedstore.v1.ProtectProgress
 	(*BlockRun)(nil),          // 4: fedstore.v1.BlockRun
 	(*ReadOriginRequest)(nil), // 5: fedstore.v1.ReadOriginRequest
-	(*FileFailure)(nil),       // 6: fedstore.v1.FileFailure
-	(*Position)(nil),          // 7: fedstore.v1.Position
-	(*FileVersion)(nil),       // 8: fedstore.v1.FileVersion
+	nil,                       // 6: fedstore.v1.PublishProgress.OmissionCountsEntry
+	(*FileFailure)(nil),       // 7: fedstore.v1.FileFailure
+	(*Position)(nil),          // 8: fedstore.v1.Position
+	(*FileVersion)(nil),       // 9: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_agent_proto_depIdxs = []int32{
-	6,  // 0: fedstore.v1.PublishProgress.failures:type_name -> fedstore.v1.FileFailure
-	7,  // 1: fedstore.v1.PublishProgress.positions:type_name -> fedstore.v1.Position
-	6,  // 2: fedstore.v1.PublishProgress.warnings:type_name -> fedstore.v1.FileFailure
-	6,  // 3: fedstore.v1.ProtectProgress.failures:type_name -> fedstore.v1.FileFailure
-	7,  // 4: fedstore.v1.ProtectProgress.positions:type_name -> fedstore.v1.Position
-	6,  // 5: fedstore.v1.ProtectProgress.warnings:type_name -> fedstore.v1.FileFailure
-	8,  // 6: fedstore.v1.BlockRun.file:type_name -> fedstore.v1.FileVersion
-	4,  // 7: fedstore.v1.ReadOriginRequest.runs:type_name -> fedstore.v1.BlockRun
-	0,  // 8: fedstore.v1.Agent.Publish:input_type -> fedstore.v1.PublishRequest
-	2,  // 9: fedstore.v1.Agent.Protect:input_type -> fedstore.v1.ProtectRequest
-	1,  // 10: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
-	3,  // 11: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // 0: fedstore.v1.PublishProgress.failures:type_name -> fedstore.v1.FileFailure
+	8,  // 1: fedstore.v1.PublishProgress.positions:type_name -> fedstore.v1.Position
+	7,  // 2: fedstore.v1.PublishProgress.warnings:type_name -> fedstore.v1.FileFailure
+	6,  // 3: fedstore.v1.PublishProgress.omission_counts:type_name -> fedstore.v1.PublishProgress.OmissionCountsEntry
+	7,  // 4: fedstore.v1.ProtectProgress.failures:type_name -> fedstore.v1.FileFailure
+	8,  // 5: fedstore.v1.ProtectProgress.positions:type_name -> fedstore.v1.Position
+	7,  // 6: fedstore.v1.ProtectProgress.warnings:type_name -> fedstore.v1.FileFailure
+	9,  // 7: fedstore.v1.BlockRun.file:type_name -> fedstore.v1.FileVersion
+	4,  // 8: fedstore.v1.ReadOriginRequest.runs:type_name -> fedstore.v1.BlockRun
+	0,  // 9: fedstore.v1.Agent.Publish:input_type -> fedstore.v1.PublishRequest
+	2,  // 10: fedstore.v1.Agent.Protect:input_type -> fedstore.v1.ProtectRequest
+	1,  // 11: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
+	3,  // 12: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
+	11, // [11:13] is the sub-list for method output_type
+	9,  // [9:11] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_agent_proto_init() }
@@ -669,7 +694,7 @@ func file_fedstore_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_agent_proto_rawDesc), len(file_fedstore_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

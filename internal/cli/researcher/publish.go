@@ -3,11 +3,15 @@ package researcher
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/names"
 )
 
 func (c commands) newPublishCommand() *cobra.Command {
@@ -32,20 +36,35 @@ func (c commands) newPublishCommand() *cobra.Command {
 				c.PrintMessage("The file names, sizes and hashes of %s are replicated to every site. "+
 					"The content stays in place, but a hash reveals a short or guessable file.", name)
 			}
+			omissionCounts := map[string]uint64{}
+			maps.Copy(omissionCounts, result.OmissionCounts)
+			if len(omissionCounts) > 0 {
+				c.PrintMessage("Entries that are not indexed completely: %s.", formatOmissions(omissionCounts))
+			}
 			return c.printOutcome(err, result.FailedCount > 0, map[string]any{
 				"name": name, "file_count": result.FileCount, "total_bytes": result.TotalBytes,
 				"changed_count": result.ChangedCount, "skipped_count": result.SkippedCount, "failed_count": result.FailedCount,
+				"omission_counts": omissionCounts,
 			}, fmt.Sprintf("%s %s: %s, %s; %d changed, %d skipped", verb, name,
 				formatCount(result.FileCount, "file"), humanize.IBytes(result.TotalBytes), result.ChangedCount, result.SkippedCount))
 		})
 	flags := publish.Flags()
 	flags.StringVar(&name, "name", "", "name of the collection")
-	flags.StringArrayVar(&options.Excludes, "exclude", nil, "skip paths that match `GLOB`; repeatable, and remembered for rescans")
+	flags.StringArrayVar(&options.Excludes, "exclude", nil, "skip paths that match `GLOB`; repeatable, and added to the remembered patterns")
+	flags.StringArrayVar(&options.RemovedExcludes, "remove-exclude", nil, "remove the remembered pattern `GLOB`; repeatable")
 	flags.StringVar(&options.Region, "region", "", "legal region of durable copies (default: the site's)")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "count the changes without making them")
 	flags.BoolVar(&options.ConfirmDeletions, "confirm-deletions", false, "apply deletions that look like an unmounted file system")
 	cobra.CheckErr(publish.MarkFlagRequired("name"))
 	return publish
+}
+
+func formatOmissions(counts map[string]uint64) string {
+	var parts []string
+	for _, reason := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%s %d", names.EscapeText(reason), counts[reason]))
+	}
+	return strings.Join(parts, ", ")
 }
 
 func (c commands) newUnpublishCommand() *cobra.Command {

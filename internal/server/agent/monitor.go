@@ -193,7 +193,7 @@ func (m *monitor) detectChanges(ctx context.Context) error {
 
 func (m *monitor) newUpdate(current *epoch, targets map[string]scan.Scope) indexUpdate {
 	return indexUpdate{epoch: current, collection: m.agent.findCollection(m.name), targets: targets, job: scan.Job{
-		Watcher: m.watcher, Counts: &scan.Counts{}, ReportFailure: m.reportFailure,
+		IsBackground: true, Watcher: m.watcher, Counts: &scan.Counts{}, ReportFailure: m.reportFailure,
 		ReportUnstable: func(path string) { m.addChange(path, targets[path]&scan.ScopeContent) },
 	}}
 }

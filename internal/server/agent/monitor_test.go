@@ -3,6 +3,8 @@
 package agent
 
 import (
+	"bytes"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,7 +14,9 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
 func requireNotifications(t *testing.T) {
@@ -77,7 +81,7 @@ func TestChangesWhileStoppedAreFoundAfterRestart(t *testing.T) {
 	f.waitUntilIndexed(files)
 }
 
-func TestGrowingFileIsSkippedAndRetried(t *testing.T) {
+func TestGrowingFileIsIndexedAtItsScannedLength(t *testing.T) {
 	t.Parallel()
 	requireNotifications(t)
 	f := newFixture(t)
@@ -86,11 +90,14 @@ func TestGrowingFileIsSkippedAndRetried(t *testing.T) {
 	require.NoError(t, err)
 	defer growing.Close()
 	stopWriting := timing.RepeatInBackground(time.Millisecond, func() { _, _ = growing.WriteString("line\n") })
-	// On a loaded machine the writer may pause for long enough to be indexed.
+	// On a loaded machine the writer may pause throughout a scan.
 	var result *pb.PublishProgress
 	require.Eventually(t, func() bool { result = f.requirePublish(); return len(result.Warnings) > 0 }, time.Minute, time.Millisecond)
 	require.Equal(t, "growing", string(result.Warnings[0].Path))
-	require.EqualValues(t, 1, result.SkippedCount)
+	require.Equal(t, map[string]uint64{"growing_file": 1}, result.OmissionCounts)
+	require.Zero(t, result.SkippedCount)
+	indexed := f.listFiles()["growing"]
+	require.EqualValues(t, content.Sum(bytes.Repeat([]byte("line\n"), int(indexed.Size)/5)), content.Hash(indexed.Hash))
 
 	files["later"] = nil
 	f.writeFile("later", nil)
@@ -99,6 +106,34 @@ func TestGrowingFileIsSkippedAndRetried(t *testing.T) {
 	files["growing"], err = os.ReadFile(growing.Name())
 	require.NoError(t, err)
 	f.waitUntilIndexed(files)
+}
+
+func TestJobReadsAVersionThatHasGrownAndBeenIndexedAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	data := generateBytes(1, 9*content.BlockSize)
+	f.writeFile("log", data[:3*content.BlockSize+7])
+	f.requirePublish()
+	scanned := f.listFiles()["log"]
+	f.writeFile("log", data)
+	f.requirePublish()
+	f.requireServed(map[string][]byte{"log": data})
+	f.agent.Stop()
+	// The test calls the source of an agent with the same directories.
+	cache, err := statcache.Open(f.stateDirectories, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer cache.Close()
+	a := &agent{runtime: f.agent.Runtime, cache: cache, lifetime: t.Context(), collections: map[uint64]*pb.Collection{
+		scanned.CollectionId: {Id: scanned.CollectionId, Root: []byte(f.root)},
+	}}
+	source := a.newSource()
+	defer source.closeRoots()
+	reader, err := source.OpenFile(t.Context(), scanned)
+	require.NoError(t, err)
+	defer reader.Close()
+	for blockIndex := range content.GetBlockCount(scanned.Size) {
+		require.NoError(t, reader.ReadFrame(blockIndex, make([]byte, content.GetFrameSize(scanned.Size, blockIndex))))
+	}
 }
 
 func TestEmptiedRootIsReportedAndDeletesNothing(t *testing.T) {

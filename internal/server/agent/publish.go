@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 
 var errUnstable = errcode.New(errcode.Unavailable, "skipped because it is being written; the agent indexes it when it stops changing")
 
+var errUnmatchedPattern = errors.New("the exclusion pattern matches nothing in the published directory")
+
 // Publish implements pb.AgentServer.
 func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServer) error {
 	ctx := stream.Context()
@@ -40,14 +43,15 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	if err := names.ValidateName(request.Name); err != nil {
 		return err
 	}
-	if _, err := dataset.NewFilter(request.Excludes, nil); err != nil {
+	if _, err := dataset.NewFilter("/", request.Excludes, nil); err != nil {
 		return err
 	}
 	root, err := dataset.ResolveRoot(a.runtime.Config.PublishRoots, string(request.Root))
 	if err != nil {
 		return err
 	}
-	if _, err := a.findPrivatePaths(root); err != nil {
+	privatePaths, err := a.findPrivatePaths(root)
+	if err != nil {
 		return err
 	}
 	updater := a.getUpdater(request.Name)
@@ -65,10 +69,17 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 		reporter.counts.FileCount.Store(0)
 		reporter.counts.TotalBytes.Store(0)
 		reporter.counts.SkippedCount.Store(0)
+		for i := range reporter.counts.OmissionCounts {
+			reporter.counts.OmissionCounts[i].Store(0)
+		}
 		job := scan.Job{ConfirmDeletions: request.ConfirmDeletions, Counts: &reporter.counts, ReportFailure: reporter.addFailure}
 		job.ReportUnstable = func(path string) {
 			reporter.addWarning(path, errUnstable)
 			a.queueChange(request.Name, path, 0)
+		}
+		job.ReportOmission = func(path string, kind dataset.OmissionKind) { reporter.addWarning(path, errors.New(kind.Message)) }
+		if job.Filter, err = dataset.NewFilter(root, collection.Excludes, privatePaths); err != nil {
+			return err
 		}
 		if request.DryRun {
 			job.Mode = scan.ModeCount
@@ -79,7 +90,13 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 			epoch: current, collection: collection, isIndexEmpty: isEmpty, confirmsEpoch: !isEmpty, targets: scan.WholeTree, job: job,
 		})
 		reporter.addPosition(position, false)
-		return err
+		if err != nil {
+			return err
+		}
+		for _, pattern := range job.Filter.ListUnmatchedPatterns() {
+			reporter.addWarning(pattern, errUnmatchedPattern)
+		}
+		return nil
 	})
 	stopReports()
 	reporter.sendProgress()
@@ -89,20 +106,18 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 // registerCollection returns the collection with the request's options, and whether its index is
 // known to be empty. A dry run changes nothing, and gives a new collection the unused ID 0.
 func (a *agent) registerCollection(ctx context.Context, request *pb.PublishRequest, root string, reporter *publishReporter) (*pb.Collection, bool, error) {
+	known := a.findCollection(request.Name)
+	excludes := names.MergeExclusions(known.GetExcludes(), request.Excludes, request.RemovedExcludes)
 	if request.DryRun {
-		known := a.findCollection(request.Name)
-		collection := &pb.Collection{Name: request.Name, Excludes: known.GetExcludes()}
+		collection := &pb.Collection{Name: request.Name}
 		if known != nil && !known.Unpublished {
 			collection = proto.CloneOf(known)
 		}
-		collection.Root = []byte(root)
-		if len(request.Excludes) > 0 {
-			collection.Excludes = request.Excludes
-		}
+		collection.Root, collection.Excludes = []byte(root), excludes
 		return collection, collection.Id == 0, nil
 	}
 	response, err := a.publishing.RegisterCollection(ctx, &pb.RegisterCollectionRequest{
-		Name: request.Name, Root: []byte(root), Excludes: request.Excludes, Region: request.Region,
+		Name: request.Name, Root: []byte(root), Excludes: excludes, Region: request.Region,
 	})
 	if err != nil {
 		return nil, false, err
@@ -159,6 +174,12 @@ func (r *publishReporter) sendLocked() {
 	totals := &pb.PublishProgress{
 		FileCount: r.counts.FileCount.Load(), TotalBytes: r.counts.TotalBytes.Load(), ChangedCount: r.counts.ChangedCount.Load(),
 		SkippedCount: r.counts.SkippedCount.Load(), HashedBytes: r.counts.HashedBytes.Load(), WorkCount: r.updater.workCount.Load(), Created: r.isCreated,
+	}
+	totals.OmissionCounts = map[string]uint64{}
+	for i, kind := range dataset.OmissionKinds {
+		if count := r.counts.OmissionCounts[i].Load(); count > 0 {
+			totals.OmissionCounts[kind.Name] = count
+		}
 	}
 	message := proto.CloneOf(totals)
 	message.Failures, message.Warnings, message.Positions = r.failures, r.warnings, r.positions

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -18,20 +19,32 @@ import (
 type fileReader struct {
 	agent *agent
 	// ctx bounds the wait for a tree that is being rebuilt.
-	ctx    context.Context
-	file   *pb.FileVersion
-	data   io.ReaderAt
-	prover *content.Prover
+	ctx  context.Context
+	file *pb.FileVersion
+	data io.ReaderAt
+	// provers use the tree of the last scan and the rebuilt one. proverIndex is the last that worked.
+	provers     [2]*content.Prover
+	proverIndex atomic.Uint32
 }
 
-func (r *fileReader) openContent(root *dataset.Directory) error {
+func (r *fileReader) openContent(root *dataset.Directory, purpose readPurpose) error {
 	if r.file.Type == pb.EntryType_ENTRY_TYPE_FILE {
-		descriptor, _, err := openRegularFile(root, r.file)
+		descriptor, stat, err := openRegularFile(root, r.file)
+		if err != nil {
+			return err
+		}
+		// A fetch must not deliver a former version as the current one. A job saves the version that it names.
+		if purpose == purposeFetch && stat.Size != r.file.Size && !r.agent.isIndexedWhileGrowing(r.file) {
+			_ = descriptor.Close()
+			return checkSize(r.file, stat.Size)
+		}
 		r.data = descriptor
 		if r.file.Size > content.BlockSize {
-			r.prover = content.NewProver(r.file, r.loadPage)
+			for i, path := range [...]string{string(r.file.Path), statcache.GetRebuiltTreePath(string(r.file.Path))} {
+				r.provers[i] = content.NewProver(r.file, func(id content.PageID) ([]byte, error) { return r.loadPage(path, id) })
+			}
 		}
-		return err
+		return nil
 	}
 	var data []byte
 	if r.file.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
@@ -49,6 +62,7 @@ func (r *fileReader) openContent(root *dataset.Directory) error {
 	return checkSize(r.file, uint64(len(data)))
 }
 
+// openRegularFile accepts a file that has grown, since its blocks are verified.
 func openRegularFile(root *dataset.Directory, file *pb.FileVersion) (dataset.File, dataset.Stat, error) {
 	descriptor, err := root.OpenFile(string(file.Path))
 	if err != nil {
@@ -57,7 +71,7 @@ func openRegularFile(root *dataset.Directory, file *pb.FileVersion) (dataset.Fil
 	stat, err := descriptor.GetStat()
 	if err == nil && stat.Type != pb.EntryType_ENTRY_TYPE_FILE {
 		err = errcode.New(errcode.Corrupt, "content changed: %q is no longer a regular file", file.Path)
-	} else if err == nil {
+	} else if err == nil && stat.Size < file.Size {
 		err = checkSize(file, stat.Size)
 	}
 	if err != nil {
@@ -74,28 +88,48 @@ func checkSize(file *pb.FileVersion, actualSize uint64) error {
 }
 
 // loadPage treats a cache that has failed as empty.
-func (r *fileReader) loadPage(id content.PageID) ([]byte, error) {
+func (r *fileReader) loadPage(path string, id content.PageID) ([]byte, error) {
 	database, err := r.agent.cache.Acquire()
 	if err != nil {
 		return nil, err
 	}
 	defer database.Release()
-	page, _ := database.GetCollection(r.file.CollectionId).LoadPage(string(r.file.Path), id)
+	page, _ := database.GetCollection(r.file.CollectionId).LoadPage(path, id)
 	return page, nil
 }
 
 // ReadFrame implements content.BlockReader.
 func (r *fileReader) ReadFrame(blockIndex uint64, frame []byte) error {
-	err := content.ReadFrame(r.file, r.data, r.prover, blockIndex, frame)
+	err := r.readWithStoredTree(blockIndex, frame)
 	if errors.Is(err, content.ErrTreeMissing) {
 		if err = r.agent.restoreTree(r.ctx, r.file); err == nil {
-			err = content.ReadFrame(r.file, r.data, r.prover, blockIndex, frame)
+			err = r.readWithStoredTree(blockIndex, frame)
 		}
+	}
+	if err == nil && blockIndex == 0 && r.isCredential(frame[content.GetProofSize(r.file.Size):]) {
+		return errcode.New(errcode.Denied, "%q holds a fedstore credential, which an agent never serves", r.file.Path)
 	}
 	if err != nil {
 		return r.agent.handleReadError(r.file, err)
 	}
 	return nil
+}
+
+// isCredential finds those that a project pinned before scans skipped them. Commands write the textual
+// ones to private files.
+func (r *fileReader) isCredential(block []byte) bool {
+	return dataset.HasCredentialPrefix(block) || r.file.Mode&0o077 == 0 && dataset.HasCredential(block)
+}
+
+func (r *fileReader) readWithStoredTree(blockIndex uint64, frame []byte) error {
+	i := r.proverIndex.Load()
+	err := content.ReadFrame(r.file, r.data, r.provers[i], blockIndex, frame)
+	if errors.Is(err, content.ErrTreeMissing) {
+		if err = content.ReadFrame(r.file, r.data, r.provers[1-i], blockIndex, frame); err == nil {
+			r.proverIndex.Store(1 - i)
+		}
+	}
+	return err
 }
 
 // Close implements content.BlockReader.
@@ -126,12 +160,22 @@ func (a *agent) handleReadError(file *pb.FileVersion, err error) error {
 // isSuperseded reports whether the cache has another version at the path of file, so that a failure
 // to read file says nothing about the index.
 func (a *agent) isSuperseded(file *pb.FileVersion) bool {
+	record, requested := a.findRecord(file), statcache.NewRecord(file)
+	return record != nil && (record.Hash != requested.Hash || record.Size != requested.Size || record.Type != requested.Type)
+}
+
+func (a *agent) isIndexedWhileGrowing(file *pb.FileVersion) bool {
+	record := a.findRecord(file)
+	return record != nil && record.Omissions&dataset.OmitsGrowth != 0 && record.Size == file.Size
+}
+
+// findRecord returns the record at the path of file, or nil if there is none or the cache has failed.
+func (a *agent) findRecord(file *pb.FileVersion) *statcache.Record {
 	database, err := a.cache.Acquire()
 	if err != nil {
-		return false
+		return nil
 	}
 	defer database.Release()
 	record, _ := database.GetCollection(file.CollectionId).GetRecord(string(file.Path))
-	requested := statcache.NewRecord(file)
-	return record != nil && (record.Hash != requested.Hash || record.Size != requested.Size || record.Type != requested.Type)
+	return record
 }

@@ -30,6 +30,7 @@ func (a *agent) serveOrigin(response http.ResponseWriter, httpRequest *http.Requ
 		return err
 	}
 	source := a.newSource()
+	source.purpose = purposeFetch
 	defer source.closeRoots()
 	return origin.WriteResponse(ctx, response, request, source, refusals)
 }

@@ -13,11 +13,20 @@ import (
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 )
 
+// readPurpose selects how a source treats a file that has grown.
+type readPurpose int
+
+const (
+	purposeProtect readPurpose = iota
+	purposeFetch
+)
+
 // source implements content.Source over the agent's collections, for one request or job. It checks
 // no permissions. A file of one block is verified by its hash alone, and never touches the cache.
 type source struct {
-	agent *agent
-	mutex sync.Mutex
+	agent   *agent
+	purpose readPurpose
+	mutex   sync.Mutex
 	// roots holds the collections that have been opened, by ID.
 	roots map[uint64]*dataset.Directory
 }
@@ -82,7 +91,7 @@ func (s *source) OpenFile(ctx context.Context, file *pb.FileVersion) (content.Bl
 	reader := &fileReader{agent: s.agent, ctx: ctx, file: file}
 	root, err := s.getRoot(file.CollectionId)
 	if err == nil {
-		err = reader.openContent(root)
+		err = reader.openContent(root, s.purpose)
 	}
 	if err != nil {
 		return nil, s.agent.handleReadError(file, err)

@@ -5,11 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
-	"github.com/fedstore/fedstore/internal/server/agent/scan"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
 // restoreTree hashes file again. Concurrent readers share the work, and it outlives them, so that a
@@ -43,13 +44,15 @@ func (a *agent) rebuildTree(ctx context.Context, file *pb.FileVersion) error {
 
 	errChanged := errcode.New(errcode.Corrupt, "content changed: %q no longer has hash %x", file.Path, file.Hash)
 	cache, path := database.GetCollection(file.CollectionId), string(file.Path)
-	if record, _ := cache.GetRecord(path); record != nil && record.IsTrusted && record.Stat == stat && !bytes.Equal(record.Hash[:], file.Hash) {
+	record, _ := cache.GetRecord(path)
+	if record != nil && record.IsCurrent(stat) && record.Size == file.Size && !bytes.Equal(record.Hash[:], file.Hash) {
 		return errChanged
 	}
-	hash, err := scan.HashStableFile(ctx, descriptor, stat, content.HashOptions{
+	path = statcache.GetRebuiltTreePath(path)
+	hash, err := content.HashFile(ctx, descriptor, file.Size, content.HashOptions{
 		StorePage: func(id content.PageID, page []byte) error { return cache.StorePage(path, id, page) },
 	})
-	if errors.Is(err, scan.ErrUnstable) || err == nil && !bytes.Equal(hash[:], file.Hash) {
+	if errors.Is(err, io.ErrUnexpectedEOF) || err == nil && !bytes.Equal(hash[:], file.Hash) {
 		return errChanged
 	}
 	return err

@@ -102,8 +102,8 @@ func (u *updater) prepareJob(ctx context.Context, update indexUpdate) (job scan.
 		return job, nil, err
 	}
 	privatePaths, err := a.findPrivatePaths(root)
-	if err == nil {
-		job.Filter, err = dataset.NewFilter(update.collection.Excludes, privatePaths)
+	if err == nil && job.Filter == nil {
+		job.Filter, err = dataset.NewFilter(root, update.collection.Excludes, privatePaths)
 	}
 	if err != nil {
 		return job, nil, err

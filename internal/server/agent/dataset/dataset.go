@@ -26,6 +26,7 @@ type Stat struct {
 	MtimeNanos int64
 	CtimeNanos int64
 	Inode      uint64
+	Omissions  Omissions
 }
 
 // Entry is a name in a directory.
@@ -61,6 +62,11 @@ func JoinPath(directory, name string) string {
 func SplitPath(path string) (directory, name string) {
 	separator := strings.LastIndexByte(path, '/')
 	return path[:max(separator, 0)], path[separator+1:]
+}
+
+// IsBeneath reports whether path is beneath directory, which is not the root.
+func IsBeneath(path, directory string) bool {
+	return len(path) > len(directory) && path[len(directory)] == '/' && strings.HasPrefix(path, directory)
 }
 
 // GetRelativePath returns the path of target beneath directory, both absolute and clean, and

@@ -74,7 +74,7 @@ func TestPublishRootIsNotAPrefixOfSiblings(t *testing.T) {
 }
 
 func TestFilter(t *testing.T) {
-	filter, err := NewFilter([]string{"*.tmp", "cache/", "/top", "runs/**/log"}, []string{"state"})
+	filter, err := NewFilter("/home/data", []string{"*.tmp", "cache/", "/top", "runs/**/log"}, []string{"state"})
 	require.NoError(t, err)
 	for path, expected := range map[string]bool{
 		"a/b.tmp": true, "\xff.tmp": true, "a.tmpx": false, "cache": false, "top": true, "a/top": false,
@@ -83,6 +83,6 @@ func TestFilter(t *testing.T) {
 		require.Equal(t, expected, filter.IsExcluded(path, false), path)
 	}
 	require.True(t, filter.IsSubtreeExcluded("a/cache/b"))
-	_, err = NewFilter([]string{"[a"}, nil)
+	_, err = NewFilter("/", []string{"[a"}, nil)
 	require.Equal(t, errcode.Invalid, errcode.Get(err))
 }

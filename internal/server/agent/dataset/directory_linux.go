@@ -72,14 +72,6 @@ func (d *Directory) OpenFile(path string) (File, error) {
 	return File(descriptor), err
 }
 
-// GetStat describes the entry name of d, without following a symbolic link. The empty name is d.
-func (d *Directory) GetStat(name string) (Stat, error) {
-	var stat unix.Stat_t
-	const flags = unix.AT_SYMLINK_NOFOLLOW | unix.AT_EMPTY_PATH
-	_, err := retryInterrupted(func() (int, error) { return 0, unix.Fstatat(d.descriptor, name, &stat, flags) })
-	return convertStat(&stat), err
-}
-
 // ReadLink returns the target of the symbolic link name of d. If name is of another type, the
 // error satisfies IsAbsent.
 func (d *Directory) ReadLink(name string) ([]byte, error) {
@@ -157,13 +149,6 @@ func (d *Directory) decodeEntries(records []byte) []Entry {
 // File is an open file. It is a bare descriptor, because os.File adds system calls to every open.
 type File int
 
-// GetStat describes the file.
-func (f File) GetStat() (Stat, error) {
-	var stat unix.Stat_t
-	_, err := retryInterrupted(func() (int, error) { return 0, unix.Fstat(int(f), &stat) })
-	return convertStat(&stat), err
-}
-
 // ReadAt implements io.ReaderAt.
 func (f File) ReadAt(data []byte, offset int64) (int, error) {
 	total := 0
@@ -215,14 +200,6 @@ func retryInterrupted(call func() (int, error)) (int, error) {
 			return result, err
 		}
 	}
-}
-
-func convertStat(stat *unix.Stat_t) Stat {
-	converted := Stat{Type: convertType(stat.Mode), Mode: stat.Mode & 0o777, Inode: stat.Ino, MtimeNanos: stat.Mtim.Nano(), CtimeNanos: stat.Ctim.Nano()}
-	if converted.Type != pb.EntryType_ENTRY_TYPE_DIRECTORY {
-		converted.Size = uint64(stat.Size)
-	}
-	return converted
 }
 
 func convertType(mode uint32) pb.EntryType {

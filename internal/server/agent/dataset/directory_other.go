@@ -31,3 +31,10 @@ func NewWatcher() (*Watcher, error)                         { return nil, errUns
 func (*Watcher) AddDirectory(*Directory, string)            {}
 func (*Watcher) ReadEvents(func(Event)) error               { return errUnsupported }
 func (*Watcher) Close()                                     {}
+
+func (*Directory) GetFreshStat(string) (Stat, error)  { return Stat{}, errUnsupported }
+func (*Directory) GetAttributes() (Attributes, error) { return Attributes{}, errUnsupported }
+func (File) GetFreshStat() (Stat, error)              { return Stat{}, errUnsupported }
+func (File) GetAttributes() (Attributes, error)       { return Attributes{}, errUnsupported }
+func (File) ProtectMappings() bool                    { return false }
+func (File) MayBeOffline() bool                       { return false }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -45,6 +46,8 @@ const (
 // Counts are the running totals of a scan. Directories are not counted as files or changes.
 type Counts struct {
 	FileCount, TotalBytes, ChangedCount, SkippedCount, HashedBytes atomic.Uint64
+	// OmissionCounts is indexed like dataset.OmissionKinds.
+	OmissionCounts [dataset.OmissionCount]atomic.Uint64
 }
 
 // Mode is what a scan does about a difference.
@@ -54,7 +57,7 @@ const (
 	// ModeIndex hashes files and submits their records. Cache must equal the index, and have no other
 	// writer of records during the scan.
 	ModeIndex Mode = iota
-	// ModeCount stores and submits nothing, and reads a file only if its ctime or inode alone differs.
+	// ModeCount stores and submits nothing, and reads only the files that isReadForCount selects.
 	ModeCount
 	// ModeDetect reads no file, and submits the paths that may differ. Their records are meaningless.
 	ModeDetect
@@ -70,7 +73,10 @@ type Job struct {
 	IndexesParents bool
 	// ConfirmDeletions treats absent files as deleted even where a file system may be unmounted.
 	ConfirmDeletions bool
-	// A file that has changed within QuietPeriod is reported as unstable without being read.
+	// IsBackground marks a scan that no command waits for. It accepts the cached attributes of a network
+	// file system, and reports a growing file as unstable instead of indexing its scanned length.
+	IsBackground bool
+	// A large file that changes within QuietPeriod of its examination is reported as unstable without being read.
 	QuietPeriod time.Duration
 	// FileLimiter and ByteLimiter, if set, pace the examined paths and the hashed bytes.
 	FileLimiter, ByteLimiter *rate.Limiter
@@ -86,6 +92,8 @@ type Job struct {
 	ReportFailure func(path string, err error)
 	// ReportUnstable names a file that was skipped because it is being written.
 	ReportUnstable func(path string)
+	// ReportOmission, if set, names a path that the index does not describe completely.
+	ReportOmission func(path string, kind dataset.OmissionKind)
 }
 
 // Scope extends the examination of a path. Its values combine as bits.
@@ -108,6 +116,10 @@ type scanner struct {
 	snapshot   *statcache.Snapshot
 	hasRecords bool
 	workers    *errgroup.Group
+	// readers hash the files of both passes. pendingSlots bounds their paths, and readerSlots those that run.
+	readers                   *errgroup.Group
+	readerContext             context.Context
+	pendingSlots, readerSlots *semaphore.Weighted
 
 	mutex               sync.Mutex
 	reportedDirectories map[string]bool
@@ -129,6 +141,15 @@ func ScanPaths(ctx context.Context, job Job, targets map[string]Scope) error {
 			s.targets[path] |= 0
 		}
 	}
+	s.pendingSlots, s.readerSlots = semaphore.NewWeighted(maxPendingPathCount), semaphore.NewWeighted(int64(getWorkerCount()))
+	s.readers, s.readerContext = errgroup.WithContext(ctx)
+	s.readers.Go(func() error { return s.runPasses(s.readerContext) })
+	return s.readers.Wait()
+}
+
+func getWorkerCount() int { return max(minWorkerCount, runtime.GOMAXPROCS(0)) }
+
+func (s *scanner) runPasses(ctx context.Context) error {
 	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(s.targets)), s.isBeneathTarget)
 	if err := s.runPass(ctx, func(ctx context.Context) error { return s.examineRecords(ctx, paths) }); err != nil {
 		return err
@@ -159,7 +180,7 @@ func (s *scanner) isBeneathTarget(path string) bool {
 // runPass calls produce, and waits for it and for the workers that it starts.
 func (s *scanner) runPass(ctx context.Context, produce func(context.Context) error) error {
 	s.workers, ctx = errgroup.WithContext(ctx)
-	s.workers.SetLimit(1 + max(minWorkerCount, runtime.GOMAXPROCS(0)))
+	s.workers.SetLimit(1 + getWorkerCount())
 	s.workers.Go(func() error { return produce(ctx) })
 	return s.workers.Wait()
 }
@@ -187,7 +208,7 @@ func (s *scanner) examineRecords(ctx context.Context, paths []string) error {
 		}
 		fullChunk := chunk
 		chunk = make([]knownPath, 0, chunkPathCount)
-		s.workers.Go(func() error { return s.examineChunk(ctx, fullChunk) })
+		s.workers.Go(func() error { return s.examineKnownChunk(ctx, fullChunk) })
 		return ctx.Err()
 	}
 	for _, path := range paths {
@@ -212,6 +233,17 @@ func (s *scanner) examineRecords(ctx context.Context, paths []string) error {
 			}
 		}
 	}
+	return s.examineKnownChunk(ctx, chunk)
+}
+
+func (s *scanner) examineKnownChunk(ctx context.Context, chunk []knownPath) error {
+	if !s.IsBackground {
+		previousPath := ""
+		for _, known := range chunk {
+			s.refreshAncestors(known.path, previousPath)
+			previousPath = known.path
+		}
+	}
 	return s.examineChunk(ctx, chunk)
 }
 
@@ -220,9 +252,10 @@ func (s *scanner) examineChunk(ctx context.Context, chunk []knownPath) error {
 	examiner := examiner{scanner: s}
 	defer examiner.closeDirectory()
 	for _, known := range chunk {
-		if err := examiner.examinePath(ctx, known.path, known.record); err != nil {
-			return err
-		}
+		examiner.examinePath(known.path, known.record)
+	}
+	if err := s.startReading(ctx, examiner.pending); err != nil {
+		return err
 	}
 	return examiner.flushResults(ctx)
 }
@@ -244,7 +277,7 @@ func (s *scanner) walkDirectory(ctx context.Context, path string) error {
 	var stat dataset.Stat
 	if readErr == nil {
 		defer directory.Close()
-		stat, readErr = directory.GetStat("")
+		stat, readErr = s.getStat(directory, "")
 	}
 	isEmpty := true
 	if readErr == nil {
@@ -277,7 +310,7 @@ func (s *scanner) walkDirectory(ctx context.Context, path string) error {
 	case readErr != nil && !dataset.IsAbsent(readErr):
 		s.reportDirectory(path, wrapReadError("list directory", readErr))
 	case readErr == nil:
-		return s.examineListedDirectory(ctx, path, stat, isEmpty)
+		return s.examineListedDirectory(ctx, path, directory, stat, isEmpty)
 	}
 	return nil
 }
@@ -303,6 +336,9 @@ func (s *scanner) visitEntries(ctx context.Context, directory string, entries []
 		switch {
 		case entry.Type == dataset.TypeSpecial || s.Filter.IsExcluded(path, isDirectory):
 			s.Counts.SkippedCount.Add(1)
+			if isDirectory && dataset.IsSnapshotDirectory(entry.Name) {
+				s.countOmissions(path, dataset.OmitsSnapshotDirectory)
+			}
 		case len(path) > names.MaxPathSize:
 			s.ReportFailure(path, errcode.New(errcode.Other, "the path has %d bytes; the maximum is %d", len(path), names.MaxPathSize))
 		case isDirectory:

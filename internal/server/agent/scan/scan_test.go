@@ -4,12 +4,15 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +21,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"pgregory.net/rapid"
 
@@ -294,30 +298,96 @@ func TestScheduledScanIsPacedAndReadsNothing(t *testing.T) {
 	require.InDelta(t, 100-3, limiter.Tokens(), 0.1, "two files and one directory")
 }
 
-func TestFileThatChangesWhileHashedIsUnstable(t *testing.T) {
+// hashWhileChanging calls change after the first read of a file that held "growing".
+func hashWhileChanging(t *testing.T, allowsGrowth bool, change func(path string)) (content.Hash, error) {
 	f := newFixture(t, "growing")
 	root, err := dataset.OpenRoot([]string{"/"}, f.root)
 	require.NoError(t, err)
 	defer root.Close()
 	stat, err := root.GetStat("growing")
 	require.NoError(t, err)
-	file, err := root.OpenFile("growing")
+	descriptor, err := root.OpenFile("growing")
 	require.NoError(t, err)
-	defer file.Close()
-	_, err = HashStableFile(t.Context(), file, stat, content.HashOptions{ReportProgress: func(int) {
-		require.NoError(t, os.WriteFile(f.getPath("growing"), []byte("GROWING"), 0o644))
-	}})
-	require.ErrorIs(t, err, ErrUnstable)
+	defer descriptor.Close()
+	changeOnce := sync.OnceFunc(func() { change(f.getPath("growing")) })
+	file := &stableFile{File: descriptor, stat: stat, allowsGrowth: allowsGrowth}
+	return file.hashContent(t.Context(), content.HashOptions{ReportProgress: func(int) { changeOnce() }})
 }
 
-func TestRecentTimestampIsOutwaitedOrNotTrusted(t *testing.T) {
-	fine := time.Now().UnixNano() | 1
-	require.True(t, waitForNextTimestamp(dataset.Stat{CtimeNanos: fine}))
-	require.GreaterOrEqual(t, time.Since(time.Unix(0, fine)), fineTick)
-	coarse := time.Now().Truncate(time.Second)
-	require.True(t, waitForNextTimestamp(dataset.Stat{CtimeNanos: coarse.Add(-time.Minute).UnixNano()}))
-	require.False(t, waitForNextTimestamp(dataset.Stat{CtimeNanos: coarse.Add(time.Minute).UnixNano()}))
-	require.False(t, waitForNextTimestamp(dataset.Stat{CtimeNanos: coarse.Add(time.Hour).UnixNano() + 1}))
+func TestFileThatChangesWhileHashedIsUnstableUnlessItOnlyGrows(t *testing.T) {
+	for _, test := range []struct {
+		text                   string
+		allowsGrowth, isStable bool
+	}{
+		{"GROWING", true, false}, {"GROWING more", true, false}, {"grow", true, false},
+		{"growing more", false, false}, {"growing more", true, true},
+	} {
+		hash, err := hashWhileChanging(t, test.allowsGrowth, func(path string) {
+			require.NoError(t, os.WriteFile(path, []byte(test.text), 0o644))
+		})
+		if test.isStable {
+			require.NoError(t, err)
+			require.Equal(t, content.Sum([]byte("growing")), hash)
+		} else {
+			require.ErrorIs(t, err, errUnstable, test.text)
+		}
+	}
+}
+
+// A ctime that looks old by the agent's clock may be the present tick of a file server.
+func TestFileIsReadOneTickAfterItsExaminationWhateverItsAge(t *testing.T) {
+	for ctime, expectedDelay := range map[time.Time]time.Duration{time.Unix(1000, 0): coarseTick, time.Unix(1000, 1): fineTick} {
+		start := time.Now()
+		ctx, cancel := context.WithCancel(t.Context())
+		s := &scanner{Job: Job{Filter: &dataset.Filter{}}, readerSlots: semaphore.NewWeighted(1), mountPoints: []string{"mount"}}
+		s.reportedDirectories, s.ReportFailure = map[string]bool{}, func(string, error) { cancel() }
+		root, err := dataset.OpenRoot([]string{"/"}, t.TempDir())
+		require.NoError(t, err)
+		s.Root = root
+		// The absent mount point makes the first access to the file end the call.
+		pending := pendingPath{knownPath{path: "mount/file"}, dataset.Stat{CtimeNanos: ctime.UnixNano()}}
+		_, err = s.readChunk(ctx, []pendingPath{pending}, start, 1)
+		root.Close()
+		cancel()
+		require.ErrorIs(t, err, context.Canceled)
+		require.GreaterOrEqual(t, time.Since(start), expectedDelay)
+	}
+}
+
+func TestSecondWriteThroughAMappingIsFound(t *testing.T) {
+	f := newFixture(t, "mapped")
+	file, err := os.OpenFile(f.getPath("mapped"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, len("mapped"), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	require.NoError(t, errors.Join(err, file.Close()))
+	for _, value := range []byte("abc") {
+		mapping[0] = value
+		require.NoError(t, f.runScan(Job{}))
+		require.Equal(t, f.listExpectedEntries(), f.index)
+	}
+	mapping[0] = 'd'
+	require.NoError(t, syscall.Munmap(mapping))
+	require.NoError(t, f.runScan(Job{}))
+	require.Equal(t, f.listExpectedEntries(), f.index)
+	require.NoError(t, f.runScan(Job{}))
+	require.Zero(t, f.counts.HashedBytes.Load())
+}
+
+func TestRecordOfThePreviousReleaseIsInspectedWithoutHashing(t *testing.T) {
+	f := newFixture(t, "data", "key")
+	require.NoError(t, os.WriteFile(f.getPath("key"), []byte("FSST\x01\x00 seed"), 0o600))
+	root, err := dataset.OpenRoot([]string{"/"}, f.root)
+	require.NoError(t, err)
+	defer root.Close()
+	for _, path := range []string{"data", "key"} {
+		stat, err := root.GetStat(path)
+		require.NoError(t, err)
+		record := &statcache.Record{Stat: stat, Hash: content.Sum([]byte(path)), IsTrusted: true}
+		require.NoError(t, f.cache.ApplyChanges([]statcache.Change{{Path: path, Record: record}}, nil))
+	}
+	require.NoError(t, f.runScan(Job{}))
+	require.Equal(t, []string{"data"}, slices.Collect(maps.Keys(f.index)))
+	require.Zero(t, f.counts.HashedBytes.Load())
 }
 
 func TestUnmountDeletesNothing(t *testing.T) {

@@ -17,44 +17,75 @@ const (
 	coarseTick = 2*time.Second + fineTick
 )
 
-// ErrUnstable means that a file changed while it was being hashed.
-var ErrUnstable = errors.New("the file is being written")
+var (
+	// errUnstable means that a file changed while it was being hashed.
+	errUnstable   = errors.New("the file is being written")
+	errCredential = errors.New("the file holds a credential")
+)
 
-// waitForNextTimestamp reports whether every write from now on gives a ctime other than that of
-// stat. It waits for the end of a fine tick, but not of a coarse one or for a ctime in the future.
-func waitForNextTimestamp(stat dataset.Stat) bool {
-	age := time.Since(time.Unix(0, stat.CtimeNanos))
+// getTick returns how long after stat was observed every write gives another ctime. The file system's
+// clock had reached that ctime at the observation, so its offset from the agent's clock does not matter.
+func getTick(stat dataset.Stat) time.Duration {
 	if stat.CtimeNanos%int64(time.Second) == 0 {
-		return age >= coarseTick
+		return coarseTick
 	}
-	if age < -fineTick {
-		return false
-	}
-	time.Sleep(fineTick - age)
-	return true
+	return fineTick
 }
 
-// HashStableFile hashes file, whose metadata was stat beforehand. It returns ErrUnstable if the
-// metadata differs afterwards, or when a page of the tree is complete.
-func HashStableFile(ctx context.Context, file dataset.File, stat dataset.Stat, options content.HashOptions) (content.Hash, error) {
-	checkStat := func() error {
-		current, err := file.GetStat()
-		if err == nil && current != stat {
-			return ErrUnstable
-		}
-		return err
+// stableFile is an open file that should still have the metadata that the scan found.
+type stableFile struct {
+	dataset.File
+	stat dataset.Stat
+	// allowsGrowth accepts a file that has become longer, and hasGrown is set when one has.
+	allowsGrowth, hasGrown bool
+}
+
+// ReadAt returns errCredential instead of the first block of a credential.
+func (f *stableFile) ReadAt(data []byte, offset int64) (int, error) {
+	size, err := f.File.ReadAt(data, offset)
+	if offset == 0 && dataset.HasCredential(data[:size]) {
+		return 0, errCredential
 	}
+	return size, err
+}
+
+func (f *stableFile) checkStat() error {
+	current, err := f.GetFreshStat()
+	switch {
+	case err != nil || current == f.stat:
+		return err
+	case f.allowsGrowth && current.Size > f.stat.Size && current.Inode == f.stat.Inode && current.Type == f.stat.Type:
+		f.hasGrown = true
+		return nil
+	}
+	return errUnstable
+}
+
+// hashContent returns errUnstable if the metadata differs afterwards, or when a page of the tree is
+// complete. A file that has grown is stable if its scanned length has the same hash twice.
+func (f *stableFile) hashContent(ctx context.Context, options content.HashOptions) (content.Hash, error) {
 	if storePage := options.StorePage; storePage != nil {
 		options.StorePage = func(id content.PageID, page []byte) error {
-			if err := checkStat(); err != nil {
+			if err := f.checkStat(); err != nil {
 				return err
 			}
 			return storePage(id, page)
 		}
 	}
-	hash, err := content.HashFile(ctx, file, stat.Size, options)
-	if statErr := checkStat(); statErr != nil {
+	hash, err := content.HashFile(ctx, f, f.stat.Size, options)
+	if errors.Is(err, errCredential) {
+		return hash, err
+	}
+	if statErr := f.checkStat(); statErr != nil {
 		return hash, statErr
 	}
-	return hash, err
+	if !f.hasGrown {
+		return hash, err
+	}
+	options.StorePage = nil
+	secondHash, secondErr := content.HashFile(ctx, f, f.stat.Size, options)
+	if err != nil || secondErr != nil || secondHash != hash {
+		return hash, errUnstable
+	}
+	return hash, nil
 }

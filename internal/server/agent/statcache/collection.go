@@ -107,6 +107,7 @@ func (c Collection) ApplyChanges(changes []Change, checkpoint *Checkpoint) error
 			for id := range content.ListPageIDs(change.OldSize) {
 				if !content.HasPage(newSize, id) {
 					_ = batch.Delete(c.getPageKey(change.Path, id), nil)
+					_ = batch.Delete(c.getPageKey(GetRebuiltTreePath(change.Path), id), nil)
 				}
 			}
 		}
@@ -115,6 +116,10 @@ func (c Collection) ApplyChanges(changes []Change, checkpoint *Checkpoint) error
 		}
 	})
 }
+
+// GetRebuiltTreePath returns the path under which readers keep a second tree of the file at path, so that
+// a scan of a later version does not replace the one that they use. No file has that path.
+func GetRebuiltTreePath(path string) string { return path + "/" }
 
 // StorePage stores a page of the block tree of the file at path.
 func (c Collection) StorePage(path string, id content.PageID, page []byte) error {

@@ -15,10 +15,21 @@ type Record struct {
 	Hash content.Hash
 	// IsTrusted means that any later change of the content also changes Stat.
 	IsTrusted bool
+	// IsInspected means that the file has been examined for credentials and for Omissions, which release
+	// 35c7da3 did not do. With an ACL, Mode then has the permissions of the owning group.
+	IsInspected bool
 }
 
-// A record is stored as hash, type, IsTrusted, mode (2 bytes), size, mtime, ctime and inode (8 each).
+// A record is stored as hash, type, flags, mode (2 bytes), size, mtime, ctime and inode (8 each).
 const recordSize = content.HashSize + 36
+
+// The flags are IsTrusted, IsInspected and storedOmissions.
+const (
+	flagTrusted     = 1
+	flagInspected   = 2
+	omissionsShift  = 2
+	storedOmissions = dataset.OmitsGrowth<<1 - 1
+)
 
 // NewRecord returns the record of an index entry whose file has not been examined.
 func NewRecord(file *pb.FileVersion) Record {
@@ -29,6 +40,26 @@ func NewRecord(file *pb.FileVersion) Record {
 
 // IsExamined reports whether the record comes from the file system rather than from NewRecord.
 func (r *Record) IsExamined() bool { return r.CtimeNanos != 0 || r.Inode != 0 }
+
+// AddAttributes completes a record that has the Stat of its file.
+func (r *Record) AddAttributes(attributes dataset.Attributes) {
+	r.Mode, r.Omissions = attributes.RestrictMode(r.Mode), r.Omissions|attributes.Omissions
+}
+
+// CompleteStat adds to stat what the record knows from reading its file, assuming that it is unchanged.
+func (r *Record) CompleteStat(stat dataset.Stat) dataset.Stat {
+	stat.Omissions |= r.Omissions & storedOmissions
+	if r.Omissions&dataset.OmitsACL != 0 {
+		stat.Mode &^= dataset.GroupBits &^ r.Mode
+	}
+	return stat
+}
+
+// IsCurrent reports whether stat proves that the record still describes its file.
+func (r *Record) IsCurrent(stat dataset.Stat) bool {
+	stat = r.CompleteStat(stat)
+	return r.IsTrusted && r.HasSameMetadata(stat) && r.CtimeNanos == stat.CtimeNanos && r.Inode == stat.Inode
+}
 
 // HasSameMetadata reports whether the indexed fields of stat equal those of the record.
 func (r *Record) HasSameMetadata(stat dataset.Stat) bool {
@@ -48,8 +79,12 @@ func (r *Record) ToFileVersion(path string) *pb.FileVersion {
 func (r *Record) encodeValue() (value [recordSize]byte) {
 	fields := value[copy(value[:], r.Hash[:]):]
 	fields[0] = byte(r.Type)
+	fields[1] = byte(r.Omissions&storedOmissions) << omissionsShift
 	if r.IsTrusted {
-		fields[1] = 1
+		fields[1] |= flagTrusted
+	}
+	if r.IsInspected {
+		fields[1] |= flagInspected
 	}
 	binary.LittleEndian.PutUint16(fields[2:], uint16(r.Mode))
 	for i, field := range [...]uint64{r.Size, uint64(r.MtimeNanos), uint64(r.CtimeNanos), r.Inode} {
@@ -63,8 +98,10 @@ func decodeRecord(value []byte) (Record, error) {
 		return Record{}, fmt.Errorf("record has %d bytes, expected %d", len(value), recordSize)
 	}
 	fields, order := value[content.HashSize:], binary.LittleEndian
-	return Record{Hash: content.Hash(value), IsTrusted: fields[1] == 1, Stat: dataset.Stat{
-		Type: pb.EntryType(fields[0]), Mode: uint32(order.Uint16(fields[2:])), Size: order.Uint64(fields[4:]),
+	isTrusted, isInspected := fields[1]&flagTrusted != 0, fields[1]&flagInspected != 0
+	return Record{Hash: content.Hash(value), IsTrusted: isTrusted, IsInspected: isInspected, Stat: dataset.Stat{
+		Omissions: dataset.Omissions(fields[1] >> omissionsShift),
+		Type:      pb.EntryType(fields[0]), Mode: uint32(order.Uint16(fields[2:])), Size: order.Uint64(fields[4:]),
 		MtimeNanos: int64(order.Uint64(fields[12:])), CtimeNanos: int64(order.Uint64(fields[20:])), Inode: order.Uint64(fields[28:]),
 	}}, nil
 }

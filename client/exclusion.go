@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// setExclusions gives request the collection's whole list, which an agent of version 1 needs.
+func (c *Client) setExclusions(ctx context.Context, request *pb.PublishRequest, options PublishOptions) error {
+	if len(options.Excludes)+len(options.RemovedExcludes) == 0 {
+		return nil
+	}
+	var remembered, added []string
+	info, err := c.getName(ctx, request.Name)
+	if code := errcode.Get(err); err != nil && code != errcode.NotFound && code != errcode.Denied {
+		return err
+	}
+	if info.GetProject() == nil && len(info.GetCollections()) == 1 {
+		remembered = info.Collections[0].Excludes
+	}
+	for _, pattern := range options.Excludes {
+		patterns, err := resolveExclusion(string(request.Root), pattern)
+		if err != nil {
+			return err
+		}
+		added = append(added, patterns...)
+	}
+	for _, pattern := range options.RemovedExcludes {
+		patterns, _ := resolveExclusion(string(request.Root), pattern)
+		patterns = slices.DeleteFunc(append(patterns, pattern), func(p string) bool { return !slices.Contains(remembered, p) })
+		if len(patterns) == 0 {
+			return errcode.New(errcode.NotFound, "collection %q has no exclusion pattern %q; it has %q",
+				request.Name, pattern, slices.DeleteFunc(remembered, func(p string) bool { return p == names.NoExclusion }))
+		}
+		// A pattern that is also added stays.
+		patterns = slices.DeleteFunc(patterns, func(p string) bool { return slices.Contains(added, p) })
+		request.RemovedExcludes = append(request.RemovedExcludes, patterns...)
+	}
+	request.Excludes = names.MergeExclusions(remembered, added, request.RemovedExcludes)
+	return nil
+}
+
+// resolveExclusion returns the patterns that pattern stands for. A path on this machine, be it absolute or
+// relative to the working or home directory, becomes a pattern from root. One that can be read both ways
+// keeps both meanings.
+func resolveExclusion(root, pattern string) ([]string, error) {
+	text, onlyDirectories := strings.CutSuffix(pattern, "/")
+	if !strings.Contains(text, "/") && text != ".." {
+		return []string{pattern}, nil
+	}
+	if home, err := os.UserHomeDir(); err == nil && strings.HasPrefix(text, "~/") {
+		text = home + text[1:]
+	}
+	components := strings.Split(strings.TrimPrefix(filepath.ToSlash(filepath.Clean(text)), "/"), "/")
+	relativePath, isBeneath := findPathBeneath(root, text)
+	switch {
+	case isBeneath && relativePath == "":
+		return nil, errcode.New(errcode.Invalid, "exclusion pattern %q is the published directory itself", pattern)
+	case !isBeneath && components[0] == "..":
+		return nil, errcode.New(errcode.Invalid, "exclusion pattern %q is outside the published directory %q", pattern, root)
+	case !isBeneath || relativePath == strings.Join(components, "/"):
+		return []string{pattern}, nil
+	}
+	resolved := "./" + relativePath
+	if onlyDirectories {
+		resolved += "/"
+	}
+	// A relative pattern keeps its documented meaning unless only the path on this machine exists.
+	switch first := components[0]; {
+	case first == "..":
+	case !filepath.IsAbs(text) && !hasEntry(".", first):
+		return []string{pattern}, nil
+	case hasEntry(root, first):
+		return []string{pattern, resolved}, nil
+	}
+	return []string{resolved}, nil
+}
+
+func hasEntry(directory, name string) bool {
+	_, err := os.Lstat(filepath.Join(directory, name))
+	return err == nil
+}
+
+// findPathBeneath returns the part of path beneath root. Either may be named through symbolic links.
+func findPathBeneath(root, path string) (string, bool) {
+	rootInfo, rootErr := os.Stat(root)
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", false
+	}
+	for ancestor := path; ; ancestor = filepath.Dir(ancestor) {
+		info, err := os.Stat(ancestor)
+		if ancestor == root || err == nil && rootErr == nil && os.SameFile(info, rootInfo) {
+			return strings.TrimPrefix(filepath.ToSlash(path[len(ancestor):]), "/"), true
+		}
+		if ancestor == filepath.Dir(ancestor) {
+			return "", false
+		}
+	}
+}

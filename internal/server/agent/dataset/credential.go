@@ -1,0 +1,51 @@
+package dataset
+
+import (
+	"bytes"
+	"regexp"
+)
+
+// A credential is recognized by its content, so its name, its location and the release that wrote it
+// do not matter. test/scanning checks these patterns against the files that the commands write.
+
+// credentialPrefixes begin the files of package statedir, which hold every private key and key share,
+// and the backups of the metadata.
+var credentialPrefixes = []string{"FSST\x01\x00", "FSST\x02\x00", "FEDSTORE BACKUP\n"}
+
+// credentialTexts are the secrets that commands print or that a configuration file holds. A marker
+// begins with a rare byte, so that searching for it is much faster than hashing. The pattern runs only
+// on a file that has both the marker and the context.
+var credentialTexts = []struct {
+	marker, context []byte
+	pattern         *regexp.Regexp
+}{
+	{[]byte("v1."), []byte("fedstore-"), regexp.MustCompile(`fedstore-(site|user)-v1\.[\w-]{40}`)},
+	{[]byte("FS2AAAAAA"), nil, s3KeyPattern},
+	{[]byte("FS1AAAAAA"), nil, s3KeyPattern},
+	{[]byte("?token="), []byte("/sign-in?"), regexp.MustCompile(`/_console/sign-in\?token=[\w-]{20}`)},
+	{[]byte("[oidc]"), nil, regexp.MustCompile(`(?ms)^state_directories\b.*^\[oidc\].*^\s*client_secret\s*=`)},
+}
+
+// s3KeyPattern matches an access key ID, whose expiry begins with four zero bytes, beside a secret key.
+var s3KeyPattern = regexp.MustCompile(
+	`(?s)FS[12]A{6}[A-Z2-7]{14}.{0,1000}\b[0-9a-f]{64}\b|\b[0-9a-f]{64}\b.{0,1000}FS[12]A{6}[A-Z2-7]{14}`)
+
+// HasCredentialPrefix reports whether a file that begins with head is one of fedstore's binary secrets.
+func HasCredentialPrefix(head []byte) bool {
+	for _, prefix := range credentialPrefixes {
+		if len(head) >= len(prefix) && string(head[:len(prefix)]) == prefix {
+			return true
+		}
+	}
+	return false
+}
+
+// HasCredential reports whether head, the first block of a file, holds one of fedstore's secrets.
+func HasCredential(head []byte) bool {
+	for _, text := range credentialTexts {
+		if bytes.Contains(head, text.marker) && bytes.Contains(head, text.context) && text.pattern.Match(head) {
+			return true
+		}
+	}
+	return HasCredentialPrefix(head)
+}

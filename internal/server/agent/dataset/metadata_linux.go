@@ -1,0 +1,158 @@
+package dataset
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fedstore/fedstore/internal/base/bufferpool"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+const (
+	statFlags = unix.AT_SYMLINK_NOFOLLOW | unix.AT_EMPTY_PATH
+	// maxAttributeSize is the kernel's limit in bytes for one extended attribute, and for the list of names.
+	maxAttributeSize = 64 << 10
+	// maxInlineSize is the largest file in bytes that a file system stores without a data block.
+	maxInlineSize = 4096
+)
+
+// hasStatx is false before Linux 4.11 and under some seccomp filters.
+var hasStatx = sync.OnceValue(func() bool { return unix.Statx(unix.AT_FDCWD, "/", 0, 0, &unix.Statx_t{}) == nil })
+
+// GetStat describes the entry name of d, without following a symbolic link. The empty name is d.
+func (d *Directory) GetStat(name string) (Stat, error) { return getStat(d.descriptor, name) }
+
+// GetFreshStat is GetStat, but bypasses the attribute cache of a network file system. For a directory
+// it also invalidates the cached names if the directory has changed.
+func (d *Directory) GetFreshStat(name string) (Stat, error) { return getFreshStat(d.descriptor, name) }
+
+// GetStat describes the file.
+func (f File) GetStat() (Stat, error) { return getStat(int(f), "") }
+
+// GetFreshStat is GetStat, but bypasses the attribute cache of a network file system.
+func (f File) GetFreshStat() (Stat, error) { return getFreshStat(int(f), "") }
+
+func getStat(descriptor int, name string) (Stat, error) {
+	var stat unix.Stat_t
+	_, err := retryInterrupted(func() (int, error) { return 0, unix.Fstatat(descriptor, name, &stat, statFlags) })
+	converted := convertStat(stat.Mode, uint64(stat.Nlink), uint64(stat.Size)) //nolint:unconvert // Nlink varies by platform.
+	seconds, nanos := stat.Mtim.Unix()
+	converted.setMtime(seconds, nanos)
+	converted.Inode, converted.CtimeNanos = stat.Ino, stat.Ctim.Nano()
+	return converted, err
+}
+
+func getFreshStat(descriptor int, name string) (Stat, error) {
+	if !hasStatx() {
+		return getStat(descriptor, name)
+	}
+	const flags = statFlags | unix.AT_STATX_FORCE_SYNC | unix.AT_NO_AUTOMOUNT
+	var stat unix.Statx_t
+	_, err := retryInterrupted(func() (int, error) {
+		return 0, unix.Statx(descriptor, name, flags, unix.STATX_BASIC_STATS, &stat)
+	})
+	converted := convertStat(uint32(stat.Mode), uint64(stat.Nlink), stat.Size)
+	converted.setMtime(stat.Mtime.Sec, int64(stat.Mtime.Nsec))
+	converted.Inode, converted.CtimeNanos = stat.Ino, stat.Ctime.Sec*1e9+int64(stat.Ctime.Nsec)
+	return converted, err
+}
+
+func convertStat(mode uint32, linkCount, size uint64) Stat {
+	converted := Stat{Type: convertType(mode), Mode: mode & 0o777}
+	if mode&(unix.S_ISUID|unix.S_ISGID|unix.S_ISVTX) != 0 {
+		converted.Omissions = OmitsSpecialModeBits
+	}
+	if converted.Type != pb.EntryType_ENTRY_TYPE_DIRECTORY {
+		converted.Size = size
+		if linkCount > 1 {
+			converted.Omissions |= OmitsHardLinks
+		}
+	}
+	return converted
+}
+
+func (s *Stat) setMtime(seconds, nanos int64) {
+	mtimeNanos, omissions := convertTime(seconds, nanos)
+	s.MtimeNanos, s.Omissions = mtimeNanos, s.Omissions|omissions
+}
+
+// GetAttributes examines the extended attributes of d.
+func (d *Directory) GetAttributes() (Attributes, error) {
+	descriptor, err := openBeneath(d.descriptor, ".", unix.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return Attributes{}, err
+	}
+	defer unix.Close(descriptor)
+	return File(descriptor).GetAttributes()
+}
+
+// GetAttributes examines the file's extended attributes, with one system call if it has none. It ignores
+// those that the system sets by itself, such as SELinux labels and Lustre's layout.
+func (f File) GetAttributes() (attributes Attributes, _ error) {
+	size, err := retryInterrupted(func() (int, error) { return unix.Flistxattr(int(f), nil) })
+	if errors.Is(err, errors.ErrUnsupported) || err == nil && size == 0 {
+		return attributes, nil
+	}
+	buffer := bufferpool.Get(2 * maxAttributeSize)
+	defer bufferpool.Put(buffer)
+	list, value := buffer[:maxAttributeSize], buffer[maxAttributeSize:]
+	if size, err = retryInterrupted(func() (int, error) { return unix.Flistxattr(int(f), list) }); err != nil {
+		return attributes, err
+	}
+	for name := range bytes.SplitSeq(list[:size], []byte{0}) {
+		var addACL func([]byte)
+		switch {
+		case string(name) == "system.posix_acl_access":
+			addACL = attributes.addPOSIXACL
+		case string(name) == "system.nfs4_acl":
+			addACL = attributes.addNFS4ACL
+		case string(name) == "system.posix_acl_default":
+			attributes.Omissions |= OmitsACL
+		case string(name) == "security.capability", bytes.HasPrefix(name, []byte("user.")):
+			attributes.Omissions |= OmitsExtendedAttributes
+		}
+		if addACL == nil {
+			continue
+		}
+		size, err := retryInterrupted(func() (int, error) { return unix.Fgetxattr(int(f), string(name), value) })
+		if err == nil {
+			addACL(value[:size])
+		} else if !errors.Is(err, unix.ENODATA) && !errors.Is(err, errors.ErrUnsupported) {
+			return attributes, err
+		}
+	}
+	return attributes, nil
+}
+
+// ProtectMappings reports whether every later write through a shared memory mapping changes the ctime.
+// Only the first write to a clean page does, so it cleans the pages of a file that may be mapped.
+func (f File) ProtectMappings() bool {
+	// The kernel grants a read lease only if nobody has the file open or mapped for writing. That spares
+	// new files the writeback.
+	if _, err := unix.FcntlInt(uintptr(f), unix.F_SETLEASE, unix.F_RDLCK); err == nil {
+		_, _ = unix.FcntlInt(uintptr(f), unix.F_SETLEASE, unix.F_UNLCK) // Close also releases it.
+		return true
+	}
+	var fileSystem unix.Statfs_t
+	if unix.Fstatfs(int(f), &fileSystem) != nil {
+		return false
+	}
+	switch uint32(fileSystem.Type) {
+	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC:
+		return false // These have no writeback.
+	case unix.OVERLAYFS_SUPER_MAGIC:
+		return unix.Fdatasync(int(f)) == nil // sync_file_range does not reach the upper file system.
+	}
+	const flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
+	return unix.SyncFileRange(int(f), 0, 0, flags) == nil
+}
+
+// MayBeOffline reports whether the file has a size but no data on disk, like one that has been moved to
+// tape. Lustre reports one block for those. A file that is all holes looks the same.
+func (f File) MayBeOffline() bool {
+	var stat unix.Stat_t
+	return unix.Fstat(int(f), &stat) == nil && stat.Blocks <= 1 && stat.Size > maxInlineSize
+}

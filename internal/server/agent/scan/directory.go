@@ -1,0 +1,86 @@
+package scan
+
+import (
+	"context"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
+)
+
+// examineDirectory handles a directory in the first pass, unless the second will list it.
+func (e *examiner) examineDirectory(path string, stat dataset.Stat, old *statcache.Record) {
+	if e.targets[path]&ScopeSubtree != 0 || e.isBeneathTarget(path) || e.reportMissingMount(path) {
+		return
+	}
+	directory, err := e.Root.OpenDirectory(path)
+	isEmpty := true
+	if err == nil {
+		defer directory.Close()
+		err = directory.ListEntries(func(entries []dataset.Entry) bool {
+			isEmpty = !e.hasIndexedEntry(path, entries)
+			return isEmpty
+		})
+	}
+	if err == nil {
+		e.addDirectory(path, directory, stat, isEmpty, old)
+	} else if !dataset.IsAbsent(err) {
+		e.reportDirectory(path, wrapReadError("list directory", err))
+	}
+}
+
+// examineListedDirectory handles a directory that the second pass has listed.
+func (s *scanner) examineListedDirectory(
+	ctx context.Context, path string, directory *dataset.Directory, stat dataset.Stat, isEmpty bool,
+) error {
+	old, err := s.snapshot.GetRecord(path)
+	if err != nil {
+		return err
+	}
+	e := examiner{scanner: s}
+	e.addDirectory(path, directory, stat, isEmpty, old)
+	return e.flushResults(ctx)
+}
+
+// addDirectory reads the attributes in every scan, so it needs no trusted ctime.
+func (e *examiner) addDirectory(path string, directory *dataset.Directory, stat dataset.Stat, isEmpty bool, old *statcache.Record) {
+	if !isEmpty || path == "" {
+		stat.Type = pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
+		if !e.IndexesParents {
+			e.addResult(path, old, nil)
+			return
+		}
+	}
+	attributes, err := directory.GetAttributes()
+	if err != nil {
+		if !dataset.IsAbsent(err) {
+			e.ReportFailure(path, wrapReadError("read extended attributes", err))
+		}
+		return
+	}
+	record := &statcache.Record{Stat: stat, Hash: emptyHash}
+	record.AddAttributes(attributes)
+	e.countOmissions(path, record.Omissions)
+	if old == nil || !old.IsExamined() || !old.IsSameVersion(record) {
+		e.addResult(path, old, record)
+	}
+}
+
+var emptyHash = content.Sum(nil)
+
+// refreshAncestors has a network file system revalidate the names that lead to path, which the first
+// pass uses before any directory is listed. previousPath has been refreshed, unless it is empty.
+func (s *scanner) refreshAncestors(path, previousPath string) {
+	directoryPath, _ := dataset.SplitPath(path)
+	if previousPath != "" && (directoryPath == "" || dataset.IsBeneath(previousPath, directoryPath)) {
+		return
+	}
+	if directoryPath != "" {
+		s.refreshAncestors(directoryPath, previousPath)
+	}
+	if directory, err := s.Root.OpenDirectory(directoryPath); err == nil {
+		_, _ = directory.GetFreshStat("") // The examination of path reports any error.
+		directory.Close()
+	}
+}

@@ -1,0 +1,181 @@
+package scan
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/bufferpool"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
+)
+
+const (
+	// maxAttemptCount is how often a scan reads a file that changes meanwhile.
+	maxAttemptCount = 2
+	// maxSmallFileSize is the size in bytes up to which a file is cheap enough to read again at once.
+	// A larger one is also submitted without waiting for the rest of its chunk.
+	maxSmallFileSize = 16 << 20
+	// maxPendingPathCount bounds the files that wait for a tick: about 12 MiB, and 3 million a second with
+	// fineTick. A chunk counts as at least minPendingWeight, which bounds the goroutines.
+	maxPendingPathCount = 1 << 16
+	minPendingWeight    = 16
+)
+
+// pendingPath is a file or link that must be read, once a tick has passed since stat was observed.
+type pendingPath struct {
+	knownPath
+	stat dataset.Stat
+}
+
+// startReading reads pending in the background, so that no worker waits for a tick.
+func (s *scanner) startReading(ctx context.Context, pending []pendingPath) error {
+	if len(pending) == 0 {
+		return nil
+	}
+	observed, weight := time.Now(), int64(max(len(pending), minPendingWeight))
+	if err := s.pendingSlots.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	s.readers.Go(func() (err error) {
+		defer s.pendingSlots.Release(weight)
+		for attempt := 1; len(pending) > 0 && err == nil; attempt, observed = attempt+1, time.Now() {
+			pending, err = s.readChunk(s.readerContext, pending, observed, attempt)
+		}
+		return err
+	})
+	return nil
+}
+
+// readChunk returns the paths that have changed again and get another attempt.
+func (s *scanner) readChunk(ctx context.Context, chunk []pendingPath, observed time.Time, attempt int) ([]pendingPath, error) {
+	var delay time.Duration
+	for _, pending := range chunk {
+		delay = max(delay, getTick(pending.stat))
+		if pending.stat.Size > maxSmallFileSize {
+			delay = max(delay, s.QuietPeriod)
+		}
+	}
+	if err := timing.Sleep(ctx, delay-time.Since(observed)); err != nil {
+		return nil, err
+	}
+	if err := s.readerSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.readerSlots.Release(1)
+	e := examiner{scanner: s}
+	defer e.closeDirectory()
+	for _, pending := range chunk {
+		if err := e.readPath(ctx, pending, attempt); err != nil {
+			return nil, err
+		}
+	}
+	return e.pending, e.flushResults(ctx)
+}
+
+// readPath returns only errors that end the scan.
+func (e *examiner) readPath(ctx context.Context, pending pendingPath, attempt int) error {
+	path, old, isSmall := pending.path, pending.record, pending.stat.Size <= maxSmallFileSize
+	record, err := e.readRecord(ctx, pending)
+	switch {
+	case err == nil:
+		e.addResult(path, old, record)
+		e.countOmissions(path, record.Omissions)
+		if !isSmall {
+			return e.flushResults(ctx)
+		}
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case errors.Is(err, statcache.ErrFailed):
+		return err
+	case errors.Is(err, errCredential):
+		e.Counts.SkippedCount.Add(1)
+		e.countOmissions(path, dataset.OmitsCredential)
+		e.addResult(path, old, nil)
+		return nil
+	case errors.Is(err, errWithheld):
+	case !errors.Is(err, errUnstable) && !dataset.IsAbsent(err):
+		e.ReportFailure(path, wrapReadError("read", err))
+	case attempt < maxAttemptCount && (isSmall || dataset.IsAbsent(err)):
+		e.examinePath(path, old)
+		return nil
+	default:
+		e.Counts.SkippedCount.Add(1)
+		e.ReportUnstable(path)
+	}
+	e.addResult(path, old, old)
+	return nil
+}
+
+func (e *examiner) readRecord(ctx context.Context, pending pendingPath) (*statcache.Record, error) {
+	directoryPath, name := dataset.SplitPath(pending.path)
+	if err := errors.Join(ctx.Err(), e.enterDirectory(directoryPath)); err != nil {
+		return nil, err
+	}
+	record := &statcache.Record{Stat: pending.stat, IsTrusted: true, IsInspected: true}
+	if record.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
+		target, err := e.directory.ReadLink(name)
+		record.Hash, record.Size = content.Sum(target), uint64(len(target))
+		if dataset.IsExternalLink(pending.path, target) {
+			record.Omissions |= dataset.OmitsLinkTarget
+		}
+		return record, err
+	}
+	descriptor, err := e.directory.OpenFile(name)
+	if err != nil {
+		return nil, err
+	}
+	defer descriptor.Close()
+	file := &stableFile{File: descriptor, stat: pending.stat, allowsGrowth: !e.IsBackground}
+	if record.Size > maxSmallFileSize {
+		if err := file.checkStat(); err != nil {
+			return nil, err
+		}
+	}
+	attributes, err := file.GetAttributes()
+	if err != nil {
+		return nil, err
+	}
+	record.AddAttributes(attributes)
+	// Release 35c7da3 compared a ctime of whole seconds with the agent's clock, so such a hash may be stale.
+	if old := pending.record; e.isUnchanged(pending.path, old, pending.stat) && getTick(pending.stat) == fineTick {
+		record.Hash = old.Hash
+		return record, inspectFirstBlock(file)
+	}
+	record.IsTrusted = record.Size == 0 || file.ProtectMappings()
+	record.Hash, err = file.hashContent(ctx, e.getHashOptions(ctx, pending.path))
+	if file.hasGrown {
+		record.IsTrusted, record.Omissions = false, record.Omissions|dataset.OmitsGrowth
+	}
+	return record, err
+}
+
+// inspectFirstBlock looks for a credential in a file whose hash is known. It recalls nothing from tape.
+func inspectFirstBlock(file *stableFile) error {
+	block := bufferpool.Get(content.BlockSize)
+	defer bufferpool.Put(block)
+	var err error
+	if !file.MayBeOffline() {
+		err = content.ReadBlock(file, 0, block[:content.GetBlockSize(file.stat.Size, 0)])
+	}
+	if statErr := file.checkStat(); statErr != nil {
+		return statErr
+	}
+	return err
+}
+
+func (e *examiner) getHashOptions(ctx context.Context, path string) content.HashOptions {
+	options := content.HashOptions{ReportProgress: func(byteCount int) {
+		e.Counts.HashedBytes.Add(uint64(byteCount))
+		e.WorkCount.Add(1)
+		waitForTokens(ctx, e.ByteLimiter, byteCount)
+	}}
+	if e.Mode == ModeIndex {
+		options.StorePage = func(id content.PageID, page []byte) error { return e.Cache.StorePage(path, id, page) }
+	}
+	return options
+}
