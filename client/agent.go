@@ -5,20 +5,27 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
+// blockedReadTimeout bounds the question that follows a timeout.
+const blockedReadTimeout = 2 * time.Second
+
 // agentCall is a long, idempotent call to an agent, which streams Progress messages.
 type agentCall[Progress any] struct {
 	site, name string
-	open       func(context.Context, pb.AgentClient) (grpc.ServerStreamingClient[Progress], error)
+	// target is the collection or project that the call is for.
+	target string
+	open   func(context.Context, pb.AgentClient) (grpc.ServerStreamingClient[Progress], error)
 	// visit handles a message, and returns a measure of the attempt's work so far.
 	visit func(*Progress) (work uint64, err error)
 	// getDurableWork returns a measure of the work that a new attempt will not repeat.
@@ -29,6 +36,7 @@ type agentCall[Progress any] struct {
 // growing. The repetition times out when no attempt gets further than the earlier ones.
 func (a agentCall[Progress]) runCall(ctx context.Context, c *Client) error {
 	var clock, retryClock watchdog.Clock
+	callerContext := ctx
 	ctx, stop := clock.Watch(ctx, c.options.Timeout)
 	defer stop()
 	var lastErr error
@@ -48,21 +56,43 @@ func (a agentCall[Progress]) runCall(ctx context.Context, c *Client) error {
 			return lastErr
 		}
 	}
+	if lastErr == nil {
+		lastErr = a.findBlockedRead(callerContext, c)
+	}
 	return fmt.Errorf("agent %s@%s: %w", a.name, a.site, watchdog.AddDetail(context.Cause(ctx), lastErr))
+}
+
+// findBlockedRead returns nil unless the agent answers that it waits for its file system.
+func (a agentCall[Progress]) findBlockedRead(ctx context.Context, c *Client) error {
+	ctx, cancel := context.WithTimeout(ctx, min(blockedReadTimeout, c.options.Timeout))
+	defer cancel()
+	var blocked *pb.BlockedRead
+	if agent, err := a.connectAgent(ctx, c, 0); err == nil {
+		blocked, _ = agent.GetBlockedRead(ctx, &pb.BlockedReadRequest{Name: a.target})
+	}
+	if blocked.GetDescription() == "" {
+		return nil
+	}
+	return errcode.New(errcode.Unavailable, "%w: %s", watchdog.ErrBlocked, names.EscapeText(blocked.Description))
+}
+
+func (a agentCall[Progress]) connectAgent(ctx context.Context, c *Client, failureCount int) (pb.AgentClient, error) {
+	target, err := getAgentTarget(ctx, c.profile, a.site, a.name, failureCount)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := c.profile.Dialer.GetConnection(target, "")
+	return pb.NewAgentClient(connection), err
 }
 
 func (a agentCall[Progress]) attemptCall(ctx context.Context, c *Client, failureCount int, clock *watchdog.Clock) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	target, err := getAgentTarget(ctx, c.profile, a.site, a.name, failureCount)
+	agent, err := a.connectAgent(ctx, c, failureCount)
 	if err != nil {
 		return err
 	}
-	connection, err := c.profile.Dialer.GetConnection(target, "")
-	if err != nil {
-		return err
-	}
-	stream, err := a.open(ctx, pb.NewAgentClient(connection))
+	stream, err := a.open(ctx, agent)
 	for previousWork := uint64(0); err == nil; {
 		var progress *Progress
 		if progress, err = stream.Recv(); err != nil {

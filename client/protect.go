@@ -166,7 +166,7 @@ func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection) e
 	var earlier ProtectResult
 	var warningCount uint64
 	return agentCall[pb.ProtectProgress]{
-		site: collection.GetAgentSite(), name: collection.GetAgentName(),
+		site: collection.GetAgentSite(), name: collection.GetAgentName(), target: collection.GetName(),
 		open: func(ctx context.Context, agent pb.AgentClient) (pb.Agent_ProtectClient, error) {
 			// Each attempt tries every unsaved file, so its failures replace those of the last.
 			earlier, warningCount = r.result, 0

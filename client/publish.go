@@ -77,7 +77,7 @@ func (c *Client) Publish(ctx context.Context, directory, collection string, opti
 	var earlierChangedCount uint64
 	var failures *failureSummary
 	err = agentCall[pb.PublishProgress]{
-		site: c.profile.Principal.Site, name: c.profile.AgentName,
+		site: c.profile.Principal.Site, name: c.profile.AgentName, target: collection,
 		open: func(ctx context.Context, agent pb.AgentClient) (pb.Agent_PublishClient, error) {
 			// Each attempt scans everything, so its failures replace the earlier ones.
 			failures = &failureSummary{report: options.ReportFailure}

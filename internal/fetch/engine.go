@@ -120,7 +120,9 @@ type transfer struct {
 	hasStalled atomic.Bool
 	// abandonedAgents holds each agentID that has caused a timeout and has not answered since.
 	abandonedAgents sync.Map
-	seeds           seedCache
+	// abandonedCollections maps the ID of each collection whose blocked read has caused a timeout to that error.
+	abandonedCollections sync.Map
+	seeds                seedCache
 	// fileKeys, if set, maps each *pb.Extent to its *pack.Key, for jobs that share the records of one
 	// file. Like seeds, it bypasses no revocation.
 	fileKeys *sync.Map

@@ -16,12 +16,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/fetch/stripereader/stripetest"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/network/origin"
 )
 
 // The tests run in synctest bubbles: their durations are simulated and exact.
@@ -484,4 +487,57 @@ func TestReadRangeWritesAVerifiedPrefixAndWaitsForItsWriter(t *testing.T) {
 		_, err = engine.ReadRange(t.Context(), version, SourceAuto, 0, 0, io.Discard)
 		require.Equal(t, errcode.Denied, errcode.Get(err))
 	})
+}
+
+// blockingSource never opens a file of collection 1 before its request ends.
+type blockingSource struct{ content.Source }
+
+func (s blockingSource) OpenFile(ctx context.Context, file *pb.FileVersion) (content.BlockReader, error) {
+	if file.CollectionId == 1 {
+		<-ctx.Done()
+	}
+	return s.Source.OpenFile(ctx, file)
+}
+
+// blockedFederation has one agent for all collections.
+type blockedFederation struct{ *fakeFederation }
+
+func (f blockedFederation) OpenOrigin(ctx context.Context, _ *pb.Collection, _ int, request *pb.ReadOriginRequest) (io.ReadCloser, error) {
+	var response bytes.Buffer
+	_ = origin.WriteResponse(ctx, &response, request, blockingSource{&f.source}, nil) // Its reader detects an early end.
+	return io.NopCloser(&response), ctx.Err()
+}
+
+type oneAgentStream struct{ PageStream }
+
+func (s oneAgentStream) Recv() (*pb.FetchPage, error) {
+	page, err := s.PageStream.Recv()
+	for _, collection := range page.GetCollections() {
+		collection.AgentSite = "origin"
+	}
+	return page, err
+}
+
+func (f blockedFederation) ResolveFetch(ctx context.Context, request *pb.ResolveFetchRequest) (PageStream, error) {
+	stream, err := f.fakeFederation.ResolveFetch(ctx, request)
+	return oneAgentStream{stream}, err
+}
+
+func TestBlockedReadIsNamedAndDoesNotStopOtherCollectionsOfItsAgent(t *testing.T) {
+	for _, blockedCount := range []int{1, 3 * maxActiveJobCount * minJobWeight} {
+		synctest.Test(t, func(t *testing.T) {
+			f, start := newFakeFederation(), time.Now()
+			for i := range blockedCount {
+				f.addFile(1, fmt.Sprintf("a%06d", i), 0)
+			}
+			f.addFile(2, "b", 10)
+			counters := &Counters{}
+			_ = NewEngine(blockedFederation{f}, testTimeout).FetchDirectory(t.Context(), DirectoryRequest{
+				Query: &pb.ResolveFetchRequest{Name: "data"}, OutputDirectory: t.TempDir(), Counters: counters,
+				ReportFailure: func(_ []byte, err error) { assert.ErrorContains(t, err, watchdog.ErrBlocked.Error()) },
+			})
+			require.EqualValues(t, []int{1, blockedCount}, []int{int(counters.FileCount.Load()), int(counters.FailedCount.Load())})
+			require.Less(t, time.Since(start), 2*testTimeout)
+		})
+	}
 }

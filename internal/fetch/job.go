@@ -70,6 +70,9 @@ func (j *job) fetchFiles(ctx context.Context) {
 				if errcode.Get(f.originErr) == errcode.Unavailable {
 					j.abandonedAgents.Store(f.getAgentID(), true)
 				}
+				if errors.Is(f.originErr, watchdog.ErrBlocked) {
+					j.abandonedCollections.Store(f.collection.GetId(), f.originErr)
+				}
 				j.failFile(f, watchdog.AddDetail(cause, f.getError()))
 			}
 			return

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/fetch/flowwindow"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/network/origin"
@@ -78,15 +80,28 @@ func (e *Engine) isAvoided(id agentID) bool {
 
 // readOrigins is the origin phase of a pass.
 func (j *job) readOrigins(passIndex int) {
-	filesByAgent := map[agentID][]*file{}
+	// After a blocked read, collections get separate requests, so that one hung mount delays no other.
+	type originID struct {
+		agentID
+		collectionID uint64
+	}
+	isBlocked := slices.ContainsFunc(j.files, func(f *file) bool { return errors.Is(f.originErr, watchdog.ErrBlocked) })
+	filesByOrigin := map[originID][]*file{}
 	for _, f := range j.files {
-		if f.canUse(&f.originErr) {
-			filesByAgent[f.getAgentID()] = append(filesByAgent[f.getAgentID()], f)
+		id := originID{agentID: f.getAgentID()}
+		if isBlocked {
+			id.collectionID = f.collection.GetId()
+		}
+		if cause, isAbandoned := j.abandonedCollections.Load(f.collection.GetId()); isAbandoned {
+			f.recordError(&f.originErr, cause.(error))
+		} else if f.canUse(&f.originErr) {
+			filesByOrigin[id] = append(filesByOrigin[id], f)
 		}
 	}
 	var running errgroup.Group
 	running.SetLimit(maxConcurrentAgentCount)
-	for id, files := range filesByAgent {
+	for key, files := range filesByOrigin {
+		id := key.agentID
 		agent := j.getAgent(id)
 		penalty := agent.health.GetPenalty()
 		if _, isAbandoned := j.abandonedAgents.Load(id); isAbandoned && penalty != nil {
@@ -191,7 +206,7 @@ func (j *job) readAgent(agent *agentState, files []*file) {
 			if err := j.readBatch(ctx, agent, batch, share, idleTimeout); err != nil && ctx.Err() == nil {
 				collection := batch.files[0].collection
 				err = fmt.Errorf("origin %s@%s: %w", collection.GetAgentName(), collection.GetAgentSite(), err)
-				if errcode.Get(err) == errcode.Unavailable {
+				if errcode.Get(err) == errcode.Unavailable && !errors.Is(err, watchdog.ErrBlocked) {
 					agent.health.SetPenalty(peerhealth.Failed, agentAvoidance, err)
 					agent.failureCount.CompareAndSwap(failureCount, failureCount+1)
 				}
@@ -234,6 +249,8 @@ func (j *job) readBatch(ctx context.Context, agent *agentState, batch *originBat
 	defer reader.stopTimer()
 
 	request, start := &pb.ReadOriginRequest{Name: j.query.GetName(), Runs: batch.runs}, time.Now()
+	// The agent names a blocked read before it would be taken for dead, and in time for another attempt.
+	request.StallTimeoutMs = uint32(min(idleTimeout*3/4, j.timeout/4, time.Hour).Milliseconds())
 	body, err := j.federation.OpenOrigin(ctx, batch.files[0].collection, int(agent.failureCount.Load()), request)
 	if err == nil {
 		defer body.Close()

@@ -517,11 +517,13 @@ func (x *BlockRun) GetBlockCount() uint64 {
 
 // ReadOriginRequest is the body of POST /v1/origin. Package origin defines the response.
 type ReadOriginRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Runs          []*BlockRun            `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Runs  []*BlockRun            `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	// If set, a read of the agent's file system that takes this long ends the response with a stall segment.
+	StallTimeoutMs uint32 `protobuf:"varint,60,opt,name=stall_timeout_ms,json=stallTimeoutMs,proto3" json:"stall_timeout_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadOriginRequest) Reset() {
@@ -566,6 +568,103 @@ func (x *ReadOriginRequest) GetRuns() []*BlockRun {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *ReadOriginRequest) GetStallTimeoutMs() uint32 {
+	if x != nil {
+		return x.StallTimeoutMs
+	}
+	return 0
+}
+
+type BlockedReadRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A collection of the agent. Any other name selects all of them.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockedReadRequest) Reset() {
+	*x = BlockedReadRequest{}
+	mi := &file_fedstore_v1_agent_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockedReadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockedReadRequest) ProtoMessage() {}
+
+func (x *BlockedReadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_agent_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockedReadRequest.ProtoReflect.Descriptor instead.
+func (*BlockedReadRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_agent_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BlockedReadRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type BlockedRead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if no read is blocked.
+	Description   string `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockedRead) Reset() {
+	*x = BlockedRead{}
+	mi := &file_fedstore_v1_agent_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockedRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockedRead) ProtoMessage() {}
+
+func (x *BlockedRead) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_agent_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockedRead.ProtoReflect.Descriptor instead.
+func (*BlockedRead) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_agent_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BlockedRead) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
 }
 
 var File_fedstore_v1_agent_proto protoreflect.FileDescriptor
@@ -628,13 +727,19 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
 	"firstBlock\x12\x1f\n" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
-	"blockCount\"R\n" +
+	"blockCount\"|\n" +
 	"\x11ReadOriginRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
-	"\x04runs\x18\x02 \x03(\v2\x15.fedstore.v1.BlockRunR\x04runs2\x97\x01\n" +
+	"\x04runs\x18\x02 \x03(\v2\x15.fedstore.v1.BlockRunR\x04runs\x12(\n" +
+	"\x10stall_timeout_ms\x18< \x01(\rR\x0estallTimeoutMs\"(\n" +
+	"\x12BlockedReadRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"/\n" +
+	"\vBlockedRead\x12 \n" +
+	"\vdescription\x18\x01 \x01(\tR\vdescription2\xe4\x01\n" +
 	"\x05Agent\x12F\n" +
 	"\aPublish\x12\x1b.fedstore.v1.PublishRequest\x1a\x1c.fedstore.v1.PublishProgress0\x01\x12F\n" +
-	"\aProtect\x12\x1b.fedstore.v1.ProtectRequest\x1a\x1c.fedstore.v1.ProtectProgress0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\aProtect\x12\x1b.fedstore.v1.ProtectRequest\x1a\x1c.fedstore.v1.ProtectProgress0\x01\x12K\n" +
+	"\x0eGetBlockedRead\x12\x1f.fedstore.v1.BlockedReadRequest\x1a\x18.fedstore.v1.BlockedReadB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_agent_proto_rawDescOnce sync.Once
@@ -648,35 +753,39 @@ func file_fedstore_v1_agent_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_agent_proto_rawDescData
 }
 
-var file_fedstore_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fedstore_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fedstore_v1_agent_proto_goTypes = []any{
-	(*PublishRequest)(nil),    // 0: fedstore.v1.PublishRequest
-	(*PublishProgress)(nil),   // 1: fedstore.v1.PublishProgress
-	(*ProtectRequest)(nil),    // 2: fedstore.v1.ProtectRequest
-	(*ProtectProgress)(nil),   // 3: fedstore.v1.ProtectProgress
-	(*BlockRun)(nil),          // 4: fedstore.v1.BlockRun
-	(*ReadOriginRequest)(nil), // 5: fedstore.v1.ReadOriginRequest
-	nil,                       // 6: fedstore.v1.PublishProgress.OmissionCountsEntry
-	(*FileFailure)(nil),       // 7: fedstore.v1.FileFailure
-	(*Position)(nil),          // 8: fedstore.v1.Position
-	(*FileVersion)(nil),       // 9: fedstore.v1.FileVersion
+	(*PublishRequest)(nil),     // 0: fedstore.v1.PublishRequest
+	(*PublishProgress)(nil),    // 1: fedstore.v1.PublishProgress
+	(*ProtectRequest)(nil),     // 2: fedstore.v1.ProtectRequest
+	(*ProtectProgress)(nil),    // 3: fedstore.v1.ProtectProgress
+	(*BlockRun)(nil),           // 4: fedstore.v1.BlockRun
+	(*ReadOriginRequest)(nil),  // 5: fedstore.v1.ReadOriginRequest
+	(*BlockedReadRequest)(nil), // 6: fedstore.v1.BlockedReadRequest
+	(*BlockedRead)(nil),        // 7: fedstore.v1.BlockedRead
+	nil,                        // 8: fedstore.v1.PublishProgress.OmissionCountsEntry
+	(*FileFailure)(nil),        // 9: fedstore.v1.FileFailure
+	(*Position)(nil),           // 10: fedstore.v1.Position
+	(*FileVersion)(nil),        // 11: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_agent_proto_depIdxs = []int32{
-	7,  // 0: fedstore.v1.PublishProgress.failures:type_name -> fedstore.v1.FileFailure
-	8,  // 1: fedstore.v1.PublishProgress.positions:type_name -> fedstore.v1.Position
-	7,  // 2: fedstore.v1.PublishProgress.warnings:type_name -> fedstore.v1.FileFailure
-	6,  // 3: fedstore.v1.PublishProgress.omission_counts:type_name -> fedstore.v1.PublishProgress.OmissionCountsEntry
-	7,  // 4: fedstore.v1.ProtectProgress.failures:type_name -> fedstore.v1.FileFailure
-	8,  // 5: fedstore.v1.ProtectProgress.positions:type_name -> fedstore.v1.Position
-	7,  // 6: fedstore.v1.ProtectProgress.warnings:type_name -> fedstore.v1.FileFailure
-	9,  // 7: fedstore.v1.BlockRun.file:type_name -> fedstore.v1.FileVersion
+	9,  // 0: fedstore.v1.PublishProgress.failures:type_name -> fedstore.v1.FileFailure
+	10, // 1: fedstore.v1.PublishProgress.positions:type_name -> fedstore.v1.Position
+	9,  // 2: fedstore.v1.PublishProgress.warnings:type_name -> fedstore.v1.FileFailure
+	8,  // 3: fedstore.v1.PublishProgress.omission_counts:type_name -> fedstore.v1.PublishProgress.OmissionCountsEntry
+	9,  // 4: fedstore.v1.ProtectProgress.failures:type_name -> fedstore.v1.FileFailure
+	10, // 5: fedstore.v1.ProtectProgress.positions:type_name -> fedstore.v1.Position
+	9,  // 6: fedstore.v1.ProtectProgress.warnings:type_name -> fedstore.v1.FileFailure
+	11, // 7: fedstore.v1.BlockRun.file:type_name -> fedstore.v1.FileVersion
 	4,  // 8: fedstore.v1.ReadOriginRequest.runs:type_name -> fedstore.v1.BlockRun
 	0,  // 9: fedstore.v1.Agent.Publish:input_type -> fedstore.v1.PublishRequest
 	2,  // 10: fedstore.v1.Agent.Protect:input_type -> fedstore.v1.ProtectRequest
-	1,  // 11: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
-	3,  // 12: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
-	11, // [11:13] is the sub-list for method output_type
-	9,  // [9:11] is the sub-list for method input_type
+	6,  // 11: fedstore.v1.Agent.GetBlockedRead:input_type -> fedstore.v1.BlockedReadRequest
+	1,  // 12: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
+	3,  // 13: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
+	7,  // 14: fedstore.v1.Agent.GetBlockedRead:output_type -> fedstore.v1.BlockedRead
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -694,7 +803,7 @@ func file_fedstore_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_agent_proto_rawDesc), len(file_fedstore_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

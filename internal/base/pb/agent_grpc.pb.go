@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Agent_Publish_FullMethodName = "/fedstore.v1.Agent/Publish"
-	Agent_Protect_FullMethodName = "/fedstore.v1.Agent/Protect"
+	Agent_Publish_FullMethodName        = "/fedstore.v1.Agent/Publish"
+	Agent_Protect_FullMethodName        = "/fedstore.v1.Agent/Protect"
+	Agent_GetBlockedRead_FullMethodName = "/fedstore.v1.Agent/GetBlockedRead"
 )
 
 // AgentClient is the client API for Agent service.
@@ -31,6 +32,8 @@ const (
 type AgentClient interface {
 	Publish(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[PublishProgress], error)
 	Protect(ctx context.Context, in *ProtectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ProtectProgress], error)
+	// GetBlockedRead explains why a call makes no progress.
+	GetBlockedRead(ctx context.Context, in *BlockedReadRequest, opts ...grpc.CallOption) (*BlockedRead, error)
 }
 
 type agentClient struct {
@@ -79,6 +82,16 @@ func (c *agentClient) Protect(ctx context.Context, in *ProtectRequest, opts ...g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Agent_ProtectClient = grpc.ServerStreamingClient[ProtectProgress]
 
+func (c *agentClient) GetBlockedRead(ctx context.Context, in *BlockedReadRequest, opts ...grpc.CallOption) (*BlockedRead, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BlockedRead)
+	err := c.cc.Invoke(ctx, Agent_GetBlockedRead_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AgentServer is the server API for Agent service.
 // All implementations must embed UnimplementedAgentServer
 // for forward compatibility.
@@ -87,6 +100,8 @@ type Agent_ProtectClient = grpc.ServerStreamingClient[ProtectProgress]
 type AgentServer interface {
 	Publish(*PublishRequest, grpc.ServerStreamingServer[PublishProgress]) error
 	Protect(*ProtectRequest, grpc.ServerStreamingServer[ProtectProgress]) error
+	// GetBlockedRead explains why a call makes no progress.
+	GetBlockedRead(context.Context, *BlockedReadRequest) (*BlockedRead, error)
 	mustEmbedUnimplementedAgentServer()
 }
 
@@ -102,6 +117,9 @@ func (UnimplementedAgentServer) Publish(*PublishRequest, grpc.ServerStreamingSer
 }
 func (UnimplementedAgentServer) Protect(*ProtectRequest, grpc.ServerStreamingServer[ProtectProgress]) error {
 	return status.Error(codes.Unimplemented, "method Protect not implemented")
+}
+func (UnimplementedAgentServer) GetBlockedRead(context.Context, *BlockedReadRequest) (*BlockedRead, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetBlockedRead not implemented")
 }
 func (UnimplementedAgentServer) mustEmbedUnimplementedAgentServer() {}
 func (UnimplementedAgentServer) testEmbeddedByValue()               {}
@@ -146,13 +164,36 @@ func _Agent_Protect_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Agent_ProtectServer = grpc.ServerStreamingServer[ProtectProgress]
 
+func _Agent_GetBlockedRead_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BlockedReadRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AgentServer).GetBlockedRead(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Agent_GetBlockedRead_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AgentServer).GetBlockedRead(ctx, req.(*BlockedReadRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Agent_ServiceDesc is the grpc.ServiceDesc for Agent service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Agent_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "fedstore.v1.Agent",
 	HandlerType: (*AgentServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetBlockedRead",
+			Handler:    _Agent_GetBlockedRead_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Publish",

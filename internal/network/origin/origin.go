@@ -9,6 +9,8 @@
 //
 // Records follow the order of the request. A failure ends its run, and the reader discards any
 // later record of that run. A segment spans many small files, so that they compress together.
+//
+// If the request has a stall timeout, a last segment of encodingStall may describe a blocked read in text.
 package origin
 
 import (
@@ -33,10 +35,11 @@ const (
 
 	formatVersion = 1
 
-	encodingRaw  = 0
-	encodingZstd = 1
-	kindFrame    = 0
-	kindFailure  = 1
+	encodingRaw   = 0
+	encodingZstd  = 1
+	encodingStall = 2
+	kindFrame     = 0
+	kindFailure   = 1
 
 	segmentHeaderSize = 5
 	recordHeaderSize  = 9

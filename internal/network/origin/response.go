@@ -7,7 +7,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
@@ -55,7 +57,7 @@ func (r *responseReader) readResponse(body io.Reader) error {
 }
 
 func (r *responseReader) readSegment(body io.Reader, encoding byte, size uint32) error {
-	if size > maxSegmentSize || encoding > encodingZstd {
+	if size > maxSegmentSize || encoding > encodingStall {
 		return errcode.New(errcode.Corrupt, "origin response has an invalid segment: encoding %d, %d bytes", encoding, size)
 	}
 	received := segmentPool.Get().(*segmentBuffer)
@@ -64,6 +66,10 @@ func (r *responseReader) readSegment(body io.Reader, encoding byte, size uint32)
 	_, err := io.ReadFull(body, records)
 	if err != nil {
 		return r.wrapReadError(err)
+	}
+	if encoding == encodingStall {
+		description := names.EscapeText(string(records[:min(size, maxFailureSize)]))
+		return errcode.New(errcode.Unavailable, "%w: %s", watchdog.ErrBlocked, description)
 	}
 	if encoding == encodingZstd {
 		decompressed := segmentPool.Get().(*segmentBuffer)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
@@ -42,6 +43,9 @@ func WriteResponse(ctx context.Context, output io.Writer, request *pb.ReadOrigin
 		response.runs[runIndex].BlockRun = run
 		response.runs[runIndex].openErr = errcode.FromFailure(refusals[uint32(runIndex)])
 	}
+	if request.StallTimeoutMs > 0 {
+		defer response.watchForStall(time.Duration(request.StallTimeoutMs) * time.Millisecond)()
+	}
 	response.helpers.SetLimit(maxWorkerCount - 1)
 	err := response.writeSegments(ctx, false)
 	if helperErr := response.helpers.Wait(); err == nil {
@@ -60,6 +64,9 @@ type responseWriter struct {
 	cancel  context.CancelFunc
 	runs    []runState
 	helpers errgroup.Group
+	calls   watchdog.FileCalls
+	// outputMutex orders a stall segment among the others.
+	outputMutex sync.Mutex
 
 	// mutex guards the fields below and runState.plannedCount.
 	mutex        sync.Mutex
@@ -168,9 +175,12 @@ func (w *responseWriter) writeSegment(ctx context.Context, plan *segmentPlan) er
 	defer segmentPool.Put(raw)
 	segment := raw[:segmentHeaderSize]
 	segment[0] = encodingRaw
+	call := w.calls.BeginCall("")
 	for _, piece := range plan.pieces {
+		call.BeginNext(string(w.runs[piece.runIndex].File.Path))
 		segment = w.appendPiece(ctx, segment, piece)
 	}
+	call.End()
 	if records := segment[segmentHeaderSize:]; isCompressible(records) {
 		buffer := segmentPool.Get().(*segmentBuffer)
 		defer segmentPool.Put(buffer)
@@ -185,6 +195,8 @@ func (w *responseWriter) writeSegment(ctx context.Context, plan *segmentPlan) er
 	case <-plan.previousWritten:
 	case <-ctx.Done():
 	}
+	w.outputMutex.Lock()
+	defer w.outputMutex.Unlock()
 	if err := ctx.Err(); err != nil {
 		return err
 	}

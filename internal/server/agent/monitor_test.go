@@ -123,9 +123,8 @@ func TestJobReadsAVersionThatHasGrownAndBeenIndexedAgain(t *testing.T) {
 	cache, err := statcache.Open(f.stateDirectories, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	defer cache.Close()
-	a := &agent{runtime: f.agent.Runtime, cache: cache, lifetime: t.Context(), collections: map[uint64]*pb.Collection{
-		scanned.CollectionId: {Id: scanned.CollectionId, Root: []byte(f.root)},
-	}}
+	a := &agent{runtime: f.agent.Runtime, cache: cache, lifetime: t.Context(), updaters: map[string]*updater{}}
+	a.collections = map[uint64]*pb.Collection{scanned.CollectionId: {Id: scanned.CollectionId, Root: []byte(f.root)}}
 	source := a.newSource()
 	defer source.closeRoots()
 	reader, err := source.OpenFile(t.Context(), scanned)

@@ -46,7 +46,10 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	if _, err := dataset.NewFilter("/", request.Excludes, nil); err != nil {
 		return err
 	}
+	updater := a.getUpdater(request.Name)
+	call := updater.fileCalls.BeginCall(string(request.Root))
 	root, err := dataset.ResolveRoot(a.runtime.Config.PublishRoots, string(request.Root))
+	call.End()
 	if err != nil {
 		return err
 	}
@@ -54,7 +57,6 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	if err != nil {
 		return err
 	}
-	updater := a.getUpdater(request.Name)
 	reporter := &publishReporter{stream: stream, updater: updater}
 	stopReports := timing.RepeatInBackground(progressInterval, reporter.sendProgress)
 	if monitor := a.getMonitor(request.Name); monitor != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
@@ -19,9 +20,11 @@ import (
 type fileReader struct {
 	agent *agent
 	// ctx bounds the wait for a tree that is being rebuilt.
-	ctx  context.Context
-	file *pb.FileVersion
-	data io.ReaderAt
+	ctx       context.Context
+	file      *pb.FileVersion
+	path      string
+	fileCalls *watchdog.FileCalls
+	data      io.ReaderAt
 	// provers use the tree of the last scan and the rebuilt one. proverIndex is the last that worked.
 	provers     [2]*content.Prover
 	proverIndex atomic.Uint32
@@ -33,14 +36,20 @@ func (r *fileReader) openContent(root *dataset.Directory, purpose readPurpose) e
 		if err != nil {
 			return err
 		}
-		// A fetch must not deliver a former version as the current one. A job saves the version that it names.
-		if purpose == purposeFetch && stat.Size != r.file.Size && !r.agent.isIndexedWhileGrowing(r.file) {
+		switch {
+		case purpose == purposeFetch && stat.Size != r.file.Size && !r.agent.isIndexedWhileGrowing(r.file):
+			// A fetch must not deliver a former version as the current one. A job saves the version that it names.
+			err = checkSize(r.file, stat.Size)
+		case purpose == purposeRegeneration && descriptor.MayBeOffline():
+			err = errcode.New(errcode.Unavailable, "%q has no data on disk, and reading it may recall it from tape", r.path)
+		}
+		if err != nil {
 			_ = descriptor.Close()
-			return checkSize(r.file, stat.Size)
+			return err
 		}
 		r.data = descriptor
 		if r.file.Size > content.BlockSize {
-			for i, path := range [...]string{string(r.file.Path), statcache.GetRebuiltTreePath(string(r.file.Path))} {
+			for i, path := range [...]string{r.path, statcache.GetRebuiltTreePath(r.path)} {
 				r.provers[i] = content.NewProver(r.file, func(id content.PageID) ([]byte, error) { return r.loadPage(path, id) })
 			}
 		}
@@ -122,6 +131,7 @@ func (r *fileReader) isCredential(block []byte) bool {
 }
 
 func (r *fileReader) readWithStoredTree(blockIndex uint64, frame []byte) error {
+	defer r.fileCalls.BeginCall(r.path).End()
 	i := r.proverIndex.Load()
 	err := content.ReadFrame(r.file, r.data, r.provers[i], blockIndex, frame)
 	if errors.Is(err, content.ErrTreeMissing) {

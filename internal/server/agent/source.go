@@ -5,20 +5,26 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 )
 
-// readPurpose selects how a source treats a file that has grown.
+// maxRegenerationDelay is how long a read of a collection may be blocked before repair stops using its originals.
+const maxRegenerationDelay = 10 * time.Second
+
+// readPurpose selects how a source treats a file that has grown or is on tape.
 type readPurpose int
 
 const (
 	purposeProtect readPurpose = iota
 	purposeFetch
+	purposeRegeneration
 )
 
 // source implements content.Source over the agent's collections, for one request or job. It checks
@@ -28,11 +34,16 @@ type source struct {
 	purpose readPurpose
 	mutex   sync.Mutex
 	// roots holds the collections that have been opened, by ID.
-	roots map[uint64]*dataset.Directory
+	roots map[uint64]sourceRoot
+}
+
+type sourceRoot struct {
+	*dataset.Directory
+	fileCalls *watchdog.FileCalls
 }
 
 func (a *agent) newSource() *source {
-	return &source{agent: a, roots: map[uint64]*dataset.Directory{}}
+	return &source{agent: a, roots: map[uint64]sourceRoot{}}
 }
 
 // openCollectionSource implements protect.SourceOpener.
@@ -44,7 +55,12 @@ func (a *agent) openCollectionSource(ctx context.Context, collectionID uint64) (
 	if collection == nil {
 		return nil, nil, nil, errcode.New(errcode.NotFound, "agent %q does not publish collection %d", a.runtime.Principal.GetAddress(), collectionID)
 	}
+	// Decoding is faster than waiting, and a blocked request would hold memory that other collections need.
+	if a.getUpdater(collection.Name).fileCalls.DescribeOverdueCall(maxRegenerationDelay) != "" {
+		return nil, nil, nil, errcode.New(errcode.Corrupt, "the originals of collection %d do not respond", collectionID)
+	}
 	opened := a.newSource()
+	opened.purpose = purposeRegeneration
 	return collection, opened, opened.closeRoots, nil
 }
 
@@ -55,17 +71,20 @@ func (s *source) closeRoots() {
 	}
 }
 
-func (s *source) getRoot(collectionID uint64) (*dataset.Directory, error) {
+func (s *source) getRoot(collectionID uint64) (sourceRoot, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.roots[collectionID] == nil {
-		root, err := s.agent.openRoot(collectionID)
-		if err != nil {
-			return nil, err
-		}
+	root, isOpen := s.roots[collectionID]
+	if isOpen {
+		return root, nil
+	}
+	root.fileCalls = &s.agent.getUpdater(s.agent.getCollection(collectionID).GetName()).fileCalls
+	defer root.fileCalls.BeginCall(".").End()
+	var err error
+	if root.Directory, err = s.agent.openRoot(collectionID); err == nil {
 		s.roots[collectionID] = root
 	}
-	return s.roots[collectionID], nil
+	return root, err
 }
 
 // openRoot returns errors that do not reveal the collection's directory.
@@ -91,7 +110,9 @@ func (s *source) OpenFile(ctx context.Context, file *pb.FileVersion) (content.Bl
 	reader := &fileReader{agent: s.agent, ctx: ctx, file: file}
 	root, err := s.getRoot(file.CollectionId)
 	if err == nil {
-		err = reader.openContent(root, s.purpose)
+		reader.path, reader.fileCalls = string(file.Path), root.fileCalls
+		defer root.fileCalls.BeginCall(reader.path).End()
+		err = reader.openContent(root.Directory, s.purpose)
 	}
 	if err != nil {
 		return nil, s.agent.handleReadError(file, err)

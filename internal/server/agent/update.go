@@ -16,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/publisher"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
@@ -38,6 +39,8 @@ type updater struct {
 	workCount atomic.Uint64
 	// stageLock is held while a protect opens its first stage, and from its second stage to its end.
 	stageLock *semaphore.Weighted
+	// fileCalls holds the collection's running reads, by scans and by readers.
+	fileCalls watchdog.FileCalls
 	// registrationError is set from a refused registration after a restore until the next that succeeds.
 	registrationError atomic.Pointer[error]
 
@@ -115,6 +118,8 @@ func (u *updater) prepareJob(ctx context.Context, update indexUpdate) (job scan.
 	job.IndexesParents = version.Decode(a.runtime.Trust.GetDirectory().GetFederationVersion()) >= version.Hashed
 	job.Cache, job.WorkCount = database.GetCollection(update.collection.Id), &u.workCount
 	if err = u.reconcileCache(ctx, update, job.Cache); err == nil {
+		job.FileCalls = &u.fileCalls
+		defer u.fileCalls.BeginCall(".").End()
 		if job.Root, err = dataset.OpenRoot(a.runtime.Config.PublishRoots, root); err != nil {
 			err = fmt.Errorf("open directory %q: %w", root, err)
 		}

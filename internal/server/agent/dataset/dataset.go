@@ -5,7 +5,6 @@ package dataset
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"path/filepath"
 	"strings"
@@ -92,7 +91,7 @@ func ResolveRoot(publishRoots []string, root string) (string, error) {
 			return resolved, nil
 		}
 	}
-	if errcode.Get(err) == errcode.Denied {
+	if code := errcode.Get(err); code == errcode.Denied || code == errcode.Unavailable {
 		return "", err
 	}
 	code := errcode.Other
@@ -106,31 +105,4 @@ func ResolveRoot(publishRoots []string, root string) (string, error) {
 		err = pathErr.Err
 	}
 	return "", errcode.New(code, "the agent cannot open directory %q: %w", root, err)
-}
-
-// OpenRoot opens a result of ResolveRoot through the publish root that contains it.
-func OpenRoot(publishRoots []string, root string) (*Directory, error) {
-	root = filepath.Clean(root)
-	var resolveErr error
-	for _, publishRoot := range publishRoots {
-		resolved, err := filepath.EvalSymlinks(publishRoot)
-		if err != nil {
-			if _, isBeneath := GetRelativePath(filepath.Clean(publishRoot), root); isBeneath {
-				resolveErr = fmt.Errorf("resolve publish root: %w", err)
-			}
-			continue
-		}
-		if relativePath, isBeneath := GetRelativePath(resolved, root); isBeneath {
-			parent, err := openAbsolute(resolved)
-			if err != nil {
-				return nil, err
-			}
-			defer parent.Close()
-			return parent.OpenDirectory(relativePath)
-		}
-	}
-	if resolveErr != nil {
-		return nil, resolveErr
-	}
-	return nil, errcode.New(errcode.Denied, "directory %q is not beneath the agent's publish roots %q", root, publishRoots)
 }

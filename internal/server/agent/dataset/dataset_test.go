@@ -86,3 +86,19 @@ func TestFilter(t *testing.T) {
 	_, err = NewFilter("/", []string{"[a"}, nil)
 	require.Equal(t, errcode.Invalid, errcode.Get(err))
 }
+
+func TestHungPublishRootDelaysNoOther(t *testing.T) {
+	released := make(chan struct{})
+	defer close(released)
+	resolve := func(path string) (string, error) {
+		if path == "/hung" {
+			<-released
+		}
+		return strings.Replace(path, "/link", "/target", 1), nil
+	}
+	for root, expected := range map[string]string{"/data/a": "/data", "/target/a": "/target"} {
+		publishRoot, path, err := findPublishRoot([]string{"/hung", "/data", "/link"}, root, resolve)
+		require.NoError(t, err)
+		require.Equal(t, []string{expected, "a"}, []string{publishRoot, path})
+	}
+}

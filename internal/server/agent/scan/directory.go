@@ -79,6 +79,7 @@ func (s *scanner) refreshAncestors(path, previousPath string) {
 	if directoryPath != "" {
 		s.refreshAncestors(directoryPath, previousPath)
 	}
+	defer s.FileCalls.BeginCall(directoryPath).End()
 	if directory, err := s.Root.OpenDirectory(directoryPath); err == nil {
 		_, _ = directory.GetFreshStat("") // The examination of path reports any error.
 		directory.Close()

@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
@@ -112,6 +113,8 @@ func (e *examiner) readPath(ctx context.Context, pending pendingPath, attempt in
 }
 
 func (e *examiner) readRecord(ctx context.Context, pending pendingPath) (*statcache.Record, error) {
+	call := e.FileCalls.BeginCall(pending.path)
+	defer call.End()
 	directoryPath, name := dataset.SplitPath(pending.path)
 	if err := errors.Join(ctx.Err(), e.enterDirectory(directoryPath)); err != nil {
 		return nil, err
@@ -147,7 +150,7 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath) (*statca
 		return record, inspectFirstBlock(file)
 	}
 	record.IsTrusted = record.Size == 0 || file.ProtectMappings()
-	record.Hash, err = file.hashContent(ctx, e.getHashOptions(ctx, pending.path))
+	record.Hash, err = file.hashContent(ctx, e.getHashOptions(ctx, pending.path, call))
 	if file.hasGrown {
 		record.IsTrusted, record.Omissions = false, record.Omissions|dataset.OmitsGrowth
 	}
@@ -168,11 +171,12 @@ func inspectFirstBlock(file *stableFile) error {
 	return err
 }
 
-func (e *examiner) getHashOptions(ctx context.Context, path string) content.HashOptions {
+func (e *examiner) getHashOptions(ctx context.Context, path string, call *watchdog.FileCall) content.HashOptions {
 	options := content.HashOptions{ReportProgress: func(byteCount int) {
 		e.Counts.HashedBytes.Add(uint64(byteCount))
 		e.WorkCount.Add(1)
 		waitForTokens(ctx, e.ByteLimiter, byteCount)
+		call.BeginNext(path)
 	}}
 	if e.Mode == ModeIndex {
 		options.StorePage = func(id content.PageID, page []byte) error { return e.Cache.StorePage(path, id, page) }

@@ -25,6 +25,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
@@ -86,6 +87,8 @@ type Job struct {
 	Counts *Counts
 	// WorkCount grows with all work.
 	WorkCount *atomic.Uint64
+	// FileCalls tracks the calls that may block.
+	FileCalls *watchdog.FileCalls
 	// Submit sends changes to the index, and stores them in Cache once they are committed.
 	Submit func(context.Context, []statcache.Change) error
 	// ReportFailure names a path that could not be examined.
@@ -251,9 +254,12 @@ func (s *scanner) examineChunk(ctx context.Context, chunk []knownPath) error {
 	waitForTokens(ctx, s.FileLimiter, len(chunk))
 	examiner := examiner{scanner: s}
 	defer examiner.closeDirectory()
+	call := s.FileCalls.BeginCall(".")
 	for _, known := range chunk {
+		call.BeginNext(known.path)
 		examiner.examinePath(known.path, known.record)
 	}
+	call.End()
 	if err := s.startReading(ctx, examiner.pending); err != nil {
 		return err
 	}
@@ -273,12 +279,14 @@ func (s *scanner) walkDirectory(ctx context.Context, path string) error {
 	if err := ctx.Err(); err != nil || s.isDirectoryReported(path) || s.reportMissingMount(path) {
 		return err
 	}
+	call := s.FileCalls.BeginCall(path)
 	directory, readErr := s.Root.OpenDirectory(path)
 	var stat dataset.Stat
 	if readErr == nil {
 		defer directory.Close()
 		stat, readErr = s.getStat(directory, "")
 	}
+	call.End()
 	isEmpty := true
 	if readErr == nil {
 		err := s.recordMountPoint(path, directory)

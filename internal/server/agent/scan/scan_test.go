@@ -26,6 +26,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
@@ -79,7 +80,7 @@ func (f *fixture) runScan(job Job, paths ...string) error {
 	defer root.Close()
 	f.failures, f.unstable, f.counts = nil, nil, &Counts{}
 	job.Root, job.Cache, job.Filter, job.Counts, job.WorkCount = root, f.cache, &dataset.Filter{}, f.counts, &atomic.Uint64{}
-	job.IndexesParents = f.indexesParents
+	job.IndexesParents, job.FileCalls = f.indexesParents, &watchdog.FileCalls{}
 	appendPath := func(paths *[]string, path string) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
@@ -339,7 +340,8 @@ func TestFileIsReadOneTickAfterItsExaminationWhateverItsAge(t *testing.T) {
 	for ctime, expectedDelay := range map[time.Time]time.Duration{time.Unix(1000, 0): coarseTick, time.Unix(1000, 1): fineTick} {
 		start := time.Now()
 		ctx, cancel := context.WithCancel(t.Context())
-		s := &scanner{Job: Job{Filter: &dataset.Filter{}}, readerSlots: semaphore.NewWeighted(1), mountPoints: []string{"mount"}}
+		s := &scanner{Job: Job{Filter: &dataset.Filter{}, FileCalls: &watchdog.FileCalls{}}, mountPoints: []string{"mount"}}
+		s.readerSlots = semaphore.NewWeighted(1)
 		s.reportedDirectories, s.ReportFailure = map[string]bool{}, func(string, error) { cancel() }
 		root, err := dataset.OpenRoot([]string{"/"}, t.TempDir())
 		require.NoError(t, err)
