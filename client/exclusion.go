@@ -34,10 +34,12 @@ func (c *Client) setExclusions(ctx context.Context, request *pb.PublishRequest, 
 	}
 	for _, pattern := range options.RemovedExcludes {
 		patterns, _ := resolveExclusion(string(request.Root), pattern)
-		patterns = slices.DeleteFunc(append(patterns, pattern), func(p string) bool { return !slices.Contains(remembered, p) })
+		patterns = append(patterns, pattern)
+		patterns = slices.DeleteFunc(patterns, func(p string) bool { return !slices.Contains(remembered, p) })
 		if len(patterns) == 0 {
+			remembered = slices.DeleteFunc(remembered, func(p string) bool { return p == names.NoExclusion })
 			return errcode.New(errcode.NotFound, "collection %q has no exclusion pattern %q; it has %q",
-				request.Name, pattern, slices.DeleteFunc(remembered, func(p string) bool { return p == names.NoExclusion }))
+				request.Name, pattern, remembered)
 		}
 		// A pattern that is also added stays.
 		patterns = slices.DeleteFunc(patterns, func(p string) bool { return slices.Contains(added, p) })
@@ -64,7 +66,8 @@ func resolveExclusion(root, pattern string) ([]string, error) {
 	case isBeneath && relativePath == "":
 		return nil, errcode.New(errcode.Invalid, "exclusion pattern %q is the published directory itself", pattern)
 	case !isBeneath && components[0] == "..":
-		return nil, errcode.New(errcode.Invalid, "exclusion pattern %q is outside the published directory %q", pattern, root)
+		return nil, errcode.New(errcode.Invalid, "exclusion pattern %q is outside the published directory %q",
+			pattern, root)
 	case !isBeneath || relativePath == strings.Join(components, "/"):
 		return []string{pattern}, nil
 	}

@@ -502,7 +502,9 @@ func (s blockingSource) OpenFile(ctx context.Context, file *pb.FileVersion) (con
 // blockedFederation has one agent for all collections.
 type blockedFederation struct{ *fakeFederation }
 
-func (f blockedFederation) OpenOrigin(ctx context.Context, _ *pb.Collection, _ int, request *pb.ReadOriginRequest) (io.ReadCloser, error) {
+func (f blockedFederation) OpenOrigin(
+	ctx context.Context, _ *pb.Collection, _ int, request *pb.ReadOriginRequest,
+) (io.ReadCloser, error) {
 	var response bytes.Buffer
 	_ = origin.WriteResponse(ctx, &response, request, blockingSource{&f.source}, nil) // Its reader detects an early end.
 	return io.NopCloser(&response), ctx.Err()

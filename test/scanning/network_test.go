@@ -10,12 +10,16 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 func TestNetworkFileSystems(t *testing.T) {
+	if err := unix.Access("/dev/fuse", unix.R_OK|unix.W_OK); err != nil {
+		t.Skipf("FUSE is unavailable: %v", err)
+	}
 	if !simtest.RunInMountNamespace(t) {
 		return
 	}
@@ -62,7 +66,8 @@ func checkTape(c *collection) {
 	server.writeFile(t, "new", data[2:])
 	for _, command := range [][]string{{"cat", c.name + ":unsaved"}, {"publish", c.root, "--name", c.name}} {
 		result := c.RequireExit(t, 4, profile, append(command, "--timeout", "5s")...)
-		require.Contains(t, string(result.Stderr), "the agent is running, but waits for a file system that is recalling from tape")
+		require.Contains(t, string(result.Stderr),
+			"the agent is running, but waits for a file system that is recalling from tape")
 	}
 	server.endRecall()
 	require.Equal(t, data[1:], c.RunAsUser(t, owner, "cat", c.name+":unsaved").Stdout)

@@ -99,7 +99,7 @@ func checkCredentials(c *collection) {
 	secrets["console-link"] = c.RunAsUser(t, owner, "console").Stdout
 	secrets["gateway.toml"] = []byte("state_directories = ['/a']\n\n[oidc]\nclient_id = 'a'\nclient_secret = 'b'\n")
 	c.writeFiles("user-token")
-	c.WriteFiles(t, c.name, map[string][]byte{"notes": []byte("A token begins with fedstore-user-v1. and a key with FS2AAAAAA.")})
+	c.WriteFiles(t, c.name, map[string][]byte{"notes": []byte("Prefixes: fedstore-user-v1. and FS2AAAAAA")})
 	c.runPublish()
 	c.requirePaths("data", "notes", "user-token")
 
@@ -188,7 +188,8 @@ func checkACL(c *collection) {
 		c.setAttribute("directory", "system.posix_acl_access", encodeACL(groupPermissions))
 		for range 2 { // The second scan reads no file.
 			counts, _ := c.runPublish()
-			require.Equal(c.t, []string{expectedMode, expectedMode}, []string{c.getEntry("data").Mode, c.getEntry("directory").Mode})
+			require.Equal(c.t, []string{expectedMode, expectedMode},
+				[]string{c.getEntry("data").Mode, c.getEntry("directory").Mode})
 			require.Equal(c.t, map[string]int{"acl": 2}, counts)
 		}
 	}
@@ -203,7 +204,9 @@ func checkOmissions(c *collection) {
 		os.Symlink("../../annex/object", c.getPath("d/outside")), os.Symlink("/scratch/object", c.getPath("absolute"))))
 	for range 2 { // The second scan reads no file.
 		counts, warnings := c.runPublish()
-		require.Equal(c.t, map[string]int{"extended_attributes": 1, "special_mode_bits": 2, "hard_link": 2, "external_link": 2}, counts)
+		require.Equal(c.t, map[string]int{
+			"extended_attributes": 1, "special_mode_bits": 2, "hard_link": 2, "external_link": 2,
+		}, counts)
 		require.Contains(c.t, warnings, `"d/outside": the symbolic link leaves the collection`)
 		require.Contains(c.t, warnings, `"absolute": the symbolic link leaves the collection`)
 	}

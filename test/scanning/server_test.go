@@ -39,9 +39,7 @@ func mountFileServer(t *testing.T, mountPoint string, hasCoarseClock bool) *file
 	mounted, err := fs.Mount(mountPoint, root, &fs.Options{
 		AttrTimeout: &timeout, EntryTimeout: &timeout, MountOptions: fuse.MountOptions{DirectMountStrict: true},
 	})
-	if err != nil {
-		t.Skipf("FUSE is unavailable: %v", err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		server.endRecall()
 		_ = syscall.Unmount(mountPoint, syscall.MNT_DETACH)
@@ -56,7 +54,8 @@ func (s *fileServer) writeFile(t *testing.T, name string, data []byte) {
 
 func (s *fileServer) convertAttributes(attributes *fuse.Attr) {
 	if s.hasCoarseClock {
-		attributes.Ctime, attributes.Mtime, attributes.Ctimensec, attributes.Mtimensec = attributes.Ctime-60, attributes.Mtime-60, 0, 0
+		attributes.Ctime, attributes.Ctimensec = attributes.Ctime-60, 0
+		attributes.Mtime, attributes.Mtimensec = attributes.Mtime-60, 0
 	}
 	if s.isOnTape.Load() {
 		attributes.Blocks, attributes.Blksize = 0, 4096
@@ -91,7 +90,9 @@ func (*serverNode) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall
 	return nil, fuse.FOPEN_DIRECT_IO, 0
 }
 
-func (n *serverNode) Read(_ context.Context, _ fs.FileHandle, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+func (n *serverNode) Read(
+	_ context.Context, _ fs.FileHandle, buffer []byte, offset int64,
+) (fuse.ReadResult, syscall.Errno) {
 	if n.server.isOnTape.Load() {
 		n.server.recallCount.Add(1)
 		<-n.server.recalled

@@ -8,7 +8,8 @@ import (
 )
 
 // ErrBlocked distinguishes a process that waits for a file from one that has failed.
-var ErrBlocked = errors.New("the agent is running, but waits for a file system that is recalling from tape, slow or hung")
+var ErrBlocked = errors.New(
+	"the agent is running, but waits for a file system that is recalling from tape, slow or hung")
 
 // FileCalls tracks the running calls to a file system, which cannot be cancelled. The zero value is
 // ready, and safe for concurrent use.

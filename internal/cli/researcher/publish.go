@@ -50,8 +50,10 @@ func (c commands) newPublishCommand() *cobra.Command {
 		})
 	flags := publish.Flags()
 	flags.StringVar(&name, "name", "", "name of the collection")
-	flags.StringArrayVar(&options.Excludes, "exclude", nil, "skip paths that match `GLOB`; repeatable, and added to the remembered patterns")
-	flags.StringArrayVar(&options.RemovedExcludes, "remove-exclude", nil, "remove the remembered pattern `GLOB`; repeatable")
+	flags.StringArrayVar(&options.Excludes, "exclude", nil,
+		"skip paths that match `GLOB`; repeatable, and added to the remembered patterns")
+	flags.StringArrayVar(&options.RemovedExcludes, "remove-exclude", nil,
+		"remove the remembered pattern `GLOB`; repeatable")
 	flags.StringVar(&options.Region, "region", "", "legal region of durable copies (default: the site's)")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "count the changes without making them")
 	flags.BoolVar(&options.ConfirmDeletions, "confirm-deletions", false, "apply deletions that look like an unmounted file system")

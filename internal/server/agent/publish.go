@@ -79,7 +79,9 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 			reporter.addWarning(path, errUnstable)
 			a.queueChange(request.Name, path, 0)
 		}
-		job.ReportOmission = func(path string, kind dataset.OmissionKind) { reporter.addWarning(path, errors.New(kind.Message)) }
+		job.ReportOmission = func(path string, kind dataset.OmissionKind) {
+			reporter.addWarning(path, errors.New(kind.Message))
+		}
 		if job.Filter, err = dataset.NewFilter(root, collection.Excludes, privatePaths); err != nil {
 			return err
 		}

@@ -41,7 +41,7 @@ func (r *fileReader) openContent(root *dataset.Directory, purpose readPurpose) e
 			// A fetch must not deliver a former version as the current one. A job saves the version that it names.
 			err = checkSize(r.file, stat.Size)
 		case purpose == purposeRegeneration && descriptor.MayBeOffline():
-			err = errcode.New(errcode.Unavailable, "%q has no data on disk, and reading it may recall it from tape", r.path)
+			err = errcode.New(errcode.Unavailable, "%q has no data on disk, and may be on tape", r.path)
 		}
 		if err != nil {
 			_ = descriptor.Close()
@@ -50,7 +50,9 @@ func (r *fileReader) openContent(root *dataset.Directory, purpose readPurpose) e
 		r.data = descriptor
 		if r.file.Size > content.BlockSize {
 			for i, path := range [...]string{r.path, statcache.GetRebuiltTreePath(r.path)} {
-				r.provers[i] = content.NewProver(r.file, func(id content.PageID) ([]byte, error) { return r.loadPage(path, id) })
+				r.provers[i] = content.NewProver(r.file, func(id content.PageID) ([]byte, error) {
+					return r.loadPage(path, id)
+				})
 			}
 		}
 		return nil

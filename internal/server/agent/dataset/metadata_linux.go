@@ -38,7 +38,8 @@ func (f File) GetFreshStat() (Stat, error) { return getFreshStat(int(f), "") }
 func getStat(descriptor int, name string) (Stat, error) {
 	var stat unix.Stat_t
 	_, err := retryInterrupted(func() (int, error) { return 0, unix.Fstatat(descriptor, name, &stat, statFlags) })
-	converted := convertStat(stat.Mode, uint64(stat.Nlink), uint64(stat.Size)) //nolint:unconvert // Nlink varies by platform.
+	//nolint:unconvert // The type of Nlink varies by platform.
+	converted := convertStat(stat.Mode, uint64(stat.Nlink), uint64(stat.Size))
 	seconds, nanos := stat.Mtim.Unix()
 	converted.setMtime(seconds, nanos)
 	converted.Inode, converted.CtimeNanos = stat.Ino, stat.Ctim.Nano()

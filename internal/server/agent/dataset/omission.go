@@ -46,7 +46,7 @@ var OmissionKinds = [OmissionCount]OmissionKind{
 	{"hard_link", "it has several hard links, each of which is indexed as a separate file", false},
 	{"mtime_out_of_range", "its mtime is outside the years 1678 to 2262, and is indexed as the nearest limit", false},
 	{"credential", "skipped because it holds a fedstore credential, key or metadata backup", true},
-	{"snapshot_directory", "skipped because it holds file system snapshots; publish a directory inside it instead", false},
+	{"snapshot_directory", "skipped because it holds file system snapshots; one of them can be published", false},
 }
 
 // ListIndexes iterates over the bit positions of o.

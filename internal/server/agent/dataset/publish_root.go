@@ -76,5 +76,6 @@ func findPublishRoot(
 	if resolveErr != nil {
 		return "", "", resolveErr
 	}
-	return "", "", errcode.New(errcode.Denied, "directory %q is not beneath the agent's publish roots %q", root, publishRoots)
+	return "", "", errcode.New(errcode.Denied, "directory %q is not beneath the agent's publish roots %q",
+		root, publishRoots)
 }

@@ -44,7 +44,9 @@ func (s *scanner) examineListedDirectory(
 }
 
 // addDirectory reads the attributes in every scan, so it needs no trusted ctime.
-func (e *examiner) addDirectory(path string, directory *dataset.Directory, stat dataset.Stat, isEmpty bool, old *statcache.Record) {
+func (e *examiner) addDirectory(
+	path string, directory *dataset.Directory, stat dataset.Stat, isEmpty bool, old *statcache.Record,
+) {
 	if !isEmpty || path == "" {
 		stat.Type = pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
 		if !e.IndexesParents {

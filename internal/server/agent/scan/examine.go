@@ -85,8 +85,8 @@ func (s *scanner) getStat(directory *dataset.Directory, name string) (dataset.St
 // countOmissions counts and reports what the index lacks of path.
 func (s *scanner) countOmissions(path string, omissions dataset.Omissions) {
 	for i := range omissions.ListIndexes() {
-		kind := dataset.OmissionKinds[i]
-		if count := s.Counts.OmissionCounts[i].Add(1); s.ReportOmission != nil && (kind.NamesEveryPath || count <= maxExampleCount) {
+		kind, count := dataset.OmissionKinds[i], s.Counts.OmissionCounts[i].Add(1)
+		if s.ReportOmission != nil && (kind.NamesEveryPath || count <= maxExampleCount) {
 			s.ReportOmission(path, kind)
 		}
 	}

@@ -52,7 +52,9 @@ func (s *scanner) startReading(ctx context.Context, pending []pendingPath) error
 }
 
 // readChunk returns the paths that have changed again and get another attempt.
-func (s *scanner) readChunk(ctx context.Context, chunk []pendingPath, observed time.Time, attempt int) ([]pendingPath, error) {
+func (s *scanner) readChunk(
+	ctx context.Context, chunk []pendingPath, observed time.Time, attempt int,
+) ([]pendingPath, error) {
 	var delay time.Duration
 	for _, pending := range chunk {
 		delay = max(delay, getTick(pending.stat))

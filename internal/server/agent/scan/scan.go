@@ -144,7 +144,8 @@ func ScanPaths(ctx context.Context, job Job, targets map[string]Scope) error {
 			s.targets[path] |= 0
 		}
 	}
-	s.pendingSlots, s.readerSlots = semaphore.NewWeighted(maxPendingPathCount), semaphore.NewWeighted(int64(getWorkerCount()))
+	s.pendingSlots = semaphore.NewWeighted(maxPendingPathCount)
+	s.readerSlots = semaphore.NewWeighted(int64(getWorkerCount()))
 	s.readers, s.readerContext = errgroup.WithContext(ctx)
 	s.readers.Go(func() error { return s.runPasses(s.readerContext) })
 	return s.readers.Wait()
