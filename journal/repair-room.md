@@ -75,8 +75,43 @@ Two sites are lost in each row.
 
 With stripes of one size, evictions reach the bound. The guess that they would repair most of the 143 was
 wrong: those groups fit nowhere, because admission counts free bytes at sites that cannot hold a second group
-of a stripe. A stricter admission is not built. 80 of the 143 have no margin, although fewer groups
+of a stripe. The next section adds a stricter admission. 80 of the 143 have no margin, although fewer groups
 are missing than there are stripes, because both groups of a stripe are rebuilt together while room lasts.
 With mixed sizes the bound is not known to be tight, and many evictions free too little to be of use.
 
-Nothing is evicted from a store with too few disks that do not report themselves full, nor for a drain.
+Nothing is evicted from a store with too few disks that do not report themselves full.
+
+## Admission
+
+A site holds one group of a stripe, so the bound that chooses the width also bounds the bytes: stripes of
+width w fit on the survivors if and only if their size is at most wT. `CheckRepairRoom` requires that of all
+bytes in the region, without its two largest sites. It needs only the site counters, because a narrower stripe
+has more legal sites and can be counted at the greatest width. The planner applies it under every version, and
+the state machine from version 2.
+
+| Option | Verdict |
+|---|---|
+| Count the bytes of each width in the state | Exact also after pledges change, but the stripes of version 1 would need a migration. Not built |
+| Take the greatest width from the counters of shared stripes | A region whose old stripes are too wide would refuse every write, which repairs none of them. Not built |
+| Require two losses everywhere | Five sites of 64 MiB would accept almost nothing once two of 1 MiB had joined. Spares below a tenth of the fourth largest site now count as absent |
+| No slack | The lower bounds of 4 to 6 groups above are free bytes that fit no group. Each site sets aside 2%, or one group |
+
+Full regions, two sites lost:
+
+| Pledges | Degraded before | After |
+|---|--:|--:|
+| Equal | 6 of 681 | 0 of 667 |
+| Six large | 0 of 156 | 0 of 151 |
+| Ten large | 4 of 436 | 0 of 427 |
+| One very large | 4 of 340 | 0 of 333 |
+| 640 down to 32 MiB | 143 of 290 | 0 of 232 |
+
+The guess that single evictions would not reach the bound, and that chains of them would be needed, was wrong
+in all of 120 full regions of 6 to 14 random pledges, and in 9 with stripes of mixed sizes. That is evidence and
+no proof: with groups over 2% of a pledge, mixed sizes can fragment the free bytes.
+
+A drain now evicts as a rebuild does. Stripes that were written too wide, by 35c7da3 or before pledges were
+lowered, still depend on the room that happens to be free.
+
+The site counters do not separate regions. A region that overlaps a wider one is charged for the wider one's
+bytes too, so with uneven pledges it refuses writes earlier than it must.

@@ -6,6 +6,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -101,7 +102,11 @@ func (t *transaction) reserveStripes(caller sessionCaller, command *pb.ReserveSt
 		if proposal.FormatVersion == 0 || proposal.FormatVersion > maxStripeFormatVersion {
 			return errcode.New(errcode.Invalid, "stripe format version is %d; expected 1 to %d", proposal.FormatVersion, maxStripeFormatVersion)
 		}
-		if err := placement.ReserveStripe(t.table, stripes[i]); err != nil {
+		err := placement.ReserveStripe(t.table, stripes[i])
+		if err == nil && t.entry.Version >= version.Hashed {
+			err = placement.CheckRepairRoom(t.table, stripes[i])
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -83,7 +83,10 @@ func (p *Planner) planStripe(stripe *pb.Stripe) (layoutChoice, error) {
 	for _, candidate := range best.candidates {
 		stripe.Groups = append(stripe.Groups, p.planGroup(candidate, best))
 	}
-	return best, ReserveStripe(p.Table, stripe)
+	if err := ReserveStripe(p.Table, stripe); err != nil {
+		return best, err
+	}
+	return best, CheckRepairRoom(p.Table, stripe)
 }
 
 func (p *Planner) planGroup(target candidate, choice layoutChoice) *pb.Group {

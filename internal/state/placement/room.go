@@ -19,6 +19,9 @@ func ListFullStores(table *Table, stripe *pb.Stripe, groupIndex int, fragmentByt
 			site.UsedBytes > site.PledgeBytes || GetCapacity(site) < groupBytes {
 			continue
 		}
+		if current := stripe.Groups[groupIndex]; current.Site == site.Name && table.IsReadable(current) {
+			continue // The group is to leave this site.
+		}
 		store, diskIDs, _ := selectReplacementStore(site, placements, groupIndex, 0)
 		usableCount := 0
 		for _, disk := range store.GetDisks() {

@@ -20,16 +20,23 @@ func GetCapacity(site *pb.StorageSite) (capacityBytes uint64) {
 	return capacityBytes
 }
 
-// getMaxGroupCount returns the widest stripe that stays repairable as the region of stripe fills. A stripe
-// that spans all large sites can be repaired only at small ones, so uneven pledges need narrower stripes.
-func getMaxGroupCount(table *Table, stripe *pb.Stripe) int {
-	var capacities []float64
+// listCapacities returns, in ascending order, the capacities of the sites that remain in the region of stripe.
+func listCapacities(table *Table, stripe *pb.Stripe) (capacities []float64) {
 	for _, site := range table.Sites {
-		if isInRegion(site, stripe) && site.State != pb.SiteState_SITE_STATE_LOST && site.State != pb.SiteState_SITE_STATE_DRAINING {
+		hasLeft := site.State == pb.SiteState_SITE_STATE_LOST || site.State == pb.SiteState_SITE_STATE_DRAINING
+		if isInRegion(site, stripe) && !hasLeft {
 			capacities = append(capacities, float64(GetCapacity(site)))
 		}
 	}
 	slices.Sort(capacities)
+	return capacities
+}
+
+// getMaxGroupCount returns the widest stripe that stays repairable as the region of stripe fills. A stripe
+// that spans all large sites can be repaired only at small ones, so uneven pledges need narrower stripes.
+// CheckRepairRoom uses it in the state machine, so a change needs a federation version.
+func getMaxGroupCount(table *Table, stripe *pb.Stripe) int {
+	capacities := listCapacities(table, stripe)
 	survivors := capacities[:max(len(capacities)-ParityGroupCount, 0)]
 	widest, bestPayload := minGroupCount, 0.0
 	for groupCount := minGroupCount; groupCount <= maxGroupCount; groupCount++ {

@@ -10,9 +10,9 @@ import (
 )
 
 // An eviction copies a group of a healthy stripe from a full site to one with room, so that the full site
-// can take a lost group for which every site with room is illegal. See journal/repair-room.md.
+// can take a lost or leaving group for which every site with room is illegal. See journal/repair-room.md.
 
-// scheduleEvictions makes room for a group with no target, and reports whether its rebuild must wait for that.
+// scheduleEvictions makes room for a group with no target, and reports whether its repair must wait for that.
 func (p *pass) scheduleEvictions(job *job, groupIndex int) (isBlocked bool, err error) {
 	if p.evictionCursors == nil {
 		return false, nil

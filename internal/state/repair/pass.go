@@ -112,7 +112,7 @@ func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []durabili
 	case priorityNoMargin, priorityOneMargin:
 		isBlocked, err = p.scheduleRebuilds(job, groupIndexes, margin)
 	case priorityMove:
-		isBlocked = p.scheduleMoves(job, groupIndexes)
+		isBlocked, err = p.scheduleMoves(job, groupIndexes)
 	default:
 		isBlocked = p.scheduleLocalMoves(job, groupIndexes)
 	}
@@ -207,11 +207,9 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 	for _, groupIndex := range groupIndexes {
 		target, load := p.selectTarget(job, groupIndex)
 		if target == nil {
-			isWaiting := p.scheduleExchange(job, groupIndex)
-			if !isWaiting {
-				if isWaiting, err = p.scheduleEvictions(job, groupIndex); err != nil {
-					return false, err
-				}
+			isWaiting, err := p.scheduleRoom(job, groupIndex)
+			if err != nil {
+				return false, err
 			}
 			isBlocked = isBlocked || isWaiting
 			continue
@@ -231,7 +229,7 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 	return isBlocked, nil
 }
 
-func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool) {
+func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool, _ error) {
 	for _, groupIndex := range groupIndexes {
 		source := p.table.GetSite(job.stripe.Groups[groupIndex].Site)
 		if source.State != pb.SiteState_SITE_STATE_DRAINING && !isOverPledge(source) && p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes) != nil {
@@ -239,11 +237,23 @@ func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool) {
 		}
 		if target, _ := p.selectTarget(job, groupIndex); target != nil {
 			isBlocked = p.scheduleCopy(job, groupIndex, target) || isBlocked
-		} else {
-			isBlocked = p.scheduleExchange(job, groupIndex) || isBlocked
+			continue
 		}
+		isWaiting, err := p.scheduleRoom(job, groupIndex)
+		if err != nil {
+			return false, err
+		}
+		isBlocked = isBlocked || isWaiting
 	}
-	return isBlocked
+	return isBlocked, nil
+}
+
+// scheduleRoom serves a group with no target, and reports whether the group must wait for that.
+func (p *pass) scheduleRoom(job *job, groupIndex int) (isBlocked bool, _ error) {
+	if p.scheduleExchange(job, groupIndex) {
+		return true, nil
+	}
+	return p.scheduleEvictions(job, groupIndex)
 }
 
 // scheduleExchange frees a site for a group with no legal target. A later scan uses that site.

@@ -120,14 +120,10 @@ func TestUnevenPledgesStayRepairable(t *testing.T) {
 						f.setState(siteNumber, lost)
 					}
 					tasks := f.repairUntilIdle()
-					missingCount, lowerBound := f.countMissingGroups()
+					missingCount, _ := f.countMissingGroups()
 					t.Logf("%d sites lost: %d of %d stripes stay degraded, %d groups are missing, %d were evicted",
 						lostCount, f.countStripes().Degraded, count, missingCount, countMethods(tasks)[copyMethod])
-					require.Equal(t, lowerBound, missingCount, "missing groups after the loss of %d sites", lostCount)
-					// Only at its limit can a region be too small for every placement after a second loss.
-					if lostCount == 1 || filledPercent < 100 {
-						require.Zero(t, missingCount, "missing groups after the loss of %d sites", lostCount)
-					}
+					require.Zero(t, missingCount, "missing groups after the loss of %d sites", lostCount)
 				}
 			})
 		}
@@ -192,6 +188,10 @@ func TestEvictionsOfMixedSizesTerminate(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			pledges := [][]uint64{equalPledges, fallingPledges}[seed%2]
 			f, count := fillRegion(t, pledges, math.MaxInt, func() uint64 { return 1 << (19 + random.IntN(8)) })
+			// Admission leaves enough room, so the pledges fall afterwards.
+			for i, site := range f.loadTable().Sites {
+				f.Directory.Sites[i].PledgeBytes -= (site.PledgeBytes - site.UsedBytes) / 3
+			}
 			f.setState(1, lost)
 			f.setState(2, lost)
 			evictedCount := countMethods(f.repairUntilIdle())[copyMethod]
@@ -215,4 +215,37 @@ func TestEvictionsMakeRoomOnFullDisks(t *testing.T) {
 	require.NoError(t, f.SyncSites())
 	require.Positive(t, countMethods(f.repairUntilIdle())[copyMethod])
 	require.Zero(t, f.countStripes().Degraded)
+}
+
+// Pledges differ by up to 8 times, and the region is full. Half of the cases lose its largest sites.
+func TestFullRegionOfRandomPledgesIsRepairedAfterAnyTwoLosses(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, pledges := rand.New(rand.NewPCG(seed, 1)), make([]uint64, 14)
+			for i := range 6 + random.IntN(9) {
+				pledges[i] = uint64(24 * math.Exp2(3*random.Float64()))
+			}
+			if seed%2 == 0 {
+				slices.Sort(pledges)
+				slices.Reverse(pledges)
+			}
+			f, count := fillRegion(t, pledges, math.MaxInt, getFixedSize)
+			require.Positive(t, count)
+			f.setState(1, lost)
+			f.setState(2, lost)
+			f.repairUntilIdle()
+			require.Zero(t, f.countStripes().Degraded, "%d stripes on pledges %d", count, pledges)
+		})
+	}
+}
+
+func TestDrainsMakeRoomByEvictions(t *testing.T) {
+	f, _ := fillRegion(t, fallingPledges, math.MaxInt, getFixedSize)
+	f.setState(1, pb.SiteState_SITE_STATE_DRAINING)
+	f.setState(2, pb.SiteState_SITE_STATE_DRAINING)
+	f.repairUntilIdle()
+	for _, site := range f.loadTable().Sites[:2] {
+		require.Zero(t, site.UsedBytes, site.Name)
+	}
 }
