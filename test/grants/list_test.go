@@ -2,6 +2,8 @@ package grants
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 
 	"github.com/stretchr/testify/require"
 )
@@ -25,4 +27,13 @@ func checkPipedLists(s *study) {
 		list = test.convert(s.runAsOwner(append(test.listCommand, s.project+":")...).Stdout)
 		require.Equal(s.t, len(awkwardPaths), s.pipeList(list, "project", "remove", s.project))
 	}
+	s.runAsOwner("project", "add", s.project, s.collection+":")
+	output := s.t.TempDir()
+	s.runAsOwner("fetch", s.project+":", output)
+	require.Equal(s.t, len(awkwardPaths), decodeFileCount(s.t, s.runAsOwner("project", "check", s.project, output, "--json").Stdout))
+	path := filepath.Join(output, s.collection, "return\r")
+	require.NoError(s.t, os.WriteFile(path, []byte("RETURN\r"), 0o600))
+	s.RequireExit(s.t, 5, s.GetUserProfile(owner), "project", "check", s.project, output)
+	require.NoError(s.t, os.Remove(path))
+	s.RequireExit(s.t, 3, s.GetUserProfile(owner), "project", "check", s.project, output)
 }

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/format/content"
+)
+
+// CheckDirectory compares the regular files beneath target with those that a fetch has written to
+// directory, and returns the number that are equal. reportFailure, if set, is called for each other one.
+// Unlike a check of the manifest by b3sum, it works for every path.
+func (c *Client) CheckDirectory(
+	ctx context.Context, target Target, directory string, reportFailure func(FileFailure),
+) (fileCount uint64, err error) {
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return 0, err
+	}
+	defer root.Close()
+	failures := &failureSummary{report: reportFailure}
+	for entry, err := range c.List(ctx, target, ListOptions{Recursive: true, Linearizable: true}) {
+		if err != nil || ctx.Err() != nil {
+			return fileCount, cmp.Or(err, ctx.Err())
+		}
+		if entry.Type != TypeFile {
+			continue
+		}
+		if err := checkFile(ctx, root, entry); err != nil {
+			failures.addFailure([]byte(entry.Path), err)
+		} else {
+			fileCount++
+		}
+	}
+	return fileCount, failures.getError(nil)
+}
+
+func checkFile(ctx context.Context, root *os.Root, entry Entry) error {
+	path := filepath.FromSlash(entry.Path)
+	info, err := root.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return errcode.New(errcode.NotFound, "the file is missing")
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular() || uint64(info.Size()) != entry.Size:
+		return errcode.New(errcode.Corrupt, "it has mode %s and %d bytes, expected a file of %d", info.Mode(), info.Size(), entry.Size)
+	}
+	file, err := root.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	hash, err := content.HashFile(ctx, file, entry.Size, content.HashOptions{})
+	if actual := hex.EncodeToString(hash[:]); err == nil && actual != entry.Hash {
+		return errcode.New(errcode.Corrupt, "the file has hash %s, expected %s", actual, entry.Hash)
+	}
+	return err
+}

@@ -1,0 +1,19 @@
+package researcher
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/client"
+)
+
+func (c commands) newProjectCheckCommand() *cobra.Command {
+	var target client.Target
+	return addTagFlag(c.newCommand("check PROJECT DIR", "Compare a download with the manifest", cobra.ExactArgs(2),
+		func(ctx context.Context, user *client.Client, arguments []string) error {
+			target.Name = arguments[0]
+			fileCount, err := user.CheckDirectory(ctx, target, arguments[1], c.printFailure)
+			return c.printFileCount("verified", arguments[0], fileCount, err)
+		}), &target.Tag)
+}
