@@ -61,6 +61,7 @@ func TestRecordLog(t *testing.T) {
 	logs, finalStates := readReplicaLogs(t, getStateDirectories(t, federation, "core"))
 	logs = append(logs, createRestoredLog(t, logs[raftgroup.Access], finalStates[raftgroup.Access]))
 	logs = append(logs, createAdoptionLog(t, finalStates[raftgroup.Durability]))
+	logs = append(logs, createSnapshotLog(t, finalStates[raftgroup.Durability]))
 	for seed := range uint64(simulationSeedCount) {
 		logs = append(logs, createSimulatedLog(t, seed, finalStates[raftgroup.Durability]))
 	}
