@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,7 +26,8 @@ type ProtectOptions struct {
 	ReportProgress func(ProtectResult)
 	// ReportFailure, if set, is called for each entry that could not be saved.
 	ReportFailure func(FileFailure)
-	// ReportWarning, if set, is called for each symbolic link whose target is not in the collection.
+	// ReportWarning, if set, is called for each symbolic link whose target is not in the collection, and for
+	// each entry that the scan leaves out in whole or in part, such as a credential or a growing file.
 	ReportWarning func(FileFailure)
 }
 
@@ -177,8 +179,9 @@ func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection) e
 			for _, failure := range progress.GetFailures() {
 				r.failures.addFailure(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
 			}
-			for _, warning := range progress.GetWarnings() {
-				if warningCount++; r.options.ReportWarning != nil {
+			warningCount += uint64(len(progress.GetWarnings()))
+			for _, warning := range slices.Concat(progress.GetWarnings(), progress.GetOmissions()) {
+				if r.options.ReportWarning != nil {
 					r.options.ReportWarning(FileFailure{Path: string(warning.GetPath()), Err: errcode.FromFailure(warning.GetFailure())})
 				}
 			}

@@ -35,19 +35,25 @@ func TestNetworkFileSystems(t *testing.T) {
 	}
 }
 
-func (c *collection) requireEveryWriteIndexed(server *fileServer) {
-	for version := range 3 {
-		text := fmt.Sprint("version ", version)
-		server.writeFile(c.t, "data", []byte(text))
-		c.runPublish()
-		require.Equal(c.t, text, string(c.RunAsUser(c.t, owner, "cat", c.name+":data").Stdout))
-	}
+func (c *collection) requireWriteIndexed(server *fileServer, text string) {
+	server.writeFile(c.t, "data", []byte(text))
+	c.runPublish()
+	require.Equal(c.t, text, string(c.RunAsUser(c.t, owner, "cat", c.name+":data").Stdout))
 }
 
 func checkAttributeCache(c *collection) {
-	c.requireEveryWriteIndexed(mountFileServer(c.t, c.root, false))
+	server := mountFileServer(c.t, c.root, false)
+	c.requireWriteIndexed(server, "first")
+	c.runPublish() // A read invalidates the cached attributes, and this scan caches them again.
+	c.requireWriteIndexed(server, "second")
 }
-func checkCoarseClock(c *collection) { c.requireEveryWriteIndexed(mountFileServer(c.t, c.root, true)) }
+
+func checkCoarseClock(c *collection) {
+	server := mountFileServer(c.t, c.root, true)
+	for version := range 3 {
+		c.requireWriteIndexed(server, fmt.Sprint("version ", version))
+	}
+}
 
 func checkTape(c *collection) {
 	t, server, profile := c.t, mountFileServer(c.t, c.root, false), c.GetUserProfile(owner)
@@ -64,7 +70,9 @@ func checkTape(c *collection) {
 
 	require.Equal(t, data, c.RunAsUser(t, owner, "cat", c.name+":saved").Stdout)
 	server.writeFile(t, "new", data[2:])
-	for _, command := range [][]string{{"cat", c.name + ":unsaved"}, {"publish", c.root, "--name", c.name}} {
+	for _, command := range [][]string{
+		{"cat", c.name + ":unsaved"}, {"protect", c.name + ":unsaved"}, {"publish", c.root, "--name", c.name},
+	} {
 		result := c.RequireExit(t, 4, profile, append(command, "--timeout", "5s")...)
 		require.Contains(t, string(result.Stderr),
 			"the agent is running, but waits for a file system that is recalling from tape")

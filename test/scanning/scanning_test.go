@@ -4,17 +4,21 @@
 package scanning
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
@@ -28,7 +32,7 @@ func TestPublish(t *testing.T) {
 	for name, check := range map[string]func(*collection){
 		"credentials": checkCredentials, "exclusions": checkExclusions, "snapshots": checkSnapshotDirectories,
 		"directories": checkDirectories, "acl": checkACL, "omissions": checkOmissions, "mtime": checkMtime,
-		"mapping": checkMapping,
+		"mapping": checkMapping, "growing": checkGrowingFile,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -109,6 +113,7 @@ func checkCredentials(c *collection) {
 	c.requirePaths("data", "notes")
 	require.Equal(t, map[string]int{"credential": len(secrets) + 1}, counts)
 	require.Contains(t, warnings, `"copy-of-credentials": skipped because it holds a fedstore credential`)
+	require.Contains(t, string(c.RunAsUser(t, owner, "protect", c.name+":").Stderr), `"backup": skipped because`)
 }
 
 func checkExclusions(c *collection) {
@@ -234,4 +239,26 @@ func checkMapping(c *collection) {
 		c.runPublish()
 		require.Equal(c.t, text, string(c.RunAsUser(c.t, owner, "cat", c.name+":data").Stdout))
 	}
+}
+
+func checkGrowingFile(c *collection) {
+	t := c.t
+	c.runPublish()
+	require.NoError(t, os.WriteFile(c.getPath("log"), simtest.GenerateBytes(1, 3<<20), 0o644))
+	log, err := os.OpenFile(c.getPath("log"), os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	defer log.Close()
+	stopWriting := sync.OnceFunc(timing.RepeatInBackground(time.Millisecond, func() { _, _ = log.WriteString("line\n") }))
+	defer stopWriting()
+	result := c.RunAsUser(t, owner, "protect", c.name+":", "--json")
+	stopWriting()
+	c.runPublish()
+	snapshot := simtest.DecodeLines[struct {
+		ID json.Number `json:"snapshot_id"`
+	}](t, result)[0]
+	saved := c.RunAsUser(t, owner, "cat", c.name+":log", "--snapshot", snapshot.ID.String(), "--source", "durable").Stdout
+	final, err := os.ReadFile(c.getPath("log"))
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, len(saved), 3<<20)
+	require.True(t, bytes.HasPrefix(final, saved))
 }

@@ -342,7 +342,9 @@ type ProtectProgress struct {
 	// Grows with work that the other counts do not show, such as a scan.
 	WorkCount uint64 `protobuf:"varint,51,opt,name=work_count,json=workCount,proto3" json:"work_count,omitempty"`
 	// Symbolic links whose targets are not saved with them; new since the last message.
-	Warnings      []*FileFailure `protobuf:"bytes,52,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []*FileFailure `protobuf:"bytes,52,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Entries whose content the scan leaves out in whole or in part; new since the last message.
+	Omissions     []*FileFailure `protobuf:"bytes,60,rep,name=omissions,proto3" json:"omissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +452,13 @@ func (x *ProtectProgress) GetWorkCount() uint64 {
 func (x *ProtectProgress) GetWarnings() []*FileFailure {
 	if x != nil {
 		return x.Warnings
+	}
+	return nil
+}
+
+func (x *ProtectProgress) GetOmissions() []*FileFailure {
+	if x != nil {
+		return x.Omissions
 	}
 	return nil
 }
@@ -704,7 +713,7 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12&\n" +
-	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\"\xbc\x03\n" +
+	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\"\xf4\x03\n" +
 	"\x0fProtectProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
@@ -721,7 +730,8 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"snapshotId\x12\x1d\n" +
 	"\n" +
 	"work_count\x183 \x01(\x04R\tworkCount\x124\n" +
-	"\bwarnings\x184 \x03(\v2\x18.fedstore.v1.FileFailureR\bwarnings\"z\n" +
+	"\bwarnings\x184 \x03(\v2\x18.fedstore.v1.FileFailureR\bwarnings\x126\n" +
+	"\tomissions\x18< \x03(\v2\x18.fedstore.v1.FileFailureR\tomissions\"z\n" +
 	"\bBlockRun\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
@@ -776,19 +786,20 @@ var file_fedstore_v1_agent_proto_depIdxs = []int32{
 	9,  // 4: fedstore.v1.ProtectProgress.failures:type_name -> fedstore.v1.FileFailure
 	10, // 5: fedstore.v1.ProtectProgress.positions:type_name -> fedstore.v1.Position
 	9,  // 6: fedstore.v1.ProtectProgress.warnings:type_name -> fedstore.v1.FileFailure
-	11, // 7: fedstore.v1.BlockRun.file:type_name -> fedstore.v1.FileVersion
-	4,  // 8: fedstore.v1.ReadOriginRequest.runs:type_name -> fedstore.v1.BlockRun
-	0,  // 9: fedstore.v1.Agent.Publish:input_type -> fedstore.v1.PublishRequest
-	2,  // 10: fedstore.v1.Agent.Protect:input_type -> fedstore.v1.ProtectRequest
-	6,  // 11: fedstore.v1.Agent.GetBlockedRead:input_type -> fedstore.v1.BlockedReadRequest
-	1,  // 12: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
-	3,  // 13: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
-	7,  // 14: fedstore.v1.Agent.GetBlockedRead:output_type -> fedstore.v1.BlockedRead
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 7: fedstore.v1.ProtectProgress.omissions:type_name -> fedstore.v1.FileFailure
+	11, // 8: fedstore.v1.BlockRun.file:type_name -> fedstore.v1.FileVersion
+	4,  // 9: fedstore.v1.ReadOriginRequest.runs:type_name -> fedstore.v1.BlockRun
+	0,  // 10: fedstore.v1.Agent.Publish:input_type -> fedstore.v1.PublishRequest
+	2,  // 11: fedstore.v1.Agent.Protect:input_type -> fedstore.v1.ProtectRequest
+	6,  // 12: fedstore.v1.Agent.GetBlockedRead:input_type -> fedstore.v1.BlockedReadRequest
+	1,  // 13: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
+	3,  // 14: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
+	7,  // 15: fedstore.v1.Agent.GetBlockedRead:output_type -> fedstore.v1.BlockedRead
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_agent_proto_init() }

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
 )
 
@@ -97,6 +99,21 @@ func (r *protectReporter) addLinkWarning(path string, reason error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.addFinding(&r.warnings, path, fmt.Errorf("only the link is saved: %w", reason))
+}
+
+// addOmission names an entry whose content is not saved in full, so that its owner does not delete it.
+func (r *protectReporter) addOmission(path string, kind dataset.OmissionKind) {
+	if !kind.OmitsContent {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	message := proto.CloneOf(r.lastMessage)
+	if message == nil {
+		message = &pb.ProtectProgress{}
+	}
+	message.Omissions = []*pb.FileFailure{{Path: []byte(r.pathPrefix + path), Failure: errcode.ToFailure(errors.New(kind.Message))}}
+	_ = r.stream.Send(message) // A broken stream cancels the scan's context.
 }
 
 func (r *protectReporter) addFinding(findings *[]*pb.FileFailure, path string, err error) {

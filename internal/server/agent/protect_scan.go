@@ -89,6 +89,7 @@ func (j *protectJob) scanInEpoch(ctx context.Context, update indexUpdate, path s
 		reportFailure(path, errWrittenDuringScan)
 		j.queueChange(u.name, path, 0)
 	}}
+	update.job.ReportOmission = j.reporter.addOmission
 	visitPaths := func(paths []string) error {
 		if failed.byteCount > maxFailedPathBytes {
 			return errcode.New(errcode.Other, "the scan could not read over %d paths, so no snapshot is recorded", len(failed.paths))

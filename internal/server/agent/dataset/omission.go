@@ -34,19 +34,26 @@ type OmissionKind struct {
 	Name, Message string
 	// NamesEveryPath is false where a few examples suffice.
 	NamesEveryPath bool
+	// OmitsContent means that bytes at or beneath the path are left out.
+	OmitsContent bool
 }
 
 // OmissionKinds is indexed by the results of Omissions.ListIndexes.
 var OmissionKinds = [OmissionCount]OmissionKind{
-	{"acl", "its ACL is not kept; its mode has the permissions of the owning group, not the ACL's mask", false},
-	{"extended_attributes", "its extended attributes are not kept", false},
-	{"external_link", "the symbolic link leaves the collection; the link is indexed, but not its target", true},
-	{"growing_file", "the file is growing, and is indexed up to the length that the scan found", true},
-	{"special_mode_bits", "its setuid, setgid and sticky bits are not kept", false},
-	{"hard_link", "it has several hard links, each of which is indexed as a separate file", false},
-	{"mtime_out_of_range", "its mtime is outside the years 1678 to 2262, and is indexed as the nearest limit", false},
-	{"credential", "skipped because it holds a fedstore credential, key or metadata backup", true},
-	{"snapshot_directory", "skipped because it holds file system snapshots; one of them can be published", false},
+	{Name: "acl", Message: "its ACL is not kept; its mode has the permissions of the owning group, not the ACL's mask"},
+	{Name: "extended_attributes", Message: "its extended attributes are not kept"},
+	{Name: "external_link", NamesEveryPath: true,
+		Message: "the symbolic link leaves the collection; the link is indexed, but not its target"},
+	{Name: "growing_file", NamesEveryPath: true, OmitsContent: true,
+		Message: "the file is growing, and is indexed up to the length that the scan found"},
+	{Name: "special_mode_bits", Message: "its setuid, setgid and sticky bits are not kept"},
+	{Name: "hard_link", Message: "it has several hard links, each of which is indexed as a separate file"},
+	{Name: "mtime_out_of_range",
+		Message: "its mtime is outside the years 1678 to 2262, and is indexed as the nearest limit"},
+	{Name: "credential", NamesEveryPath: true, OmitsContent: true,
+		Message: "skipped because it holds a fedstore credential, key or metadata backup"},
+	{Name: "snapshot_directory", OmitsContent: true,
+		Message: "skipped because it holds file system snapshots; one of them can be published"},
 }
 
 // ListIndexes iterates over the bit positions of o.
