@@ -29,6 +29,10 @@ func (f *federation) ResolveFetch(ctx context.Context, request *pb.ResolveFetchR
 	return f.catalog.ResolveFetch(ctx, request)
 }
 
+func (f *federation) GetName(ctx context.Context, name string) (*pb.NameInfo, error) {
+	return f.catalog.GetName(ctx, &pb.GetNameRequest{Name: name, Consistency: &pb.Consistency{Linearizable: true}})
+}
+
 func (f *federation) IsSiteDown(site string) bool {
 	state := f.profile.Trust.GetSite(site).GetState()
 	return state == pb.SiteState_SITE_STATE_UNREACHABLE || state == pb.SiteState_SITE_STATE_LOST

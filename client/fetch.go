@@ -45,8 +45,17 @@ type FetchOptions struct {
 	// if set, selects one by its ID.
 	At         time.Time
 	SnapshotID uint64
-	// Overwrite replaces existing files that differ.
+	// Overwrite replaces existing entries that differ, a directory with everything in it, and corrects
+	// modes and modification times.
 	Overwrite bool
+	// PreserveModes ignores the umask, which otherwise applies to the entries of a project.
+	PreserveModes bool
+	// ReportRecheck, if set, is called when an update overtakes the fetch of a project. Every entry is
+	// then checked against the new version, and the earlier failures and leftovers are void.
+	ReportRecheck func(error)
+	// ReportLeftover, if set, is called, concurrently, for each entry in a fetched directory of a project
+	// that the version lacks and that this call did not write.
+	ReportLeftover func(path string)
 	// ReportProgress, if set, is called periodically with the totals so far.
 	ReportProgress func(FetchResult)
 	// ReportFailure, if set, is called for each entry that fails.
@@ -84,6 +93,8 @@ func toFetchResult(counters *fetch.Counters) FetchResult {
 // Fetch writes each entry of target to outputDirectory, under its full path in target.Name, with its
 // mode and modification time. A file appears under that name only when complete and verified, and
 // nothing is written through a symbolic link. Fetch skips correct files and resumes partial ones.
+// Without an error, all entries are on the disk and of one project version. A project that changes
+// four times during the call gives KindCorrupt.
 //
 // If some entries fail, the others are completed. The error then has the kind that the failures
 // share, or KindOther. The result is valid even with an error.
@@ -109,6 +120,18 @@ func (c *Client) Fetch(ctx context.Context, target Target, outputDirectory strin
 		ReportWarning: func(path []byte, err error) {
 			if options.ReportWarning != nil {
 				options.ReportWarning(FileFailure{Path: string(path), Err: err})
+			}
+		},
+		PreserveModes: options.PreserveModes,
+		ReportRecheck: func(cause error) {
+			failures.count = 0
+			if options.ReportRecheck != nil {
+				options.ReportRecheck(cause)
+			}
+		},
+		ReportLeftover: func(path []byte) {
+			if options.ReportLeftover != nil {
+				options.ReportLeftover(string(path))
 			}
 		},
 	})

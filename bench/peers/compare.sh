@@ -7,8 +7,8 @@
 # unshaped: CPU time of clients plus servers, without proxies.
 #
 # Each row gives wall time, CPU time, the CPU time of the machine's kernel threads, which write back
-# the page cache, and after a write the stored bytes per byte. A write ends with a sync of the file
-# system, and a restore starts with its stored files evicted from the page cache. Use an idle machine.
+# the page cache, and after a write the stored bytes per byte. Every operation ends with a sync of the
+# file system, and a restore starts with its stored files evicted from the page cache. Use an idle machine.
 #
 # Needs jq, socat, restic, rclone (1.60 is too old), minio, openssl and python3, and `make build`.
 # The environment sets FEDSTORE, TMPDIR, LARGE_MIB (default 1024), SMALL_COUNT (default 50000) and
@@ -76,7 +76,7 @@ measure() {
 	sync -f .
 	list_kernel_ticks >kernel-ticks
 	cpu_before=$(get_cpu_seconds)
-	times=$({ time "${@:3}" >command.log 2>&1; } 2>&1) || { cat command.log >&2; exit 1; }
+	times=$({ time { "${@:3}" && sync -f .; } >command.log 2>&1; } 2>&1) || { cat command.log >&2; exit 1; }
 	awk -v before="$cpu_before" -v after="$(get_cpu_seconds)" -v row="$shape $operation $peer $times" 'BEGIN {
 		split(row, field); printf "%-6s %-6s %-18s %7.2f s %7.2f CPU-s", field[1], field[2], field[3], field[4], field[5] + field[6] + after - before }'
 	list_kernel_ticks | awk -v hertz="$(getconf CLK_TCK)" '
@@ -128,7 +128,7 @@ connect_sites() {
 	wait_for_port "$host" "$3"
 }
 
-write_fedstore() { run_as $origin-user publish "data/$shape" --name "$shape" && run_as $origin-user protect "$shape:" && sync -f .; }
+write_fedstore() { run_as $origin-user publish "data/$shape" --name "$shape" && run_as $origin-user protect "$shape:"; }
 
 measure_fedstore() {
 	mapfile -t measured_pids < <(jq '.sites[].processes[].pid' status.json)
@@ -149,7 +149,7 @@ write_restic() {
 		(cd data && restic -r "$repository" -o rest.connections=16 backup --no-scan --compression off --read-concurrency 8 "$shape") &
 		pids+=($!)
 	done
-	wait_for_all "${pids[@]}" && sync -f .
+	wait_for_all "${pids[@]}"
 }
 
 # measure_restic SITE... writes one encrypted copy to each site at once.
@@ -208,7 +208,7 @@ copy_s3() {
 	rclone copy "$@" --transfers 32 --checkers 32 --no-check-dest --s3-chunk-size 16M --s3-no-head --s3-no-check-bucket \
 		--use-server-modtime --s3-disable-checksum --s3-use-unsigned-payload true
 }
-write_minio() { copy_s3 "data/$shape" :s3:bucket && sync -f .; }
+write_minio() { copy_s3 "data/$shape" :s3:bucket; }
 
 # measure_minio http|https uses one process with Reed-Solomon 8+2 over ten directories.
 measure_minio() {

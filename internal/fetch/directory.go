@@ -1,16 +1,16 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"runtime"
-	"slices"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/fetch/destination"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/pack"
@@ -26,6 +26,8 @@ const (
 	maxActiveWeight = 3 * maxJobWeight
 	// maxActiveJobCount bounds the running jobs, and so the open files and connections.
 	maxActiveJobCount = 16
+	// maxRecheckCount bounds the further project versions against which one fetch checks its files.
+	maxRecheckCount = 3
 )
 
 // DirectoryRequest describes a fetch into a directory.
@@ -34,7 +36,14 @@ type DirectoryRequest struct {
 	Source          Source
 	OutputDirectory string
 	Overwrite       bool
-	Counters        *Counters
+	// PreserveModes ignores the umask, which otherwise applies to the entries of a project.
+	PreserveModes bool
+	Counters      *Counters
+	// ReportRecheck, if set, is called when the project has changed. Earlier reports are then void.
+	ReportRecheck func(error)
+	// ReportLeftover, if set, is called, concurrently, for each entry of a project's directories that the
+	// fetched version lacks and that the fetch did not write.
+	ReportLeftover func(path []byte)
 	// ReportFailure is called, concurrently, for each entry that fails.
 	ReportFailure func(path []byte, err error)
 	// ReportFallback, if set, is called once, when an origin fails and durable copies replace it.
@@ -43,16 +52,22 @@ type DirectoryRequest struct {
 	ReportWarning func(path []byte, err error)
 }
 
-// directoryFetch divides a listing into jobs.
+// directoryFetch divides the listing of one version into jobs.
 type directoryFetch struct {
 	*transfer
-	request DirectoryRequest
-	output  *destination.Root
-	active  *semaphore.Weighted
-	running sync.WaitGroup
+	request   DirectoryRequest
+	output    *destination.Root
+	tree      *destination.Tree
+	isAborted func() bool
+	// suspectsUpdate is set after a failure that a project update may have caused.
+	suspectsUpdate atomic.Bool
+	active         *semaphore.Weighted
+	running        sync.WaitGroup
 	// next is the job that is being filled, and nextWeight the weight of its files.
 	next       *job
 	nextWeight int64
+	// nextDirectories holds the result of AddEntry for each entry of next.
+	nextDirectories []*destination.Directory
 	// originals is used only by the goroutine that reads the listing.
 	originals    originalTable
 	hasBaseEntry bool
@@ -60,50 +75,102 @@ type directoryFetch struct {
 
 // FetchDirectory writes each entry of the query beneath the output directory, which it creates
 // once the query has been authorized. Its error concerns the fetch as a whole: it is nil if only
-// single entries failed.
-func (e *Engine) FetchDirectory(ctx context.Context, request DirectoryRequest) error {
-	ctx, abort := context.WithCancelCause(ctx)
-	defer abort(nil)
-	d := &directoryFetch{
-		transfer: &transfer{Engine: e, query: request.Query, source: request.Source, counters: request.Counters, abort: abort},
-		request:  request, active: semaphore.NewWeighted(maxActiveWeight),
+// single entries failed. All other entries are then on the disk, and of one project version.
+func (e *Engine) FetchDirectory(ctx context.Context, request DirectoryRequest) (err error) {
+	var output *destination.Root
+	var fallbackOnce sync.Once
+	progress := &watchdog.Clock{}
+	for recheckCount := 0; ; recheckCount++ {
+		d := &directoryFetch{
+			transfer: &transfer{
+				Engine: e, query: request.Query, source: request.Source, counters: request.Counters, progress: progress,
+			},
+			request: request, output: output, active: semaphore.NewWeighted(maxActiveWeight),
+		}
+		if request.ReportFallback != nil {
+			d.reportFallback = func(err error) { fallbackOnce.Do(func() { request.ReportFallback(err) }) }
+		}
+		err = d.fetchVersion(ctx)
+		output = d.output
+		if !isOvertaken(err) || recheckCount == maxRecheckCount {
+			break
+		}
+		request.Counters.resetListing()
+		if request.ReportRecheck != nil {
+			request.ReportRecheck(err)
+		}
 	}
-	if request.ReportFallback != nil {
-		var once sync.Once
-		d.reportFallback = func(err error) { once.Do(func() { request.ReportFallback(err) }) }
+	if output != nil {
+		err = cmp.Or(err, output.Close())
 	}
-	d.next = d.newJob(nil)
-	err := d.listPages(ctx, e.timeout, nil, func(page *pb.FetchPage) error { return d.addPage(ctx, page) })
-	if err == nil {
-		d.next.isLast = true
-		err = errors.Join(d.openOutput(), d.startJob(ctx))
-	}
-	d.running.Wait()
-	if d.output != nil {
-		d.output.Close()
-	}
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
+	if isOvertaken(err) {
+		return fmt.Errorf("%w, after %d earlier changes; the output directory may mix versions", err, maxRecheckCount)
+	} else if destination.IsFatal(err) {
+		return fmt.Errorf("output directory %q: %w", request.OutputDirectory, err)
 	}
 	return err
 }
 
-func (d *directoryFetch) openOutput() (err error) {
+// fetchVersion lists the query once, and writes its entries.
+func (d *directoryFetch) fetchVersion(ctx context.Context) error {
+	ctx, d.abort = context.WithCancelCause(ctx)
+	defer d.abort(nil)
+	d.isAborted = func() bool { return ctx.Err() != nil }
+	name := d.query.GetName()
+	d.pin = &VersionPin{Name: name, GetName: func(ctx context.Context) (*pb.NameInfo, error) {
+		return d.federation.GetName(ctx, name)
+	}}
+	d.next = d.newJob(nil)
+	err := d.listPages(ctx, d.timeout, &pb.ResolveFetchRequest{IncludeParentDirectories: true},
+		func(page *pb.FetchPage) error { return d.addPage(ctx, page) })
+	if err == nil {
+		d.next.isLast = true
+		err = d.openTree(ctx)
+	}
+	if err == nil {
+		err = d.startJob(ctx)
+	}
+	if err == nil {
+		d.tree.EndListing()
+	} else if isOvertaken(err) {
+		d.abort(err)
+	}
+	d.running.Wait()
+	if d.tree != nil {
+		d.tree.Close()
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if err == nil && d.pin.IsProject() && d.suspectsUpdate.Load() {
+		if err := d.markOvertaken(d.pin.checkCurrentVersion(ctx, d.getIdleTimeout())); isOvertaken(err) {
+			return err
+		}
+	}
+	return err
+}
+
+// openTree opens the output directory at the first page.
+func (d *directoryFetch) openTree(ctx context.Context) (err error) {
+	isProject := d.pin.IsProject()
 	if d.output == nil {
-		d.output, err = destination.Open(d.request.OutputDirectory, destination.Options{Overwrite: d.request.Overwrite})
+		d.output, err = destination.Open(d.request.OutputDirectory, destination.Options{
+			Overwrite: d.request.Overwrite, AppliesUmask: isProject && !d.request.PreserveModes, RecordsWrites: isProject,
+			LockTimeout: d.timeout, Progress: d.progress,
+		})
+	}
+	if err == nil && d.tree == nil {
+		options := destination.TreeOptions{Path: d.query.GetPath(), ReportFailure: d.reportPathFailure}
+		if isProject {
+			options.ReportLeftover = d.request.ReportLeftover
+		}
+		d.tree = d.output.NewTree(ctx, options)
 	}
 	return err
 }
 
 func (d *directoryFetch) newJob(startAfter []byte) *job {
 	return &job{transfer: d.transfer, startAfter: startAfter, manifests: map[uint64]*pb.Stripe{}, reportFailure: d.reportFailure}
-}
-
-func (d *directoryFetch) reportFailure(f *file, err error) {
-	if !errors.Is(err, context.Canceled) {
-		d.counters.FailedCount.Add(1)
-		d.request.ReportFailure(f.entry.GetPath(), err)
-	}
 }
 
 // indexPage returns the collections and stripes of page by ID.
@@ -119,7 +186,7 @@ func indexPage(page *pb.FetchPage) (map[uint64]*pb.Collection, map[uint64]*pb.St
 }
 
 func (d *directoryFetch) addPage(ctx context.Context, page *pb.FetchPage) error {
-	if err := d.openOutput(); err != nil {
+	if err := d.openTree(ctx); err != nil {
 		return err
 	}
 	collections, stripes := indexPage(page)
@@ -127,96 +194,69 @@ func (d *directoryFetch) addPage(ctx context.Context, page *pb.FetchPage) error 
 		if !d.checkSnapshotEntry(entry) {
 			continue
 		}
-		version := entry.GetFile()
-		f := newFile(entry, collections[version.GetCollectionId()], d.source, 0, content.GetBlockCount(version.GetSize()))
-		if d.nextWeight >= maxJobWeight || d.nextWeight >= minJobWeight && !sharesStripe(d.next.files[len(d.next.files)-1], f) {
+		if d.nextWeight >= maxJobWeight || d.nextWeight >= minJobWeight && !d.next.sharesStripe(entry) {
 			if err := d.startJob(ctx); err != nil {
 				return err
 			}
 		}
+		version := entry.GetFile()
+		parent, err := d.tree.AddEntry(entry.GetPath(), version)
+		if err != nil {
+			d.reportPathFailure(entry.GetPath(), err)
+			continue
+		}
+		d.nextDirectories = append(d.nextDirectories, parent)
+		d.nextWeight += int64(1 + len(entry.GetPath())/512)
+		if destination.IsDirectory(version) {
+			continue
+		}
+		f := newFile(entry, collections[version.GetCollectionId()], d.source, 0, content.GetBlockCount(version.GetSize()))
+		f.parent = parent
 		d.next.files = append(d.next.files, f)
-		d.nextWeight += int64(1 + len(entry.GetPath())/512 + len(entry.GetExtents())/8 + len(f.received)/128)
+		d.nextWeight += int64(len(entry.GetExtents())/8 + len(f.received)/128)
 		for _, extent := range entry.GetExtents() {
 			if id := extent.GetStripeId(); d.next.manifests[id] == nil {
 				d.next.manifests[id], d.next.keyEpochs = stripes[id], d.next.keyEpochs.addPage(page)
 				d.nextWeight += 8
 			}
 		}
-		if version.GetType() != pb.EntryType_ENTRY_TYPE_DIRECTORY {
-			d.counters.PlannedFileCount.Add(1)
-			d.counters.PlannedBytes.Add(version.GetSize())
-		}
+		d.counters.PlannedFileCount.Add(1)
+		d.counters.PlannedBytes.Add(version.GetSize())
 	}
 	return nil
 }
 
-// sharesStripe reports whether next starts in the stripe where previous ends.
-func sharesStripe(previous, next *file) bool {
-	extents := previous.entry.GetExtents()
-	return previous.hasFallback() && next.hasFallback() && extents[len(extents)-1].GetStripeId() == next.entry.GetExtents()[0].GetStripeId()
+// sharesStripe reports whether next may start in the stripe where the job's last file ends.
+func (j *job) sharesStripe(next *pb.Entry) bool {
+	if len(j.files) == 0 || !j.files[len(j.files)-1].hasFallback() {
+		return false
+	}
+	previous, following := j.files[len(j.files)-1].entry.GetExtents(), next.GetExtents()
+	return destination.IsDirectory(next.GetFile()) ||
+		len(following) > 0 && previous[len(previous)-1].GetStripeId() == following[0].GetStripeId()
 }
 
 // startJob runs d.next as soon as there is room for it.
 func (d *directoryFetch) startJob(ctx context.Context) error {
 	started, weight := d.next, min(max(d.nextWeight, maxActiveWeight/maxActiveJobCount), maxActiveWeight)
-	if len(started.files) == 0 {
-		return nil
-	}
 	if err := d.active.Acquire(ctx, weight); err != nil {
 		return err
 	}
-	d.next, d.nextWeight = d.newJob(started.files[len(started.files)-1].entry.GetPath()), 0
+	startAfter, directories := started.startAfter, d.nextDirectories
+	if len(started.files) > 0 {
+		startAfter = started.files[len(started.files)-1].entry.GetPath()
+	}
+	d.next, d.nextWeight, d.nextDirectories = d.newJob(startAfter), 0, nil
 	finished := make(chan struct{})
-	duplicates := d.originals.findDuplicates(started.files, finished)
+	originals, duplicates := d.originals.splitDuplicates(started.files, finished)
 	d.running.Go(func() {
 		defer d.active.Release(weight)
-		d.prepareFiles(ctx, started.files)
-		files := started.files
-		started.files = slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.sink == nil || duplicates[f] != nil })
-		started.fetchFiles(ctx)
+		d.writeFiles(ctx, started, originals)
 		close(finished)
-		started.files = slices.DeleteFunc(files, func(f *file) bool {
-			return f.sink == nil || duplicates[f] == nil || d.copyDuplicate(ctx, f, duplicates[f])
-		})
-		if len(started.files) > 0 {
-			started.fetchFiles(ctx)
+		d.writeFiles(ctx, started, duplicates)
+		for _, directory := range directories {
+			directory.Release()
 		}
 	})
 	return nil
-}
-
-// prepareFiles gives a sink to each file that must be written, and counts the others.
-func (d *directoryFetch) prepareFiles(ctx context.Context, files []*file) {
-	var nextIndex atomic.Int64
-	var workers sync.WaitGroup
-	for range min(len(files), runtime.GOMAXPROCS(0), 4) {
-		workers.Go(func() {
-			for i := nextIndex.Add(1) - 1; i < int64(len(files)) && ctx.Err() == nil; i = nextIndex.Add(1) - 1 {
-				d.prepareFile(ctx, files[i])
-			}
-		})
-	}
-	workers.Wait()
-}
-
-func (d *directoryFetch) prepareFile(ctx context.Context, f *file) {
-	version := f.entry.GetFile()
-	output, err := d.output.Prepare(ctx, destination.Request{
-		Path: f.entry.GetPath(), Version: version, ReportProgress: d.progress.ReportProgress,
-		ReportPresent: func(blockIndex uint64) {
-			f.markReceived(blockIndex)
-			d.counters.PresentBytes.Add(content.BlockSize)
-		},
-	})
-	switch {
-	case err != nil:
-		d.reportFailure(f, err)
-	case output != nil:
-		f.sink = output
-	case version.GetType() != pb.EntryType_ENTRY_TYPE_DIRECTORY:
-		// The listing that named this file was itself authorized.
-		d.countComplete(version)
-		d.counters.SkippedCount.Add(1)
-		d.counters.PresentBytes.Add(version.GetSize())
-	}
 }

@@ -18,7 +18,8 @@ const (
 
 // original is the first file of a fetch with some content.
 type original struct {
-	path []byte
+	parent *destination.Directory
+	path   []byte
 	// finished is closed when the file is complete or has failed.
 	finished <-chan struct{}
 }
@@ -29,41 +30,45 @@ type originalTable struct {
 	originals *cache.Cache[content.Hash, *original]
 }
 
-// findDuplicates returns the original of each duplicate among files, and remembers the other files.
-func (t *originalTable) findDuplicates(files []*file, finished <-chan struct{}) map[*file]*original {
-	duplicates := map[*file]*original{}
+// splitDuplicates sets the original of each duplicate among files, and remembers the other files.
+func (t *originalTable) splitDuplicates(files []*file, finished <-chan struct{}) (originals, duplicates []*file) {
 	for _, f := range files {
-		version := f.entry.GetFile()
-		hasSource := f.originErr == nil || f.durableErr == nil
-		if !hasSource || version.GetType() != pb.EntryType_ENTRY_TYPE_FILE || version.GetSize() < minDuplicateSize || len(version.GetHash()) != content.HashSize {
-			continue
+		if f.original = t.findOriginal(f, finished); f.original != nil {
+			duplicates = append(duplicates, f)
+		} else {
+			originals = append(originals, f)
 		}
-		hash := content.Hash(version.GetHash())
-		if first, isDuplicate := t.originals.Get(hash); isDuplicate {
-			duplicates[f] = first
-			continue
-		}
-		if t.originals == nil {
-			t.originals = cache.New[content.Hash, *original](maxOriginalCount)
-		}
-		t.originals.Set(hash, &original{path: f.entry.GetPath(), finished: finished})
 	}
-	return duplicates
+	return originals, duplicates
+}
+
+func (t *originalTable) findOriginal(f *file, finished <-chan struct{}) *original {
+	version := f.entry.GetFile()
+	hasSource := f.originErr == nil || f.durableErr == nil
+	if !hasSource || version.GetType() != pb.EntryType_ENTRY_TYPE_FILE || version.GetSize() < minDuplicateSize || len(version.GetHash()) != content.HashSize {
+		return nil
+	}
+	hash := content.Hash(version.GetHash())
+	if first, isDuplicate := t.originals.Get(hash); isDuplicate {
+		return first
+	}
+	if t.originals == nil {
+		t.originals = cache.New[content.Hash, *original](maxOriginalCount)
+	}
+	t.originals.Set(hash, &original{parent: f.parent, path: f.entry.GetPath(), finished: finished})
+	return nil
 }
 
 // copyDuplicate completes f from the local copy of its original, and reports whether it could. The
 // listing that named f was authorized, as for a skipped file.
-func (d *directoryFetch) copyDuplicate(ctx context.Context, f *file, first *original) bool {
-	<-first.finished
+func (d *directoryFetch) copyDuplicate(ctx context.Context, f *file) bool {
+	<-f.original.finished
 	// The transfer that follows a failure reports any cause that persists.
-	if f.sink.(*destination.File).CopyFrom(ctx, first.path) != nil {
-		if ctx.Err() == nil {
-			f.sink.Discard()
-			f.clearBlocks()
-		}
+	if f.output.CopyFrom(ctx, f.original.parent, f.original.path) != nil {
+		f.output.Discard()
+		f.clearBlocks()
 		return false
 	}
-	d.countComplete(f.entry.GetFile())
-	d.counters.PresentBytes.Add(min(f.missingCount*content.BlockSize, f.entry.GetFile().GetSize()))
+	d.counters.PresentBytes.Add(f.entry.GetFile().GetSize() - f.presentSize)
 	return true
 }

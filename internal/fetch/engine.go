@@ -38,6 +38,8 @@ type PageStream interface {
 // Federation is the set of calls that a fetch makes. Each is authorized by the node that serves it.
 type Federation interface {
 	ResolveFetch(ctx context.Context, request *pb.ResolveFetchRequest) (PageStream, error)
+	// GetName is linearizable.
+	GetName(ctx context.Context, name string) (*pb.NameInfo, error)
 	// OpenOrigin returns the response of the collection's agent. failureCount is the number of
 	// earlier failures of that agent, and selects among its gateways.
 	OpenOrigin(ctx context.Context, collection *pb.Collection, failureCount int, request *pb.ReadOriginRequest) (io.ReadCloser, error)
@@ -102,18 +104,29 @@ type Counters struct {
 	OriginBytes, DurableBytes, PresentBytes atomic.Uint64
 }
 
+// resetListing clears the totals that the next listing counts again.
+func (c *Counters) resetListing() {
+	for _, counter := range []*atomic.Uint64{
+		&c.PlannedFileCount, &c.PlannedBytes, &c.FileCount, &c.TotalBytes, &c.SkippedCount, &c.FailedCount, &c.PresentBytes,
+	} {
+		counter.Store(0)
+	}
+}
+
 // transfer is the state that the jobs of one Fetch or Read share.
 type transfer struct {
 	*Engine
 	query    *pb.ResolveFetchRequest
 	source   Source
 	counters *Counters
-	progress watchdog.Clock
+	progress *watchdog.Clock
+	// pin is nil for a read of one file, whose version does not depend on later pages.
+	pin *VersionPin
 	// bypassesWindows is set for a read of one block that smallReads has admitted.
 	bypassesWindows bool
 	// reportFallback, if set, receives the failure of an agent whose files have durable copies.
 	reportFallback func(error)
-	// abort ends all jobs, because the reader has lost access.
+	// abort ends all jobs, because the reader has lost access, the project has changed or the disk is full.
 	abort context.CancelCauseFunc
 	// hasStalled is set from the timeout of a job until the next block arrives. Meanwhile jobs try
 	// each source once, so that a long listing does not multiply the timeout.

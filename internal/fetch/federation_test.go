@@ -48,6 +48,10 @@ type fakeFederation struct {
 	// authorize, if set, is called for each request, with the file of a fragment read.
 	authorize func(call string, file *pb.FileVersion) error
 
+	// version is empty for a collection. omitsVersion makes the core one of federation version 1.
+	version      *pb.ListingVersion
+	omitsVersion bool
+
 	mutex      sync.Mutex
 	callCounts map[string]int
 }
@@ -55,7 +59,7 @@ type fakeFederation struct {
 func newFakeFederation() *fakeFederation {
 	return &fakeFederation{
 		data: map[string][]byte{}, served: map[string][]byte{}, stripes: map[uint64]*stripetest.Stripe{},
-		seed: pack.NewSeed(), callCounts: map[string]int{}, layout: &pb.Layout{DataGroupCount: 4, DataFragmentCount: 2},
+		version: &pb.ListingVersion{}, seed: pack.NewSeed(), callCounts: map[string]int{}, layout: &pb.Layout{DataGroupCount: 4, DataFragmentCount: 2},
 	}
 }
 
@@ -146,34 +150,47 @@ func (f *fakeFederation) beginCall(call string, file *pb.FileVersion) error {
 
 type fakePageStream struct {
 	federation *fakeFederation
-	entries    []*pb.Entry
+	request    *pb.ResolveFetchRequest
 }
 
 func (s *fakePageStream) Recv() (*pb.FetchPage, error) {
 	if err := s.federation.beginCall("page", nil); err != nil {
 		return nil, err
 	}
-	if len(s.entries) == 0 {
-		return nil, io.EOF
-	}
+	f, request := s.federation, s.request
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	page := &pb.FetchPage{
-		Entries:     s.entries[:min(len(s.entries), 100)],
 		Collections: []*pb.Collection{{Id: 1, AgentSite: "origin", AgentName: "agent"}, {Id: 2, AgentSite: "other", AgentName: "agent"}},
 	}
-	for _, stripe := range s.federation.stripes {
+	if !f.omitsVersion {
+		if request.Version != nil && request.Version.ItemVersion != f.version.ItemVersion {
+			return nil, errcode.New(errcode.Corrupt, "the project changed")
+		}
+		page.Version, request.Version = f.version, f.version
+	}
+	for _, entry := range f.entries {
+		if len(page.Entries) < 100 && names.IsWithin(entry.Path, request.Path) && bytes.Compare(entry.Path, request.StartAfter) > 0 {
+			page.Entries, request.StartAfter = append(page.Entries, entry), entry.Path
+		}
+	}
+	if len(page.Entries) == 0 {
+		return nil, io.EOF
+	}
+	for _, stripe := range f.stripes {
 		page.Stripes = append(page.Stripes, stripe.Manifest)
 	}
-	s.entries = s.entries[len(page.Entries):]
 	return page, nil
 }
 
 func (f *fakeFederation) ResolveFetch(_ context.Context, request *pb.ResolveFetchRequest) (PageStream, error) {
-	err := f.beginCall("resolve", nil)
+	return &fakePageStream{federation: f, request: request}, f.beginCall("resolve", nil)
+}
+
+func (f *fakeFederation) GetName(context.Context, string) (*pb.NameInfo, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return &fakePageStream{federation: f, entries: slices.DeleteFunc(slices.Clone(f.entries), func(entry *pb.Entry) bool {
-		return !names.IsWithin(entry.GetPath(), request.GetPath()) || bytes.Compare(entry.GetPath(), request.GetStartAfter()) <= 0
-	})}, err
+	return &pb.NameInfo{Project: &pb.Project{Id: f.version.ProjectId, ItemVersion: f.version.ItemVersion}}, nil
 }
 
 func (*fakeFederation) IsSiteDown(string) bool { return false }

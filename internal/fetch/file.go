@@ -27,6 +27,7 @@ type file struct {
 	entry      *pb.Entry
 	collection *pb.Collection
 	sink       sink
+	outputState
 	// The blocks [firstBlock, endBlock) are requested.
 	firstBlock, endBlock uint64
 
@@ -54,13 +55,21 @@ var (
 
 func newFile(entry *pb.Entry, collection *pb.Collection, source Source, firstBlock, endBlock uint64) *file {
 	f := &file{entry: entry, collection: collection, firstBlock: firstBlock, endBlock: endBlock}
+	f.resetTransfer(source)
+	return f
+}
+
+// resetTransfer makes every block missing, and every permitted source untried.
+func (f *file) resetTransfer(source Source) {
+	entry := f.entry
 	f.clearBlocks()
+	f.originErr, f.sinkErr, f.isComplete, f.hasRestarted = nil, nil, false, false
 	switch {
 	case source == SourceDurable:
 		f.originErr = errSourceExcluded
 	case entry.GetSuperseded():
 		f.originErr = errSuperseded
-	case collection == nil:
+	case f.collection == nil:
 		f.originErr = fmt.Errorf("the listing omits collection %d", entry.GetFile().GetCollectionId())
 	}
 	if source == SourceOrigin {
@@ -68,7 +77,6 @@ func newFile(entry *pb.Entry, collection *pb.Collection, source Source, firstBlo
 	} else {
 		f.durableErr = validateExtents(entry)
 	}
-	return f
 }
 
 // validateExtents returns an error unless the entry's extents cover its blocks in order.
@@ -180,6 +188,9 @@ func (j *job) deliverBlock(f *file, blockIndex uint64, data []byte, sourceBytes 
 	j.progress.ReportProgress()
 	if err != nil {
 		f.recordError(&f.sinkErr, err)
+		if destination.IsFatal(err) {
+			j.abort(err)
+		}
 		return
 	}
 	sourceBytes.Add(uint64(len(data)))
@@ -198,13 +209,5 @@ func (j *job) deliverBlock(f *file, blockIndex uint64, data []byte, sourceBytes 
 		f.sinkErr = err
 	default:
 		f.isComplete = true
-		j.countComplete(f.entry.GetFile())
-	}
-}
-
-func (t *transfer) countComplete(version *pb.FileVersion) {
-	if version.GetType() != pb.EntryType_ENTRY_TYPE_DIRECTORY {
-		t.counters.FileCount.Add(1)
-		t.counters.TotalBytes.Add(version.GetSize())
 	}
 }

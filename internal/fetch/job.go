@@ -9,10 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/fetch/destination"
 )
 
 // maxDenialRetryCount bounds the passes that repeat a denied fragment read. A store checks one file
@@ -100,9 +103,10 @@ func (j *job) removeFinishedFiles() {
 	})
 }
 
-// failFile keeps the partial file only if a later fetch can resume it.
+// failFile keeps the partial file only if a later fetch can resume it, and the disk has room for it.
 func (j *job) failFile(f *file, err error) {
-	if code := errcode.Get(err); code == errcode.Unavailable || code == errcode.Other {
+	code := errcode.Get(err)
+	if (code == errcode.Unavailable || code == errcode.Other || isOvertaken(err)) && !destination.IsFatal(err) {
 		f.sink.Suspend()
 	} else {
 		f.sink.Discard()
@@ -129,11 +133,11 @@ func (f *file) needsRefresh() bool {
 var errEndOfRange = errors.New("end of the requested part of the listing")
 
 // refreshListing resolves the job's paths again. It takes the current manifests and key epoch, which
-// repair and resharing change, and ends the transfer if the reader has lost access altogether. The
-// versions that the job transfers never change.
+// repair and resharing change, and ends the transfer if the reader has lost access altogether or the
+// project has changed. The versions that the job transfers never change.
 func (j *job) refreshListing() {
 	listed, manifests, remaining := map[*file]bool{}, maps.Clone(j.manifests), j.files
-	err := j.listPages(j.ctx, j.getIdleTimeout(), j.startAfter, func(page *pb.FetchPage) error {
+	err := j.listPages(j.ctx, j.getIdleTimeout(), &pb.ResolveFetchRequest{StartAfter: j.startAfter}, func(page *pb.FetchPage) error {
 		for _, stripe := range page.GetStripes() {
 			manifests[stripe.GetId()] = stripe
 		}
@@ -150,7 +154,7 @@ func (j *job) refreshListing() {
 		}
 		return nil
 	})
-	if errcode.IsRefusal(err) {
+	if errcode.IsRefusal(err) || isOvertaken(err) {
 		j.abort(err)
 	}
 	if err != nil && !errors.Is(err, errEndOfRange) {
@@ -168,21 +172,51 @@ func (j *job) refreshListing() {
 	}
 }
 
-// listPages passes the pages of the transfer's listing to visit, and resumes a broken stream.
-func (t *transfer) listPages(ctx context.Context, timeout time.Duration, startAfter []byte, visit func(*pb.FetchPage) error) error {
+// listPages passes the pages of the transfer's query, merged with request, to visit. It resumes a
+// broken stream.
+func (t *transfer) listPages(
+	ctx context.Context, timeout time.Duration, request *pb.ResolveFetchRequest, visit func(*pb.FetchPage) error,
+) error {
+	proto.Merge(request, t.query)
 	open := func(ctx context.Context) (PageStream, error) {
-		return t.federation.ResolveFetch(ctx, &pb.ResolveFetchRequest{
-			Name: t.query.GetName(), Path: t.query.GetPath(), AtNs: t.query.GetAtNs(), SnapshotId: t.query.SnapshotId,
-			StartAfter: startAfter,
-		})
+		if t.pin != nil {
+			request.Version = t.pin.Version
+		}
+		return t.federation.ResolveFetch(ctx, proto.CloneOf(request))
 	}
-	return watchdog.ReadStream(ctx, timeout, open, func(page *pb.FetchPage) error {
+	visitPage := func(page *pb.FetchPage) error {
 		if t.query.SnapshotId != nil && page.GetVersion() == nil {
 			return ErrNoSnapshots
 		}
-		if entries := page.GetEntries(); len(entries) > 0 {
-			startAfter = entries[len(entries)-1].GetPath()
+		for _, entry := range page.GetEntries() {
+			// A core of version 1 omits the files of a project that have changed since that time.
+			if request.GetAtNs() != 0 && !bytes.Equal(entry.GetPath(), entry.GetFile().GetPath()) {
+				return errcode.New(errcode.Invalid, "--at applies to collections, and %q is a project", request.GetName())
+			}
+			// No start_after stands for the position after a collection's root.
+			if len(entry.GetFile().GetPath()) > 0 {
+				request.StartAfter = entry.GetPath()
+			}
 		}
 		return visit(page)
-	})
+	}
+	if t.pin == nil {
+		return watchdog.ReadStream(ctx, timeout, open, visitPage)
+	}
+	return t.markOvertaken(ReadListing(ctx, timeout, t.pin, open, visitPage))
 }
+
+// overtakenError reports that the project of a fetch has another version.
+type overtakenError struct{ error }
+
+func (e overtakenError) Unwrap() error { return e.error }
+
+// markOvertaken classifies err, an error of a listing or of the pin.
+func (t *transfer) markOvertaken(err error) error {
+	if t.pin.IsProject() && errcode.Get(err) == errcode.Corrupt {
+		return overtakenError{err}
+	}
+	return err
+}
+
+func isOvertaken(err error) bool { return errors.As(err, &overtakenError{}) }

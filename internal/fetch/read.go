@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
@@ -35,7 +36,7 @@ type Version struct {
 // Resolve returns the version of the one regular file that query names.
 func (e *Engine) Resolve(ctx context.Context, query *pb.ResolveFetchRequest) (*Version, error) {
 	version := &Version{query: query}
-	err := (&transfer{Engine: e, query: query}).listPages(ctx, e.timeout, nil, func(page *pb.FetchPage) error {
+	err := (&transfer{Engine: e, query: query}).listPages(ctx, e.timeout, &pb.ResolveFetchRequest{}, func(page *pb.FetchPage) error {
 		if len(page.GetEntries()) == 0 {
 			return nil
 		}
@@ -74,8 +75,11 @@ func (e *Engine) ReadRange(ctx context.Context, version *Version, source Source,
 
 	ctx, abort := context.WithCancelCause(ctx)
 	blocks := &readAhead{
-		transfer: &transfer{Engine: e, query: version.query, source: source, counters: &Counters{}, abort: abort, fileKeys: &sync.Map{}},
-		version:  version, template: newFile(version.Entry, version.collection, source, 0, 0),
+		transfer: &transfer{
+			Engine: e, query: version.query, source: source, counters: &Counters{}, progress: &watchdog.Clock{},
+			abort: abort, fileKeys: &sync.Map{},
+		},
+		version: version, template: newFile(version.Entry, version.collection, source, 0, 0),
 		nextBlock: firstBlock, plannedBlock: firstBlock, endBlock: endBlock,
 		originPartBlockCount: firstOriginPartBlockCount, originPartLimit: maxOriginPartBlockCount,
 	}

@@ -15,8 +15,7 @@ var errBaseEntry = errors.New("this file, and perhaps later ones, were saved wit
 // checkSnapshotEntry reports what the selected snapshot says about entry, and whether it can be fetched.
 func (d *directoryFetch) checkSnapshotEntry(entry *pb.Entry) bool {
 	if entry.Failure != nil {
-		d.counters.FailedCount.Add(1)
-		d.request.ReportFailure(entry.Path, errcode.FromFailure(entry.Failure))
+		d.reportPathFailure(entry.Path, errcode.FromFailure(entry.Failure))
 		return false
 	}
 	if query := d.request.Query; d.request.ReportWarning == nil || query.AtNs == 0 && query.SnapshotId == nil {

@@ -105,12 +105,12 @@ func testRoundTrip(t *testing.T, federation *simtest.Federation) {
 
 	for _, source := range []string{"origin", "durable"} {
 		output := t.TempDir()
-		require.Equal(t, counts{FileCount: 9}, s.getCounts(0, s.reader, "fetch", s.project+":", output, "--source", source))
+		require.Equal(t, counts{FileCount: 9}, s.getCounts(0, s.reader, "fetch", s.project+":", output, "--source", source, "--preserve-modes"))
 		require.NoError(t, dataset.CompareTrees(directory, filepath.Join(output, "trip")))
 
 		require.NoError(t, os.WriteFile(filepath.Join(output, "trip/sizes/0"), []byte("mine"), 0o600))
 		require.Equal(t, counts{FileCount: 8, SkippedCount: 8, FailedCount: 1}, s.getCounts(1, s.reader, "fetch", s.project+":", output, "--source", source))
-		s.RequireExit(t, 0, s.reader, "fetch", s.project+":", output, "--source", source, "--overwrite")
+		s.RequireExit(t, 0, s.reader, "fetch", s.project+":", output, "--source", source, "--overwrite", "--preserve-modes")
 		require.NoError(t, dataset.CompareTrees(directory, filepath.Join(output, "trip")))
 
 		actual := s.RequireExit(t, 0, s.reader, "cat", s.project+":trip/duplicate", "--offset", "262140", "--length", "10", "--source", source)

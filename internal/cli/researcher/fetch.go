@@ -3,6 +3,7 @@ package researcher
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -28,18 +29,29 @@ func (c commands) newFetchCommand() *cobra.Command {
 				progress.updateProgress(result.OriginBytes+result.DurableBytes+result.PresentBytes, result.PlannedBytes,
 					fmt.Sprintf("%s / %s", humanize.Comma(int64(result.FileCount)), formatCount(result.PlannedFileCount, "file")))
 			}
+			var leftoverCount atomic.Uint64
+			options.ReportLeftover = func(path string) {
+				leftoverCount.Add(1)
+				progress.messages.PrintMessage("fedstore: warning: %q: left in place, but not in this version of the project", path)
+			}
+			options.ReportRecheck = func(cause error) {
+				leftoverCount.Store(0)
+				progress.messages.PrintMessage("Checking every file again, because %v", cause)
+			}
 			result, err := user.Fetch(ctx, target, rest[0], options)
 			progress.removeBar()
 			return c.printOutcome(err, result.PlannedFileCount+result.FailedCount > 0, map[string]any{
 				"file_count": result.FileCount, "total_bytes": result.TotalBytes, "failed_count": result.FailedCount,
 				"skipped_count": result.SkippedCount, "origin_bytes": result.OriginBytes, "durable_bytes": result.DurableBytes,
+				"leftover_count": leftoverCount.Load(),
 			}, fmt.Sprintf("Fetched %s, %s: %s from the origin, %s from fragments, %s already here",
 				formatCount(result.FileCount, "file"), humanize.IBytes(result.TotalBytes),
 				humanize.IBytes(result.OriginBytes), humanize.IBytes(result.DurableBytes), humanize.IBytes(result.PresentBytes)))
 		})
 	addSourceFlags(fetch, &options.Source)
 	addSnapshotFlags(fetch, &options.At, &options.SnapshotID)
-	fetch.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace existing files that differ")
+	fetch.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace existing entries that differ, also a directory with its contents")
+	fetch.Flags().BoolVar(&options.PreserveModes, "preserve-modes", false, "ignore the umask, which otherwise applies to a project's files")
 	return fetch
 }
 

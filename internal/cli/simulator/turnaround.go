@@ -28,6 +28,7 @@ type mainJobOptions struct {
 	smallFileCount uint
 	seed           uint64
 	topologyPath   string
+	executablePath string
 	keep           bool
 	withLoad       bool
 	failureName    string
@@ -63,6 +64,7 @@ func newTurnaroundCommand(environment *command.Environment) *cobra.Command {
 	flags.UintVar(&options.smallFileCount, "file-count", 0, "number of the shape's small files")
 	flags.Uint64Var(&options.seed, "seed", 0, "seed of the dataset and of the wiped disks (default: random)")
 	flags.StringVar(&options.topologyPath, "topology", "", "topology file (default: 14 sites)")
+	flags.StringVar(&options.executablePath, "binary", "", "run this older binary instead, with a syncfs after each fetch")
 	flags.BoolVar(&options.withLoad, "load", false, "run 20,000 lookups/s and 5 s bursts of 5,000 changes/s meanwhile")
 	flags.StringVar(&options.failureName, "fail", "", "kill a site in mid-transfer, as `PHASE:ROLE`: protect:holder, protect:leader, fetch:leader, fetch:origin, restore:holder or restore:leader")
 	flags.BoolVar(&options.failSilently, "fail-silently", false, "suspend that site instead, so that its connections stay open")
@@ -138,6 +140,11 @@ func (o *mainJobOptions) runMainJob(ctx context.Context, federation *sim.Federat
 	if err != nil {
 		return err
 	}
+	if o.executablePath != "" {
+		if federation.Executable, err = filepath.Abs(o.executablePath); err != nil {
+			return err
+		}
+	}
 	start := time.Now()
 	if err := startFederation(ctx, federation, topology, dataDirectory); err != nil {
 		return err
@@ -145,7 +152,8 @@ func (o *mainJobOptions) runMainJob(ctx context.Context, federation *sim.Federat
 	o.environment.PrintMessage("started %d sites in %.1f s", len(topology.Sites), time.Since(start).Seconds())
 	job := turnaround.Job{
 		Federation: federation, DataDirectory: dataDirectory, OutputDirectory: filepath.Join(workDirectory, "output"), Seed: o.seed, Failure: failure,
-		ReportEvent: func(event string) { o.environment.PrintMessage("%s", event) },
+		IsOtherRelease: o.executablePath != "",
+		ReportEvent:    func(event string) { o.environment.PrintMessage("%s", event) },
 		ReportPhase: func(phase turnaround.Phase) {
 			if !o.environment.JSON {
 				_, _ = fmt.Fprintln(o.environment.Stdout, phase)

@@ -2,6 +2,7 @@ package destination
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"os"
@@ -15,14 +16,11 @@ import (
 // copyStepSize is the number of bytes that are copied between two reports of progress.
 const copyStepSize = 64 << 20
 
-// CopyFrom completes and commits a regular file with the content of sourcePath, another file of the
-// output directory. It verifies the copy. After an error, the caller must call Discard before it
-// writes blocks.
-func (f *File) CopyFrom(ctx context.Context, sourcePath []byte) error {
-	if err := validatePath(sourcePath); err != nil {
-		return err
-	}
-	return f.root.withDirectory(path.Dir(string(sourcePath)), openExisting, func(parent *directory) error {
+// CopyFrom completes and commits a regular file with the content of sourcePath, a child of
+// sourceParent. It verifies the copy. After an error, the caller must call Discard before it writes blocks.
+func (f *File) CopyFrom(ctx context.Context, sourceParent *Directory, sourcePath []byte) error {
+	var source *os.File
+	err := sourceParent.withOpen(openReadOnly, func(parent *openDirectory) error {
 		info, err := parent.root.Lstat(path.Base(string(sourcePath)))
 		if err != nil {
 			return err
@@ -30,21 +28,22 @@ func (f *File) CopyFrom(ctx context.Context, sourcePath []byte) error {
 		if !info.Mode().IsRegular() || uint64(info.Size()) != f.version.GetSize() {
 			return errcode.New(errcode.Corrupt, "%q is not a file of %d bytes", sourcePath, f.version.GetSize())
 		}
-		source, err := parent.openRegular(info, os.O_RDONLY)
-		if err != nil {
-			return err
-		}
-		defer source.Close()
-		if f.hasManyBlocks() {
-			err = f.copyToPartial(ctx, source)
-		} else {
-			err = f.copyBlock(source)
-		}
-		if err != nil {
-			return err
-		}
-		return f.Commit(ctx)
+		source, err = parent.openRegular(info, os.O_RDONLY)
+		return err
 	})
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	if f.hasManyBlocks() {
+		err = f.copyToPartial(ctx, source)
+	} else {
+		err = f.copyBlock(source)
+	}
+	if err != nil {
+		return err
+	}
+	return f.Commit(ctx)
 }
 
 func (f *File) copyBlock(source *os.File) error {
@@ -56,19 +55,28 @@ func (f *File) copyBlock(source *os.File) error {
 	if hash := content.Sum(data); !bytes.Equal(hash[:], f.version.GetHash()) {
 		return errcode.New(errcode.Corrupt, "%q has hash %x, expected %x", source.Name(), hash, f.version.GetHash())
 	}
-	f.reportProgress()
+	f.tree.options.Progress.ReportProgress()
 	return f.WriteBlock(0, data)
 }
 
-// copyToPartial lets the kernel copy, which shares the extents where the file system can.
+// copyToPartial lets the kernel copy, which shares the extents where the file system can. The bytes
+// are not verified yet, so they go to a private file.
 func (f *File) copyToPartial(ctx context.Context, source *os.File) error {
-	partial, err := f.getPartial()
-	f.isResumed = true
+	f.Discard()
+	f.isPrivate = true
+	err := f.openPartial()
 	for remaining := int64(f.version.GetSize()); remaining > 0 && err == nil; remaining -= copyStepSize {
-		if _, err = io.CopyN(partial, source, min(remaining, copyStepSize)); err == nil {
-			f.reportProgress()
+		if _, err = io.CopyN(f.partial, source, min(remaining, copyStepSize)); err == nil {
+			startWriteback(f.partial)
+			f.tree.options.Progress.ReportProgress()
 			err = context.Cause(ctx)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	if isCorrect, err := f.matchesHash(ctx, f.partial); !isCorrect {
+		return cmp.Or(err, errcode.New(errcode.Corrupt, "%q does not have hash %x", source.Name(), f.version.GetHash()))
+	}
+	return nil
 }

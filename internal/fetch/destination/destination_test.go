@@ -2,6 +2,8 @@ package destination
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -10,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,6 +20,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
@@ -35,48 +39,125 @@ type testEntry struct {
 	data      []byte
 }
 
-func openRoot(t testing.TB, directory string, options Options) *Root {
-	root, err := Open(directory, options)
-	require.NoError(t, err)
-	t.Cleanup(root.Close)
-	return root
+// testTree is one listing. Its Root stays open until closeTree.
+type testTree struct {
+	*Tree
+	mutex     sync.Mutex
+	failures  []error
+	leftovers []string
 }
 
-func (e testEntry) prepareFile(t testing.TB, root *Root) (file *File, present []uint64, err error) {
+func openTree(t testing.TB, directory string, options Options) *testTree {
+	options.Progress, options.LockTimeout = &watchdog.Clock{}, cmp.Or(options.LockTimeout, time.Minute)
+	root, err := Open(directory, options)
+	require.NoError(t, err)
+	return startTree(t, root)
+}
+
+func startTree(t testing.TB, root *Root) *testTree {
+	tree := &testTree{}
+	tree.Tree = root.NewTree(t.Context(), TreeOptions{
+		ReportFailure: func(_ []byte, err error) {
+			tree.mutex.Lock()
+			defer tree.mutex.Unlock()
+			tree.failures = append(tree.failures, err)
+		},
+		ReportLeftover: func(path []byte) { tree.leftovers = append(tree.leftovers, string(path)) },
+	})
+	return tree
+}
+
+// writeEntries completes the listing with entries, and returns the number that had to be written.
+func (tree *testTree) writeEntries(t testing.TB, entries ...testEntry) (writtenCount int, err error) {
+	for _, entry := range entries {
+		isWritten, entryErr := entry.writeEntry(t, tree)
+		err = errors.Join(err, entryErr)
+		if isWritten {
+			writtenCount++
+		}
+	}
+	tree.EndListing()
+	tree.Close()
+	return writtenCount, errors.Join(append(tree.failures, err)...)
+}
+
+// fetchEntries is a whole fetch.
+func fetchEntries(t testing.TB, directory string, options Options, entries ...testEntry) (writtenCount int, _ error) {
+	tree := openTree(t, directory, options)
+	writtenCount, err := tree.writeEntries(t, entries...)
+	return writtenCount, errors.Join(err, tree.Root.Close())
+}
+
+func (e testEntry) getVersion() *pb.FileVersion {
 	hash := content.Sum(e.data)
-	file, err = root.Prepare(t.Context(), Request{
-		Path:           []byte(e.path),
-		Version:        &pb.FileVersion{Hash: hash[:], Size: uint64(len(e.data)), Type: e.entryType, Mode: e.mode, MtimeNs: modificationTime.UnixNano()},
-		ReportProgress: func() {}, ReportPresent: func(blockIndex uint64) { present = append(present, blockIndex) },
+	return &pb.FileVersion{Hash: hash[:], Size: uint64(len(e.data)), Type: e.entryType, Mode: e.mode, MtimeNs: modificationTime.UnixNano()}
+}
+
+func (e testEntry) prepareIn(t testing.TB, parent *Directory) (file *File, present []uint64, err error) {
+	file, err = parent.Prepare(t.Context(), Request{
+		Path: []byte(e.path), Version: e.getVersion(), ReportDurable: func(*File) {},
+		ReportPresent: func(blockIndex uint64) { present = append(present, blockIndex) },
 	})
 	return file, present, err
+}
+
+func (e testEntry) prepareFile(t testing.TB, tree *testTree) (file *File, present []uint64) {
+	parent, err := tree.AddEntry([]byte(e.path), e.getVersion())
+	require.NoError(t, err)
+	file, present, err = e.prepareIn(t, parent)
+	require.NoError(t, err)
+	return file, present
 }
 
 func (e testEntry) writeBlock(file *File, blockIndex uint64) error {
 	return file.WriteBlock(blockIndex, e.data[blockIndex*content.BlockSize:][:content.GetBlockSize(uint64(len(e.data)), blockIndex)])
 }
 
-// writeFile returns whether the entry had to be written.
-func (e testEntry) writeFile(t testing.TB, root *Root) (bool, error) {
-	file, present, err := e.prepareFile(t, root)
-	if file == nil {
-		return false, err
-	}
+// completeFile writes the blocks that are not present, and commits.
+func (e testEntry) completeFile(t testing.TB, file *File, present ...uint64) error {
 	for blockIndex := range content.GetBlockCount(uint64(len(e.data))) {
 		if !slices.Contains(present, blockIndex) {
 			if err := e.writeBlock(file, blockIndex); err != nil {
-				return true, err
+				return err
 			}
 		}
 	}
-	return true, file.Commit(t.Context())
+	if err := file.Commit(t.Context()); err != nil {
+		return err
+	}
+	return file.Wait()
+}
+
+// writeEntry returns whether the entry is a file that had to be written.
+func (e testEntry) writeEntry(t testing.TB, tree *testTree) (bool, error) {
+	parent, err := tree.AddEntry([]byte(e.path), e.getVersion())
+	if err != nil {
+		return false, err
+	}
+	defer parent.Release()
+	if IsDirectory(e.getVersion()) {
+		return false, nil
+	}
+	file, present, err := e.prepareIn(t, parent)
+	if err != nil {
+		parent.RecordFailure([]byte(e.path), e.getVersion())
+		return false, err
+	}
+	if file.IsPresent {
+		return false, file.Wait()
+	}
+	return true, e.completeFile(t, file, present...)
 }
 
 func (e testEntry) requireWritten(t *testing.T, directory string, options Options) {
 	t.Helper()
-	isWritten, err := e.writeFile(t, openRoot(t, directory, options))
+	_, err := fetchEntries(t, directory, options, e)
 	require.NoError(t, err)
-	require.True(t, isWritten)
+	e.requirePresent(t, directory)
+}
+
+func (e testEntry) requirePresent(t *testing.T, directory string) {
+	t.Helper()
 	path := filepath.Join(directory, e.path)
 	info, err := os.Lstat(path)
 	require.NoError(t, err)
@@ -86,8 +167,8 @@ func (e testEntry) requireWritten(t *testing.T, directory string, options Option
 		require.NoError(t, err)
 		require.Equal(t, string(e.data), target)
 		return
-	case pb.EntryType_ENTRY_TYPE_DIRECTORY:
-		require.Equal(t, fs.ModeDir|fs.FileMode(e.mode), info.Mode())
+	case pb.EntryType_ENTRY_TYPE_DIRECTORY, pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY:
+		require.Equal(t, fs.ModeDir|fs.FileMode(e.mode), info.Mode(), e.path)
 	default:
 		require.Equal(t, fs.FileMode(e.mode&0o777), info.Mode())
 		actual, err := os.ReadFile(path)
@@ -95,6 +176,10 @@ func (e testEntry) requireWritten(t *testing.T, directory string, options Option
 		require.True(t, bytes.Equal(e.data, actual))
 	}
 	require.True(t, modificationTime.Equal(info.ModTime()), "mtime %s", info.ModTime())
+}
+
+func (e testEntry) getSharedName() string {
+	return (&File{path: e.path, version: e.getVersion()}).getSharedName()
 }
 
 func listNames(t *testing.T, directory string) (names []string) {
@@ -120,19 +205,15 @@ func TestWriteSkipAndOverwriteEveryPairOfTypes(t *testing.T) {
 			t.Run(oldName+" to "+newName, func(t *testing.T) {
 				directory := t.TempDir()
 				old.requireWritten(t, directory, Options{})
-				isWritten, err := replacement.writeFile(t, openRoot(t, directory, Options{}))
-				require.False(t, isWritten)
+				writtenCount, err := fetchEntries(t, directory, Options{}, replacement)
+				require.Zero(t, writtenCount)
 				if oldName == newName {
 					require.NoError(t, err)
 					return
 				}
 				require.Equal(t, errcode.Conflict, errcode.Get(err))
-				if oldName == "directory" {
-					_, err = replacement.writeFile(t, openRoot(t, directory, Options{Overwrite: true}))
-					require.ErrorContains(t, err, "remove it first")
-				} else {
-					replacement.requireWritten(t, directory, Options{Overwrite: true})
-				}
+				old.requirePresent(t, directory)
+				replacement.requireWritten(t, directory, Options{Overwrite: true})
 				require.Equal(t, []string{"entry"}, listNames(t, filepath.Join(directory, "a/b")))
 			})
 		}
@@ -142,7 +223,7 @@ func TestWriteSkipAndOverwriteEveryPairOfTypes(t *testing.T) {
 func TestSameSizeAndTimeDoNotMakeAFileCorrect(t *testing.T) {
 	directory := t.TempDir()
 	testEntry{path: "f", mode: 0o644, data: []byte("old")}.requireWritten(t, directory, Options{})
-	_, err := testEntry{path: "f", mode: 0o644, data: []byte("new")}.writeFile(t, openRoot(t, directory, Options{}))
+	_, err := fetchEntries(t, directory, Options{}, testEntry{path: "f", mode: 0o644, data: []byte("new")})
 	require.ErrorContains(t, err, "--overwrite")
 }
 
@@ -155,10 +236,10 @@ func TestUnusualNames(t *testing.T) {
 		for _, entry := range entries {
 			directory := t.TempDir()
 			entry.path = path
-			for _, expected := range []bool{true, false} {
-				isWritten, err := entry.writeFile(t, openRoot(t, directory, Options{}))
+			for _, expected := range []bool{!IsDirectory(entry.getVersion()), false} {
+				writtenCount, err := fetchEntries(t, directory, Options{}, entry)
 				require.NoError(t, err)
-				require.Equal(t, expected, isWritten)
+				require.Equal(t, expected, writtenCount == 1)
 			}
 		}
 	}
@@ -171,22 +252,26 @@ func TestNoWriteFollowsASymbolicLinkOrLeavesTheDirectory(t *testing.T) {
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "inner"), 0o700))
 	require.NoError(t, os.Symlink(outside, filepath.Join(directory, "to-outside")))
 	require.NoError(t, os.Symlink("inner", filepath.Join(directory, "to-inner")))
-	root := openRoot(t, directory, Options{Overwrite: true})
 	for _, entry := range entries {
-		for _, entry.path = range []string{"to-outside/target", "to-outside/new/f", "to-inner/f", "../f", "/f", "inner/../f", ""} {
-			_, err := entry.writeFile(t, root)
+		for _, entry.path = range []string{"to-outside/target", "to-outside/new/f", "to-inner/f"} {
+			_, err := fetchEntries(t, directory, Options{}, entry)
+			require.Error(t, err, entry.path)
+		}
+		for _, entry.path = range []string{"../f", "/f", "inner/../f", "."} {
+			_, err := fetchEntries(t, directory, Options{Overwrite: true}, entry)
 			require.Error(t, err, entry.path)
 		}
 	}
 
-	// A link under the final name or the partial name is replaced, not followed.
+	// A link under the final name, the partial name or a parent's name is replaced, not followed.
+	entry := entries["large"]
 	for i, createLink := range []func(string, string) error{os.Symlink, os.Link} {
-		entry := entries["large"]
 		entry.path = fmt.Sprint("f", i)
-		file, _, err := entry.prepareFile(t, root)
-		require.NoError(t, err)
-		require.NoError(t, createLink(outsidePath, filepath.Join(directory, file.getPartialName())))
+		require.NoError(t, createLink(outsidePath, filepath.Join(directory, entry.getSharedName())))
 		require.NoError(t, createLink(outsidePath, filepath.Join(directory, entry.path)))
+		entry.requireWritten(t, directory, Options{Overwrite: true})
+	}
+	for _, entry.path = range []string{"to-outside/target", "to-inner/f"} {
 		entry.requireWritten(t, directory, Options{Overwrite: true})
 	}
 	actual, err := os.ReadFile(outsidePath)
@@ -200,9 +285,9 @@ func TestEntryThatAppearsDuringTheFetchIsKept(t *testing.T) {
 	for _, name := range []string{"small", "large", "symlink"} {
 		directory, entry := t.TempDir(), entries[name]
 		entry.path = "f"
-		root := openRoot(t, directory, Options{})
+		tree := openTree(t, directory, Options{})
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "f"), []byte("mine"), 0o600))
-		_, err := entry.writeFile(t, root)
+		_, err := tree.writeEntries(t, entry)
 		require.Equal(t, errcode.Conflict, errcode.Get(err))
 		actual, err := os.ReadFile(filepath.Join(directory, "f"))
 		require.NoError(t, err)
@@ -214,19 +299,17 @@ func TestResume(t *testing.T) {
 	entry := testEntry{path: "f", mode: 0o644, data: newData(4*content.BlockSize + 5)}
 	interrupt := func(t *testing.T) (directory, partialPath string) {
 		directory = t.TempDir()
-		file, _, err := entry.prepareFile(t, openRoot(t, directory, Options{}))
-		require.NoError(t, err)
+		file, _ := entry.prepareFile(t, openTree(t, directory, Options{}))
 		require.NoError(t, entry.writeBlock(file, 0))
 		require.NoError(t, file.WriteBlock(1, entry.data[content.BlockSize:][:8192])) // cut short by a kill
 		require.NoError(t, entry.writeBlock(file, 3))
 		file.Suspend()
-		require.Equal(t, []string{file.getPartialName()}, listNames(t, directory))
-		return directory, filepath.Join(directory, file.getPartialName())
+		require.Equal(t, []string{entry.getSharedName()}, listNames(t, directory))
+		return directory, filepath.Join(directory, entry.getSharedName())
 	}
 	t.Run("intact", func(t *testing.T) {
 		directory, _ := interrupt(t)
-		_, present, err := entry.prepareFile(t, openRoot(t, directory, Options{}))
-		require.NoError(t, err)
+		_, present := entry.prepareFile(t, openTree(t, directory, Options{}))
 		require.Equal(t, []uint64{0, 3}, present)
 		entry.requireWritten(t, directory, Options{})
 		require.Equal(t, []string{"f"}, listNames(t, directory))
@@ -237,34 +320,20 @@ func TestResume(t *testing.T) {
 		require.NoError(t, err)
 		data[7]++
 		require.NoError(t, os.WriteFile(partialPath, data, 0o600))
-		_, err = entry.writeFile(t, openRoot(t, directory, Options{}))
+		_, err = fetchEntries(t, directory, Options{}, entry)
 		require.ErrorIs(t, err, ErrResumeMismatch)
 		require.Empty(t, listNames(t, directory))
 	})
 }
 
-func TestConcurrentFetchOfOneFileIsRefused(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("partial files are locked only on Linux")
-	}
-	directory, entry := t.TempDir(), entries["large"]
-	first, _, err := entry.prepareFile(t, openRoot(t, directory, Options{}))
-	require.NoError(t, err)
-	require.NoError(t, entry.writeBlock(first, 0))
-	second, _, err := entry.prepareFile(t, openRoot(t, directory, Options{}))
-	require.NoError(t, err)
-	require.ErrorContains(t, entry.writeBlock(second, 1), "another fetch")
-	second.Discard()
-	require.NoError(t, entry.writeBlock(first, 1))
-	require.NoError(t, entry.writeBlock(first, 2))
-	require.NoError(t, first.Commit(t.Context()))
-}
-
 func TestOpenDirectoriesAreBounded(t *testing.T) {
-	root := openRoot(t, t.TempDir(), Options{})
+	tree := openTree(t, t.TempDir(), Options{})
 	for i := range 3 * maxOpenDirectoryCount {
-		_, err := testEntry{path: fmt.Sprintf("top/%d/f", i), mode: 0o644}.writeFile(t, root)
+		_, err := testEntry{path: fmt.Sprintf("top/%03d", i), entryType: pb.EntryType_ENTRY_TYPE_DIRECTORY, mode: 0o755}.writeEntry(t, tree)
 		require.NoError(t, err)
-		require.LessOrEqual(t, len(root.directories), maxOpenDirectoryCount)
+		require.LessOrEqual(t, len(tree.directories), maxOpenDirectoryCount)
+		require.LessOrEqual(t, len(tree.stack), 3)
 	}
+	_, err := tree.writeEntries(t)
+	require.NoError(t, err)
 }

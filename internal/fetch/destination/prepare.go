@@ -3,142 +3,167 @@ package destination
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io/fs"
 	"os"
-	"path"
-	"path/filepath"
-	"strings"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
-	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
-// Request describes one entry to be written.
+// Request describes one file or symbolic link to be written.
 type Request struct {
-	// Path is relative to the output directory.
+	// Path is relative to the output directory, and Version is the indexed content.
 	Path    []byte
 	Version *pb.FileVersion
-	// ReportProgress is called while an existing file is read.
-	ReportProgress func()
+	// IsPrivate writes to a partial file that no other fetch uses or resumes.
+	IsPrivate bool
 	// ReportPresent is called by Prepare for each block that an interrupted fetch has written.
 	ReportPresent func(blockIndex uint64)
+	// ReportDurable is called when the file is on the disk, before Wait returns nil.
+	ReportDurable func(*File)
 }
 
-// Prepare inspects the request's path without creating anything. It returns nil if the path
-// already holds the version, and errcode.Conflict if it holds something that may not be replaced.
-func (r *Root) Prepare(ctx context.Context, request Request) (*File, error) {
-	filePath := string(request.Path)
-	if err := validatePath(request.Path); err != nil {
-		return nil, err
+// Prepare inspects the request's path, a child of d, without creating anything. It waits while another
+// fetch writes the same version. It returns errcode.Conflict if the path holds something that may not
+// be replaced.
+func (d *Directory) Prepare(ctx context.Context, request Request) (*File, error) {
+	f := &File{tree: d.tree, parent: d, path: string(request.Path), version: request.Version, reportDurable: request.ReportDurable}
+	f.isPrivate = request.IsPrivate || !f.hasManyBlocks()
+	if d.tree.isExclusive.Load() {
+		return f, nil
 	}
-	file := &File{root: r, path: filePath, version: request.Version, reportProgress: request.ReportProgress}
-	if r.wasEmpty {
-		return file, nil
-	}
-	isCorrect := false
-	err := r.withDirectory(path.Dir(filePath), openExisting, func(parent *directory) (err error) {
-		if isCorrect, err = file.inspectExisting(ctx, parent); err == nil && !isCorrect && file.hasManyBlocks() {
-			file.findPresentBlocks(ctx, parent, request.ReportPresent)
+	err := d.withOpen(openExisting, func(parent *openDirectory) error {
+		if f.hasManyBlocks() {
+			f.waitForWriter(ctx, parent)
+		}
+		err := f.inspectExisting(ctx, parent)
+		if ignoreError(err, fs.ErrNotExist) == nil && !f.IsPresent && !f.isPrivate {
+			f.findPresentBlocks(ctx, parent, request.ReportPresent)
 		}
 		return err
 	})
-	if isCorrect || err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	if ignoreError(err, fs.ErrNotExist) != nil {
+		return nil, f.classifyError(err)
 	}
-	return file, nil
+	return f, nil
 }
 
-// validatePath refuses a path that could leave the output directory. It comes from the index, so
-// its error is no usage error.
-func validatePath(entryPath []byte) error {
-	if err := names.ValidatePath(entryPath); err != nil {
-		return errcode.New(errcode.Other, "%w", err)
+func (f *File) waitForWriter(ctx context.Context, parent *openDirectory) {
+	if partial, err := parent.openName(f.getSharedName(), os.O_RDONLY); err == nil {
+		defer partial.Close()
+		f.isPrivate = !f.tree.waitForUnlock(ctx, partial) || f.isPrivate
 	}
-	if filepath.Separator != '/' && (strings.ContainsAny(string(entryPath), `\:`) || !filepath.IsLocal(string(entryPath))) {
-		return errcode.New(errcode.Other, "path %q is not valid on this operating system", entryPath)
+}
+
+// inspectExisting sets f.IsPresent if the final name holds the version, and otherwise decides on replacing it.
+func (f *File) inspectExisting(ctx context.Context, parent *openDirectory) error {
+	info, err := parent.root.Lstat(f.getName())
+	if err != nil {
+		return err
 	}
+	f.IsOwn = f.tree.writeLog.hasFile(f.path, info)
+	switch entryType := f.version.GetType(); {
+	case info.Mode().Type() == fs.ModeSymlink && entryType == pb.EntryType_ENTRY_TYPE_SYMLINK:
+		err = f.inspectSymlink(parent, info)
+	case info.Mode().IsRegular() && entryType == pb.EntryType_ENTRY_TYPE_FILE && uint64(info.Size()) == f.version.GetSize():
+		err = f.inspectContent(ctx, parent, info)
+	}
+	// Overwrite also replaces a file that cannot be read.
+	if f.IsPresent || err != nil && (!f.tree.options.Overwrite || ctx.Err() != nil || errcode.Get(err) == errcode.Conflict) {
+		return err
+	}
+	if isRemoved, err := f.tree.removeOwnEntry(parent, f.path, nil); isRemoved || err != nil {
+		return err
+	}
+	if err := f.parent.checkStoredName(parent, f.getName()); err != nil {
+		return err
+	}
+	if !f.tree.options.Overwrite {
+		return errcode.New(errcode.Conflict,
+			"%s with other content is at this path of the output directory; --overwrite replaces it", describeType(info))
+	}
+	f.replace, f.replacesDirectory = true, info.IsDir()
 	return nil
 }
 
-// inspectExisting reports whether the final name holds the version, and otherwise decides on replacing it.
-func (f *File) inspectExisting(ctx context.Context, parent *directory) (isCorrect bool, err error) {
-	info, err := parent.root.Lstat(f.getName())
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	} else if err != nil {
-		return false, err
+func (f *File) correctsAttributes() bool { return f.tree.options.Overwrite || f.IsOwn }
+
+func (f *File) inspectSymlink(parent *openDirectory, info fs.FileInfo) error {
+	target, err := parent.root.Readlink(f.getName())
+	if hash := content.Sum([]byte(target)); err != nil || !bytes.Equal(hash[:], f.version.GetHash()) {
+		return err
 	}
-	switch entryType := f.version.GetType(); {
-	case info.IsDir() && entryType == pb.EntryType_ENTRY_TYPE_DIRECTORY:
-		return true, nil
-	case info.IsDir():
-		return false, errcode.New(errcode.Conflict, "a directory is at this path of the output directory; remove it first")
-	case info.Mode().Type() == fs.ModeSymlink && entryType == pb.EntryType_ENTRY_TYPE_SYMLINK:
-		var target string
-		target, err = parent.root.Readlink(f.getName())
-		hash := content.Sum([]byte(target))
-		isCorrect = err == nil && bytes.Equal(hash[:], f.version.GetHash())
-	case info.Mode().IsRegular() && entryType == pb.EntryType_ENTRY_TYPE_FILE && uint64(info.Size()) == f.version.GetSize():
-		isCorrect, err = f.inspectContent(ctx, parent, info)
+	if f.correctsAttributes() && !info.ModTime().Equal(f.getModificationTime()) {
+		if err := parent.setSymlinkTime(f.getName(), f.getModificationTime()); err != nil {
+			return err
+		}
 	}
-	switch {
-	case isCorrect || ctx.Err() != nil:
-		return isCorrect, errors.Join(err, context.Cause(ctx))
-	case f.root.overwrite:
-		f.replace = true
-		return false, nil
-	case err != nil:
-		return false, err
-	default:
-		return false, errcode.New(errcode.Conflict, "%s with other content is at this path of the output directory; --overwrite replaces it", describeType(info))
-	}
+	f.tree.syncer.needsFinalSync.Store(true)
+	f.IsPresent = true
+	f.finishFile(nil)
+	return nil
 }
 
-// inspectContent hashes an existing file. Size and mtime prove nothing about its content.
-func (f *File) inspectContent(ctx context.Context, parent *directory, info fs.FileInfo) (isCorrect bool, err error) {
+// inspectContent hashes an existing file, and syncs it if it is correct. Size and mtime prove nothing
+// about its content.
+func (f *File) inspectContent(ctx context.Context, parent *openDirectory, info fs.FileInfo) error {
 	existing, err := parent.openRegular(info, os.O_RDONLY)
 	if err != nil {
+		return err
+	}
+	isCorrect, err := f.matchesStoredHash(ctx, existing)
+	hasAttributes := info.Mode().Perm() == f.getMode() && info.ModTime().Equal(f.getModificationTime())
+	if isCorrect && !hasAttributes && f.correctsAttributes() && !isHardLinked(info) {
+		if err = f.parent.checkStoredName(parent, f.getName()); err == nil {
+			err = f.setAttributes(existing, parent, f.getName())
+		}
+	}
+	if !isCorrect || err != nil {
+		_ = existing.Close()
+		return err
+	}
+	f.IsPresent = true
+	f.syncs.Add(1)
+	f.tree.syncer.addItem(&syncItem{file: existing, device: getDevice(info), finish: func(err error) {
+		defer f.syncs.Done()
+		f.finishFile(f.classifyError(err))
+	}})
+	return nil
+}
+
+// matchesStoredHash hashes what the disk has of file. After a failed writeback, the page cache keeps
+// the bytes that were lost, and a later fsync succeeds.
+func (f *File) matchesStoredHash(ctx context.Context, file *os.File) (bool, error) {
+	if err := evictCachedPages(file); err != nil {
 		return false, err
 	}
-	defer existing.Close()
-	if isCorrect, err = f.matchesHash(ctx, existing); !isCorrect {
-		return false, err
-	}
-	if f.root.overwrite && !isHardLinked(info) && (info.Mode().Perm() != f.getMode() || !info.ModTime().Equal(f.getModificationTime())) {
-		err = f.setAttributes(existing, parent, info.Name())
-	}
-	return true, err
+	return f.matchesHash(ctx, file)
 }
 
 func (f *File) matchesHash(ctx context.Context, file *os.File) (bool, error) {
-	hash, err := content.HashFile(ctx, file, f.version.GetSize(), content.HashOptions{ReportProgress: func(int) { f.reportProgress() }})
+	options := content.HashOptions{ReportProgress: func(int) { f.tree.options.Progress.ReportProgress() }}
+	hash, err := content.HashFile(ctx, file, f.version.GetSize(), options)
 	return err == nil && bytes.Equal(hash[:], f.version.GetHash()), err
 }
 
 // findPresentBlocks scans the partial file of an interrupted fetch. A block is written front to
 // back into a hole, so it is complete if its tail is not zero. The guess is safe because Commit
 // hashes a resumed file; a block that really ends in zeros is fetched again.
-func (f *File) findPresentBlocks(ctx context.Context, parent *directory, reportPresent func(blockIndex uint64)) {
-	info, err := parent.root.Lstat(f.getPartialName())
-	if err != nil || !info.Mode().IsRegular() {
-		return
-	}
-	partial, err := parent.openRegular(info, os.O_RDONLY)
+func (f *File) findPresentBlocks(ctx context.Context, parent *openDirectory, reportPresent func(blockIndex uint64)) {
+	partial, err := parent.openName(f.getSharedName(), os.O_RDWR)
 	if err != nil {
 		return
 	}
 	defer partial.Close()
-	f.isResumed = true
+	f.partialName, f.isResumed = f.getSharedName(), true
 	var tail, zeros [512]byte
 	// The last block is always fetched, so that every file is completed by a write.
 	for blockIndex := range content.GetBlockCount(f.version.GetSize()) - 1 {
 		if _, err := partial.ReadAt(tail[:], int64(blockIndex+1)*content.BlockSize-int64(len(tail))); err != nil || ctx.Err() != nil {
 			return
 		}
-		f.reportProgress()
+		f.tree.options.Progress.ReportProgress()
 		if tail != zeros {
 			reportPresent(blockIndex)
 		}

@@ -1,9 +1,10 @@
 // Package destination writes fetched files beneath an output directory, or one file to a pipe.
 //
-// A file gets its final name only when it is complete. No write follows a symbolic link or leaves
-// the output directory: every directory is opened relative to its parent, and every operation
-// names one component of an open directory. An existing file is replaced only on request. Files
-// are not synced; one that a power failure damages is found by its hash in the next fetch.
+// A file gets its final name only when it is verified and on the disk, also if several processes
+// write to the directory and locks do not work. No write follows a symbolic link or leaves the
+// output directory: every directory is opened relative to its parent, and every operation names one
+// component of an open directory. An existing entry is replaced only on request. No entry is ever
+// accessible to more users than its indexed mode allows.
 package destination
 
 import (
@@ -12,125 +13,116 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 )
 
 // maxOpenDirectoryCount bounds the idle directories that stay open, at two descriptors each.
 const maxOpenDirectoryCount = 128
 
+// Options configure a Root.
+type Options struct {
+	// Overwrite replaces entries that differ, and corrects modes and mtimes.
+	Overwrite bool
+	// AppliesUmask clears the bits of the process's umask in every mode.
+	AppliesUmask bool
+	// RecordsWrites lets a Tree replace and remove what an earlier Tree wrote, for 8 bytes an entry.
+	RecordsWrites bool
+	// LockTimeout bounds the wait for another process that makes no progress.
+	LockTimeout time.Duration
+	// Progress is advanced by local reads and syncs.
+	Progress *watchdog.Clock
+}
+
 // Root is an open output directory. It is safe for concurrent use.
 type Root struct {
-	overwrite bool
-	// wasEmpty is set if the directory had no entries when it was opened, so that no path needs
-	// to be inspected.
-	wasEmpty bool
-	top      *directory
-	platform platformState
+	options Options
+	path    string
+	top     *openDirectory
+	// wasAbsent and wasEmpty describe the output directory before Open.
+	wasAbsent, wasEmpty bool
+	// isExclusive is set while the output directory is believed to hold only what the current Tree
+	// wrote, so that no path needs to be inspected.
+	isExclusive atomic.Bool
+	// ignoresLocks is set once the holder of a lock has made no progress for LockTimeout.
+	ignoresLocks atomic.Bool
+	umask        fs.FileMode
+	platform     platformState
+	syncer       *syncer
+	writeLog     *writeLog
+	hasTree      bool
 
-	mutex sync.Mutex
-	// directories holds the open subdirectories by path.
-	directories map[string]*directory
-}
-
-// directory is an open directory.
-type directory struct {
-	root *os.Root
-	// handle is the same directory, for system calls that os.Root lacks.
-	handle *os.File
-	// userCount is guarded by Root.mutex.
-	userCount int
-	// keptModeBits are permission bits that the umask or default ACL is known not to clear here.
-	keptModeBits atomic.Uint32
-}
-
-// Options select how a Root treats existing files.
-type Options struct {
-	// Overwrite replaces files and symbolic links that differ.
-	Overwrite bool
+	mutex       sync.Mutex
+	directories map[*Directory]*openDirectory
 }
 
 // Open creates outputDirectory if it is absent, and opens it.
 func Open(outputDirectory string, options Options) (*Root, error) {
-	if err := os.MkdirAll(outputDirectory, 0o777); err != nil {
-		return nil, fmt.Errorf("create output directory: %w", err)
+	r := &Root{options: options, path: outputDirectory, directories: map[*Directory]*openDirectory{}}
+	if _, err := os.Stat(outputDirectory); err != nil {
+		r.wasAbsent = true
+		if err := os.MkdirAll(outputDirectory, 0o777); err != nil {
+			return nil, fmt.Errorf("create output directory: %w", err)
+		}
 	}
 	root, err := os.OpenRoot(outputDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("open output directory: %w", err)
 	}
-	top, err := newDirectory(root)
-	if err != nil {
+	if r.top, err = newOpenDirectory(root); err != nil {
 		return nil, fmt.Errorf("open output directory %q: %w", outputDirectory, err)
 	}
-	_, err = top.handle.Readdirnames(1)
-	return &Root{overwrite: options.Overwrite, wasEmpty: errors.Is(err, io.EOF), top: top, directories: map[string]*directory{}}, nil
+	_, err = r.top.handle.Readdirnames(1)
+	r.wasEmpty = errors.Is(err, io.EOF)
+	if options.AppliesUmask {
+		r.umask = getUmask()
+	}
+	if options.RecordsWrites {
+		r.writeLog = &writeLog{}
+	}
+	r.syncer = startSyncer(r.top, options.Progress)
+	return r, nil
 }
 
-// Close closes the directories. Every File must have been committed or abandoned.
-func (r *Root) Close() {
+// Close closes the directories. Every Tree must have been closed. Unless it returns nil, the files
+// that were reported as durable may lack their names after a power loss.
+func (r *Root) Close() error {
+	err := r.syncer.stopSyncer()
 	for _, open := range r.directories {
 		open.closeDirectory()
 	}
 	r.top.closeDirectory()
+	return err
 }
 
-// newDirectory takes ownership of root.
-func newDirectory(root *os.Root) (*directory, error) {
-	handle, err := root.Open(".")
-	if err != nil {
-		_ = root.Close()
-		return nil, err
+// openAncestors opens the readable ancestors of the output directory on its file system. This fetch
+// or an interrupted one may have created the entries that lead to it.
+func (r *Root) openAncestors() (ancestors []*os.File) {
+	current, err := filepath.Abs(r.path)
+	if err == nil {
+		current, err = filepath.EvalSymlinks(current)
 	}
-	return &directory{root: root, handle: handle}, nil
-}
-
-func (d *directory) closeDirectory() {
-	_ = d.handle.Close()
-	_ = d.root.Close()
-}
-
-// openMode selects what happens when a directory is absent.
-type openMode bool
-
-const (
-	openExisting openMode = false
-	openOrCreate openMode = true
-)
-
-// withDirectory calls use with the directory at directoryPath, which is "." for the top.
-func (r *Root) withDirectory(directoryPath string, mode openMode, use func(*directory) error) error {
-	if directoryPath == "." {
-		return use(r.top)
-	}
-	open := r.retainDirectory(directoryPath, nil)
-	if open == nil {
-		err := r.withDirectory(path.Dir(directoryPath), mode, func(parent *directory) (err error) {
-			open, err = parent.openChild(directoryPath, mode)
-			return err
-		})
-		if err != nil {
-			return err
+	for ; err == nil && current != filepath.Dir(current); current = filepath.Dir(current) {
+		if info, err := os.Stat(filepath.Dir(current)); err != nil || getDevice(info) != getDevice(r.top.info) {
+			break
 		}
-		open = r.retainDirectory(directoryPath, open)
+		if ancestor, err := os.Open(filepath.Dir(current)); err == nil {
+			ancestors = append(ancestors, ancestor)
+		}
 	}
-	defer func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		open.userCount--
-	}()
-	return use(open)
+	return ancestors
 }
 
-// retainDirectory adds a user to the cached directory at directoryPath. If there is none it caches and
-// returns opened, which may be nil.
-func (r *Root) retainDirectory(directoryPath string, opened *directory) *directory {
+// retainDirectory adds a user to the cached descriptors of directory. If there are none it caches
+// and returns opened, which may be nil.
+func (r *Root) retainDirectory(directory *Directory, opened *openDirectory) *openDirectory {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if cached := r.directories[directoryPath]; cached != nil {
+	if cached := r.directories[directory]; cached != nil {
 		if opened != nil {
 			opened.closeDirectory()
 		}
@@ -141,88 +133,20 @@ func (r *Root) retainDirectory(directoryPath string, opened *directory) *directo
 		return nil
 	}
 	if len(r.directories) >= maxOpenDirectoryCount {
-		for cachedPath, cached := range r.directories {
+		for key, cached := range r.directories {
 			if cached.userCount == 0 {
 				cached.closeDirectory()
-				delete(r.directories, cachedPath)
+				delete(r.directories, key)
 			}
 		}
 	}
 	opened.userCount++
-	r.directories[directoryPath] = opened
+	r.directories[directory] = opened
 	return opened
 }
 
-// openChild opens the last component of childPath, which must not be a symbolic link.
-func (d *directory) openChild(childPath string, mode openMode) (*directory, error) {
-	name := path.Base(childPath)
-	if mode == openOrCreate {
-		if err := d.root.Mkdir(name, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
-			return nil, err
-		}
-	}
-	expected, err := d.root.Lstat(name)
-	if err != nil {
-		return nil, err
-	}
-	if !expected.IsDir() {
-		return nil, errcode.New(errcode.Conflict, "%q in the output directory is %s, not a directory; remove it first", childPath, describeType(expected))
-	}
-	root, err := d.root.OpenRoot(name)
-	if err != nil {
-		return nil, err
-	}
-	child, err := newDirectory(root)
-	if err != nil {
-		return nil, err
-	}
-	if err := checkIdentity(child.handle, expected); err != nil {
-		child.closeDirectory()
-		return nil, err
-	}
-	return child, nil
-}
-
-// openRegular opens the regular file that expected, a result of Lstat, describes.
-func (d *directory) openRegular(expected fs.FileInfo, flag int) (*os.File, error) {
-	file, err := d.root.OpenFile(expected.Name(), flag, 0)
-	if err != nil {
-		return nil, err
-	}
-	if err := checkIdentity(file, expected); err != nil {
-		_ = file.Close()
-		return nil, err
-	}
-	return file, nil
-}
-
-// checkIdentity detects that a name became a symbolic link between Lstat and open, which os.Root
-// would have followed.
-func checkIdentity(file *os.File, expected fs.FileInfo) error {
-	actual, err := file.Stat()
-	if err == nil && !os.SameFile(expected, actual) {
-		return errcode.New(errcode.Conflict, "%q was replaced while it was being opened", expected.Name())
-	}
-	return err
-}
-
-// renameIfAbsent is the portable form of renameExclusive. It is not atomic.
-func (d *directory) renameIfAbsent(oldName, newName string) error {
-	if _, err := d.root.Lstat(newName); err == nil {
-		return fs.ErrExist
-	}
-	return d.root.Rename(oldName, newName)
-}
-
-func describeType(info fs.FileInfo) string {
-	switch info.Mode().Type() {
-	case 0:
-		return "a file"
-	case fs.ModeDir:
-		return "a directory"
-	case fs.ModeSymlink:
-		return "a symbolic link"
-	default:
-		return "a special file"
-	}
+func (r *Root) releaseDirectory(open *openDirectory) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	open.userCount--
 }

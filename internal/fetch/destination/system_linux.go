@@ -2,11 +2,11 @@ package destination
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"strconv"
 	"sync/atomic"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -18,54 +18,46 @@ type platformState struct {
 	lacksUnnamedFiles, lacksEmptyPathLink atomic.Bool
 }
 
-// createUnnamed writes data to an O_TMPFILE file and links it under the final name. That takes five
-// system calls and one directory update, and leaves nothing behind if the process is killed. It
-// returns errors.ErrUnsupported if the file system cannot do that.
-func (f *File) createUnnamed(parent *directory, data []byte) error {
-	platform, directoryDescriptor, mode := &f.root.platform, int(parent.handle.Fd()), uint32(f.getMode())
+// createUnnamed opens an O_TMPFILE file. It takes one directory update, and leaves nothing behind if
+// the process is killed. It returns errors.ErrUnsupported if the file system cannot do that.
+func (f *File) createUnnamed(parent *openDirectory) (*os.File, error) {
+	platform := &f.tree.platform
 	if platform.lacksUnnamedFiles.Load() {
-		return errors.ErrUnsupported
+		return nil, errors.ErrUnsupported
 	}
-	descriptor, err := unix.Openat(directoryDescriptor, ".", unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, mode)
+	descriptor, err := unix.Openat(int(parent.handle.Fd()), ".", unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, uint32(f.getMode()))
 	if err != nil {
-		// The partial file reports the error if it has another cause.
-		platform.lacksUnnamedFiles.Store(errors.Is(err, unix.EOPNOTSUPP) || errors.Is(err, unix.EISDIR))
-		return errors.ErrUnsupported
-	}
-	defer unix.Close(descriptor) //nolint:errcheck // File systems with O_TMPFILE report errors at write.
-	for len(data) > 0 {
-		size, err := unix.Write(descriptor, data)
-		if err != nil && !errors.Is(err, unix.EINTR) {
-			return os.NewSyscallError("write", err)
+		// The named partial file reports the error if it has another cause.
+		if errors.Is(err, unix.EOPNOTSUPP) || errors.Is(err, unix.EISDIR) {
+			platform.lacksUnnamedFiles.Store(true)
 		}
-		data = data[max(size, 0):]
+		return nil, errors.ErrUnsupported
 	}
-	if err := parent.correctMode(descriptor, mode); err != nil {
-		return err
-	}
-	if err := setDescriptorTime(descriptor, f.getModificationTime()); err != nil {
-		return err
-	}
-	if !platform.lacksEmptyPathLink.Load() {
-		// Before Linux 6.10, AT_EMPTY_PATH fails with ENOENT for an unprivileged user.
-		if err = unix.Linkat(descriptor, "", directoryDescriptor, f.getName(), unix.AT_EMPTY_PATH); !errors.Is(err, unix.ENOENT) {
-			return classifyLinkError(err)
-		}
-		platform.lacksEmptyPathLink.Store(true)
-	}
-	return classifyLinkError(unix.Linkat(unix.AT_FDCWD, "/proc/self/fd/"+strconv.Itoa(descriptor), directoryDescriptor, f.getName(), unix.AT_SYMLINK_FOLLOW))
+	return os.NewFile(uintptr(descriptor), f.getName()), nil
 }
 
-// classifyLinkError selects the partial file if /proc is not mounted or hard links are refused.
-func classifyLinkError(err error) error {
+// linkUnnamed gives the result of createUnnamed the final name.
+func (f *File) linkUnnamed(parent *openDirectory, file *os.File) error {
+	platform, descriptor, parentDescriptor := &f.tree.platform, int(file.Fd()), int(parent.handle.Fd())
+	var err error = unix.ENOENT
+	if !platform.lacksEmptyPathLink.Load() {
+		err = unix.Linkat(descriptor, "", parentDescriptor, f.getName(), unix.AT_EMPTY_PATH)
+	}
+	// Before Linux 6.10, AT_EMPTY_PATH fails with ENOENT for an unprivileged user.
+	if errors.Is(err, unix.ENOENT) {
+		platform.lacksEmptyPathLink.Store(true)
+		err = unix.Linkat(unix.AT_FDCWD, "/proc/self/fd/"+strconv.Itoa(descriptor), parentDescriptor, f.getName(), unix.AT_SYMLINK_FOLLOW)
+	}
+	// If /proc is not mounted or hard links are refused, the next attempt uses a named partial file.
 	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EPERM) {
-		return errors.ErrUnsupported
+		platform.lacksUnnamedFiles.Store(true)
+		return ErrContended
 	}
 	return os.NewSyscallError("link", err)
 }
 
 // correctMode restores the bits of mode that the creation of a file in d has cleared.
-func (d *directory) correctMode(descriptor int, mode uint32) error {
+func (d *openDirectory) correctMode(descriptor int, mode uint32) error {
 	if mode&^d.keptModeBits.Load() == 0 {
 		return nil
 	}
@@ -91,7 +83,7 @@ func setDescriptorTime(descriptor int, modificationTime time.Time) error {
 }
 
 // setAttributes sets the mtime and mode of open.
-func (f *File) setAttributes(open *os.File, _ *directory, _ string) error {
+func (f *File) setAttributes(open *os.File, _ *openDirectory, _ string) error {
 	if err := setDescriptorTime(int(open.Fd()), f.getModificationTime()); err != nil {
 		return err
 	}
@@ -99,8 +91,14 @@ func (f *File) setAttributes(open *os.File, _ *directory, _ string) error {
 }
 
 // finishPartial reports delayed write errors and sets the attributes. It keeps the lock.
-func (f *File) finishPartial(parent *directory) error {
-	// NFS writes back, and reports errors, whenever a descriptor of the file is closed.
+func (f *File) finishPartial(parent *openDirectory) error {
+	if descriptor := int(f.partial.Fd()); f.partialName == "" {
+		if err := parent.correctMode(descriptor, uint32(f.getMode())); err != nil {
+			return err
+		}
+		return setDescriptorTime(descriptor, f.getModificationTime())
+	}
+	// NFS and FUSE write back, and report errors, whenever a descriptor of the file is closed.
 	duplicate, err := unix.FcntlInt(f.partial.Fd(), unix.F_DUPFD_CLOEXEC, 0)
 	if err == nil {
 		err = unix.Close(duplicate)
@@ -108,15 +106,26 @@ func (f *File) finishPartial(parent *directory) error {
 	if err != nil {
 		return os.NewSyscallError("close", err)
 	}
-	return f.setAttributes(f.partial, parent, f.getPartialName())
+	return f.setAttributes(f.partial, parent, f.partialName)
 }
 
-func (d *directory) setSymlinkTime(name string, modificationTime time.Time) error {
+func (d *openDirectory) setMode(mode fs.FileMode) error { return d.handle.Chmod(mode) }
+
+func (d *openDirectory) setTime(modificationTime time.Time) error {
+	return setDescriptorTime(int(d.handle.Fd()), modificationTime)
+}
+
+// removeNonDirectory leaves a directory that another process has created at name.
+func (d *openDirectory) removeNonDirectory(name string) error {
+	return os.NewSyscallError("unlink", ignoreError(unix.Unlinkat(int(d.handle.Fd()), name, 0), unix.EISDIR))
+}
+
+func (d *openDirectory) setSymlinkTime(name string, modificationTime time.Time) error {
 	return os.NewSyscallError("utimensat", unix.UtimesNanoAt(int(d.handle.Fd()), name, toTimespecs(modificationTime), unix.AT_SYMLINK_NOFOLLOW))
 }
 
 // renameExclusive renames oldName, and returns fs.ErrExist if newName exists.
-func (d *directory) renameExclusive(oldName, newName string) error {
+func (d *openDirectory) renameExclusive(oldName, newName string) error {
 	descriptor := int(d.handle.Fd())
 	err := unix.Renameat2(descriptor, oldName, descriptor, newName, unix.RENAME_NOREPLACE)
 	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ENOSYS) {
@@ -135,14 +144,45 @@ func preallocateSpace(file *os.File, offset, size int64) {
 	}
 }
 
-// tryLock reports false if another process has locked file. It reports true where locks are not
-// supported.
-func tryLock(file *os.File) bool {
-	return !errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+// startWriteback leaves errors to the sync that follows.
+func startWriteback(file *os.File) {
+	if connection, err := file.SyscallConn(); err == nil {
+		// Control keeps the descriptor valid if another goroutine commits the file.
+		_ = connection.Control(func(descriptor uintptr) { _ = unix.SyncFileRange(int(descriptor), 0, 0, unix.SYNC_FILE_RANGE_WRITE) })
+	}
 }
 
-// isHardLinked reports whether a file has another name, which may be outside the output directory.
-func isHardLinked(info fs.FileInfo) bool {
-	status, ok := info.Sys().(*syscall.Stat_t)
-	return ok && status.Nlink > 1
+// evictCachedPages writes the dirty pages of file, and makes the next read go to the disk.
+func evictCachedPages(file *os.File) error {
+	err := unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	if errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EPERM) {
+		err = unix.Fsync(int(file.Fd()))
+	}
+	if err != nil {
+		return os.NewSyscallError("sync_file_range", err)
+	}
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	return nil
+}
+
+// canSyncFileSystem reports whether syncfs makes every file durable and reports failed writebacks,
+// which it does from Linux 5.8 on. FUSE and network file systems do not promise that.
+func canSyncFileSystem(directory *os.File) bool {
+	var system unix.Utsname
+	var status unix.Statfs_t
+	if unix.Uname(&system) != nil || unix.Fstatfs(int(directory.Fd()), &status) != nil {
+		return false
+	}
+	var major, minor int
+	_, _ = fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor)
+	switch uint32(status.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC:
+		return major > 5 || major == 5 && minor >= 8
+	default:
+		return false
+	}
+}
+
+func syncFileSystem(directory *os.File) error {
+	return os.NewSyscallError("syncfs", unix.Syncfs(int(directory.Fd())))
 }

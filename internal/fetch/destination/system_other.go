@@ -11,35 +11,42 @@ import (
 
 type platformState struct{}
 
-func (*File) createUnnamed(*directory, []byte) error { return errors.ErrUnsupported }
+func (*File) createUnnamed(*openDirectory) (*os.File, error) { return nil, errors.ErrUnsupported }
+func (*File) linkUnnamed(*openDirectory, *os.File) error     { return errors.ErrUnsupported }
 
 // setAttributes sets the mtime and mode of the entry name of parent.
-func (f *File) setAttributes(_ *os.File, parent *directory, name string) error {
+func (f *File) setAttributes(_ *os.File, parent *openDirectory, name string) error {
 	if err := parent.root.Chtimes(name, time.Time{}, f.getModificationTime()); err != nil {
 		return err
 	}
 	return parent.root.Chmod(name, f.getMode())
 }
 
-// finishPartial closes the partial file, which reports delayed write errors, and sets its attributes.
-func (f *File) finishPartial(parent *directory) error {
-	partial := f.partial
-	f.partial, f.isResumed = nil, true
-	if err := partial.Close(); err != nil {
+// finishPartial syncs first, because a delayed write would change the mtime.
+func (f *File) finishPartial(parent *openDirectory) error {
+	if err := f.partial.Sync(); err != nil {
 		return err
 	}
-	return f.setAttributes(nil, parent, f.getPartialName())
+	return f.setAttributes(f.partial, parent, f.partialName)
+}
+
+func (d *openDirectory) setMode(mode fs.FileMode) error { return d.root.Chmod(".", mode) }
+
+func (d *openDirectory) setTime(modificationTime time.Time) error {
+	return d.root.Chtimes(".", time.Time{}, modificationTime)
 }
 
 // setSymlinkTime does nothing: os.Root cannot set the mtime of a link itself.
-func (*directory) setSymlinkTime(string, time.Time) error { return nil }
+func (*openDirectory) setSymlinkTime(string, time.Time) error { return nil }
 
-func (d *directory) renameExclusive(oldName, newName string) error {
+func (d *openDirectory) removeNonDirectory(name string) error { return d.root.Remove(name) }
+
+func (d *openDirectory) renameExclusive(oldName, newName string) error {
 	return d.renameIfAbsent(oldName, newName)
 }
 
 func preallocateSpace(*os.File, int64, int64) {}
-
-func tryLock(*os.File) bool { return true }
-
-func isHardLinked(fs.FileInfo) bool { return false }
+func startWriteback(*os.File)                 {}
+func evictCachedPages(*os.File) error         { return nil }
+func canSyncFileSystem(*os.File) bool         { return false }
+func syncFileSystem(*os.File) error           { return errors.ErrUnsupported }

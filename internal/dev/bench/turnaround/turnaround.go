@@ -5,6 +5,7 @@ package turnaround
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/bench/dataset"
 	"github.com/fedstore/fedstore/internal/dev/bench/indexload"
 	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/fetch/destination"
 )
 
 const (
@@ -34,6 +36,9 @@ type Job struct {
 	DataDirectory string
 	// OutputDirectory receives the fetched files, and must not exist.
 	OutputDirectory string
+	// IsOtherRelease is set if the federation runs another binary, such as 35c7da3, which neither syncs
+	// fetched files nor has --preserve-modes. Each fetch then includes a sync of its file system.
+	IsOtherRelease bool
 	// Seed selects the disks that are wiped.
 	Seed uint64
 	// Load, if set, runs during the whole job.
@@ -135,6 +140,11 @@ func (j *Job) runPhase(ctx context.Context, name, profile string, output any, co
 		}
 		phase.CPUSecondsByRole["client"] += result.CPUTime.Seconds()
 	}
+	if j.IsOtherRelease && commands[0][0] == "fetch" {
+		if err := destination.SyncFileSystem(j.OutputDirectory); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
 	phase.Seconds = time.Since(start).Seconds()
 	endFailure()
 	if err := failure.Wait(); err != nil {
@@ -153,6 +163,9 @@ func (j *Job) runPhase(ctx context.Context, name, profile string, output any, co
 func (j *Job) fetchAndCompare(ctx context.Context, phaseName, source string) error {
 	output := filepath.Join(j.OutputDirectory, phaseName)
 	arguments := []string{"fetch", projectName + ":", output, "--source", source}
+	if !j.IsOtherRelease {
+		arguments = append(arguments, "--preserve-modes")
+	}
 	if err := j.runPhase(ctx, phaseName, j.Federation.GetUserProfile(j.collaborator), &struct{}{}, arguments); err != nil {
 		return err
 	}

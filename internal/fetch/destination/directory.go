@@ -1,0 +1,266 @@
+package destination
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+const (
+	ownerBits fs.FileMode = 0o700
+	// maxModeRetryCount bounds how often one operation makes a directory writable. Another fetch that
+	// finishes the directory makes it read-only again.
+	maxModeRetryCount = 3
+)
+
+// Directory is a directory of a listing. It is created with the first entry that is written to it,
+// and gets its final mode and mtime after the last.
+type Directory struct {
+	tree *Tree
+	// parent is nil for the output directory, whose path is ".".
+	parent *Directory
+	path   string
+	// version is nil if the listing has no entry for the directory.
+	version *pb.FileVersion
+	// clearedChildBits are cleared in the modes of the directory's own entries.
+	clearedChildBits fs.FileMode
+	// referenceCount counts the unfinished entries, and the listing until it has passed the directory.
+	referenceCount atomic.Int64
+	// listedNames and hasFiles are written by the listing, and read when the directory is finished.
+	listedNames []listedName
+	hasFiles    bool
+	storedNames storedNames
+
+	mutex sync.Mutex
+	// isRestricted is set once the mode gives other users no more access than version does.
+	isCreated, isRestricted, hasFailure bool
+	// resumablePartials holds the names of the partial files of failed entries.
+	resumablePartials map[string]bool
+}
+
+// openMode selects what an operation may change to reach a directory.
+type openMode int
+
+const (
+	openReadOnly openMode = iota
+	// openExisting makes a read-only directory writable when necessary.
+	openExisting
+	openOrCreate
+)
+
+// withOpen calls use with the open directory, and again if it failed for lack of write permission.
+func (d *Directory) withOpen(mode openMode, use func(*openDirectory) error) error {
+	open := d.tree.top
+	if d.parent != nil {
+		if open = d.tree.retainDirectory(d, nil); open == nil {
+			err := d.parent.withOpen(mode, func(parent *openDirectory) (err error) {
+				open, err = d.openInParent(parent, mode)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			open = d.tree.retainDirectory(d, open)
+		}
+		defer d.tree.releaseDirectory(open)
+	}
+	for retryCount := 0; ; retryCount++ {
+		err := use(open)
+		canRetry := mode != openReadOnly && d.version != nil && retryCount < maxModeRetryCount
+		if !errors.Is(err, fs.ErrPermission) || !canRetry || open.changeMode(addOwnerBits) != nil {
+			return err
+		}
+	}
+}
+
+func (d *Directory) openInParent(parent *openDirectory, mode openMode) (*openDirectory, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	info, err := d.findOrCreate(parent, mode)
+	if err == nil && !info.IsDir() && mode != openReadOnly {
+		if err = d.removeObstruction(parent, info, mode); err == nil {
+			info, err = d.findOrCreate(parent, mode)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !info.IsDir() {
+		return nil, ErrContended
+	}
+	open, err := parent.openChild(info)
+	if errors.Is(err, fs.ErrPermission) && mode != openReadOnly && d.version != nil {
+		if parent.root.Chmod(info.Name(), addOwnerBits(info.Mode())) == nil {
+			open, err = parent.openChild(info)
+		}
+	}
+	if err != nil || d.isRestricted {
+		return open, err
+	}
+	d.isCreated = d.isCreated || d.tree.writeLog.hasEntry(createdDirectory, d.path, 0, time.Time{})
+	if err := d.restrictMode(open); err != nil {
+		open.closeDirectory()
+		return nil, fmt.Errorf("restrict directory %q to mode %04o: %w", d.path, d.version.GetMode(), err)
+	}
+	d.isRestricted = true
+	d.tree.writeLog.addEntry(openedDirectory, d.path, 0, time.Time{})
+	return open, nil
+}
+
+// findOrCreate returns what is at the directory's name. It requires d.mutex.
+func (d *Directory) findOrCreate(parent *openDirectory, mode openMode) (fs.FileInfo, error) {
+	name := path.Base(d.path)
+	if mode == openOrCreate && !d.isRestricted {
+		creationMode := fs.ModePerm &^ d.parent.clearedChildBits
+		if d.version != nil {
+			creationMode = addOwnerBits(d.getIndexedMode())
+		}
+		if err := parent.root.Mkdir(name, creationMode); err == nil {
+			d.isCreated = true
+			d.tree.writeLog.addEntry(createdDirectory, d.path, 0, time.Time{})
+		} else if !errors.Is(err, fs.ErrExist) {
+			return nil, err
+		}
+	}
+	return parent.root.Lstat(name)
+}
+
+// removeObstruction removes the file or link at the directory's name, if it may. Until an entry is
+// written, it keeps a file that this fetch did not write, and reports the directory as absent.
+func (d *Directory) removeObstruction(parent *openDirectory, info fs.FileInfo, mode openMode) error {
+	if isRemoved, err := d.tree.removeOwnEntry(parent, d.path, nil); isRemoved || err != nil {
+		return err
+	}
+	if !d.tree.options.Overwrite {
+		return errcode.New(errcode.Conflict, "%q in the output directory is %s, not a directory; --overwrite replaces it",
+			d.path, describeType(info))
+	}
+	if err := d.parent.checkStoredName(parent, info.Name()); err != nil {
+		return err
+	}
+	if mode != openOrCreate {
+		return fs.ErrNotExist
+	}
+	return ignoreError(parent.removeNonDirectory(info.Name()), fs.ErrNotExist)
+}
+
+// getChildMode returns the mode for an entry of d. It drops the setuid, setgid and sticky bits.
+func (d *Directory) getChildMode(version *pb.FileVersion) fs.FileMode {
+	return fs.FileMode(version.GetMode()) & fs.ModePerm &^ d.tree.umask &^ d.clearedChildBits
+}
+
+func (d *Directory) getIndexedMode() fs.FileMode {
+	if d.parent == nil {
+		return fs.FileMode(d.version.GetMode()) & fs.ModePerm &^ d.tree.umask
+	}
+	return d.parent.getChildMode(d.version)
+}
+
+// restrictMode removes the access of other users that the version does not give, before any entry is
+// written. A new directory gets their final bits, so that a resumed fetch never has to add any.
+func (d *Directory) restrictMode(open *openDirectory) error {
+	if d.version == nil {
+		return nil
+	}
+	return open.changeMode(func(current fs.FileMode) fs.FileMode {
+		if d.isCreated {
+			return addOwnerBits(d.getIndexedMode())
+		} else if d.parent != nil {
+			current &^= d.parent.clearedChildBits
+		}
+		return current & addOwnerBits(fs.FileMode(d.version.GetMode()))
+	})
+}
+
+// Release ends one use of AddEntry. The last one finishes the directory, and then its parent.
+func (d *Directory) Release() {
+	for ; d != nil && d.referenceCount.Add(-1) == 0 && d.tree.ctx.Err() == nil; d = d.parent {
+		mode := openOrCreate
+		if d.version == nil {
+			mode = openExisting
+		}
+		isOpen := false
+		err := d.withOpen(mode, func(open *openDirectory) error {
+			isOpen = true
+			return d.finishDirectory(open)
+		})
+		// The entries of an unlisted directory have reported why it cannot be opened.
+		if err != nil && (isOpen || d.version != nil) {
+			d.tree.treeOptions.ReportFailure([]byte(d.path), err)
+		}
+		if err != nil && d.parent != nil {
+			d.parent.recordFailure("")
+		}
+		d.listedNames = nil
+		d.storedNames.clearNames()
+	}
+}
+
+// recordFailure records that an entry of d has failed, and keeps partialName unless it is empty.
+func (d *Directory) recordFailure(partialName string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.hasFailure = true
+	if d.resumablePartials == nil {
+		d.resumablePartials = map[string]bool{}
+	}
+	d.resumablePartials[partialName] = true
+}
+
+func (d *Directory) finishDirectory(open *openDirectory) error {
+	if err := d.checkDistinctNames(open); err != nil {
+		return err
+	}
+	if err := d.sweepDirectory(open); err != nil {
+		return err
+	}
+	handle, err := open.root.Open(".")
+	if err != nil {
+		return err
+	}
+	if d.version != nil {
+		// Another user's directory keeps its attributes. restrictMode has checked its mode.
+		err = ignoreError(d.setAttributes(open), fs.ErrPermission)
+	}
+	d.tree.syncDirectory(d.path, handle, getDevice(open.info))
+	if d.parent == nil {
+		for _, ancestor := range d.tree.openAncestors() {
+			d.tree.syncDirectory(d.path, ancestor, getDevice(open.info))
+		}
+	}
+	return err
+}
+
+// setAttributes sets the final mtime and mode. Only Overwrite gives other users more access to a
+// directory that existed, and never to the output directory.
+func (d *Directory) setAttributes(open *openDirectory) error {
+	info, err := open.handle.Stat()
+	if err != nil {
+		return err
+	}
+	if expected := time.Unix(0, d.version.GetMtimeNs()); !info.ModTime().Equal(expected) {
+		if err := open.setTime(expected); err != nil {
+			return err
+		}
+	}
+	mode := d.getIndexedMode()
+	if mode != info.Mode().Perm() && !d.isCreated && !d.canWidenMode() {
+		mode = mode&ownerBits | info.Mode().Perm()&^ownerBits
+	}
+	if mode == info.Mode().Perm() {
+		return nil
+	}
+	return open.setMode(info.Mode()&^fs.ModePerm | mode)
+}
+
+// canWidenMode is false after a failure, which may leave an entry that only the directory's mode hides.
+func (d *Directory) canWidenMode() bool {
+	return d.tree.options.Overwrite && d.parent != nil && !d.hasFailure && d.checkStoredPath() == nil
+}

@@ -1,0 +1,177 @@
+package destination
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
+)
+
+// A file of one block has no name until it is complete, where the system allows that. Other files
+// have a partial name. The shared name is the same in every fetch of the version, which makes it
+// resumable. Several processes may write to it, but only verified blocks of that version. A private
+// name is random.
+const (
+	partialSuffix = ".partial"
+	lockSuffix    = ".lock"
+)
+
+// temporaryNamePattern also matches the partial files of 35c7da3, which have no name hash.
+var temporaryNamePattern = regexp.MustCompile(`^\.fedstore-(?:([0-9a-f]{16})-[0-9a-f]{16}|[0-9a-f]{24})\.(?:partial|lock)$`)
+
+// formatTemporaryName returns a name that is short even if the final name has the greatest length allowed.
+func formatTemporaryName(nameHash, id uint64, suffix string) string {
+	return fmt.Sprintf(".fedstore-%016x-%016x%s", nameHash, id, suffix)
+}
+
+func parseTemporaryName(name string) (nameHash uint64, isTemporary bool) {
+	match := temporaryNamePattern.FindStringSubmatch(name)
+	if match == nil {
+		return 0, false
+	}
+	nameHash, _ = strconv.ParseUint(match[1], 16, 64)
+	return nameHash, true
+}
+
+func (f *File) getSharedName() string {
+	hash := content.Sum(append([]byte(f.getName()), f.version.GetHash()...))
+	return formatTemporaryName(xxhash.Sum64String(f.getName()), binary.BigEndian.Uint64(hash[:]), partialSuffix)
+}
+
+func (f *File) newPrivateName() string {
+	return formatTemporaryName(xxhash.Sum64String(f.getName()), rand.Uint64(), partialSuffix)
+}
+
+// openPartial sets f.partial on first use, and after Suspend.
+func (f *File) openPartial() error {
+	if f.partial != nil {
+		return nil
+	}
+	return f.withParent(func(parent *openDirectory) (err error) {
+		if !f.hasManyBlocks() && !f.replace && f.partialName == "" {
+			if f.partial, err = f.createUnnamed(parent); !errors.Is(err, errors.ErrUnsupported) {
+				return err
+			}
+		}
+		if f.partialName == "" {
+			f.partialName = f.getSharedName()
+			if f.isPrivate {
+				f.partialName = f.newPrivateName()
+			}
+		}
+		partial, err := f.openNamedPartial(parent)
+		if err != nil {
+			return err
+		}
+		if f.hasManyBlocks() && tryLock(partial, exclusiveLock) == lockBusy {
+			_ = partial.Close()
+			f.partialName = ""
+			return ErrContended
+		}
+		f.partial = partial
+		return nil
+	})
+}
+
+func (f *File) openNamedPartial(parent *openDirectory) (*os.File, error) {
+	const createFlags = os.O_RDWR | os.O_CREATE | os.O_EXCL
+	partial, err := parent.root.OpenFile(f.partialName, createFlags, 0o600)
+	if !errors.Is(err, fs.ErrExist) {
+		return partial, err
+	}
+	if partial, err := parent.openName(f.partialName, os.O_RDWR); err == nil {
+		if info, err := partial.Stat(); err == nil && uint64(info.Size()) <= f.version.GetSize() {
+			f.isResumed = true
+			return partial, nil
+		}
+		_ = partial.Close()
+	}
+	// The name is another user's, has just been published, or holds something else.
+	f.tree.isExclusive.Store(false)
+	f.partialName, f.isPrivate = f.newPrivateName(), true
+	return parent.root.OpenFile(f.partialName, createFlags, 0o600)
+}
+
+// publishPartial gives the inode of partial the final name, and keeps *name current. The shared name
+// may refer to another inode at any time, so the inode is compared after it has got a private name.
+func (f *File) publishPartial(parent *openDirectory, partial *os.File, name *string) error {
+	if *name == "" {
+		return f.linkUnnamed(parent, partial)
+	}
+	if !f.isPrivate {
+		if !parent.isNameOf(*name, partial) {
+			return ErrContended
+		}
+		privateName := f.newPrivateName()
+		if err := parent.root.Rename(*name, privateName); err != nil {
+			return err
+		}
+		*name, f.isPrivate = privateName, true
+		if !parent.isNameOf(privateName, partial) {
+			return ErrContended
+		}
+	}
+	return f.renameToFinalName(parent, *name)
+}
+
+func (f *File) renameToFinalName(parent *openDirectory, name string) error {
+	if !f.replace {
+		return parent.renameExclusive(name, f.getName())
+	}
+	if err := parent.root.Rename(name, f.getName()); err == nil || !f.replacesDirectory {
+		return err
+	}
+	if err := parent.removeSubtree(f.path); err != nil {
+		return err
+	}
+	return parent.root.Rename(name, f.getName())
+}
+
+// Suspend closes the partial file and keeps it, for a later WriteBlock or a later fetch.
+func (f *File) Suspend() {
+	if f.partial != nil {
+		_ = f.partial.Close() // Commit hashes what the disk has of a resumed file, which detects a lost write.
+		f.partial, f.isResumed = nil, f.partialName != ""
+	}
+}
+
+// Discard removes the partial file, unless another fetch has locked it.
+func (f *File) Discard() {
+	f.Suspend()
+	f.removePartial(f.partialName)
+	f.partialName, f.isResumed, f.preallocatedRegions = "", false, nil
+}
+
+// Abandon ends a file that is not complete. It keeps a partial file that a later fetch can resume.
+func (f *File) Abandon() {
+	f.Suspend()
+	if f.isPrivate {
+		f.Discard()
+	}
+}
+
+// RecordFailure records that the fetch gives up entryPath, a child of d, whose partial file is
+// therefore not stale.
+func (d *Directory) RecordFailure(entryPath []byte, version *pb.FileVersion) {
+	partialName := ""
+	if f := (&File{path: string(entryPath), version: version}); f.hasManyBlocks() {
+		partialName = f.getSharedName()
+	}
+	d.recordFailure(partialName)
+}
+
+// removePartial ignores errors: a partial file that remains is verified before it is ever used.
+func (f *File) removePartial(name string) {
+	if name != "" {
+		_ = f.parent.withOpen(openReadOnly, func(parent *openDirectory) error { return parent.removeStaleFile(name, true) })
+	}
+}

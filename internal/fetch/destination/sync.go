@@ -1,0 +1,205 @@
+package destination
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+)
+
+const (
+	// maxFsyncCount is the largest batch that is synced file by file where syncfs works, which also
+	// waits for the writes of other programs. It bounds the concurrent fsync calls too.
+	maxFsyncCount = 64
+	// maxBatchDelay is how long a batch grows while nobody waits for it.
+	maxBatchDelay = 100 * time.Millisecond
+	// publishWorkerCount goroutines name the files of a large batch.
+	publishWorkerCount = 4
+)
+
+// maxUnsyncedCount bounds the descriptors that wait for a sync in this process.
+var (
+	maxUnsyncedCount = max(min(getDescriptorLimit()/2, 16<<10), 1)
+	unsyncedSlots    = semaphore.NewWeighted(int64(maxUnsyncedCount))
+)
+
+var errFileSystemSync = errors.New("write the output file system to its disk")
+
+// IsFatal reports whether err concerns the whole output file system, so that other files would fail too.
+func IsFatal(err error) bool {
+	return isFull(err) || errors.Is(err, syscall.EROFS) || errors.Is(err, errFileSystemSync)
+}
+
+// SyncFileSystem syncs the file system of path. It returns errors.ErrUnsupported except on Linux.
+func SyncFileSystem(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return syncFileSystem(file)
+}
+
+// syncItem is an open file or directory that waits to be synced and closed.
+type syncItem struct {
+	file        *os.File
+	device      uint64
+	isDirectory bool
+	// publish, if set, gives the file its final name after a successful sync.
+	publish func() error
+	// finish receives the result after file has been closed.
+	finish func(error)
+}
+
+// syncer syncs files in batches while the transfer continues. See journal/output-directory.md.
+type syncer struct {
+	top      *openDirectory
+	progress *watchdog.Clock
+	// canSyncFileSystem is set if syncfs is as strong as an fsync of each file.
+	canSyncFileSystem bool
+	// needsFinalSync is set if an inode has changed that no later fsync covers.
+	needsFinalSync atomic.Bool
+	// fileSystemErr is the first error of syncfs. It may concern files of any later batch.
+	fileSystemErr error
+	// added and flush signal the first item of a batch, and a caller that waits for it.
+	added, flush chan struct{}
+	running      sync.WaitGroup
+
+	mutex sync.Mutex
+	queue []*syncItem
+}
+
+func startSyncer(top *openDirectory, progress *watchdog.Clock) *syncer {
+	s := &syncer{
+		top: top, progress: progress, canSyncFileSystem: canSyncFileSystem(top.handle),
+		added: make(chan struct{}, 1), flush: make(chan struct{}, 1),
+	}
+	s.running.Go(func() {
+		for range s.added {
+			select {
+			case <-s.flush:
+			case <-time.After(maxBatchDelay):
+			}
+			s.mutex.Lock()
+			batch := s.queue
+			s.queue = nil
+			s.mutex.Unlock()
+			s.syncBatch(batch)
+		}
+	})
+	return s
+}
+
+// stopSyncer requires that every item has finished.
+func (s *syncer) stopSyncer() error {
+	close(s.added)
+	s.running.Wait()
+	if !s.needsFinalSync.Load() || !s.canSyncFileSystem {
+		return nil
+	}
+	if err := s.syncFileSystem(); err != nil {
+		return err
+	}
+	// Without a journal, ext4 writes inodes after the cache flush of syncfs.
+	return syncDescriptor(s.top.handle, true)
+}
+
+func sendSignal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// requestFlush starts the next batch without delay.
+func (s *syncer) requestFlush() { sendSignal(s.flush) }
+
+// addItem takes ownership of item.file. It blocks while too many descriptors wait.
+func (s *syncer) addItem(item *syncItem) {
+	if !unsyncedSlots.TryAcquire(1) {
+		s.requestFlush()
+		// A wait for the local disk is no failure of the source.
+		stop := timing.RepeatInBackground(heartbeatInterval, s.progress.ReportProgress)
+		_ = unsyncedSlots.Acquire(context.Background(), 1)
+		stop()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue = append(s.queue, item)
+	if len(s.queue) == 1 {
+		sendSignal(s.added)
+	}
+	if len(s.queue) == maxUnsyncedCount/2 {
+		s.requestFlush()
+	}
+}
+
+func (s *syncer) syncFileSystem() error {
+	if s.fileSystemErr == nil {
+		if err := syncFileSystem(s.top.handle); err != nil {
+			s.fileSystemErr = fmt.Errorf("%w: %w", errFileSystemSync, err)
+		}
+	}
+	return s.fileSystemErr
+}
+
+func (s *syncer) syncBatch(batch []*syncItem) {
+	var covered []*syncItem
+	var fsyncs errgroup.Group
+	fsyncs.SetLimit(maxFsyncCount)
+	for _, item := range batch {
+		if len(batch) > maxFsyncCount && s.canSyncFileSystem && item.device == getDevice(s.top.info) {
+			covered = append(covered, item)
+			continue
+		}
+		fsyncs.Go(func() error {
+			err := item.publishFile(syncDescriptor(item.file, item.isDirectory))
+			if err == nil && item.publish != nil {
+				// Not every file system syncs a file's link count with its directory.
+				err = syncDescriptor(item.file, false)
+			}
+			s.finishItem(item, err)
+			return nil
+		})
+	}
+	_ = fsyncs.Wait()
+	if len(covered) == 0 {
+		return
+	}
+	s.needsFinalSync.Store(true)
+	err := s.syncFileSystem()
+	for items := range slices.Chunk(covered, len(covered)/publishWorkerCount+1) {
+		s.running.Go(func() {
+			for _, item := range items {
+				s.finishItem(item, item.publishFile(err))
+			}
+		})
+	}
+}
+
+func (i *syncItem) publishFile(syncErr error) error {
+	if syncErr != nil || i.publish == nil {
+		return syncErr
+	}
+	return i.publish()
+}
+
+func (s *syncer) finishItem(item *syncItem, err error) {
+	if closeErr := item.file.Close(); err == nil {
+		err = closeErr
+	}
+	unsyncedSlots.Release(1)
+	s.progress.ReportProgress()
+	item.finish(err)
+}

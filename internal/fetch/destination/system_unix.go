@@ -1,0 +1,65 @@
+//go:build unix
+
+package destination
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+func tryLock(file *os.File, mode lockMode) lockState {
+	operation := unix.LOCK_SH
+	if mode == exclusiveLock {
+		operation = unix.LOCK_EX
+	}
+	switch err := unix.Flock(int(file.Fd()), operation|unix.LOCK_NB); {
+	case err == nil:
+		return lockAcquired
+	case errors.Is(err, unix.EWOULDBLOCK):
+		return lockBusy
+	default:
+		return lockUnsupported
+	}
+}
+
+// isHardLinked reports whether a file has another name, which may be outside the output directory.
+func isHardLinked(info fs.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink > 1 }
+
+func getDevice(info fs.FileInfo) uint64 {
+	return uint64(info.Sys().(*syscall.Stat_t).Dev) //nolint:unconvert // Its type differs between systems.
+}
+
+func isFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+
+// syncDescriptor accepts that some network file systems cannot sync a directory. Their server
+// commits each change to one before it replies.
+func syncDescriptor(file *os.File, isDirectory bool) error {
+	if isDirectory {
+		return ignoreError(file.Sync(), unix.EINVAL, errors.ErrUnsupported)
+	}
+	return file.Sync()
+}
+
+func getDescriptorLimit() int {
+	limit := unix.Rlimit{Cur: 256}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	return int(min(limit.Cur, 1<<20))
+}
+
+// getUmask prefers /proc, because umask(2) changes the mask for all threads.
+func getUmask() fs.FileMode {
+	status, _ := os.ReadFile("/proc/self/status")
+	_, field, _ := strings.Cut(string(status), "\nUmask:")
+	var mask int
+	if _, err := fmt.Sscanf(field, "%o", &mask); err != nil {
+		mask = unix.Umask(0o077)
+		unix.Umask(mask)
+	}
+	return fs.FileMode(mask)
+}

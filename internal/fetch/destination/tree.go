@@ -1,0 +1,165 @@
+package destination
+
+import (
+	"context"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// TreeOptions describe a listing. The callbacks are concurrent.
+type TreeOptions struct {
+	// Path is the listed file or subtree, and empty for the whole output directory.
+	Path []byte
+	// IsFiltered is set if the listing omits entries beneath Path.
+	IsFiltered bool
+	// ReportFailure is called for each directory that fails.
+	ReportFailure func(path []byte, err error)
+	// ReportLeftover, if set, is called for each entry beneath Path that the listing lacks, except
+	// directly in the output directory.
+	ReportLeftover func(path []byte)
+}
+
+// Tree is the state of one listing. It keeps only the directories that have unfinished entries.
+// AddEntry and EndListing must be called by one goroutine.
+type Tree struct {
+	*Root
+	ctx         context.Context
+	treeOptions TreeOptions
+	topNode     *Directory
+	// stack holds the directories in which the listing may still have entries.
+	stack []*Directory
+	// syncs counts the directories that the syncer holds.
+	syncs sync.WaitGroup
+}
+
+// NewTree starts a listing, after the previous Tree has been closed. Once ctx has ended, no directory
+// is finished.
+func (r *Root) NewTree(ctx context.Context, options TreeOptions) *Tree {
+	r.isExclusive.Store(r.wasEmpty && !r.hasTree)
+	r.hasTree = true
+	r.writeLog.beginListing()
+	t := &Tree{Root: r, ctx: ctx, treeOptions: options}
+	t.topNode = &Directory{tree: t, path: ".", isCreated: r.wasAbsent}
+	t.topNode.referenceCount.Store(1)
+	t.stack = []*Directory{t.topNode}
+	return t
+}
+
+// IsDirectory reports whether version is a directory, with or without entries.
+func IsDirectory(version *pb.FileVersion) bool {
+	entryType := version.GetType()
+	return entryType == pb.EntryType_ENTRY_TYPE_DIRECTORY || entryType == pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
+}
+
+// AddEntry records the listing's next entry in path order. It returns the entry itself for a directory,
+// and otherwise its parent. The caller calls Release on the result when the entry is finished.
+func (t *Tree) AddEntry(entryPath []byte, version *pb.FileVersion) (*Directory, error) {
+	if len(entryPath) == 0 && IsDirectory(version) {
+		t.adoptTop(version)
+		t.topNode.referenceCount.Add(1)
+		return t.topNode, nil
+	}
+	if err := validatePath(entryPath); err != nil {
+		return nil, err
+	}
+	text := string(entryPath)
+	// The entries of directory "a" end before "a0", and "a.b" may precede them.
+	for len(t.stack) > 1 && text >= t.stack[len(t.stack)-1].path+"0" {
+		t.popDirectory()
+	}
+	var directory *Directory
+	if IsDirectory(version) {
+		directory = t.findDirectory(text, version)
+	} else {
+		directory = t.findDirectory(path.Dir(text), nil)
+		directory.addListedName(path.Base(text))
+		directory.hasFiles = true
+	}
+	directory.referenceCount.Add(1)
+	return directory, nil
+}
+
+// validatePath refuses a path that could leave the output directory. It comes from the index, so
+// its error is no usage error.
+func validatePath(entryPath []byte) error {
+	if err := names.ValidatePath(entryPath); err != nil {
+		return errcode.New(errcode.Other, "%w", err)
+	}
+	if filepath.Separator != '/' && (strings.ContainsAny(string(entryPath), `\:`) || !filepath.IsLocal(string(entryPath))) {
+		return errcode.New(errcode.Other, "path %q is not valid on this operating system", entryPath)
+	}
+	return nil
+}
+
+// findDirectory returns the directory at directoryPath, which it pushes with version if it is new.
+func (t *Tree) findDirectory(directoryPath string, version *pb.FileVersion) *Directory {
+	for _, directory := range slices.Backward(t.stack) {
+		if directory.path == directoryPath {
+			return directory
+		}
+	}
+	parent := t.findDirectory(path.Dir(directoryPath), nil)
+	parent.addListedName(path.Base(directoryPath))
+	parent.referenceCount.Add(1)
+	directory := &Directory{tree: t, parent: parent, path: directoryPath, version: version}
+	directory.referenceCount.Store(1)
+	t.stack = append(t.stack, directory)
+	return directory
+}
+
+func (t *Tree) popDirectory() {
+	last := t.stack[len(t.stack)-1]
+	t.stack = t.stack[:len(t.stack)-1]
+	last.Release()
+}
+
+// adoptTop applies the version of a collection's root to the output directory, unless that has other
+// uses. It then keeps its attributes, and its entries lose the access that the root did not give.
+func (t *Tree) adoptTop(version *pb.FileVersion) {
+	top, current := t.topNode, t.top.info.Mode()
+	top.version = version
+	isReplaced := t.options.Overwrite && len(t.treeOptions.Path) == 0
+	isDedicated := t.wasEmpty || isReplaced || addOwnerBits(current.Perm()) == addOwnerBits(top.getIndexedMode())
+	if isDedicated && current&fs.ModeSticky == 0 && top.restrictMode(t.top) == nil {
+		return
+	}
+	top.version = nil
+	for _, class := range []fs.FileMode{0o070, 0o007} {
+		if current&^fs.FileMode(version.GetMode())&class&0o011 != 0 {
+			top.clearedChildBits |= class
+		}
+	}
+}
+
+// EndListing records that the listing is complete.
+func (t *Tree) EndListing() {
+	for len(t.stack) > 0 {
+		t.popDirectory()
+	}
+}
+
+// Close waits until the finished directories are on the disk, or have been reported as failed.
+func (t *Tree) Close() {
+	t.syncer.requestFlush()
+	t.syncs.Wait()
+}
+
+// syncDirectory takes ownership of handle.
+func (t *Tree) syncDirectory(directoryPath string, handle *os.File, device uint64) {
+	t.syncs.Add(1)
+	t.syncer.addItem(&syncItem{file: handle, device: device, isDirectory: true, finish: func(err error) {
+		defer t.syncs.Done()
+		if err != nil {
+			t.treeOptions.ReportFailure([]byte(directoryPath), err)
+		}
+	}})
+}
