@@ -95,3 +95,18 @@ survives a restart, and 35c7da3 never reads it. The price is that after a lost c
 
 A release that was undone after the backup comes back with the restore. It already got its whole
 retention period again, but nothing told anyone to use that time; the command's output now does.
+
+## Releasing what a restore keeps
+
+Fragments that the backup lacks were kept for ever, outside the pledges, and only `fsck` counted them. They are
+worth keeping while a later backup may turn up, which no single site can rule out.
+
+| Option | Verdict |
+|---|---|
+| Delete them after the retention period | Deletion by age, of data that was reported as saved |
+| An approval in `access`, as for an expulsion | Stores read `durability` to decide a deletion, so the result would have to be copied there |
+| Approvals in the restore's own record in `durability` | Chosen. The proposer passes the eligible sites and the threshold, and stores get the record with every manifest |
+
+An approval names its restore, so one that is delayed, or that a backup contains, releases nothing after another
+restore. The count comes from each store's reconciliation, by the rule of `fsck`, and travels outside the log; it
+costs one more call to the core for each such stripe in each pass, and omits stores that do not answer.

@@ -46,7 +46,8 @@ func (f *federation) restartStores(sites []string, whileStopped func()) {
 func (f *federation) waitForUnconfirmedDisks(sites ...string) {
 	for _, site := range sites {
 		simtest.WaitUntil(f.t, func() error {
-			result, err := f.RunCommand(f.t.Context(), f.GetAdminProfile(owner), "disk", "list", "--site", site, "--json")
+			result, err := f.RunCommand(f.t.Context(), f.GetAdminProfile(owner),
+				"disk", "list", "--site", site, "--json")
 			type disk struct {
 				State       string
 				Unconfirmed bool
@@ -115,6 +116,10 @@ func TestRestoreCountsOnlyConfirmedStripes(t *testing.T) {
 	f.saveCollection("deleted")
 	backupPath, deletedPaths := filepath.Join(t.TempDir(), "backup"), f.listFragments("*")
 	f.RunAsAdmin(t, owner, "core", "backup", backupPath)
+	f.saveCollection("later")
+	laterPaths := slices.DeleteFunc(f.listFragments("*"), func(path string) bool {
+		return slices.Contains(deletedPaths, path)
+	})
 	var unblock func()
 	f.restoreBackup(backupPath, func() {
 		// The lost entries released the copy, and the stores deleted it.
@@ -135,4 +140,42 @@ func TestRestoreCountsOnlyConfirmedStripes(t *testing.T) {
 	f.waitForSuccess("protect", "deleted:")
 	f.waitForStatus(status.hasFullMargin)
 	f.requireRestorable("deleted")
+
+	f.releaseFragments(laterPaths)
+	f.requireRestorable("deleted")
+}
+
+// releaseFragments requires that paths stay, and are counted, until two sites have approved their release.
+func (f *federation) releaseFragments(paths []string) {
+	var sizeBytes int64
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		require.NoError(f.t, err)
+		sizeBytes += info.Size()
+	}
+	restore := f.waitForStatus(func(s status) bool { return s.Restore.PreservedCount == len(paths) }).Restore
+	require.Positive(f.t, sizeBytes)
+	require.Equal(f.t, sizeBytes, restore.PreservedBytes)
+	require.Contains(f.t, string(f.RunAsAdmin(f.t, owner, "status").Stdout), "stripe approve-release "+restore.ID)
+
+	f.RequireExit(f.t, 3, f.GetUserProfile(partners[0]), "stripe", "approve-release", restore.ID)
+	f.RequireExit(f.t, 2, f.GetAdminProfile(partners[0]), "stripe", "approve-release", "all")
+	result, err := f.RunCommand(f.t.Context(), f.GetAdminProfile(partners[0]), "stripe", "approve-release", "1")
+	require.Error(f.t, err)
+	require.Contains(f.t, string(result.Stderr), "the last restore has ID "+restore.ID)
+	for range 2 {
+		f.RunAsAdmin(f.t, owner, "stripe", "approve-release", restore.ID)
+	}
+	restore = f.waitForStatus(func(status) bool { return true }).Restore
+	require.Equal(f.t, []string{owner}, restore.Approvals)
+	require.False(f.t, restore.Released)
+	// fsck corrects each stripe with an unreferenced file.
+	f.RunAsAdmin(f.t, owner, "fsck")
+	require.Subset(f.t, f.listFragments("*"), paths)
+
+	f.RunAsAdmin(f.t, partners[0], "stripe", "approve-release", restore.ID)
+	f.waitForStatus(func(s status) bool { return s.Restore.Released && s.Restore.PreservedCount == 0 })
+	for _, path := range paths {
+		require.NoFileExists(f.t, path)
+	}
 }

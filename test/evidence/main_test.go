@@ -47,6 +47,13 @@ type status struct {
 		PendingGroupCount  int `json:"pending_group_count"`
 		RepairedGroupCount int `json:"repaired_group_count"`
 	}
+	Restore struct {
+		ID             string
+		Released       bool
+		Approvals      []string
+		PreservedCount int   `json:"preserved_count"`
+		PreservedBytes int64 `json:"preserved_bytes"`
+	}
 	DurableWritesReady bool `json:"durable_writes_ready"`
 }
 
@@ -91,7 +98,9 @@ func (f *federation) listDisks(site string) []sim.Disk {
 	current, err := f.GetStatus()
 	require.NoError(f.t, err)
 	index := slices.IndexFunc(current.Sites, func(listed sim.SiteStatus) bool { return listed.Name == site })
-	return slices.DeleteFunc(current.Sites[index].Disks, func(disk sim.Disk) bool { return disk.Holds != sim.HoldsFragments })
+	return slices.DeleteFunc(current.Sites[index].Disks, func(disk sim.Disk) bool {
+		return disk.Holds != sim.HoldsFragments
+	})
 }
 
 // listFragments returns the sorted paths of the fragment files of the sites that match pattern.

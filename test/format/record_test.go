@@ -62,6 +62,7 @@ func TestRecordLog(t *testing.T) {
 	logs = append(logs, createRestoredLog(t, logs[raftgroup.Access], finalStates[raftgroup.Access]))
 	logs = append(logs, createAdoptionLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createSnapshotLog(t, finalStates[raftgroup.Durability]))
+	logs = append(logs, createReleaseLog(t, finalStates[raftgroup.Durability]))
 	for seed := range uint64(simulationSeedCount) {
 		logs = append(logs, createSimulatedLog(t, seed, finalStates[raftgroup.Durability]))
 	}

@@ -571,8 +571,11 @@ type MaintenanceTimes struct {
 	// has never been scrubbed.
 	ReconciliationEndNs int64 `protobuf:"varint,2,opt,name=reconciliation_end_ns,json=reconciliationEndNs,proto3" json:"reconciliation_end_ns,omitempty"`
 	ScrubEndNs          int64 `protobuf:"varint,3,opt,name=scrub_end_ns,json=scrubEndNs,proto3" json:"scrub_end_ns,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The files that the last reconciliation kept although no manifest references them.
+	PreservedCount uint64 `protobuf:"varint,120,opt,name=preserved_count,json=preservedCount,proto3" json:"preserved_count,omitempty"`
+	PreservedBytes uint64 `protobuf:"varint,121,opt,name=preserved_bytes,json=preservedBytes,proto3" json:"preserved_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MaintenanceTimes) Reset() {
@@ -626,6 +629,20 @@ func (x *MaintenanceTimes) GetScrubEndNs() int64 {
 	return 0
 }
 
+func (x *MaintenanceTimes) GetPreservedCount() uint64 {
+	if x != nil {
+		return x.PreservedCount
+	}
+	return 0
+}
+
+func (x *MaintenanceTimes) GetPreservedBytes() uint64 {
+	if x != nil {
+		return x.PreservedBytes
+	}
+	return 0
+}
+
 var File_fedstore_v1_common_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_common_proto_rawDesc = "" +
@@ -664,12 +681,14 @@ const file_fedstore_v1_common_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1f\n" +
 	"\vis_critical\x18\x03 \x01(\bR\n" +
 	"isCritical\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\tR\x04node\"~\n" +
+	"\x04node\x18\x04 \x01(\tR\x04node\"\xd0\x01\n" +
 	"\x10MaintenanceTimes\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x122\n" +
 	"\x15reconciliation_end_ns\x18\x02 \x01(\x03R\x13reconciliationEndNs\x12 \n" +
 	"\fscrub_end_ns\x18\x03 \x01(\x03R\n" +
-	"scrubEndNs*s\n" +
+	"scrubEndNs\x12'\n" +
+	"\x0fpreserved_count\x18x \x01(\x04R\x0epreservedCount\x12'\n" +
+	"\x0fpreserved_bytes\x18y \x01(\x04R\x0epreservedBytes*s\n" +
 	"\tEntryType\x12\x13\n" +
 	"\x0fENTRY_TYPE_FILE\x10\x00\x12\x18\n" +
 	"\x14ENTRY_TYPE_DIRECTORY\x10\x01\x12\x16\n" +

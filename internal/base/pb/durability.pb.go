@@ -198,8 +198,10 @@ type ReportStoreResponse struct {
 	InstanceEpoch uint64 `protobuf:"varint,40,opt,name=instance_epoch,json=instanceEpoch,proto3" json:"instance_epoch,omitempty"`
 	// StorageDisk.unconfirmed_log_index of the store's unconfirmed disks, by disk ID.
 	UnconfirmedLogIndexes map[uint64]uint64 `protobuf:"bytes,120,rep,name=unconfirmed_log_indexes,json=unconfirmedLogIndexes,proto3" json:"unconfirmed_log_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The restore at restore_log_index is released.
+	IsRestoreReleased bool `protobuf:"varint,121,opt,name=is_restore_released,json=isRestoreReleased,proto3" json:"is_restore_released,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReportStoreResponse) Reset() {
@@ -265,6 +267,13 @@ func (x *ReportStoreResponse) GetUnconfirmedLogIndexes() map[uint64]uint64 {
 		return x.UnconfirmedLogIndexes
 	}
 	return nil
+}
+
+func (x *ReportStoreResponse) GetIsRestoreReleased() bool {
+	if x != nil {
+		return x.IsRestoreReleased
+	}
+	return false
 }
 
 // FragmentDeletion names a fragment that is neither reserved nor referenced.
@@ -1114,8 +1123,12 @@ type MetadataRestore struct {
 	// First index after the restore. Stripe IDs continue above it.
 	LogIndex           uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	BackupLastStripeId uint64 `protobuf:"varint,3,opt,name=backup_last_stripe_id,json=backupLastStripeId,proto3" json:"backup_last_stripe_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The stores no longer keep the fragments that the lost entries may have referenced.
+	IsReleased bool `protobuf:"varint,120,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
+	// The sites that have approved that, each with the log time of its approval.
+	ReleaseApprovals map[string]int64 `protobuf:"bytes,121,rep,name=release_approvals,json=releaseApprovals,proto3" json:"release_approvals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MetadataRestore) Reset() {
@@ -1167,6 +1180,20 @@ func (x *MetadataRestore) GetBackupLastStripeId() uint64 {
 		return x.BackupLastStripeId
 	}
 	return 0
+}
+
+func (x *MetadataRestore) GetIsReleased() bool {
+	if x != nil {
+		return x.IsReleased
+	}
+	return false
+}
+
+func (x *MetadataRestore) GetReleaseApprovals() map[string]int64 {
+	if x != nil {
+		return x.ReleaseApprovals
+	}
+	return nil
 }
 
 type ListStripesRequest struct {
@@ -1519,7 +1546,9 @@ type FederationStatus struct {
 	Warnings         []*Warning         `protobuf:"bytes,15,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	PendingDeletions *PendingDeletions  `protobuf:"bytes,16,opt,name=pending_deletions,json=pendingDeletions,proto3" json:"pending_deletions,omitempty"`
 	// Set while the caller's site is leaving, holds no fragment, and must still keep its disks.
-	LeaveBlocker  string `protobuf:"bytes,40,opt,name=leave_blocker,json=leaveBlocker,proto3" json:"leave_blocker,omitempty"`
+	LeaveBlocker string `protobuf:"bytes,40,opt,name=leave_blocker,json=leaveBlocker,proto3" json:"leave_blocker,omitempty"`
+	// Of the last restore of the metadata; absent if there was none.
+	Restore       *RestoreRelease `protobuf:"bytes,120,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1680,6 +1709,84 @@ func (x *FederationStatus) GetLeaveBlocker() string {
 	return ""
 }
 
+func (x *FederationStatus) GetRestore() *RestoreRelease {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+// RestoreRelease is the progress of the release of the fragments that stores keep because of a restore.
+type RestoreRelease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// MetadataRestore.log_index.
+	RestoreId  uint64 `protobuf:"varint,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	IsReleased bool   `protobuf:"varint,2,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
+	// The sites whose approvals count now.
+	Approvals             []string `protobuf:"bytes,3,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	RequiredApprovalCount uint32   `protobuf:"varint,4,opt,name=required_approval_count,json=requiredApprovalCount,proto3" json:"required_approval_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *RestoreRelease) Reset() {
+	*x = RestoreRelease{}
+	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreRelease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreRelease) ProtoMessage() {}
+
+func (x *RestoreRelease) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreRelease.ProtoReflect.Descriptor instead.
+func (*RestoreRelease) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RestoreRelease) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *RestoreRelease) GetIsReleased() bool {
+	if x != nil {
+		return x.IsReleased
+	}
+	return false
+}
+
+func (x *RestoreRelease) GetApprovals() []string {
+	if x != nil {
+		return x.Approvals
+	}
+	return nil
+}
+
+func (x *RestoreRelease) GetRequiredApprovalCount() uint32 {
+	if x != nil {
+		return x.RequiredApprovalCount
+	}
+	return 0
+}
+
 // PendingDeletions describes the released copies that are still recoverable, up to a limit.
 type PendingDeletions struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1694,7 +1801,7 @@ type PendingDeletions struct {
 
 func (x *PendingDeletions) Reset() {
 	*x = PendingDeletions{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1813,7 @@ func (x *PendingDeletions) String() string {
 func (*PendingDeletions) ProtoMessage() {}
 
 func (x *PendingDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[21]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1826,7 @@ func (x *PendingDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDeletions.ProtoReflect.Descriptor instead.
 func (*PendingDeletions) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PendingDeletions) GetFileCount() uint64 {
@@ -1766,7 +1873,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1885,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_proto_msgTypes[22]
+	mi := &file_fedstore_v1_durability_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1898,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_durability_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RepairStatus) GetPendingGroupCount() uint64 {
@@ -1849,14 +1956,15 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12-\n" +
-	"\x05disks\x18\x03 \x03(\v2\x17.fedstore.v1.DiskReportR\x05disks\"\xf6\x02\n" +
+	"\x05disks\x18\x03 \x03(\v2\x17.fedstore.v1.DiskReportR\x05disks\"\xa6\x03\n" +
 	"\x13ReportStoreResponse\x12#\n" +
 	"\rhas_deletions\x18\x01 \x01(\bR\fhasDeletions\x12*\n" +
 	"\x11restore_log_index\x18\n" +
 	" \x01(\x04R\x0frestoreLogIndex\x12(\n" +
 	"\x10damage_log_index\x18\v \x01(\x04R\x0edamageLogIndex\x12%\n" +
 	"\x0einstance_epoch\x18( \x01(\x04R\rinstanceEpoch\x12s\n" +
-	"\x17unconfirmed_log_indexes\x18x \x03(\v2;.fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntryR\x15unconfirmedLogIndexes\x1aH\n" +
+	"\x17unconfirmed_log_indexes\x18x \x03(\v2;.fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntryR\x15unconfirmedLogIndexes\x12.\n" +
+	"\x13is_restore_released\x18y \x01(\bR\x11isRestoreReleased\x1aH\n" +
 	"\x1aUnconfirmedLogIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcd\x01\n" +
@@ -1932,11 +2040,17 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12+\n" +
 	"\x05items\x18\x03 \x03(\v2\x15.fedstore.v1.PackItemR\x05items\x12,\n" +
 	"\x06writer\x18\x04 \x01(\v2\x14.fedstore.v1.SubjectR\x06writer\x128\n" +
-	"\brestores\x18\x05 \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\"\x8b\x01\n" +
+	"\brestores\x18\x05 \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\"\xd2\x02\n" +
 	"\x0fMetadataRestore\x12(\n" +
 	"\x10backup_log_index\x18\x01 \x01(\x04R\x0ebackupLogIndex\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x121\n" +
-	"\x15backup_last_stripe_id\x18\x03 \x01(\x04R\x12backupLastStripeId\"5\n" +
+	"\x15backup_last_stripe_id\x18\x03 \x01(\x04R\x12backupLastStripeId\x12\x1f\n" +
+	"\vis_released\x18x \x01(\bR\n" +
+	"isReleased\x12_\n" +
+	"\x11release_approvals\x18y \x03(\v22.fedstore.v1.MetadataRestore.ReleaseApprovalsEntryR\x10releaseApprovals\x1aC\n" +
+	"\x15ReleaseApprovalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"5\n" +
 	"\x12ListStripesRequest\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\x04R\n" +
 	"startAfter\";\n" +
@@ -1969,7 +2083,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	" \x01(\tR\arelease\x12+\n" +
 	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\x12?\n" +
 	"\vmaintenance\x18\f \x03(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\x12$\n" +
-	"\x0ebackup_time_ns\x18\x1e \x01(\x03R\fbackupTimeNs\"\xef\x06\n" +
+	"\x0ebackup_time_ns\x18\x1e \x01(\x03R\fbackupTimeNs\"\xa6\a\n" +
 	"\x10FederationStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x123\n" +
@@ -1992,10 +2106,18 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"mismatches\x120\n" +
 	"\bwarnings\x18\x0f \x03(\v2\x14.fedstore.v1.WarningR\bwarnings\x12J\n" +
 	"\x11pending_deletions\x18\x10 \x01(\v2\x1d.fedstore.v1.PendingDeletionsR\x10pendingDeletions\x12#\n" +
-	"\rleave_blocker\x18( \x01(\tR\fleaveBlocker\x1a:\n" +
+	"\rleave_blocker\x18( \x01(\tR\fleaveBlocker\x125\n" +
+	"\arestore\x18x \x01(\v2\x1b.fedstore.v1.RestoreReleaseR\arestore\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa2\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa6\x01\n" +
+	"\x0eRestoreRelease\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x01 \x01(\x04R\trestoreId\x12\x1f\n" +
+	"\vis_released\x18\x02 \x01(\bR\n" +
+	"isReleased\x12\x1c\n" +
+	"\tapprovals\x18\x03 \x03(\tR\tapprovals\x126\n" +
+	"\x17required_approval_count\x18\x04 \x01(\rR\x15requiredApprovalCount\"\xa2\x01\n" +
 	"\x10PendingDeletions\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12!\n" +
@@ -2037,7 +2159,7 @@ func file_fedstore_v1_durability_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_durability_proto_rawDescData
 }
 
-var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*DiskReport)(nil),             // 0: fedstore.v1.DiskReport
 	(*ReportStoreRequest)(nil),     // 1: fedstore.v1.ReportStoreRequest
@@ -2060,79 +2182,83 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*StripeCounts)(nil),           // 18: fedstore.v1.StripeCounts
 	(*SiteStatus)(nil),             // 19: fedstore.v1.SiteStatus
 	(*FederationStatus)(nil),       // 20: fedstore.v1.FederationStatus
-	(*PendingDeletions)(nil),       // 21: fedstore.v1.PendingDeletions
-	(*RepairStatus)(nil),           // 22: fedstore.v1.RepairStatus
-	nil,                            // 23: fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
-	nil,                            // 24: fedstore.v1.FederationStatus.LeadersEntry
-	(SessionPurpose)(0),            // 25: fedstore.v1.SessionPurpose
-	(*Stripe)(nil),                 // 26: fedstore.v1.Stripe
-	(*PackItem)(nil),               // 27: fedstore.v1.PackItem
-	(*GroupAcknowledgement)(nil),   // 28: fedstore.v1.GroupAcknowledgement
-	(*FileVersion)(nil),            // 29: fedstore.v1.FileVersion
-	(*Subject)(nil),                // 30: fedstore.v1.Subject
-	(SiteState)(0),                 // 31: fedstore.v1.SiteState
-	(*MaintenanceTimes)(nil),       // 32: fedstore.v1.MaintenanceTimes
-	(*KeyStatus)(nil),              // 33: fedstore.v1.KeyStatus
-	(*ReplicaMismatch)(nil),        // 34: fedstore.v1.ReplicaMismatch
-	(*Warning)(nil),                // 35: fedstore.v1.Warning
-	(*Empty)(nil),                  // 36: fedstore.v1.Empty
-	(*Position)(nil),               // 37: fedstore.v1.Position
+	(*RestoreRelease)(nil),         // 21: fedstore.v1.RestoreRelease
+	(*PendingDeletions)(nil),       // 22: fedstore.v1.PendingDeletions
+	(*RepairStatus)(nil),           // 23: fedstore.v1.RepairStatus
+	nil,                            // 24: fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
+	nil,                            // 25: fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
+	nil,                            // 26: fedstore.v1.FederationStatus.LeadersEntry
+	(SessionPurpose)(0),            // 27: fedstore.v1.SessionPurpose
+	(*Stripe)(nil),                 // 28: fedstore.v1.Stripe
+	(*PackItem)(nil),               // 29: fedstore.v1.PackItem
+	(*GroupAcknowledgement)(nil),   // 30: fedstore.v1.GroupAcknowledgement
+	(*FileVersion)(nil),            // 31: fedstore.v1.FileVersion
+	(*Subject)(nil),                // 32: fedstore.v1.Subject
+	(SiteState)(0),                 // 33: fedstore.v1.SiteState
+	(*MaintenanceTimes)(nil),       // 34: fedstore.v1.MaintenanceTimes
+	(*KeyStatus)(nil),              // 35: fedstore.v1.KeyStatus
+	(*ReplicaMismatch)(nil),        // 36: fedstore.v1.ReplicaMismatch
+	(*Warning)(nil),                // 37: fedstore.v1.Warning
+	(*Empty)(nil),                  // 38: fedstore.v1.Empty
+	(*Position)(nil),               // 39: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
-	23, // 1: fedstore.v1.ReportStoreResponse.unconfirmed_log_indexes:type_name -> fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
+	24, // 1: fedstore.v1.ReportStoreResponse.unconfirmed_log_indexes:type_name -> fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
 	3,  // 2: fedstore.v1.FragmentDeletions.deletions:type_name -> fedstore.v1.FragmentDeletion
-	25, // 3: fedstore.v1.ReserveStripesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
-	26, // 4: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
-	27, // 5: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
-	28, // 6: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	29, // 7: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
-	26, // 8: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
-	27, // 9: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	30, // 10: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
+	27, // 3: fedstore.v1.ReserveStripesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
+	28, // 4: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
+	29, // 5: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
+	30, // 6: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	31, // 7: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
+	28, // 8: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
+	29, // 9: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
+	32, // 10: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
 	15, // 11: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
-	26, // 12: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	31, // 13: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	32, // 14: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	18, // 15: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	19, // 16: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	24, // 17: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	33, // 18: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
-	22, // 19: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	34, // 20: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	35, // 21: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
-	21, // 22: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
-	1,  // 23: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	36, // 24: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 25: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 26: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 27: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 28: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 29: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 30: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 31: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 32: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	13, // 33: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	16, // 34: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	36, // 35: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 36: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 37: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	36, // 38: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 39: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	14, // 40: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 41: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	36, // 42: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	36, // 43: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	37, // 44: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	36, // 45: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
-	14, // 46: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	17, // 47: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	20, // 48: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	36, // [36:49] is the sub-list for method output_type
-	23, // [23:36] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	25, // 12: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
+	28, // 13: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	33, // 14: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	34, // 15: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	18, // 16: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	19, // 17: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	26, // 18: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	35, // 19: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
+	23, // 20: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	36, // 21: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	37, // 22: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	22, // 23: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
+	21, // 24: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
+	1,  // 25: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	38, // 26: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 27: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 28: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 29: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 30: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 31: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 32: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 33: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 34: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	13, // 35: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	16, // 36: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	38, // 37: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 38: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 39: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	38, // 40: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 41: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	14, // 42: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 43: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	38, // 44: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	38, // 45: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	39, // 46: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	38, // 47: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
+	14, // 48: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	17, // 49: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	20, // 50: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	38, // [38:51] is the sub-list for method output_type
+	25, // [25:38] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }
@@ -2153,7 +2279,7 @@ func file_fedstore_v1_durability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_proto_rawDesc), len(file_fedstore_v1_durability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

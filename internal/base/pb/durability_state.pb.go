@@ -1908,6 +1908,128 @@ func (x *AdoptGroupCommand) GetGroup() *AdoptGroupRequest {
 	return nil
 }
 
+// ApprovalRule says which approvals count, and how many it takes. The proposer derives it from the directory.
+type ApprovalRule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EligibleSites []string               `protobuf:"bytes,1,rep,name=eligible_sites,json=eligibleSites,proto3" json:"eligible_sites,omitempty"`
+	RequiredCount uint32                 `protobuf:"varint,2,opt,name=required_count,json=requiredCount,proto3" json:"required_count,omitempty"`
+	LifetimeNs    int64                  `protobuf:"varint,3,opt,name=lifetime_ns,json=lifetimeNs,proto3" json:"lifetime_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApprovalRule) Reset() {
+	*x = ApprovalRule{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApprovalRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApprovalRule) ProtoMessage() {}
+
+func (x *ApprovalRule) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApprovalRule.ProtoReflect.Descriptor instead.
+func (*ApprovalRule) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ApprovalRule) GetEligibleSites() []string {
+	if x != nil {
+		return x.EligibleSites
+	}
+	return nil
+}
+
+func (x *ApprovalRule) GetRequiredCount() uint32 {
+	if x != nil {
+		return x.RequiredCount
+	}
+	return 0
+}
+
+func (x *ApprovalRule) GetLifetimeNs() int64 {
+	if x != nil {
+		return x.LifetimeNs
+	}
+	return 0
+}
+
+// ApproveReleaseCommand adds the approval of site to the last restore, which must be that at restore_log_index.
+type ApproveReleaseCommand struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RestoreLogIndex uint64                 `protobuf:"varint,1,opt,name=restore_log_index,json=restoreLogIndex,proto3" json:"restore_log_index,omitempty"`
+	Site            string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Rule            *ApprovalRule          `protobuf:"bytes,3,opt,name=rule,proto3" json:"rule,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ApproveReleaseCommand) Reset() {
+	*x = ApproveReleaseCommand{}
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApproveReleaseCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApproveReleaseCommand) ProtoMessage() {}
+
+func (x *ApproveReleaseCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApproveReleaseCommand.ProtoReflect.Descriptor instead.
+func (*ApproveReleaseCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ApproveReleaseCommand) GetRestoreLogIndex() uint64 {
+	if x != nil {
+		return x.RestoreLogIndex
+	}
+	return 0
+}
+
+func (x *ApproveReleaseCommand) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ApproveReleaseCommand) GetRule() *ApprovalRule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
 type ChangeDiskCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -1919,7 +2041,7 @@ type ChangeDiskCommand struct {
 
 func (x *ChangeDiskCommand) Reset() {
 	*x = ChangeDiskCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2053,7 @@ func (x *ChangeDiskCommand) String() string {
 func (*ChangeDiskCommand) ProtoMessage() {}
 
 func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[24]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2066,7 @@ func (x *ChangeDiskCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDiskCommand.ProtoReflect.Descriptor instead.
 func (*ChangeDiskCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{24}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeDiskCommand) GetSite() string {
@@ -1987,7 +2109,7 @@ type UpdateCopiesCommand struct {
 
 func (x *UpdateCopiesCommand) Reset() {
 	*x = UpdateCopiesCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2121,7 @@ func (x *UpdateCopiesCommand) String() string {
 func (*UpdateCopiesCommand) ProtoMessage() {}
 
 func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[25]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2134,7 @@ func (x *UpdateCopiesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCopiesCommand.ProtoReflect.Descriptor instead.
 func (*UpdateCopiesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{25}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UpdateCopiesCommand) GetAction() CopyAction {
@@ -2088,6 +2210,7 @@ type DurabilityCommand struct {
 	//	*DurabilityCommand_ChangeDisk
 	//	*DurabilityCommand_UpdateCopies
 	//	*DurabilityCommand_AdoptGroup
+	//	*DurabilityCommand_ApproveRelease
 	//	*DurabilityCommand_Snapshot
 	//	*DurabilityCommand_ChangeHolds
 	Command       isDurabilityCommand_Command `protobuf_oneof:"command"`
@@ -2097,7 +2220,7 @@ type DurabilityCommand struct {
 
 func (x *DurabilityCommand) Reset() {
 	*x = DurabilityCommand{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2232,7 @@ func (x *DurabilityCommand) String() string {
 func (*DurabilityCommand) ProtoMessage() {}
 
 func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[26]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2245,7 @@ func (x *DurabilityCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityCommand.ProtoReflect.Descriptor instead.
 func (*DurabilityCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{26}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DurabilityCommand) GetFormatVersion() uint32 {
@@ -2288,6 +2411,15 @@ func (x *DurabilityCommand) GetAdoptGroup() *AdoptGroupCommand {
 	return nil
 }
 
+func (x *DurabilityCommand) GetApproveRelease() *ApproveReleaseCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_ApproveRelease); ok {
+			return x.ApproveRelease
+		}
+	}
+	return nil
+}
+
 func (x *DurabilityCommand) GetSnapshot() *SnapshotCommand {
 	if x != nil {
 		if x, ok := x.Command.(*DurabilityCommand_Snapshot); ok {
@@ -2370,6 +2502,10 @@ type DurabilityCommand_AdoptGroup struct {
 	AdoptGroup *AdoptGroupCommand `protobuf:"bytes,30,opt,name=adopt_group,json=adoptGroup,proto3,oneof"`
 }
 
+type DurabilityCommand_ApproveRelease struct {
+	ApproveRelease *ApproveReleaseCommand `protobuf:"bytes,120,opt,name=approve_release,json=approveRelease,proto3,oneof"`
+}
+
 type DurabilityCommand_Snapshot struct {
 	Snapshot *SnapshotCommand `protobuf:"bytes,50,opt,name=snapshot,proto3,oneof"`
 }
@@ -2408,6 +2544,8 @@ func (*DurabilityCommand_UpdateCopies) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_AdoptGroup) isDurabilityCommand_Command() {}
 
+func (*DurabilityCommand_ApproveRelease) isDurabilityCommand_Command() {}
+
 func (*DurabilityCommand_Snapshot) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_ChangeHolds) isDurabilityCommand_Command() {}
@@ -2436,7 +2574,7 @@ type DurabilityResult struct {
 
 func (x *DurabilityResult) Reset() {
 	*x = DurabilityResult{}
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2586,7 @@ func (x *DurabilityResult) String() string {
 func (*DurabilityResult) ProtoMessage() {}
 
 func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_durability_state_proto_msgTypes[27]
+	mi := &file_fedstore_v1_durability_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2599,7 @@ func (x *DurabilityResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurabilityResult.ProtoReflect.Descriptor instead.
 func (*DurabilityResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{27}
+	return file_fedstore_v1_durability_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DurabilityResult) GetStripes() []*Stripe {
@@ -2688,7 +2826,16 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x11AdoptGroupCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\tR\x05store\x124\n" +
-	"\x05group\x18\x03 \x01(\v2\x1e.fedstore.v1.AdoptGroupRequestR\x05group\"q\n" +
+	"\x05group\x18\x03 \x01(\v2\x1e.fedstore.v1.AdoptGroupRequestR\x05group\"}\n" +
+	"\fApprovalRule\x12%\n" +
+	"\x0eeligible_sites\x18\x01 \x03(\tR\religibleSites\x12%\n" +
+	"\x0erequired_count\x18\x02 \x01(\rR\rrequiredCount\x12\x1f\n" +
+	"\vlifetime_ns\x18\x03 \x01(\x03R\n" +
+	"lifetimeNs\"\x86\x01\n" +
+	"\x15ApproveReleaseCommand\x12*\n" +
+	"\x11restore_log_index\x18\x01 \x01(\x04R\x0frestoreLogIndex\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12-\n" +
+	"\x04rule\x18\x03 \x01(\v2\x19.fedstore.v1.ApprovalRuleR\x04rule\"q\n" +
 	"\x11ChangeDiskCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12/\n" +
@@ -2701,8 +2848,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\vpins_copies\x182 \x01(\bB\x04\x88\xb5\x18\x02R\n" +
 	"pinsCopies\x12C\n" +
 	"\rbegun_release\x183 \x01(\v2\x18.fedstore.v1.PathReleaseB\x04\x88\xb5\x18\x02R\fbegunRelease\x12)\n" +
-	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\"\xdb\n" +
-	"\n" +
+	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\"\xb0\v\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2727,7 +2873,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"changeDisk\x12G\n" +
 	"\rupdate_copies\x18\x11 \x01(\v2 .fedstore.v1.UpdateCopiesCommandH\x00R\fupdateCopies\x12G\n" +
 	"\vadopt_group\x18\x1e \x01(\v2\x1e.fedstore.v1.AdoptGroupCommandB\x04\x88\xb5\x18\x02H\x00R\n" +
-	"adoptGroup\x12@\n" +
+	"adoptGroup\x12S\n" +
+	"\x0fapprove_release\x18x \x01(\v2\".fedstore.v1.ApproveReleaseCommandB\x04\x88\xb5\x18\x02H\x00R\x0eapproveRelease\x12@\n" +
 	"\bsnapshot\x182 \x01(\v2\x1c.fedstore.v1.SnapshotCommandB\x04\x88\xb5\x18\x02H\x00R\bsnapshot\x12C\n" +
 	"\fchange_holds\x18Z \x01(\v2\x18.fedstore.v1.HoldCommandB\x04\x88\xb5\x18\x02H\x00R\vchangeHoldsB\t\n" +
 	"\acommand\"\x90\x05\n" +
@@ -2772,7 +2919,7 @@ func file_fedstore_v1_durability_state_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(DiskAction)(0),                 // 0: fedstore.v1.DiskAction
 	(CopyAction)(0),                 // 1: fedstore.v1.CopyAction
@@ -2800,87 +2947,91 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*FinishRepairsCommand)(nil),    // 23: fedstore.v1.FinishRepairsCommand
 	(*ReportDamageCommand)(nil),     // 24: fedstore.v1.ReportDamageCommand
 	(*AdoptGroupCommand)(nil),       // 25: fedstore.v1.AdoptGroupCommand
-	(*ChangeDiskCommand)(nil),       // 26: fedstore.v1.ChangeDiskCommand
-	(*UpdateCopiesCommand)(nil),     // 27: fedstore.v1.UpdateCopiesCommand
-	(*DurabilityCommand)(nil),       // 28: fedstore.v1.DurabilityCommand
-	(*DurabilityResult)(nil),        // 29: fedstore.v1.DurabilityResult
-	nil,                             // 30: fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	nil,                             // 31: fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	(*MetadataRestore)(nil),         // 32: fedstore.v1.MetadataRestore
-	(*Outage)(nil),                  // 33: fedstore.v1.Outage
-	(SiteState)(0),                  // 34: fedstore.v1.SiteState
-	(*Stripe)(nil),                  // 35: fedstore.v1.Stripe
-	(SessionPurpose)(0),             // 36: fedstore.v1.SessionPurpose
-	(*FragmentDeletion)(nil),        // 37: fedstore.v1.FragmentDeletion
-	(*Group)(nil),                   // 38: fedstore.v1.Group
-	(*GroupPlacement)(nil),          // 39: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),    // 40: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),            // 41: fedstore.v1.DamagedGroup
-	(*AdoptGroupRequest)(nil),       // 42: fedstore.v1.AdoptGroupRequest
-	(*FileVersion)(nil),             // 43: fedstore.v1.FileVersion
-	(*PathRelease)(nil),             // 44: fedstore.v1.PathRelease
-	(*SnapshotCommand)(nil),         // 45: fedstore.v1.SnapshotCommand
-	(*HoldCommand)(nil),             // 46: fedstore.v1.HoldCommand
-	(*SnapshotResult)(nil),          // 47: fedstore.v1.SnapshotResult
-	(*HoldSet)(nil),                 // 48: fedstore.v1.HoldSet
+	(*ApprovalRule)(nil),            // 26: fedstore.v1.ApprovalRule
+	(*ApproveReleaseCommand)(nil),   // 27: fedstore.v1.ApproveReleaseCommand
+	(*ChangeDiskCommand)(nil),       // 28: fedstore.v1.ChangeDiskCommand
+	(*UpdateCopiesCommand)(nil),     // 29: fedstore.v1.UpdateCopiesCommand
+	(*DurabilityCommand)(nil),       // 30: fedstore.v1.DurabilityCommand
+	(*DurabilityResult)(nil),        // 31: fedstore.v1.DurabilityResult
+	nil,                             // 32: fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	nil,                             // 33: fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	(*MetadataRestore)(nil),         // 34: fedstore.v1.MetadataRestore
+	(*Outage)(nil),                  // 35: fedstore.v1.Outage
+	(SiteState)(0),                  // 36: fedstore.v1.SiteState
+	(*Stripe)(nil),                  // 37: fedstore.v1.Stripe
+	(SessionPurpose)(0),             // 38: fedstore.v1.SessionPurpose
+	(*FragmentDeletion)(nil),        // 39: fedstore.v1.FragmentDeletion
+	(*Group)(nil),                   // 40: fedstore.v1.Group
+	(*GroupPlacement)(nil),          // 41: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),    // 42: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),            // 43: fedstore.v1.DamagedGroup
+	(*AdoptGroupRequest)(nil),       // 44: fedstore.v1.AdoptGroupRequest
+	(*FileVersion)(nil),             // 45: fedstore.v1.FileVersion
+	(*PathRelease)(nil),             // 46: fedstore.v1.PathRelease
+	(*SnapshotCommand)(nil),         // 47: fedstore.v1.SnapshotCommand
+	(*HoldCommand)(nil),             // 48: fedstore.v1.HoldCommand
+	(*SnapshotResult)(nil),          // 49: fedstore.v1.SnapshotResult
+	(*HoldSet)(nil),                 // 50: fedstore.v1.HoldSet
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
-	32, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
+	34, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
 	3,  // 1: fedstore.v1.DurabilityHeader.key_usages:type_name -> fedstore.v1.KeyUsage
 	4,  // 2: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
 	4,  // 3: fedstore.v1.StorageStore.removed_disks:type_name -> fedstore.v1.StorageDisk
 	6,  // 4: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
 	6,  // 5: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	33, // 6: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
-	34, // 7: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	35, // 6: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
+	36, // 7: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
 	5,  // 8: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
-	35, // 9: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
-	36, // 10: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
+	37, // 9: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
+	38, // 10: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
 	7,  // 11: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
 	5,  // 12: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	37, // 13: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	35, // 14: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	39, // 13: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	37, // 14: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
 	14, // 15: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
-	36, // 16: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
-	38, // 17: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
-	39, // 18: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	40, // 19: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	39, // 20: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	38, // 16: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
+	40, // 17: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
+	41, // 18: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	42, // 19: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	41, // 20: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
 	20, // 21: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
 	22, // 22: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	41, // 23: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	42, // 24: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
-	0,  // 25: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	1,  // 26: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	43, // 27: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	44, // 28: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
-	10, // 29: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	11, // 30: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	12, // 31: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	13, // 32: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	15, // 33: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	16, // 34: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	17, // 35: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	18, // 36: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	19, // 37: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	21, // 38: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	23, // 39: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	24, // 40: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	26, // 41: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	27, // 42: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	25, // 43: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
-	45, // 44: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
-	46, // 45: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
-	35, // 46: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	30, // 47: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	47, // 48: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
-	31, // 49: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	48, // 50: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	43, // 23: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	44, // 24: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
+	26, // 25: fedstore.v1.ApproveReleaseCommand.rule:type_name -> fedstore.v1.ApprovalRule
+	0,  // 26: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	1,  // 27: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	45, // 28: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	46, // 29: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
+	10, // 30: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	11, // 31: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	12, // 32: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	13, // 33: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	15, // 34: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	16, // 35: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	17, // 36: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	18, // 37: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	19, // 38: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	21, // 39: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	23, // 40: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	24, // 41: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	28, // 42: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	29, // 43: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	25, // 44: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
+	27, // 45: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
+	47, // 46: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
+	48, // 47: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
+	37, // 48: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	32, // 49: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	49, // 50: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
+	33, // 51: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	50, // 52: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -2897,7 +3048,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_repair_proto_init()
 	file_fedstore_v1_snapshot_proto_init()
 	file_fedstore_v1_durability_state_proto_msgTypes[9].OneofWrappers = []any{}
-	file_fedstore_v1_durability_state_proto_msgTypes[26].OneofWrappers = []any{
+	file_fedstore_v1_durability_state_proto_msgTypes[28].OneofWrappers = []any{
 		(*DurabilityCommand_SyncSites)(nil),
 		(*DurabilityCommand_UpdateStore)(nil),
 		(*DurabilityCommand_ConfirmDeletions)(nil),
@@ -2913,6 +3064,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 		(*DurabilityCommand_ChangeDisk)(nil),
 		(*DurabilityCommand_UpdateCopies)(nil),
 		(*DurabilityCommand_AdoptGroup)(nil),
+		(*DurabilityCommand_ApproveRelease)(nil),
 		(*DurabilityCommand_Snapshot)(nil),
 		(*DurabilityCommand_ChangeHolds)(nil),
 	}
@@ -2922,7 +3074,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_state_proto_rawDesc), len(file_fedstore_v1_durability_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

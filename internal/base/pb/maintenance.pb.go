@@ -322,11 +322,55 @@ func (x *DeclareStoreLostRequest) GetName() string {
 	return ""
 }
 
+type ApproveReleaseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RestoreId     uint64                 `protobuf:"varint,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApproveReleaseRequest) Reset() {
+	*x = ApproveReleaseRequest{}
+	mi := &file_fedstore_v1_maintenance_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApproveReleaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApproveReleaseRequest) ProtoMessage() {}
+
+func (x *ApproveReleaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_maintenance_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApproveReleaseRequest.ProtoReflect.Descriptor instead.
+func (*ApproveReleaseRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_maintenance_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ApproveReleaseRequest) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
 var File_fedstore_v1_maintenance_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_maintenance_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfedstore/v1/maintenance.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\"fedstore/v1/durability_state.proto\">\n" +
+	"\x1dfedstore/v1/maintenance.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/durability.proto\x1a\"fedstore/v1/durability_state.proto\">\n" +
 	"\fStorageSites\x12.\n" +
 	"\x05sites\x18\x01 \x03(\v2\x18.fedstore.v1.StorageSiteR\x05sites\"\x80\x01\n" +
 	"\x16CheckManifestsProgress\x12!\n" +
@@ -349,13 +393,17 @@ const file_fedstore_v1_maintenance_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12\x19\n" +
 	"\bis_first\x182 \x01(\bR\aisFirst\"-\n" +
 	"\x17DeclareStoreLostRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\x8a\x03\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"6\n" +
+	"\x15ApproveReleaseRequest\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x01 \x01(\x04R\trestoreId2\xdd\x03\n" +
 	"\x12StorageMaintenance\x12@\n" +
 	"\x0fGetStorageSites\x12\x12.fedstore.v1.Empty\x1a\x19.fedstore.v1.StorageSites\x12K\n" +
 	"\x0eCheckManifests\x12\x12.fedstore.v1.Empty\x1a#.fedstore.v1.CheckManifestsProgress0\x01\x12@\n" +
 	"\n" +
 	"ChangeDisk\x12\x1e.fedstore.v1.ChangeDiskCommand\x1a\x12.fedstore.v1.Empty\x12L\n" +
-	"\x10DeclareStoreLost\x12$.fedstore.v1.DeclareStoreLostRequest\x1a\x12.fedstore.v1.Empty\x12U\n" +
+	"\x10DeclareStoreLost\x12$.fedstore.v1.DeclareStoreLostRequest\x1a\x12.fedstore.v1.Empty\x12Q\n" +
+	"\x0eApproveRelease\x12\".fedstore.v1.ApproveReleaseRequest\x1a\x1b.fedstore.v1.RestoreRelease\x12U\n" +
 	"\fUpdateCopies\x12 .fedstore.v1.UpdateCopiesRequest\x1a!.fedstore.v1.UpdateCopiesProgress0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
@@ -370,37 +418,41 @@ func file_fedstore_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_maintenance_proto_rawDescData
 }
 
-var file_fedstore_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_fedstore_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_fedstore_v1_maintenance_proto_goTypes = []any{
 	(*StorageSites)(nil),            // 0: fedstore.v1.StorageSites
 	(*CheckManifestsProgress)(nil),  // 1: fedstore.v1.CheckManifestsProgress
 	(*UpdateCopiesRequest)(nil),     // 2: fedstore.v1.UpdateCopiesRequest
 	(*UpdateCopiesProgress)(nil),    // 3: fedstore.v1.UpdateCopiesProgress
 	(*DeclareStoreLostRequest)(nil), // 4: fedstore.v1.DeclareStoreLostRequest
-	(*StorageSite)(nil),             // 5: fedstore.v1.StorageSite
-	(CopyAction)(0),                 // 6: fedstore.v1.CopyAction
-	(*FileFailure)(nil),             // 7: fedstore.v1.FileFailure
-	(*Position)(nil),                // 8: fedstore.v1.Position
-	(*Empty)(nil),                   // 9: fedstore.v1.Empty
-	(*ChangeDiskCommand)(nil),       // 10: fedstore.v1.ChangeDiskCommand
+	(*ApproveReleaseRequest)(nil),   // 5: fedstore.v1.ApproveReleaseRequest
+	(*StorageSite)(nil),             // 6: fedstore.v1.StorageSite
+	(CopyAction)(0),                 // 7: fedstore.v1.CopyAction
+	(*FileFailure)(nil),             // 8: fedstore.v1.FileFailure
+	(*Position)(nil),                // 9: fedstore.v1.Position
+	(*Empty)(nil),                   // 10: fedstore.v1.Empty
+	(*ChangeDiskCommand)(nil),       // 11: fedstore.v1.ChangeDiskCommand
+	(*RestoreRelease)(nil),          // 12: fedstore.v1.RestoreRelease
 }
 var file_fedstore_v1_maintenance_proto_depIdxs = []int32{
-	5,  // 0: fedstore.v1.StorageSites.sites:type_name -> fedstore.v1.StorageSite
-	6,  // 1: fedstore.v1.UpdateCopiesRequest.action:type_name -> fedstore.v1.CopyAction
-	7,  // 2: fedstore.v1.UpdateCopiesProgress.failures:type_name -> fedstore.v1.FileFailure
-	8,  // 3: fedstore.v1.UpdateCopiesProgress.position:type_name -> fedstore.v1.Position
-	9,  // 4: fedstore.v1.StorageMaintenance.GetStorageSites:input_type -> fedstore.v1.Empty
-	9,  // 5: fedstore.v1.StorageMaintenance.CheckManifests:input_type -> fedstore.v1.Empty
-	10, // 6: fedstore.v1.StorageMaintenance.ChangeDisk:input_type -> fedstore.v1.ChangeDiskCommand
+	6,  // 0: fedstore.v1.StorageSites.sites:type_name -> fedstore.v1.StorageSite
+	7,  // 1: fedstore.v1.UpdateCopiesRequest.action:type_name -> fedstore.v1.CopyAction
+	8,  // 2: fedstore.v1.UpdateCopiesProgress.failures:type_name -> fedstore.v1.FileFailure
+	9,  // 3: fedstore.v1.UpdateCopiesProgress.position:type_name -> fedstore.v1.Position
+	10, // 4: fedstore.v1.StorageMaintenance.GetStorageSites:input_type -> fedstore.v1.Empty
+	10, // 5: fedstore.v1.StorageMaintenance.CheckManifests:input_type -> fedstore.v1.Empty
+	11, // 6: fedstore.v1.StorageMaintenance.ChangeDisk:input_type -> fedstore.v1.ChangeDiskCommand
 	4,  // 7: fedstore.v1.StorageMaintenance.DeclareStoreLost:input_type -> fedstore.v1.DeclareStoreLostRequest
-	2,  // 8: fedstore.v1.StorageMaintenance.UpdateCopies:input_type -> fedstore.v1.UpdateCopiesRequest
-	0,  // 9: fedstore.v1.StorageMaintenance.GetStorageSites:output_type -> fedstore.v1.StorageSites
-	1,  // 10: fedstore.v1.StorageMaintenance.CheckManifests:output_type -> fedstore.v1.CheckManifestsProgress
-	9,  // 11: fedstore.v1.StorageMaintenance.ChangeDisk:output_type -> fedstore.v1.Empty
-	9,  // 12: fedstore.v1.StorageMaintenance.DeclareStoreLost:output_type -> fedstore.v1.Empty
-	3,  // 13: fedstore.v1.StorageMaintenance.UpdateCopies:output_type -> fedstore.v1.UpdateCopiesProgress
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
+	5,  // 8: fedstore.v1.StorageMaintenance.ApproveRelease:input_type -> fedstore.v1.ApproveReleaseRequest
+	2,  // 9: fedstore.v1.StorageMaintenance.UpdateCopies:input_type -> fedstore.v1.UpdateCopiesRequest
+	0,  // 10: fedstore.v1.StorageMaintenance.GetStorageSites:output_type -> fedstore.v1.StorageSites
+	1,  // 11: fedstore.v1.StorageMaintenance.CheckManifests:output_type -> fedstore.v1.CheckManifestsProgress
+	10, // 12: fedstore.v1.StorageMaintenance.ChangeDisk:output_type -> fedstore.v1.Empty
+	10, // 13: fedstore.v1.StorageMaintenance.DeclareStoreLost:output_type -> fedstore.v1.Empty
+	12, // 14: fedstore.v1.StorageMaintenance.ApproveRelease:output_type -> fedstore.v1.RestoreRelease
+	3,  // 15: fedstore.v1.StorageMaintenance.UpdateCopies:output_type -> fedstore.v1.UpdateCopiesProgress
+	10, // [10:16] is the sub-list for method output_type
+	4,  // [4:10] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -412,6 +464,7 @@ func file_fedstore_v1_maintenance_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_durability_proto_init()
 	file_fedstore_v1_durability_state_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -419,7 +472,7 @@ func file_fedstore_v1_maintenance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_maintenance_proto_rawDesc), len(file_fedstore_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	StorageMaintenance_CheckManifests_FullMethodName   = "/fedstore.v1.StorageMaintenance/CheckManifests"
 	StorageMaintenance_ChangeDisk_FullMethodName       = "/fedstore.v1.StorageMaintenance/ChangeDisk"
 	StorageMaintenance_DeclareStoreLost_FullMethodName = "/fedstore.v1.StorageMaintenance/DeclareStoreLost"
+	StorageMaintenance_ApproveRelease_FullMethodName   = "/fedstore.v1.StorageMaintenance/ApproveRelease"
 	StorageMaintenance_UpdateCopies_FullMethodName     = "/fedstore.v1.StorageMaintenance/UpdateCopies"
 )
 
@@ -39,6 +40,8 @@ type StorageMaintenanceClient interface {
 	ChangeDisk(ctx context.Context, in *ChangeDiskCommand, opts ...grpc.CallOption) (*Empty, error)
 	// For the site's own administrators. The store must be down. Its next report undoes the declaration.
 	DeclareStoreLost(ctx context.Context, in *DeclareStoreLostRequest, opts ...grpc.CallOption) (*Empty, error)
+	// For administrators, on behalf of their site. It is idempotent.
+	ApproveRelease(ctx context.Context, in *ApproveReleaseRequest, opts ...grpc.CallOption) (*RestoreRelease, error)
 	// For the collection's owner. It is idempotent.
 	UpdateCopies(ctx context.Context, in *UpdateCopiesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[UpdateCopiesProgress], error)
 }
@@ -100,6 +103,16 @@ func (c *storageMaintenanceClient) DeclareStoreLost(ctx context.Context, in *Dec
 	return out, nil
 }
 
+func (c *storageMaintenanceClient) ApproveRelease(ctx context.Context, in *ApproveReleaseRequest, opts ...grpc.CallOption) (*RestoreRelease, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestoreRelease)
+	err := c.cc.Invoke(ctx, StorageMaintenance_ApproveRelease_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storageMaintenanceClient) UpdateCopies(ctx context.Context, in *UpdateCopiesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[UpdateCopiesProgress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &StorageMaintenance_ServiceDesc.Streams[1], StorageMaintenance_UpdateCopies_FullMethodName, cOpts...)
@@ -132,6 +145,8 @@ type StorageMaintenanceServer interface {
 	ChangeDisk(context.Context, *ChangeDiskCommand) (*Empty, error)
 	// For the site's own administrators. The store must be down. Its next report undoes the declaration.
 	DeclareStoreLost(context.Context, *DeclareStoreLostRequest) (*Empty, error)
+	// For administrators, on behalf of their site. It is idempotent.
+	ApproveRelease(context.Context, *ApproveReleaseRequest) (*RestoreRelease, error)
 	// For the collection's owner. It is idempotent.
 	UpdateCopies(*UpdateCopiesRequest, grpc.ServerStreamingServer[UpdateCopiesProgress]) error
 	mustEmbedUnimplementedStorageMaintenanceServer()
@@ -155,6 +170,9 @@ func (UnimplementedStorageMaintenanceServer) ChangeDisk(context.Context, *Change
 }
 func (UnimplementedStorageMaintenanceServer) DeclareStoreLost(context.Context, *DeclareStoreLostRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeclareStoreLost not implemented")
+}
+func (UnimplementedStorageMaintenanceServer) ApproveRelease(context.Context, *ApproveReleaseRequest) (*RestoreRelease, error) {
+	return nil, status.Error(codes.Unimplemented, "method ApproveRelease not implemented")
 }
 func (UnimplementedStorageMaintenanceServer) UpdateCopies(*UpdateCopiesRequest, grpc.ServerStreamingServer[UpdateCopiesProgress]) error {
 	return status.Error(codes.Unimplemented, "method UpdateCopies not implemented")
@@ -245,6 +263,24 @@ func _StorageMaintenance_DeclareStoreLost_Handler(srv interface{}, ctx context.C
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StorageMaintenance_ApproveRelease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ApproveReleaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StorageMaintenanceServer).ApproveRelease(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StorageMaintenance_ApproveRelease_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StorageMaintenanceServer).ApproveRelease(ctx, req.(*ApproveReleaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _StorageMaintenance_UpdateCopies_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(UpdateCopiesRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -274,6 +310,10 @@ var StorageMaintenance_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeclareStoreLost",
 			Handler:    _StorageMaintenance_DeclareStoreLost_Handler,
+		},
+		{
+			MethodName: "ApproveRelease",
+			Handler:    _StorageMaintenance_ApproveRelease_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

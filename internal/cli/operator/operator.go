@@ -29,7 +29,8 @@ const (
 // AddCommands adds the commands to root.
 func AddCommands(root *cobra.Command, environment *command.Environment) {
 	root.AddCommand(newStatusCommand(environment), newFsckCommand(environment))
-	command.GetGroup(root, "stripe", "Inspect the stripes of durable copies").AddCommand(newStripeListCommand(environment))
+	command.GetGroup(root, "stripe", "Inspect the stripes of durable copies").AddCommand(
+		newStripeListCommand(environment), newApproveReleaseCommand(environment))
 	command.GetGroup(root, "site", "Admit and manage sites").AddCommand(newSiteListCommand(environment), newSiteLeaveCommand(environment))
 	command.GetGroup(root, "node", "Manage the stores, gateways and agents of your site").AddCommand(
 		newNodeSelectCommand(environment), newNodeDeclareLostCommand(environment))

@@ -93,6 +93,8 @@ type statusJSON struct {
 	Mismatches          []mismatchJSON       `json:"mismatches"`
 	Warnings            []warningJSON        `json:"warnings"`
 	PendingDeletions    pendingDeletionsJSON `json:"pending_deletions"`
+	// Restore is null if the metadata has never been restored.
+	Restore *restoreJSON `json:"restore"`
 }
 
 func newStatusCommand(environment *command.Environment) *cobra.Command {
@@ -156,6 +158,7 @@ func toStatusJSON(status *pb.FederationStatus) statusJSON {
 		DurableWritesReady: status.DurableWriteRefusal == "", DurableWriteRefusal: status.DurableWriteRefusal,
 		FederationVersion: version.Decode(status.FederationVersion), UpgradeBlockers: append([]string{}, status.UpgradeBlockers...),
 		Mismatches: []mismatchJSON{}, Warnings: []warningJSON{}, PendingDeletions: toPendingDeletionsJSON(status.PendingDeletions),
+		Restore: toRestoreJSON(status),
 	}
 	for _, warning := range status.Warnings {
 		result.Warnings = append(result.Warnings, warningJSON{warning.Kind, warning.Node, warning.IsCritical, warning.Message})
@@ -209,6 +212,7 @@ func formatStatus(status *pb.FederationStatus) string {
 		fmt.Fprintf(&text, "Repair:         %s left, none in progress; it needs a legal site or a spare disk with free space, or the replacement of a failed disk\n", humanize.IBytes(repair.RemainingBytes))
 	}
 	text.WriteString(formatMaintenance(status.Sites))
+	text.WriteString(formatPreserved(status))
 	text.WriteString(formatPendingDeletions(status.PendingDeletions))
 	if status.KeyEpoch == 0 {
 		text.WriteString("Federation key: not generated\n")

@@ -215,6 +215,7 @@ func (r *restoration) formatText() string {
 	text.WriteString("later changes are lost, among them new sites and users; repeat any 'user disable', 'user revoke-credentials', 'project remove' and 'transfer' before granting again\n")
 	fmt.Fprintf(&text, "released copies are deleted %s from now; review the pending deletions in 'fedstore status', "+
 		"and repeat any 'unprotect --undo' that followed the backup\n", time.Duration(r.directory.GetRetentionPeriodNs()))
+	text.WriteString("later holds, narrowings of regions and releases are lost too, and must be repeated\n")
 	text.WriteString("tell owners to run 'protect' again for what they saved after the backup\n")
 	fmt.Fprintf(&text, "revoked grants: %d", len(r.RevokedGrants))
 	for _, grant := range r.RevokedGrants {

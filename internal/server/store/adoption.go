@@ -41,12 +41,14 @@ func (v *stripeView) mustKeep(disks *diskSet, header *erasure.Header) bool {
 }
 
 // hasPlacedCopy reports whether the manifest's own copy of a fragment is known to exist. Another store's
-// acknowledgement counts only if it followed the last restore, since the lost entries may have moved the group.
+// acknowledgement counts only if it followed the last restore, or that is released, since the lost entries may
+// have moved the group.
 func (v *stripeView) hasPlacedCopy(disks *diskSet, header *erasure.Header) bool {
 	group := v.stripe.GetGroups()[header.GroupIndex]
 	if v.current.GetGroup() != group {
+		restore := durability.GetLastRestore(v.restores)
 		return !group.GetUnavailable() && !group.GetUnconfirmed() &&
-			group.GetGeneration() >= durability.GetRestoreLogIndex(v.restores)
+			(restore.GetIsReleased() || group.GetGeneration() >= restore.GetLogIndex())
 	}
 	diskID := group.GetFragments()[header.FragmentIndex].GetDiskId()
 	return v.verifyFragment(context.Background(), disks, header, diskID) == nil
@@ -232,16 +234,26 @@ func (s *server) syncFragment(stripeID, diskID uint64) error {
 type adoptionTrigger struct {
 	// hasMisplacedGroups is set when a group is found that the manifest places at another store.
 	hasMisplacedGroups atomic.Bool
+	// hasRestore is set once a core has reported a restore.
+	hasRestore atomic.Bool
 	// The indexes belong to the goroutine that sends the reports.
-	restoreLogIndex, damageLogIndex uint64
+	restoreLogIndex, damageLogIndex, releasedLogIndex uint64
 }
 
-// needsReconciliation reports whether response shows a new restore, or damage since a misplaced group was found.
+// needsReconciliation reports whether response shows a new restore or its release, or damage since a misplaced
+// group was found.
 func (t *adoptionTrigger) needsReconciliation(response *pb.ReportStoreResponse) bool {
 	isRestored := response.GetRestoreLogIndex() > t.restoreLogIndex
+	if isRestored {
+		t.hasRestore.Store(true)
+	}
 	hasNewDamage := response.GetDamageLogIndex() > t.damageLogIndex && t.hasMisplacedGroups.Swap(false)
 	if isRestored || hasNewDamage {
 		t.restoreLogIndex, t.damageLogIndex = response.GetRestoreLogIndex(), response.GetDamageLogIndex()
 	}
-	return isRestored || hasNewDamage
+	isReleased := response.GetIsRestoreReleased() && response.GetRestoreLogIndex() > t.releasedLogIndex
+	if isReleased {
+		t.releasedLogIndex = response.GetRestoreLogIndex()
+	}
+	return isRestored || hasNewDamage || isReleased
 }

@@ -38,6 +38,8 @@ const (
 type stripeCheck struct {
 	pb.CheckStoreProgress
 	stripeID uint64
+	// preservedPaths has the files of PreservedCount.
+	preservedPaths []string
 }
 
 // addProblem increments counter, which is a field of c.
@@ -291,6 +293,7 @@ func (s *server) checkFileNames(entry *inventoryEntry, view *stripeView, result 
 		case errors.Is(err, fs.ErrNotExist) || view.isReferenced(diskID):
 		case view.mustKeep(s.disks, header):
 			result.PreservedCount++
+			result.preservedPaths = append(result.preservedPaths, path)
 		default:
 			result.addProblem(&result.OrphanCount, "%q is neither reserved nor referenced", path)
 		}

@@ -41,5 +41,8 @@ func (s *server) getMaintenanceTimes() *pb.MaintenanceTimes {
 	if end := s.scrubs.getLastEnd(s.disks.listWritable()); !end.IsZero() {
 		times.ScrubEndNs = end.UnixNano()
 	}
+	if preserved := s.lastPreserved.Load(); preserved != nil {
+		times.PreservedCount, times.PreservedBytes = preserved.fileCount.Load(), preserved.sizeBytes.Load()
+	}
 	return times
 }

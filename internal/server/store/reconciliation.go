@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -112,13 +113,16 @@ type reconciliation struct {
 	// a fragment that was not checked, or is still not intact.
 	requests    map[uint64]uint64
 	faultyDisks sync.Map
+	preserved   *preservedFiles
+	// isCountIncomplete is set if preserved may lack a file.
+	isCountIncomplete atomic.Bool
 }
 
 // reconcileDisks corrects the stripes with a file that is unreferenced, missing, incomplete, or not the one
 // that the manifest names. It waits out a loss of the cores. An error means that something was not checked.
 func (s *server) reconcileDisks(ctx context.Context) (stripeCount int, err error) {
 	pass := &reconciliation{server: s, targets: s.disks.listWritable(), caches: map[uint64]*headerCache{}}
-	pass.requests = s.disks.listConfirmationRequests()
+	pass.requests, pass.preserved = s.disks.listConfirmationRequests(), &preservedFiles{}
 	pass.correcting.SetLimit(maxLocalRepairCount)
 	for diskID, source := range pass.targets {
 		cache, err := callDisk(ctx, s.disks, diskID, func() (*headerCache, error) {
@@ -153,6 +157,9 @@ func (s *server) reconcileDisks(ctx context.Context) (stripeCount int, err error
 	}
 	pass.saveCaches(ctx)
 	pass.confirmDisks()
+	if !pass.isCountIncomplete.Load() {
+		s.lastPreserved.Store(pass.preserved)
+	}
 	return stripeCount, pass.skipError
 }
 
@@ -209,6 +216,7 @@ func (r *reconciliation) reconcileBatch(ctx context.Context, batch []*inventoryE
 			continue
 		}
 		r.correcting.Go(func() error {
+			defer r.countPreservedFiles(ctx, entry)
 			defer r.recheckStripe(ctx, entry.stripeID, damagedDiskIDs[entry.stripeID])
 			return r.correctStripe(ctx, entry.stripeID, scope)
 		})

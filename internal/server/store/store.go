@@ -70,6 +70,7 @@ type server struct {
 	deletionsPending chan struct{}
 	corrections      correctionQueue
 	reconciliations  reconciliationSchedule
+	lastPreserved    atomic.Pointer[preservedFiles]
 	scrubs           scrubSchedule
 	adoption         adoptionTrigger
 	history          *historyGuard

@@ -97,6 +97,8 @@ func (t *transaction) executeCommand(command *pb.DurabilityCommand) error {
 		return t.reportDamage(command.ReportDamage)
 	case *pb.DurabilityCommand_AdoptGroup:
 		return t.adoptGroup(command.AdoptGroup)
+	case *pb.DurabilityCommand_ApproveRelease:
+		return t.approveRelease(command.ApproveRelease)
 	case *pb.DurabilityCommand_ChangeDisk:
 		return t.changeDisk(command.ChangeDisk)
 	case *pb.DurabilityCommand_UpdateCopies:

@@ -12,20 +12,17 @@ import (
 )
 
 // IsPreserved reports whether a store must keep an unreferenced fragment of generation, because a
-// log entry that a restore lost may have referenced it. isQueued tells whether its disk and stripe
-// are in the deletion queue, which speaks only for the generations that the backup knew.
+// log entry that a restore lost may have referenced it, and that restore is not released. isQueued tells
+// whether its disk and stripe are in the deletion queue, which speaks only for the generations that the backup knew.
 func IsPreserved(restores []*pb.MetadataRestore, generation uint64, isQueued bool) bool {
 	return slices.ContainsFunc(restores, func(restore *pb.MetadataRestore) bool {
-		return generation < restore.LogIndex && (!isQueued || generation > restore.BackupLogIndex)
+		return !restore.IsReleased && generation < restore.LogIndex && (!isQueued || generation > restore.BackupLogIndex)
 	})
 }
 
 // GetRestoreLogIndex returns the first log index after the last of restores, or 0.
 func GetRestoreLogIndex(restores []*pb.MetadataRestore) uint64 {
-	if len(restores) == 0 {
-		return 0
-	}
-	return restores[len(restores)-1].LogIndex
+	return GetLastRestore(restores).GetLogIndex()
 }
 
 // PrepareRestore adapts the state of a backup taken at backupIndex to a new history that starts at

@@ -42,8 +42,9 @@ func CheckRepairRoom(table *Table, stripe *pb.Stripe) error {
 			survivors[i] = max(0, capacity-max(groupBytes, capacity/unusableShareDivisor))
 		}
 		if limit := float64(groupCount) * getBytesPerPosition(survivors, groupCount); usedBytes > limit {
-			return newRefusal("too few pledged bytes in region %q: it would hold %s, but only %s could be repaired after "+
-				"the loss of its %d largest sites, since a site takes one group of a stripe; raise the smaller pledges",
+			return newRefusal("too few pledged bytes in region %q: it would hold %s, but only %s could be repaired "+
+				"after the loss of its %d largest sites, since a site takes one group of a stripe; "+
+				"raise the smaller pledges",
 				stripe.Region, humanize.IBytes(uint64(usedBytes)), humanize.IBytes(uint64(limit)), lostCount)
 		}
 		break

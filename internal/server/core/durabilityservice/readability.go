@@ -168,7 +168,7 @@ func checkStoresWereRead(table *durability.SiteTable, tally probeTally, maxAge t
 			case !placement.IsStoreOnline(site, store):
 				return errcode.New(errcode.Unavailable, "%s may hold moved groups, and is down or unreadable", target)
 			case durability.HasUnconfirmedDisk(store):
-				return errcode.New(errcode.Unavailable, "%s may hold moved groups, and has yet to reconcile a disk", target)
+				return errcode.New(errcode.Unavailable, "%s may hold moved groups, and has an unconfirmed disk", target)
 			case unproven == nil && !tally.wasRead(site.Name, store, maxAge):
 				unproven = errcode.New(errcode.Unavailable,
 					"%s may hold moved groups, and most sites have yet to read from it", target)

@@ -134,7 +134,7 @@ func TestEveryCallRefusesOtherRoles(t *testing.T) {
 		"CommitStripe": "agent", "AbortStripe": "agent", "RenewSession": "agent", "EndSession": "agent", "ExtendRetention": "agent", "GetStripe": "agent store gateway",
 		"ListStripes": "admin", "GetFederationStatus": "admin", "ListRepairs": "store", "FinishRepairs": "store", "ReportDamage": "store", "AdoptGroup": "store",
 		"ListStoreGroups": "store", "AcquireBandwidth": "store agent", "GetStorageSites": "admin", "CheckManifests": "admin",
-		"ChangeDisk": "admin", "DeclareStoreLost": "admin", "UpdateCopies": "user admin",
+		"ChangeDisk": "admin", "ApproveRelease": "admin", "DeclareStoreLost": "admin", "UpdateCopies": "user admin",
 	}
 	for _, role := range []principal.Role{principal.RoleUser, principal.RoleAdmin, principal.RoleAgent, principal.RoleCore, principal.RoleGateway, principal.RoleStore} {
 		core := f.federation.NewProfile(principal.Principal{Site: "site01", Role: role, Name: "alice-agent"}).Core

@@ -85,6 +85,7 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 	}
 	// A core without a link to the durability leader has newer states in its directory.
 	directory := s.trust.GetDirectory()
+	status.Restore = s.getRestoreRelease(header, newApprovalRule(directory))
 	for _, site := range state.table.Sites {
 		siteStatus := getSiteStatus(site)
 		listed := membership.FindSite(directory, site.Name)

@@ -124,6 +124,8 @@ func (s *service) newReportResponse(state snapshot, known *pb.StorageStore) (*pb
 	response := &pb.ReportStoreResponse{
 		HasDeletions:    len(deletions) > 0 && len(s.replica.GetMismatches()) == 0,
 		RestoreLogIndex: durability.GetRestoreLogIndex(header.Restores),
+
+		IsRestoreReleased: durability.GetLastRestore(header.Restores).GetIsReleased(),
 	}
 	for _, site := range state.table.Sites {
 		for _, store := range site.Stores {

@@ -1,0 +1,68 @@
+package durabilityservice
+
+import (
+	"context"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// newApprovalRule returns the rule of the federation's other decisions.
+func newApprovalRule(directory *pb.Directory) *pb.ApprovalRule {
+	rule := &pb.ApprovalRule{
+		RequiredCount: uint32(membership.GetRequiredApprovalCount(directory)),
+		LifetimeNs:    int64(membership.ApprovalLifetime),
+	}
+	for _, site := range directory.GetSites() {
+		if membership.CanApprove(site) {
+			rule.EligibleSites = append(rule.EligibleSites, site.Name)
+		}
+	}
+	return rule
+}
+
+// getRestoreRelease returns nil if header has no restore.
+func (s *service) getRestoreRelease(header *pb.DurabilityHeader, rule *pb.ApprovalRule) *pb.RestoreRelease {
+	last := durability.GetLastRestore(header.Restores)
+	if last == nil {
+		return nil
+	}
+	return &pb.RestoreRelease{
+		RestoreId: last.LogIndex, IsReleased: last.IsReleased, RequiredApprovalCount: rule.RequiredCount,
+		Approvals: durability.ListApprovals(last, rule, s.replica.GetUnixNanos()),
+	}
+}
+
+// ApproveRelease implements pb.StorageMaintenanceServer.
+func (s *service) ApproveRelease(ctx context.Context, request *pb.ApproveReleaseRequest) (*pb.RestoreRelease, error) {
+	caller, err := transport.RequirePeer(ctx, principal.RoleAdmin)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.replica.WaitLinearizable(ctx, raftgroup.Access); err != nil {
+		return nil, err
+	}
+	directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
+	if err != nil {
+		return nil, err
+	}
+	approval := &pb.ApproveReleaseCommand{
+		RestoreLogIndex: request.RestoreId, Site: caller.Site, Rule: newApprovalRule(directory),
+	}
+	command := &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ApproveRelease{ApproveRelease: approval}}
+	if err := s.proposeAndApply(ctx, command); err != nil {
+		return nil, err
+	}
+	header, err := durability.GetHeader(s.replica.GetReader(raftgroup.Durability))
+	if err != nil {
+		return nil, err
+	}
+	release := s.getRestoreRelease(header, approval.Rule)
+	s.logger.Warn("the release of preserved fragments was approved", "administrator", caller.GetAddress(),
+		"restore_id", request.RestoreId, "is_released", release.GetIsReleased())
+	return release, nil
+}
