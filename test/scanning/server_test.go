@@ -37,7 +37,9 @@ func mountFileServer(t *testing.T, mountPoint string, hasCoarseClock bool) *file
 	root.RootData.RootNode = root
 	timeout := time.Hour
 	mounted, err := fs.Mount(mountPoint, root, &fs.Options{
-		AttrTimeout: &timeout, EntryTimeout: &timeout, MountOptions: fuse.MountOptions{DirectMountStrict: true},
+		AttrTimeout: &timeout, EntryTimeout: &timeout,
+		// READDIRPLUS would refresh the attributes in every listing.
+		MountOptions: fuse.MountOptions{DirectMountStrict: true, DisableReadDirPlus: true},
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {
