@@ -154,7 +154,7 @@ func (c commands) printDifferences(differences iter.Seq2[client.Difference, erro
 	for difference, err := range differences {
 		if err == nil {
 			err = c.PrintResult(differenceJSON{difference.Path, getPathHex(difference.Path), difference.Change},
-				fmt.Sprintf("%-7s %s", difference.Change, names.EscapeText(difference.Path)))
+				fmt.Sprintf("%-7s %s", difference.Change, command.QuotePath(difference.Path)))
 		}
 		if err != nil {
 			return err

@@ -100,7 +100,7 @@ func (c commands) newProjectDiffCommand() *cobra.Command {
 			for change, err := range user.DiffProject(ctx, arguments[0], tags[0], tags[1]) {
 				if err == nil {
 					err = buffered.PrintResult(projectChangeJSON{change.Path, getPathHex(change.Path), change.Change},
-						fmt.Sprintf("%-7s %s", change.Change, names.EscapeText(change.Path)))
+						fmt.Sprintf("%-7s %s", change.Change, command.QuotePath(change.Path)))
 				}
 				if err != nil {
 					return cmp.Or(err, output.Flush())
