@@ -50,7 +50,8 @@ func checkFile(ctx context.Context, root *os.Root, entry Entry) error {
 	case err != nil:
 		return err
 	case !info.Mode().IsRegular() || uint64(info.Size()) != entry.Size:
-		return errcode.New(errcode.Corrupt, "it has mode %s and %d bytes, expected a file of %d", info.Mode(), info.Size(), entry.Size)
+		return errcode.New(errcode.Corrupt, "it has mode %s and %d bytes, expected a file of %d", info.Mode(),
+			info.Size(), entry.Size)
 	}
 	file, err := root.Open(path)
 	if err != nil {

@@ -61,7 +61,8 @@ func (c *Client) SetGrant(ctx context.Context, project string, grant Grant) (Gra
 	case RoleManager:
 		request.Grant.Role = pb.GrantRole_GRANT_ROLE_MANAGER
 	default:
-		return Grant{}, errcode.New(errcode.Invalid, "role %q is neither %q nor %q", grant.Role, RoleReader, RoleManager)
+		return Grant{}, errcode.New(errcode.Invalid, "role %q is neither %q nor %q", grant.Role, RoleReader,
+			RoleManager)
 	}
 	if err := validateText("user", grant.User); err != nil {
 		return Grant{}, err

@@ -127,11 +127,13 @@ func (c *Client) ReadPathAudit(
 		if hasVisited {
 			return nil, errcode.New(errcode.Other, "the connection broke while the audit log of %q was read; the records so far are incomplete", name)
 		}
-		return c.catalog.ReadAudit(ctx, &pb.ReadAuditRequest{Name: name, Path: []byte(target.Path), SinceNs: toNanos(since)})
+		return c.catalog.ReadAudit(ctx,
+			&pb.ReadAuditRequest{Name: name, Path: []byte(target.Path), SinceNs: toNanos(since)})
 	}
 	err = watchdog.ReadStream(ctx, c.options.Timeout, open, func(page *pb.AuditPage) error {
 		if target.Path != "" && !page.GetIsFiltered() {
-			return errcode.New(errcode.Unavailable, "the core runs a release that cannot audit a path; its site must upgrade")
+			return errcode.New(errcode.Unavailable,
+				"the core runs a release that cannot audit a path; its site must upgrade")
 		}
 		hasVisited, unreachableSites = true, append(unreachableSites, page.GetUnreachableSites()...)
 		for _, loss := range page.GetLosses() {

@@ -87,7 +87,8 @@ func (c *Client) readCurrentProject(ctx context.Context, name string) (*pb.Proje
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
-	info, err := c.catalog.GetName(ctx, &pb.GetNameRequest{Name: name, Consistency: &pb.Consistency{Linearizable: true}})
+	info, err := c.catalog.GetName(ctx,
+		&pb.GetNameRequest{Name: name, Consistency: &pb.Consistency{Linearizable: true}})
 	return info.GetProject(), err
 }
 

@@ -26,7 +26,8 @@ func (s *study) requireReaders(target string, expectedSites ...string) {
 	s.t.Helper()
 	sites := map[string]bool{}
 	for _, record := range s.readAudit(target) {
-		if _, site, _ := strings.Cut(record.User, "@"); record.Action == "fetch" || strings.HasPrefix(record.Action, "read-") {
+		_, site, _ := strings.Cut(record.User, "@")
+		if record.Action == "fetch" || strings.HasPrefix(record.Action, "read-") {
 			sites[site] = true
 		}
 	}

@@ -18,9 +18,11 @@ type grant struct{ Role, Expires string }
 // requireGrant runs grant as grantor, and requires that it prints and stores expected.
 func (s *study) requireGrant(expected grant, grantor, grantee string, flags ...string) {
 	s.t.Helper()
-	result := s.RunAsUser(s.t, grantor, append([]string{"grant", s.project, sim.GetUser(grantee), "--json"}, flags...)...)
+	result := s.RunAsUser(s.t, grantor,
+		append([]string{"grant", s.project, sim.GetUser(grantee), "--json"}, flags...)...)
 	require.Equal(s.t, []grant{expected}, simtest.DecodeLines[grant](s.t, result))
-	shown := simtest.DecodeLines[struct{ Grants []grant }](s.t, s.RunAsUser(s.t, grantor, "project", "show", s.project, "--json"))
+	shown := simtest.DecodeLines[struct{ Grants []grant }](s.t,
+		s.RunAsUser(s.t, grantor, "project", "show", s.project, "--json"))
 	require.Contains(s.t, shown[0].Grants, expected)
 }
 
@@ -76,7 +78,8 @@ func checkGrantsDuringRevocations(s *study) {
 		revokers.Go(func() (err error) {
 			for err == nil && ctx.Err() == nil {
 				if err = user.RevokeGrant(s.t.Context(), s.project, sim.GetUser(third)); err == nil {
-					_, err = user.RemoveFiles(s.t.Context(), s.project, []string{s.collection + "/removed"}, client.ItemOptions{})
+					_, err = user.RemoveFiles(s.t.Context(), s.project, []string{s.collection + "/removed"},
+						client.ItemOptions{})
 				}
 			}
 			return err
@@ -84,7 +87,8 @@ func checkGrantsDuringRevocations(s *study) {
 	}
 	for range 10 {
 		assert.NoError(s.t, user.AddGrant(ctx, s.project, client.Grant{User: sim.GetUser(second)}))
-		_, err := user.AddFiles(ctx, s.project, []client.Target{{Name: s.collection, Path: "added"}}, client.ItemOptions{})
+		_, err := user.AddFiles(ctx, s.project, []client.Target{{Name: s.collection, Path: "added"}},
+			client.ItemOptions{})
 		assert.NoError(s.t, err)
 	}
 	cancel()

@@ -9,7 +9,8 @@ import (
 )
 
 var awkwardPaths = []string{
-	"line\nfeed", `line\nfeed`, "-r", "--json", "a:b", "d:e/f:g", "\xff\xfelatin\xe9", "space ", " ", `"quoted"`, "return\r",
+	"line\nfeed", `line\nfeed`, "-r", "--json", "a:b", "d:e/f:g", "\xff\xfelatin\xe9", "space ", " ", `"quoted"`,
+	"return\r",
 	"\ufeffmark", "tab\t/\x1b[0m", "#comment", "*",
 }
 
@@ -23,14 +24,16 @@ func checkPipedLists(s *study) {
 		convert     func([]byte) []byte
 	}{{[]string{"find"}, bytes.Clone}, {[]string{"ls", "-r"}, saveOnWindows}, {[]string{"find", "-0"}, bytes.Clone}} {
 		list := test.convert(s.runAsOwner(append(test.listCommand, s.collection+":")...).Stdout)
-		require.Equal(s.t, len(awkwardPaths), s.pipeList(list, "project", "add", s.project, "--collection", s.collection))
+		require.Equal(s.t, len(awkwardPaths),
+			s.pipeList(list, "project", "add", s.project, "--collection", s.collection))
 		list = test.convert(s.runAsOwner(append(test.listCommand, s.project+":")...).Stdout)
 		require.Equal(s.t, len(awkwardPaths), s.pipeList(list, "project", "remove", s.project))
 	}
 	s.runAsOwner("project", "add", s.project, s.collection+":")
 	output := s.t.TempDir()
 	s.runAsOwner("fetch", s.project+":", output)
-	require.Equal(s.t, len(awkwardPaths), decodeFileCount(s.t, s.runAsOwner("project", "check", s.project, output, "--json").Stdout))
+	require.Equal(s.t, len(awkwardPaths),
+		decodeFileCount(s.t, s.runAsOwner("project", "check", s.project, output, "--json").Stdout))
 	path := filepath.Join(output, s.collection, "return\r")
 	require.NoError(s.t, os.WriteFile(path, []byte("RETURN\r"), 0o600))
 	s.RequireExit(s.t, 5, s.GetUserProfile(owner), "project", "check", s.project, output)

@@ -32,13 +32,15 @@ func (s *study) createExpiredCopy(profile string) string {
 	copied := filepath.Join(s.t.TempDir(), "profile")
 	require.NoError(s.t, os.CopyFS(copied, os.DirFS(profile)))
 	var gateway config.Node
-	require.NoError(s.t, config.ReadFile(filepath.Join(s.Directory, "sites", owner, "config", "gateway.toml"), &gateway))
+	require.NoError(s.t,
+		config.ReadFile(filepath.Join(s.Directory, "sites", owner, "config", "gateway.toml"), &gateway))
 	authority, err := identity.LoadAuthority(gateway.OpenState(), owner)
 	require.NoError(s.t, err)
 	credentials, err := identity.LoadCredentials(statedir.New(copied))
 	require.NoError(s.t, err)
 	start := time.Now().AddDate(-1, 0, 0)
-	expired, err := authority.IssueAt(credentials.GetPrincipal(), credentials.GetPublicKey(), start, identity.CertificateLifetime)
+	expired, err := authority.IssueAt(credentials.GetPrincipal(), credentials.GetPublicKey(), start,
+		identity.CertificateLifetime)
 	require.NoError(s.t, err)
 	require.NoError(s.t, credentials.SetCertificate(expired))
 	require.NoError(s.t, credentials.Save(statedir.New(copied)))
@@ -54,7 +56,8 @@ func (s *study) runUnprivileged(profile, cacheDirectory string, arguments ...str
 	defer cancel()
 	process := s.NewCommand(ctx, profile, append(arguments, "--json")...)
 	var stderr strings.Builder
-	process.Env, process.Stderr = append(os.Environ(), "XDG_CACHE_HOME="+cacheDirectory, "TMPDIR="+s.t.TempDir()), &stderr
+	process.Env, process.Stderr = append(os.Environ(), "XDG_CACHE_HOME="+cacheDirectory,
+		"TMPDIR="+s.t.TempDir()), &stderr
 	if os.Geteuid() == 0 {
 		process.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWUSER}
 	}
@@ -85,9 +88,11 @@ func checkReadOnlyProfile(s *study) {
 	run("grant", s.project, sim.GetUser(second))
 	run("revoke", s.project, sim.GetUser(second))
 	for _, arguments := range [][]string{{"s3", "credentials"}, {"console"}} {
-		require.FileExists(s.t, simtest.DecodeLines[map[string]string](s.t, sim.CommandResult{Stdout: run(arguments...)})[0]["ca_file"])
+		require.FileExists(s.t,
+			simtest.DecodeLines[map[string]string](s.t, sim.CommandResult{Stdout: run(arguments...)})[0]["ca_file"])
 	}
-	s.runUnprivileged(s.createExpiredCopy(s.GetAdminProfile(owner)), filepath.Join(profile, "cache"), "user", "add", "visitor")
+	s.runUnprivileged(s.createExpiredCopy(s.GetAdminProfile(owner)), filepath.Join(profile, "cache"), "user", "add",
+		"visitor")
 
 	// With a cache directory, later commands need no gateway.
 	cacheDirectory := s.t.TempDir()

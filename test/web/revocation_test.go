@@ -29,7 +29,8 @@ func copyProfile(t *testing.T, source string) string {
 
 func createTokenFile(t *testing.T, federation *simtest.Federation, site string, arguments ...string) string {
 	path := filepath.Join(t.TempDir(), "token")
-	require.NoError(t, os.WriteFile(path, federation.RunAsAdmin(t, site, append([]string{"user", "add"}, arguments...)...).Stdout, 0o600))
+	require.NoError(t, os.WriteFile(path,
+		federation.RunAsAdmin(t, site, append([]string{"user", "add"}, arguments...)...).Stdout, 0o600))
 	return path
 }
 
@@ -40,7 +41,8 @@ func TestRevokedCredentialsAreRefusedAndNewOnesWork(t *testing.T) {
 	owner, agentProcess := federation.GetUserProfile(ownerSite), ownerSite+"-agent"
 	name, _, _ := strings.Cut(sim.GetUser(ownerSite), "@")
 
-	oldProfile, oldKeys, oldToken := copyProfile(t, owner), newS3Client(t, federation, ownerSite), createTokenFile(t, federation, ownerSite, name, "--existing")
+	oldProfile, oldKeys, oldToken := copyProfile(t, owner), newS3Client(t, federation, ownerSite), createTokenFile(t,
+		federation, ownerSite, name, "--existing")
 	link, baseURL := requestLink(t, federation, owner)
 	browser := newHTTPClient(t, link.CAFile)
 	browser.Jar, _ = cookiejar.New(nil)
@@ -79,7 +81,8 @@ func TestRevokedCredentialsAreRefusedAndNewOnesWork(t *testing.T) {
 	federation.RequireExit(t, 4, federation.GetUserProfile(readerSite), "cat", "study:data/unsaved", "--timeout", "2s")
 	require.Equal(t, "saved", string(federation.RunAsUser(t, readerSite, "cat", "study:data/saved").Stdout))
 
-	federation.RunAsUser(t, ownerSite, append(login, createTokenFile(t, federation, ownerSite, name, "--existing"), "--replace")...)
+	federation.RunAsUser(t, ownerSite,
+		append(login, createTokenFile(t, federation, ownerSite, name, "--existing"), "--replace")...)
 	agent, err := config.LoadNode(getConfigPath(federation, ownerSite, "agent"))
 	require.NoError(t, err)
 	require.NoError(t, federation.KillTarget(t.Context(), agentProcess))

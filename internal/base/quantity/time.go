@@ -46,7 +46,8 @@ func ParseTime(text string, now time.Time) (parsed time.Time, err error) {
 	case upper == "NOW":
 		return now, nil
 	case isDay:
-		return resolveLocalDate(time.Date(now.Year(), now.Month(), now.Day()+dayOffset, 0, 0, 0, 0, time.UTC), now.Location()), nil
+		return resolveLocalDate(time.Date(now.Year(), now.Month(), now.Day()+dayOffset, 0, 0, 0, 0, time.UTC),
+			now.Location()), nil
 	case strings.HasPrefix(text, "@"):
 		parsed, err = parseEpoch(text)
 	case strings.HasPrefix(text, "+"), strings.HasPrefix(text, "in "):
@@ -132,7 +133,8 @@ func (f calendarFields) parseWallClock() (time.Time, error) {
 			continue
 		}
 		if !strings.HasPrefix(strings.ToUpper(wall.Weekday().String()), f.weekday) {
-			return wall, fmt.Errorf("%s is a %s, which contradicts the weekday", wall.Format(time.DateOnly), wall.Weekday())
+			return wall, fmt.Errorf("%s is a %s, which contradicts the weekday", wall.Format(time.DateOnly),
+				wall.Weekday())
 		}
 		return wall, nil
 	}
@@ -151,7 +153,8 @@ func parseCalendarTime(text string, local *time.Location) (time.Time, error) {
 	}
 	instants := findLocalInstants(wall, local)
 	if fields.zone != "" {
-		if i := slices.IndexFunc(instants, func(t time.Time) bool { return strings.EqualFold(t.Format("MST"), fields.zone) }); i >= 0 {
+		hasZone := func(instant time.Time) bool { return strings.EqualFold(instant.Format("MST"), fields.zone) }
+		if i := slices.IndexFunc(instants, hasZone); i >= 0 {
 			return instants[i], nil
 		}
 		if hours, isKnown := zoneHours[fields.zone]; isKnown {

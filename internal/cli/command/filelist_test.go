@@ -13,7 +13,8 @@ import (
 
 func FuzzPathSurvivesFileList(f *testing.F) {
 	for _, path := range []string{
-		"a\nb", `a\nb`, "-r", "a:b", "\xff\xfea", "a ", " ", `"a"`, ` "a" `, "a\r", "\ufeffa", "`a`", "'a'", "\u00a0", "é\x1b",
+		"a\nb", `a\nb`, "-r", "a:b", "\xff\xfea", "a ", " ", `"a"`, ` "a" `, "a\r", "\ufeffa", "`a`", "'a'", "\u00a0",
+		"é\x1b",
 	} {
 		f.Add(path)
 	}

@@ -169,14 +169,16 @@ func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 
 func (c commands) newAuditCommand() *cobra.Command {
 	var since time.Time
-	audit := c.newCommand("audit NAME[:PATH]", "Show grants, revocations, authorized reads and changes of durable copies", cobra.ExactArgs(1),
+	audit := c.newCommand("audit NAME[:PATH]",
+		"Show grants, revocations, authorized reads and changes of durable copies", cobra.ExactArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
 			name, path, _ := strings.Cut(arguments[0], ":")
 			target, err := client.ParseTarget(name + ":" + path)
 			if err != nil {
 				return err
 			}
-			unreachableSites, err := user.ReadPathAudit(ctx, target, since, (&auditPrinter{commands: c, name: name}).printRecord)
+			unreachableSites, err := user.ReadPathAudit(ctx, target, since,
+				(&auditPrinter{commands: c, name: name}).printRecord)
 			if err == nil && len(unreachableSites) > 0 {
 				return errcode.New(errcode.Unavailable, "the reads authorized at these unreachable sites are missing: %s", strings.Join(unreachableSites, ", "))
 			}

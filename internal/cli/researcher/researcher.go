@@ -33,7 +33,8 @@ func AddCommands(root *cobra.Command, environment *command.Environment) {
 	)
 	command.GetGroup(root, "project", "Build projects from specific files").AddCommand(
 		c.newProjectCreateCommand(), c.newProjectShowCommand(), c.newProjectAddCommand(), c.newProjectRemoveCommand(),
-		c.newProjectUpdateCommand(), c.newProjectFreezeCommand(), c.newProjectManifestCommand(), c.newProjectCheckCommand(),
+		c.newProjectUpdateCommand(), c.newProjectFreezeCommand(), c.newProjectManifestCommand(),
+		c.newProjectCheckCommand(),
 		c.newProjectTagCommand(), c.newProjectDiffCommand(), c.newProjectListCommand(),
 	)
 }

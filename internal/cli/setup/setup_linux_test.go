@@ -164,7 +164,8 @@ func TestUsersAndAgents(t *testing.T) {
 	require.Contains(t, h.runCommand(0, "alice", "login", "--token-file", token), "alice@site1")
 	require.Contains(t, h.runCommand(1, "alice", "login", "--token-file", token), "already holds a profile")
 	require.Contains(t, h.runCommand(3, "laptop", "login", "--token-file", token), "already been used")
-	require.Contains(t, h.runCommand(3, "laptop", "login", "--token-file", h.createToken("user", "add", "alice", "--existing", "--expires", "1ns")), "expired")
+	require.Contains(t, h.runCommand(3, "laptop", "login", "--token-file",
+		h.createToken("user", "add", "alice", "--existing", "--expires", "1ns")), "expired")
 	require.Contains(t, h.runCommand(1, "admin1", "user", "add", "alice"), "--existing")
 	require.Contains(t, h.runCommand(3, "admin1", "user", "add", "alcie", "--existing"), "does not exist")
 	h.runCommand(0, "laptop", "login", "--token-file", h.createToken("user", "add", "alice", "--existing"))

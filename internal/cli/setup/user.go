@@ -169,7 +169,8 @@ func newRevokeCredentialsCommand(environment *command.Environment) *cobra.Comman
 			}
 			address := name + "@" + admin.Principal.Site
 			return environment.PrintResult(map[string]string{"user": address},
-				fmt.Sprintf("Revoked all credentials of %s. For a new token, run: fedstore user add %s --existing", address, name))
+				fmt.Sprintf("Revoked all credentials of %s. For a new token, run: fedstore user add %s --existing",
+					address, name))
 		}),
 	}
 }

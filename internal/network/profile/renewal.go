@@ -22,7 +22,9 @@ const (
 //
 // A read-only profile is renewed only after its expiry, because a renewal can use up the refresh token that
 // a writable mount of the same profile needs. The new certificate goes to the user's cache, without the key.
-func renewIfDue(directory string, credentials *identity.Credentials, trust *identity.Trust, proxy transport.Proxy) error {
+func renewIfDue(
+	directory string, credentials *identity.Credentials, trust *identity.Trust, proxy transport.Proxy,
+) error {
 	now, cacheName := time.Now(), fmt.Sprintf("certificate-%x", credentials.GetPublicKey())
 	if credentials.GetCertificate().NotAfter.Before(now) {
 		loadCachedCertificate(cacheName, credentials)

@@ -16,7 +16,9 @@ func (s *server) AddGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	grant := &pb.Grant{User: message.Grant.GetUser(), Role: message.Grant.GetRole(), ExpiresNs: message.Grant.GetExpiresNs()}
+	grant := &pb.Grant{
+		User: message.Grant.GetUser(), Role: message.Grant.GetRole(), ExpiresNs: message.Grant.GetExpiresNs(),
+	}
 	if _, _, err := principal.ParseAddress(grant.User); err != nil {
 		return nil, err
 	}
@@ -27,7 +29,8 @@ func (s *server) AddGrant(ctx context.Context, message *pb.ProjectRequest) (*pb.
 		}
 	}
 	return s.proposeProjectChange(ctx, r.caller, message, &pb.SharingCommand{
-		Command: &pb.SharingCommand_AddGrant{AddGrant: grant}, KeepsRole: message.KeepsRole, KeepsExpiry: message.KeepsExpiry,
+		Command: &pb.SharingCommand_AddGrant{AddGrant: grant}, KeepsRole: message.KeepsRole,
+		KeepsExpiry: message.KeepsExpiry,
 	})
 }
 
@@ -66,7 +69,8 @@ func (r *request) revokeGrant(ctx context.Context, message *pb.ProjectRequest) (
 		return nil, err
 	}
 	response.WasNeverGranted = true
-	err = sharing.ScanHistory(r.replica.GetReader(raftgroup.Access), response.Project.Id, func(record *pb.AuditRecord) error {
+	reader := r.replica.GetReader(raftgroup.Access)
+	err = sharing.ScanHistory(reader, response.Project.Id, func(record *pb.AuditRecord) error {
 		if record.Action == "grant" && record.TargetUser == user {
 			response.WasNeverGranted = false
 			return kv.ErrStopScan

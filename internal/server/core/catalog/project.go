@@ -36,7 +36,9 @@ func (s *server) proposeProjectChange(ctx context.Context, user principal.Princi
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ProjectResponse{Project: result.Project, FileCount: result.FileCount, Grant: result.Grant, Positions: []*pb.Position{position}}, nil
+	return &pb.ProjectResponse{
+		Project: result.Project, FileCount: result.FileCount, Grant: result.Grant, Positions: []*pb.Position{position},
+	}, nil
 }
 
 func (s *server) CreateProject(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {

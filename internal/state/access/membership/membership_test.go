@@ -417,9 +417,11 @@ func TestOnlyOneRequestCreatesAUser(t *testing.T) {
 	m := newMachine(t, 1)
 	addUser := func(keyByte byte) errcode.Code {
 		request := &pb.AddUserRequest{
-			Name: "alice", TokenPublicKey: slices.Repeat([]byte{keyByte}, 32), LifetimeNs: int64(time.Hour), RequiresNewUser: true,
+			Name: "alice", TokenPublicKey: slices.Repeat([]byte{keyByte}, 32), LifetimeNs: int64(time.Hour),
+			RequiresNewUser: true,
 		}
 		return m.runCommand("site01", &pb.MembershipCommand{Command: &pb.MembershipCommand_AddUser{AddUser: request}})
 	}
-	require.Equal(t, []errcode.Code{errcode.OK, errcode.OK, errcode.Conflict}, []errcode.Code{addUser(1), addUser(1), addUser(2)})
+	require.Equal(t, []errcode.Code{errcode.OK, errcode.OK, errcode.Conflict},
+		[]errcode.Code{addUser(1), addUser(1), addUser(2)})
 }

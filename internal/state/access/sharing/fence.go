@@ -44,8 +44,9 @@ func (m *mutation) saveRemoval(project *pb.Project, record *pb.AuditRecord) (*pb
 }
 
 func newFenceError(project *pb.Project, change string, changeVersion, readVersion uint64) error {
-	return errcode.New(errcode.Conflict, "project %q had %s in version %d, after the version %d that the request read: "+
-		"review the project and try again", project.Name, change, changeVersion, readVersion)
+	return errcode.New(errcode.Conflict,
+		"project %q had %s in version %d, after the version %d that the request read: "+
+			"review the project and try again", project.Name, change, changeVersion, readVersion)
 }
 
 // checkUserFence returns errcode.Conflict if a revocation that applies to user came after readVersion.
@@ -92,11 +93,11 @@ func (m *mutation) checkStageFence(project *pb.Project, stage *pb.ProjectStage) 
 			added.addPath([]byte(collection.Name))
 		}
 	}
-	return scanRemovals(m.tx, project.Id, readVersion+1, func(changeVersion uint64, change *pb.ProjectItemChange) error {
+	return scanRemovals(m.tx, project.Id, readVersion+1, func(atVersion uint64, change *pb.ProjectItemChange) error {
 		for _, removal := range change.Removals {
 			name, isStaged := collectionNames[removal.CollectionId]
 			if path := names.JoinProjectPath(name, removal.Path); isStaged && added.hasOverlap(path) {
-				return newFenceError(project, "a removal of "+names.EscapeText(string(path)), changeVersion, readVersion)
+				return newFenceError(project, "a removal of "+names.EscapeText(string(path)), atVersion, readVersion)
 			}
 		}
 		return nil

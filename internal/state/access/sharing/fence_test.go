@@ -24,10 +24,13 @@ func TestFenceAppliesToItsUserAndPath(t *testing.T) {
 		changes                      []*pb.SharingCommand
 		expectedGrant, expectedStage errcode.Code
 	}{
-		{[]*pb.SharingCommand{newRevocation(reader), newRemoval("own", "a/bc"), newRemoval("data", "a/b")}, errcode.OK, errcode.OK},
+		{[]*pb.SharingCommand{newRevocation(reader), newRemoval("own", "a/bc"), newRemoval("data", "a/b")}, errcode.OK,
+			errcode.OK},
 		{[]*pb.SharingCommand{newRevocation(outsider)}, errcode.Conflict, errcode.OK},
-		{[]*pb.SharingCommand{newGrant(outsider, readerRole, 0), newGrant(outsider, readerRole, 5000)}, errcode.Conflict, errcode.OK},
-		{[]*pb.SharingCommand{newRevocation(manager), newGrant(manager, managerRole, 0)}, errcode.Conflict, errcode.Conflict},
+		{[]*pb.SharingCommand{newGrant(outsider, readerRole, 0), newGrant(outsider, readerRole, 5000)},
+			errcode.Conflict, errcode.OK},
+		{[]*pb.SharingCommand{newRevocation(manager), newGrant(manager, managerRole, 0)}, errcode.Conflict,
+			errcode.Conflict},
 		{[]*pb.SharingCommand{newRemoval("own", "a/b"), newRemoval("own", "z")}, errcode.OK, errcode.Conflict},
 		{[]*pb.SharingCommand{newRemoval("own", "a/b/c")}, errcode.OK, errcode.Conflict},
 		{[]*pb.SharingCommand{newRemoval("own", "")}, errcode.OK, errcode.Conflict},
@@ -86,10 +89,12 @@ func TestHistoryHasEveryRemovedPath(t *testing.T) {
 			}
 			removal := &pb.ProjectRemoval{}
 			for range pathCount {
-				removal.Paths = append(removal.Paths, &pb.ProjectPath{Collection: "data", Path: fmt.Append(nil, len(expected))})
+				removal.Paths = append(removal.Paths,
+					&pb.ProjectPath{Collection: "data", Path: fmt.Append(nil, len(expected))})
 				expected = append(expected, fmt.Appendf(nil, "data/%d", len(expected)))
 			}
-			f.requireCode(errcode.OK, owner, "study", &pb.SharingCommand{Command: &pb.SharingCommand_RemoveItems{RemoveItems: removal}})
+			f.requireCode(errcode.OK, owner, "study",
+				&pb.SharingCommand{Command: &pb.SharingCommand_RemoveItems{RemoveItems: removal}})
 			f.requireCode(errcode.OK, owner, "study", newGrant(reader, readerRole, 0))
 		}
 		require.NoError(t, ScanHistory(f.state, f.project.Id, func(record *pb.AuditRecord) error {

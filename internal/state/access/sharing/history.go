@@ -25,8 +25,8 @@ func ScanHistory(reader kv.Reader, id uint64, visit func(*pb.AuditRecord) error)
 			removals, err = getRemovals(reader, id, record.ProjectVersion)
 		} else {
 			// A record of federation version 1 has no project version, and belongs to the next stored removal.
-			err = scanRemovals(reader, id, removalVersion+1, func(changeVersion uint64, change *pb.ProjectItemChange) error {
-				removalVersion, removals = changeVersion, change.Removals
+			err = scanRemovals(reader, id, removalVersion+1, func(version uint64, change *pb.ProjectItemChange) error {
+				removalVersion, removals = version, change.Removals
 				return kv.ErrStopScan
 			})
 		}
@@ -40,16 +40,19 @@ func ScanHistory(reader kv.Reader, id uint64, visit func(*pb.AuditRecord) error)
 // getRemovals returns the paths that a version has removed from a project, or only withdrawn.
 func getRemovals(reader kv.Reader, projectID, projectVersion uint64) ([]*pb.ProjectItemChange_Removal, error) {
 	var change pb.ProjectItemChange
-	if found, err := kv.GetMessage(reader, makeKey(tableItemChange, projectID, projectVersion), &change); found || err != nil {
+	found, err := kv.GetMessage(reader, makeKey(tableItemChange, projectID, projectVersion), &change)
+	if found || err != nil {
 		return change.Removals, err
 	}
 	var withdrawal pb.ProjectWithdrawal
-	_, err := kv.GetMessage(reader, makeKey(tableWithdrawal, projectID, projectVersion), &withdrawal)
+	_, err = kv.GetMessage(reader, makeKey(tableWithdrawal, projectID, projectVersion), &withdrawal)
 	return withdrawal.Removals, err
 }
 
 // appendOmittedPaths completes record from the removals that it describes.
-func appendOmittedPaths(reader kv.Reader, record *pb.AuditRecord, removals []*pb.ProjectItemChange_Removal) (err error) {
+func appendOmittedPaths(
+	reader kv.Reader, record *pb.AuditRecord, removals []*pb.ProjectItemChange_Removal,
+) (err error) {
 	if uint64(len(removals)) != uint64(len(record.Paths))+record.OmittedPathCount {
 		return nil
 	}
