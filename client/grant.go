@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -95,6 +96,29 @@ func (c *Client) copyExistingGrant(ctx context.Context, request *pb.ProjectReque
 	return err
 }
 
+// FindNamesakes returns the grants of the other users who have the name of user, which is NAME@SITE.
+func (p Project) FindNamesakes(user string) []Grant {
+	name, _, _ := strings.Cut(user, "@")
+	return slices.DeleteFunc(slices.Clone(p.Grants), func(grant Grant) bool {
+		return grant.User == user || !strings.HasPrefix(grant.User, name+"@")
+	})
+}
+
+// isMistakenUser reports whether user has never had a grant on project, while a namesake has one. A core of
+// version 1 does not check that.
+func (c *Client) isMistakenUser(ctx context.Context, project, user string) bool {
+	current, _ := c.GetProject(ctx, project) // A manager who has revoked their own grant gets an error.
+	if len(current.FindNamesakes(user)) == 0 {
+		return false
+	}
+	isMistaken := true
+	_, err := c.ReadAudit(ctx, project, time.Time{}, func(record AuditRecord) error {
+		isMistaken = isMistaken && (record.Action != "grant" || record.TargetUser != user)
+		return nil
+	})
+	return isMistaken && err == nil
+}
+
 // RevokeGrant ends the access of user to project. Once it has returned nil or ErrNoGrant, no new fetch by
 // that user succeeds at any site. It can be repeated.
 func (c *Client) RevokeGrant(ctx context.Context, project, user string) error {
@@ -103,7 +127,7 @@ func (c *Client) RevokeGrant(ctx context.Context, project, user string) error {
 	}
 	request := &pb.ProjectRequest{Project: project, Grant: &pb.Grant{User: user}}
 	reply, err := c.changeProject(ctx, c.catalog.RevokeGrant, request)
-	if reply.GetWasNeverGranted() {
+	if reply.GetWasNeverGranted() || err == nil && reply.WasNeverGranted == nil && c.isMistakenUser(ctx, project, user) {
 		return errcode.New(errcode.NotFound, "%s %w on project %q", user, ErrNoGrant, project)
 	}
 	return err

@@ -28,6 +28,7 @@ func TestGrantsAndAuditsBeforeActivation(t *testing.T) {
 	f.RunAsUser(t, owner, "grant", "study", sim.GetUser(manager))
 	require.Contains(t, string(f.RunAsUser(t, owner, "project", "show", "study").Stdout), "(manager, until "+expiry)
 	require.Contains(t, string(f.RequireExit(t, 4, f.GetUserProfile(owner), "audit", "data:299").Stderr), "upgrade")
+	f.RequireExit(t, 3, f.GetUserProfile(owner), "revoke", "study", sim.GetUser(other))
 	f.RunAsAdmin(t, owner, "user", "add", "visitor")
 	f.RequireExit(t, 1, f.GetAdminProfile(owner), "user", "add", "visitor")
 

@@ -1339,8 +1339,8 @@ type ProjectResponse struct {
 	Failures []*FileFailure `protobuf:"bytes,4,rep,name=failures,proto3" json:"failures,omitempty"`
 	// What AddGrant has stored, from federation version 2 on.
 	Grant *Grant `protobuf:"bytes,110,opt,name=grant,proto3" json:"grant,omitempty"`
-	// The user of RevokeGrant has never had a grant on the project.
-	WasNeverGranted bool `protobuf:"varint,111,opt,name=was_never_granted,json=wasNeverGranted,proto3" json:"was_never_granted,omitempty"`
+	// The user of RevokeGrant has never had a grant on the project. A core of 35c7da3 omits it.
+	WasNeverGranted *bool `protobuf:"varint,111,opt,name=was_never_granted,json=wasNeverGranted,proto3,oneof" json:"was_never_granted,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1411,8 +1411,8 @@ func (x *ProjectResponse) GetGrant() *Grant {
 }
 
 func (x *ProjectResponse) GetWasNeverGranted() bool {
-	if x != nil {
-		return x.WasNeverGranted
+	if x != nil && x.WasNeverGranted != nil {
+		return *x.WasNeverGranted
 	}
 	return false
 }
@@ -1643,15 +1643,16 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x05at_ns\x18\x06 \x01(\x03R\x04atNs\x12$\n" +
 	"\vsnapshot_id\x182 \x01(\x04H\x00R\n" +
 	"snapshotId\x88\x01\x01B\x0e\n" +
-	"\f_snapshot_id\"\xa1\x02\n" +
+	"\f_snapshot_id\"\xbc\x02\n" +
 	"\x0fProjectResponse\x12.\n" +
 	"\aproject\x18\x01 \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x02 \x01(\x04R\tfileCount\x123\n" +
 	"\tpositions\x18\x03 \x03(\v2\x15.fedstore.v1.PositionR\tpositions\x124\n" +
 	"\bfailures\x18\x04 \x03(\v2\x18.fedstore.v1.FileFailureR\bfailures\x12(\n" +
-	"\x05grant\x18n \x01(\v2\x12.fedstore.v1.GrantR\x05grant\x12*\n" +
-	"\x11was_never_granted\x18o \x01(\bR\x0fwasNeverGranted\"c\n" +
+	"\x05grant\x18n \x01(\v2\x12.fedstore.v1.GrantR\x05grant\x12/\n" +
+	"\x11was_never_granted\x18o \x01(\bH\x00R\x0fwasNeverGranted\x88\x01\x01B\x14\n" +
+	"\x12_was_never_granted\"c\n" +
 	"\x11ChangeNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1826,6 +1827,7 @@ func file_fedstore_v1_catalog_proto_init() {
 	file_fedstore_v1_catalog_proto_msgTypes[9].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[11].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[15].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

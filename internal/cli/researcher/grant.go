@@ -76,11 +76,8 @@ func (c commands) printNamesakes(ctx context.Context, user *client.Client, proje
 	ctx, cancel := context.WithTimeout(ctx, namesakeLookupTimeout)
 	defer cancel()
 	current, _ := user.GetProject(ctx, project) // The revocation holds without the hint.
-	name, _, _ := strings.Cut(address, "@")
-	for _, grant := range current.Grants {
-		if strings.HasPrefix(grant.User, name+"@") {
-			c.PrintMessage("%s still has a grant on %s", describeGrant(grant), project)
-		}
+	for _, grant := range current.FindNamesakes(address) {
+		c.PrintMessage("%s still has a grant on %s", describeGrant(grant), project)
 	}
 }
 

@@ -62,17 +62,20 @@ func (r *request) revokeGrant(ctx context.Context, message *pb.ProjectRequest) (
 	_, accessErr := sharing.GetAccess(r.replica.GetReader(raftgroup.Access), user, message.Project)
 	command := &pb.SharingCommand{Command: &pb.SharingCommand_RevokeGrant{RevokeGrant: user}}
 	response, err := r.proposeProjectChange(ctx, r.caller, message, command)
-	if err != nil || accessErr == nil {
-		return response, err
+	if err != nil {
+		return nil, err
+	}
+	response.WasNeverGranted = new(accessErr != nil)
+	if accessErr == nil {
+		return response, nil
 	}
 	if err := r.waitApplied(ctx, raftgroup.Access, response.Positions[0].Index); err != nil {
 		return nil, err
 	}
-	response.WasNeverGranted = true
 	reader := r.replica.GetReader(raftgroup.Access)
 	err = sharing.ScanHistory(reader, response.Project.Id, func(record *pb.AuditRecord) error {
 		if record.Action == "grant" && record.TargetUser == user {
-			response.WasNeverGranted = false
+			response.WasNeverGranted = new(false)
 			return kv.ErrStopScan
 		}
 		return nil
