@@ -30,6 +30,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/simulation"
 )
 
@@ -63,6 +64,7 @@ func TestRecordLog(t *testing.T) {
 	logs = append(logs, createAdoptionLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createSnapshotLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createReleaseLog(t, finalStates[raftgroup.Durability]))
+	logs = append(logs, createNarrowingLog(t, finalStates[raftgroup.Durability]))
 	for seed := range uint64(simulationSeedCount) {
 		logs = append(logs, createSimulatedLog(t, seed, finalStates[raftgroup.Durability]))
 	}
@@ -270,6 +272,9 @@ func createUpgradeLog(t *testing.T, previous *recordedLog) *recordedLog {
 	require.Equal(t, version.Supported, protocol.GetVersion(r.state))
 	for r.state.GetDigestEndIndex() == 0 {
 		appendEntry(t, log, r, r.encodeEnvelope(&pb.RaftCommand{ContinuesDigest: true}))
+	}
+	if r.group == raftgroup.Durability {
+		appendEntry(t, log, r, r.encodeNextEntry(probeCommand{Body: encodeMessage(durability.NewSummarizeCommand())}))
 	}
 	return log
 }

@@ -67,8 +67,7 @@ func TestProtectDoesNotConfirmARegionThatAnEarlierCopyExceeds(t *testing.T) {
 	federation.RunAsUser(t, origin, "protect", "data:narrow", "--region", "north")
 	federation.RunAsUser(t, origin, "protect", "data:", "--region", "valley")
 
-	federation.RunAsUser(t, origin, "publish", source, "--name", "data", "--region", "north")
-	federation.RequireExit(t, 6, federation.GetUserProfile(origin), "protect", "data:")
+	federation.RequireExit(t, 6, federation.GetUserProfile(origin), "publish", source, "--name", "data", "--region", "north")
 	federation.RunAsUser(t, origin, "protect", "data:narrow", "--region", "north")
 	result := federation.RequireExit(t, 6, federation.GetUserProfile(origin), "protect", "data:", "--region", "north")
 	require.Contains(t, string(result.Stderr), `"wide" is already saved in region "valley"`)

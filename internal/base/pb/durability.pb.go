@@ -428,8 +428,12 @@ type ReserveStripesRequest struct {
 	RetainUntilNs int64    `protobuf:"varint,5,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	PayloadSizes  []uint64 `protobuf:"varint,6,rep,packed,name=payload_sizes,json=payloadSizes,proto3" json:"payload_sizes,omitempty"`
 	// Slow or failing sites, worst first. They are used only when no other placement is legal.
-	AvoidSites    []string       `protobuf:"bytes,7,rep,name=avoid_sites,json=avoidSites,proto3" json:"avoid_sites,omitempty"`
-	Purpose       SessionPurpose `protobuf:"varint,50,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
+	AvoidSites []string       `protobuf:"bytes,7,rep,name=avoid_sites,json=avoidSites,proto3" json:"avoid_sites,omitempty"`
+	Purpose    SessionPurpose `protobuf:"varint,50,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
+	// The collection's region version under which region was chosen.
+	RegionVersion uint64 `protobuf:"varint,100,opt,name=region_version,json=regionVersion,proto3" json:"region_version,omitempty"`
+	// Covers every item of the stripes.
+	Paths         *PathRange `protobuf:"bytes,101,opt,name=paths,proto3" json:"paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +522,20 @@ func (x *ReserveStripesRequest) GetPurpose() SessionPurpose {
 		return x.Purpose
 	}
 	return SessionPurpose_SESSION_PURPOSE_BASE
+}
+
+func (x *ReserveStripesRequest) GetRegionVersion() uint64 {
+	if x != nil {
+		return x.RegionVersion
+	}
+	return 0
+}
+
+func (x *ReserveStripesRequest) GetPaths() *PathRange {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
 }
 
 type ReserveStripesResponse struct {
@@ -1940,7 +1958,7 @@ var File_fedstore_v1_durability_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1afedstore/v1/snapshot.proto\"\xf9\x01\n" +
+	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x18fedstore/v1/region.proto\x1a\x1afedstore/v1/snapshot.proto\"\xf9\x01\n" +
 	"\n" +
 	"DiskReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1980,7 +1998,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\tlog_index\x18\x06 \x01(\x04R\blogIndex\"m\n" +
 	"\x11FragmentDeletions\x12;\n" +
 	"\tdeletions\x18\x01 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\xb7\x02\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\x8c\x03\n" +
 	"\x15ReserveStripesRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1d\n" +
@@ -1992,7 +2010,9 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\rpayload_sizes\x18\x06 \x03(\x04R\fpayloadSizes\x12\x1f\n" +
 	"\vavoid_sites\x18\a \x03(\tR\n" +
 	"avoidSites\x125\n" +
-	"\apurpose\x182 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\"\x98\x01\n" +
+	"\apurpose\x182 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\x12%\n" +
+	"\x0eregion_version\x18d \x01(\x04R\rregionVersion\x12,\n" +
+	"\x05paths\x18e \x01(\v2\x16.fedstore.v1.PathRangeR\x05paths\"\x98\x01\n" +
 	"\x16ReserveStripesResponse\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x122\n" +
@@ -2189,76 +2209,78 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	nil,                            // 25: fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
 	nil,                            // 26: fedstore.v1.FederationStatus.LeadersEntry
 	(SessionPurpose)(0),            // 27: fedstore.v1.SessionPurpose
-	(*Stripe)(nil),                 // 28: fedstore.v1.Stripe
-	(*PackItem)(nil),               // 29: fedstore.v1.PackItem
-	(*GroupAcknowledgement)(nil),   // 30: fedstore.v1.GroupAcknowledgement
-	(*FileVersion)(nil),            // 31: fedstore.v1.FileVersion
-	(*Subject)(nil),                // 32: fedstore.v1.Subject
-	(SiteState)(0),                 // 33: fedstore.v1.SiteState
-	(*MaintenanceTimes)(nil),       // 34: fedstore.v1.MaintenanceTimes
-	(*KeyStatus)(nil),              // 35: fedstore.v1.KeyStatus
-	(*ReplicaMismatch)(nil),        // 36: fedstore.v1.ReplicaMismatch
-	(*Warning)(nil),                // 37: fedstore.v1.Warning
-	(*Empty)(nil),                  // 38: fedstore.v1.Empty
-	(*Position)(nil),               // 39: fedstore.v1.Position
+	(*PathRange)(nil),              // 28: fedstore.v1.PathRange
+	(*Stripe)(nil),                 // 29: fedstore.v1.Stripe
+	(*PackItem)(nil),               // 30: fedstore.v1.PackItem
+	(*GroupAcknowledgement)(nil),   // 31: fedstore.v1.GroupAcknowledgement
+	(*FileVersion)(nil),            // 32: fedstore.v1.FileVersion
+	(*Subject)(nil),                // 33: fedstore.v1.Subject
+	(SiteState)(0),                 // 34: fedstore.v1.SiteState
+	(*MaintenanceTimes)(nil),       // 35: fedstore.v1.MaintenanceTimes
+	(*KeyStatus)(nil),              // 36: fedstore.v1.KeyStatus
+	(*ReplicaMismatch)(nil),        // 37: fedstore.v1.ReplicaMismatch
+	(*Warning)(nil),                // 38: fedstore.v1.Warning
+	(*Empty)(nil),                  // 39: fedstore.v1.Empty
+	(*Position)(nil),               // 40: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
 	24, // 1: fedstore.v1.ReportStoreResponse.unconfirmed_log_indexes:type_name -> fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
 	3,  // 2: fedstore.v1.FragmentDeletions.deletions:type_name -> fedstore.v1.FragmentDeletion
 	27, // 3: fedstore.v1.ReserveStripesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
-	28, // 4: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
-	29, // 5: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
-	30, // 6: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	31, // 7: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
-	28, // 8: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
-	29, // 9: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	32, // 10: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
-	15, // 11: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
-	25, // 12: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
-	28, // 13: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	33, // 14: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	34, // 15: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	18, // 16: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	19, // 17: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	26, // 18: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	35, // 19: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
-	23, // 20: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	36, // 21: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	37, // 22: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
-	22, // 23: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
-	21, // 24: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
-	1,  // 25: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	38, // 26: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 27: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 28: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 29: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 30: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 31: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 32: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 33: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 34: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	13, // 35: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	16, // 36: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	38, // 37: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 38: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 39: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	38, // 40: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 41: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	14, // 42: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 43: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	38, // 44: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	38, // 45: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	39, // 46: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	38, // 47: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
-	14, // 48: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	17, // 49: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	20, // 50: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	38, // [38:51] is the sub-list for method output_type
-	25, // [25:38] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	28, // 4: fedstore.v1.ReserveStripesRequest.paths:type_name -> fedstore.v1.PathRange
+	29, // 5: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
+	30, // 6: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
+	31, // 7: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	32, // 8: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
+	29, // 9: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
+	30, // 10: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
+	33, // 11: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
+	15, // 12: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
+	25, // 13: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
+	29, // 14: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	34, // 15: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	35, // 16: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	18, // 17: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	19, // 18: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	26, // 19: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	36, // 20: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
+	23, // 21: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	37, // 22: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	38, // 23: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	22, // 24: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
+	21, // 25: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
+	1,  // 26: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	39, // 27: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 28: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 29: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 30: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 31: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 32: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 33: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 34: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 35: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	13, // 36: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	16, // 37: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	39, // 38: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 39: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 40: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	39, // 41: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 42: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	14, // 43: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 44: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	39, // 45: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	39, // 46: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	40, // 47: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	39, // 48: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
+	14, // 49: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	17, // 50: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	20, // 51: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	39, // [39:52] is the sub-list for method output_type
+	26, // [26:39] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }
@@ -2272,6 +2294,7 @@ func file_fedstore_v1_durability_proto_init() {
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_keys_proto_init()
 	file_fedstore_v1_manifest_proto_init()
+	file_fedstore_v1_region_proto_init()
 	file_fedstore_v1_snapshot_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1186,8 +1186,11 @@ type ReserveStripesCommand struct {
 	// Proposed placements, without IDs and generations.
 	Stripes []*Stripe `protobuf:"bytes,3,rep,name=stripes,proto3" json:"stripes,omitempty"`
 	// By index in stripes; may be shorter.
-	Alternatives  []*GroupAlternatives `protobuf:"bytes,4,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
-	Purpose       SessionPurpose       `protobuf:"varint,50,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
+	Alternatives []*GroupAlternatives `protobuf:"bytes,4,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
+	Purpose      SessionPurpose       `protobuf:"varint,50,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
+	// As in ReserveStripesRequest.
+	RegionVersion uint64     `protobuf:"varint,100,opt,name=region_version,json=regionVersion,proto3" json:"region_version,omitempty"`
+	Paths         *PathRange `protobuf:"bytes,101,opt,name=paths,proto3" json:"paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1258,20 @@ func (x *ReserveStripesCommand) GetPurpose() SessionPurpose {
 		return x.Purpose
 	}
 	return SessionPurpose_SESSION_PURPOSE_BASE
+}
+
+func (x *ReserveStripesCommand) GetRegionVersion() uint64 {
+	if x != nil {
+		return x.RegionVersion
+	}
+	return 0
+}
+
+func (x *ReserveStripesCommand) GetPaths() *PathRange {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
 }
 
 // GroupAlternatives are placements at other sites, each of which may replace any group of a stripe.
@@ -2212,6 +2229,8 @@ type DurabilityCommand struct {
 	//	*DurabilityCommand_AdoptGroup
 	//	*DurabilityCommand_ApproveRelease
 	//	*DurabilityCommand_Snapshot
+	//	*DurabilityCommand_NarrowRegion
+	//	*DurabilityCommand_SummarizeStripes
 	//	*DurabilityCommand_ChangeHolds
 	Command       isDurabilityCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
@@ -2429,6 +2448,24 @@ func (x *DurabilityCommand) GetSnapshot() *SnapshotCommand {
 	return nil
 }
 
+func (x *DurabilityCommand) GetNarrowRegion() *NarrowRegionCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_NarrowRegion); ok {
+			return x.NarrowRegion
+		}
+	}
+	return nil
+}
+
+func (x *DurabilityCommand) GetSummarizeStripes() *SummarizeStripesCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_SummarizeStripes); ok {
+			return x.SummarizeStripes
+		}
+	}
+	return nil
+}
+
 func (x *DurabilityCommand) GetChangeHolds() *HoldCommand {
 	if x != nil {
 		if x, ok := x.Command.(*DurabilityCommand_ChangeHolds); ok {
@@ -2510,6 +2547,14 @@ type DurabilityCommand_Snapshot struct {
 	Snapshot *SnapshotCommand `protobuf:"bytes,50,opt,name=snapshot,proto3,oneof"`
 }
 
+type DurabilityCommand_NarrowRegion struct {
+	NarrowRegion *NarrowRegionCommand `protobuf:"bytes,100,opt,name=narrow_region,json=narrowRegion,proto3,oneof"`
+}
+
+type DurabilityCommand_SummarizeStripes struct {
+	SummarizeStripes *SummarizeStripesCommand `protobuf:"bytes,101,opt,name=summarize_stripes,json=summarizeStripes,proto3,oneof"`
+}
+
 type DurabilityCommand_ChangeHolds struct {
 	ChangeHolds *HoldCommand `protobuf:"bytes,90,opt,name=change_holds,json=changeHolds,proto3,oneof"`
 }
@@ -2547,6 +2592,10 @@ func (*DurabilityCommand_AdoptGroup) isDurabilityCommand_Command() {}
 func (*DurabilityCommand_ApproveRelease) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_Snapshot) isDurabilityCommand_Command() {}
+
+func (*DurabilityCommand_NarrowRegion) isDurabilityCommand_Command() {}
+
+func (*DurabilityCommand_SummarizeStripes) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_ChangeHolds) isDurabilityCommand_Command() {}
 
@@ -2669,7 +2718,7 @@ var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
-	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\xe5\x04\n" +
+	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\xe5\x04\n" +
 	"\x10DurabilityHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x19\n" +
@@ -2775,14 +2824,16 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x17ConfirmDeletionsCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\tR\x05store\x12;\n" +
-	"\tdeletions\x18\x03 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\"\x8e\x02\n" +
+	"\tdeletions\x18\x03 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\"\xef\x02\n" +
 	"\x15ReserveStripesCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12&\n" +
 	"\x0fretain_until_ns\x18\x02 \x01(\x03R\rretainUntilNs\x12-\n" +
 	"\astripes\x18\x03 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12B\n" +
 	"\falternatives\x18\x04 \x03(\v2\x1e.fedstore.v1.GroupAlternativesR\falternatives\x12;\n" +
-	"\apurpose\x182 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeB\x04\x88\xb5\x18\x02R\apurpose\"?\n" +
+	"\apurpose\x182 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeB\x04\x88\xb5\x18\x02R\apurpose\x12+\n" +
+	"\x0eregion_version\x18d \x01(\x04B\x04\x88\xb5\x18\x02R\rregionVersion\x122\n" +
+	"\x05paths\x18e \x01(\v2\x16.fedstore.v1.PathRangeB\x04\x88\xb5\x18\x02R\x05paths\"?\n" +
 	"\x11GroupAlternatives\x12*\n" +
 	"\x06groups\x18\x01 \x03(\v2\x12.fedstore.v1.GroupR\x06groups\"\x90\x01\n" +
 	"\x15ReassignGroupsCommand\x12\x1d\n" +
@@ -2848,7 +2899,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\vpins_copies\x182 \x01(\bB\x04\x88\xb5\x18\x02R\n" +
 	"pinsCopies\x12C\n" +
 	"\rbegun_release\x183 \x01(\v2\x18.fedstore.v1.PathReleaseB\x04\x88\xb5\x18\x02R\fbegunRelease\x12)\n" +
-	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\"\xb0\v\n" +
+	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\"\xda\f\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2875,7 +2926,9 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\vadopt_group\x18\x1e \x01(\v2\x1e.fedstore.v1.AdoptGroupCommandB\x04\x88\xb5\x18\x02H\x00R\n" +
 	"adoptGroup\x12S\n" +
 	"\x0fapprove_release\x18x \x01(\v2\".fedstore.v1.ApproveReleaseCommandB\x04\x88\xb5\x18\x02H\x00R\x0eapproveRelease\x12@\n" +
-	"\bsnapshot\x182 \x01(\v2\x1c.fedstore.v1.SnapshotCommandB\x04\x88\xb5\x18\x02H\x00R\bsnapshot\x12C\n" +
+	"\bsnapshot\x182 \x01(\v2\x1c.fedstore.v1.SnapshotCommandB\x04\x88\xb5\x18\x02H\x00R\bsnapshot\x12M\n" +
+	"\rnarrow_region\x18d \x01(\v2 .fedstore.v1.NarrowRegionCommandB\x04\x88\xb5\x18\x02H\x00R\fnarrowRegion\x12Y\n" +
+	"\x11summarize_stripes\x18e \x01(\v2$.fedstore.v1.SummarizeStripesCommandB\x04\x88\xb5\x18\x02H\x00R\x10summarizeStripes\x12C\n" +
 	"\fchange_holds\x18Z \x01(\v2\x18.fedstore.v1.HoldCommandB\x04\x88\xb5\x18\x02H\x00R\vchangeHoldsB\t\n" +
 	"\acommand\"\x90\x05\n" +
 	"\x10DurabilityResult\x12-\n" +
@@ -2961,17 +3014,20 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*Stripe)(nil),                  // 37: fedstore.v1.Stripe
 	(SessionPurpose)(0),             // 38: fedstore.v1.SessionPurpose
 	(*FragmentDeletion)(nil),        // 39: fedstore.v1.FragmentDeletion
-	(*Group)(nil),                   // 40: fedstore.v1.Group
-	(*GroupPlacement)(nil),          // 41: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),    // 42: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),            // 43: fedstore.v1.DamagedGroup
-	(*AdoptGroupRequest)(nil),       // 44: fedstore.v1.AdoptGroupRequest
-	(*FileVersion)(nil),             // 45: fedstore.v1.FileVersion
-	(*PathRelease)(nil),             // 46: fedstore.v1.PathRelease
-	(*SnapshotCommand)(nil),         // 47: fedstore.v1.SnapshotCommand
-	(*HoldCommand)(nil),             // 48: fedstore.v1.HoldCommand
-	(*SnapshotResult)(nil),          // 49: fedstore.v1.SnapshotResult
-	(*HoldSet)(nil),                 // 50: fedstore.v1.HoldSet
+	(*PathRange)(nil),               // 40: fedstore.v1.PathRange
+	(*Group)(nil),                   // 41: fedstore.v1.Group
+	(*GroupPlacement)(nil),          // 42: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),    // 43: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),            // 44: fedstore.v1.DamagedGroup
+	(*AdoptGroupRequest)(nil),       // 45: fedstore.v1.AdoptGroupRequest
+	(*FileVersion)(nil),             // 46: fedstore.v1.FileVersion
+	(*PathRelease)(nil),             // 47: fedstore.v1.PathRelease
+	(*SnapshotCommand)(nil),         // 48: fedstore.v1.SnapshotCommand
+	(*NarrowRegionCommand)(nil),     // 49: fedstore.v1.NarrowRegionCommand
+	(*SummarizeStripesCommand)(nil), // 50: fedstore.v1.SummarizeStripesCommand
+	(*HoldCommand)(nil),             // 51: fedstore.v1.HoldCommand
+	(*SnapshotResult)(nil),          // 52: fedstore.v1.SnapshotResult
+	(*HoldSet)(nil),                 // 53: fedstore.v1.HoldSet
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	34, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
@@ -2991,47 +3047,50 @@ var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	37, // 14: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
 	14, // 15: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
 	38, // 16: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
-	40, // 17: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
-	41, // 18: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	42, // 19: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	41, // 20: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
-	20, // 21: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
-	22, // 22: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	43, // 23: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	44, // 24: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
-	26, // 25: fedstore.v1.ApproveReleaseCommand.rule:type_name -> fedstore.v1.ApprovalRule
-	0,  // 26: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	1,  // 27: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	45, // 28: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	46, // 29: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
-	10, // 30: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	11, // 31: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	12, // 32: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	13, // 33: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	15, // 34: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	16, // 35: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	17, // 36: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	18, // 37: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	19, // 38: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	21, // 39: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	23, // 40: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	24, // 41: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	28, // 42: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	29, // 43: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	25, // 44: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
-	27, // 45: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
-	47, // 46: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
-	48, // 47: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
-	37, // 48: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	32, // 49: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	49, // 50: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
-	33, // 51: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	50, // 52: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	40, // 17: fedstore.v1.ReserveStripesCommand.paths:type_name -> fedstore.v1.PathRange
+	41, // 18: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
+	42, // 19: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	43, // 20: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	42, // 21: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	20, // 22: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
+	22, // 23: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
+	44, // 24: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	45, // 25: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
+	26, // 26: fedstore.v1.ApproveReleaseCommand.rule:type_name -> fedstore.v1.ApprovalRule
+	0,  // 27: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	1,  // 28: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	46, // 29: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	47, // 30: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
+	10, // 31: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	11, // 32: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	12, // 33: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	13, // 34: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	15, // 35: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	16, // 36: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	17, // 37: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	18, // 38: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	19, // 39: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	21, // 40: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	23, // 41: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	24, // 42: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	28, // 43: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	29, // 44: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	25, // 45: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
+	27, // 46: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
+	48, // 47: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
+	49, // 48: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
+	50, // 49: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
+	51, // 50: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
+	37, // 51: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	32, // 52: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	52, // 53: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
+	33, // 54: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	53, // 55: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -3045,6 +3104,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 	file_fedstore_v1_holds_proto_init()
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_options_proto_init()
+	file_fedstore_v1_region_proto_init()
 	file_fedstore_v1_repair_proto_init()
 	file_fedstore_v1_snapshot_proto_init()
 	file_fedstore_v1_durability_state_proto_msgTypes[9].OneofWrappers = []any{}
@@ -3066,6 +3126,8 @@ func file_fedstore_v1_durability_state_proto_init() {
 		(*DurabilityCommand_AdoptGroup)(nil),
 		(*DurabilityCommand_ApproveRelease)(nil),
 		(*DurabilityCommand_Snapshot)(nil),
+		(*DurabilityCommand_NarrowRegion)(nil),
+		(*DurabilityCommand_SummarizeStripes)(nil),
 		(*DurabilityCommand_ChangeHolds)(nil),
 	}
 	type x struct{}

@@ -41,6 +41,8 @@ type agent struct {
 	// rescanLimiter paces scheduled scans in files, and hashLimiter background hashing in bytes.
 	rescanLimiter, hashLimiter *rate.Limiter
 	metrics                    metrics
+	// unruledPolicies has a *unruledPolicy key for each protect that runs without region rules.
+	unruledPolicies sync.Map
 
 	// lifetime ends when the agent stops, and background counts the goroutines that it bounds.
 	lifetime   context.Context

@@ -71,6 +71,8 @@ func (j *protectJob) saveSnapshot(ctx context.Context, target *protectTarget, re
 	for _, policy := range w.targetRegions {
 		if err == nil {
 			err = policy.confirmRegions(ctx)
+		} else {
+			err = policy.cancelIfRefused(ctx, err)
 		}
 	}
 	return err

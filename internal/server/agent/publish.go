@@ -57,6 +57,10 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	if err != nil {
 		return err
 	}
+	checkRegionAgain, err := a.narrowCollection(ctx, request, root)
+	if err != nil {
+		return err
+	}
 	reporter := &publishReporter{stream: stream, updater: updater}
 	stopReports := timing.RepeatInBackground(progressInterval, reporter.sendProgress)
 	if monitor := a.getMonitor(request.Name); monitor != nil {
@@ -104,7 +108,10 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	})
 	stopReports()
 	reporter.sendProgress()
-	return err
+	if err != nil {
+		return err
+	}
+	return checkRegionAgain()
 }
 
 // registerCollection returns the collection with the request's options, and whether its index is

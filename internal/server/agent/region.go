@@ -1,30 +1,48 @@
 package agent
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"iter"
-	"slices"
 	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/region"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
 )
 
-// regionPolicy decides the regions for the part of a protect request that lies in one collection.
+const (
+	// deletionTimeout bounds one attempt's wait for the stores, which learn of deletions every 2 s. The
+	// client repeats the request until its own timeout.
+	deletionTimeout      = 4 * time.Second
+	deletionPollInterval = 200 * time.Millisecond
+)
+
+// regionPolicy decides the regions for the part of a request that lies in one collection.
 type regionPolicy struct {
 	agent      *agent
+	core       pb.RegionsClient
 	collection *pb.Collection
 	// name is the collection's or a project's, and path is within it.
 	name string
 	path []byte
 	// requestedRegion may be empty.
 	requestedRegion string
-	// getSurvey returns the result of surveyCopies before anything was saved.
-	getSurvey func() (copySurvey, error)
+	isForPublish    bool
+	// loadRules sets rules or unruled, once.
+	loadRules func() error
+	// unruled is set if the federation has no region rules yet.
+	unruled *unruledPolicy
+
+	mutex sync.Mutex
+	// rules is the response with the highest log index.
+	rules *pb.ResolveRegionsResponse
 }
 
 // beginRegionPolicy precedes the scan and the uploads for path, which is within request.Name. Without a
@@ -33,92 +51,230 @@ func (a *agent) beginRegionPolicy(
 	ctx context.Context, request *pb.ProtectRequest, collection *pb.Collection, path []byte,
 ) (*regionPolicy, error) {
 	p := &regionPolicy{agent: a, collection: collection, name: request.Name, path: path, requestedRegion: request.Region}
-	p.getSurvey = sync.OnceValues(func() (copySurvey, error) { return p.surveyCopies(ctx) })
-	if request.Region == "" {
-		go func() { _, _ = p.getSurvey() }()
-		return p, nil
+	return p, p.beginNarrowing(ctx)
+}
+
+// narrowCollection precedes the registration of request, and returns once no stripe of a known collection
+// is outside the requested region. The caller runs checkAgain after the registration.
+func (a *agent) narrowCollection(
+	ctx context.Context, request *pb.PublishRequest, root string,
+) (checkAgain func() error, err error) {
+	checkAgain = func() error { return nil }
+	known := a.findCollection(request.Name)
+	// The registration refuses another root.
+	if request.Region == "" || request.DryRun || known == nil || !known.Unpublished && string(known.Root) != root {
+		return checkAgain, nil
 	}
-	survey, err := p.getSurvey()
-	return p, cmp.Or(err, survey.violation)
+	p := &regionPolicy{agent: a, collection: known, name: known.Name, requestedRegion: request.Region, isForPublish: true}
+	if err := p.beginNarrowing(ctx); err != nil {
+		return nil, err
+	}
+	if p.unruled != nil {
+		return func() error { return p.confirmRegions(ctx) }, nil
+	}
+	return checkAgain, p.confirmRegions(ctx)
+}
+
+func (p *regionPolicy) beginNarrowing(ctx context.Context) error {
+	p.core = pb.NewRegionsClient(p.agent.runtime.Core)
+	p.loadRules = sync.OnceValue(func() error {
+		rules, err := p.requestRegions(ctx, nil, 0)
+		if err == nil && !rules.SupportsRules {
+			p.unruled, err = newUnruledPolicy(ctx, p)
+		}
+		return err
+	})
+	if p.requestedRegion == "" {
+		go func() { _ = p.loadRules() }()
+		return nil
+	}
+	if err := p.loadRules(); err != nil {
+		return err
+	}
+	if p.unruled != nil {
+		return p.unruled.survey.violation
+	}
+	if err := p.runStep(ctx, pb.NarrowingStep_NARROWING_STEP_BEGIN); err != nil {
+		return p.cancelIfRefused(ctx, err)
+	}
+	_, err := p.requestRegions(ctx, nil, 0)
+	return err
 }
 
 // saveFiles is protect.Run with each file in its region; it ignores job.Region. It iterates job.Files
 // once, and may be called repeatedly.
 func (p *regionPolicy) saveFiles(ctx context.Context, job protect.Job) error {
-	next, stop := iter.Pull2(p.listCopies(ctx))
-	defer stop()
-	var entry *pb.Entry
-	var pathEntries []*pb.Entry
-	return protect.RunByRegion(ctx, job, func(file *pb.FileVersion) (string, error) {
-		required := cmp.Or(p.requestedRegion, p.collection.Region)
-		if survey, err := p.getSurvey(); err != nil || !survey.hasOtherRegions {
-			return required, err
+	copies := newCopyFinder(p.listCopies(ctx))
+	defer copies.stop()
+	job.ResolveRegions = func(ctx context.Context, files []*pb.FileVersion, isOutdated bool) ([]string, uint64, error) {
+		if err := p.loadRules(); err != nil {
+			return nil, 0, err
 		}
-		pathEntries = slices.DeleteFunc(pathEntries, func(e *pb.Entry) bool { return !bytes.Equal(e.File.Path, file.Path) })
-		for hasEntry := true; hasEntry && bytes.Compare(entry.GetFile().GetPath(), file.Path) <= 0; {
-			if bytes.Equal(entry.GetFile().GetPath(), file.Path) {
-				pathEntries = append(pathEntries, entry)
-			}
-			var err error
-			if entry, err, hasEntry = next(); err != nil {
-				return "", err
-			}
+		if !isOutdated && !p.getRules().SupportsRules {
+			regions, err := p.unruled.resolveRegions(copies, files)
+			return regions, 0, err
 		}
-		for _, existing := range pathEntries {
-			if bytes.Equal(existing.File.Hash, file.Hash) && p.isInside(existing.Region, required) {
-				return existing.Region, nil
-			}
-		}
-		return required, nil
-	})
+		return p.resolveRegions(ctx, files, isOutdated)
+	}
+	return p.cancelIfRefused(ctx, protect.RunByRegion(ctx, job))
 }
 
-// confirmRegions follows the last upload, and returns nil only if every copy in the target is legal.
+// confirmRegions follows the last upload, and returns nil only if every copy in the target is legal. With
+// a requested region, no store then has a fragment of a wider stripe that may hold the target's data.
 func (p *regionPolicy) confirmRegions(ctx context.Context) error {
-	survey, err := p.getSurvey()
-	if p.requestedRegion != "" || survey.violation != nil {
-		survey, err = p.surveyCopies(ctx)
+	switch err := p.loadRules(); {
+	case err != nil:
+		return err
+	case p.unruled != nil:
+		return p.unruled.confirmRegions(ctx)
+	case p.requestedRegion == "" && !p.getRules().HasWiderStripes:
+		return nil
 	}
-	return cmp.Or(err, survey.violation)
+	return p.cancelIfRefused(ctx, p.runStep(ctx, pb.NarrowingStep_NARROWING_STEP_CONFIRM))
 }
 
-func (p *regionPolicy) isInside(inner, outer string) bool {
-	return region.IsInside(p.agent.runtime.Trust.GetDirectory().GetSites(), inner, outer)
+// cancelIfRefused returns err. If that is a refusal, it first drops the request's unconfirmed rules, which
+// would otherwise make later protects fail too. An interrupted narrowing keeps them.
+func (p *regionPolicy) cancelIfRefused(ctx context.Context, err error) error {
+	if errcode.Get(err) == errcode.Placement && p.requestedRegion != "" && p.unruled == nil {
+		if err := p.runStep(ctx, pb.NarrowingStep_NARROWING_STEP_CANCEL); err != nil {
+			p.agent.runtime.Logger.Warn("cancelling a refused narrowing failed", "collection", p.collection.Name, "error", err)
+		}
+	}
+	return err
 }
 
-// copySurvey describes the copies of a target that have not been released.
-type copySurvey struct {
-	hasOtherRegions bool
-	// violation names a copy that may be outside the required region.
-	violation error
+func (p *regionPolicy) getRules() *pb.ResolveRegionsResponse {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.rules
 }
 
-func (p *regionPolicy) surveyCopies(ctx context.Context) (survey copySurvey, _ error) {
-	required := cmp.Or(p.requestedRegion, p.collection.Region)
-	for entry, err := range p.listCopies(ctx) {
+// requestRegions calls the core, and updates p.rules.
+func (p *regionPolicy) requestRegions(
+	ctx context.Context, files []*pb.FileVersion, minLogIndex uint64,
+) (*pb.ResolveRegionsResponse, error) {
+	request := &pb.ResolveRegionsRequest{CollectionId: p.collection.Id, Region: p.requestedRegion, MinLogIndex: minLogIndex}
+	for _, file := range files {
+		request.Files = append(request.Files, &pb.ResolveRegionsRequest_File{Path: file.Path, Hash: file.Hash})
+	}
+	response, err := protect.CallCore(ctx, p.core.ResolveRegions, request)
+	if status.Code(err) == codes.Unimplemented {
+		response, err = &pb.ResolveRegionsResponse{}, nil
+	}
+	if err != nil {
+		return nil, errcode.FromRPC(err)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if response.LogIndex >= p.rules.GetLogIndex() {
+		p.rules = response
+	}
+	return response, nil
+}
+
+// resolveRegions implements protect.RegionResolver. While all files have one region, it makes no call.
+func (p *regionPolicy) resolveRegions(
+	ctx context.Context, files []*pb.FileVersion, isOutdated bool,
+) ([]string, uint64, error) {
+	if isOutdated {
+		if _, err := p.requestRegions(ctx, nil, 0); err != nil {
+			return nil, 0, err
+		}
+	}
+	rules := p.getRules()
+	if !rules.SupportsRules {
+		return nil, 0, nil
+	}
+	regions := make([]string, 0, len(files))
+	for len(regions) < len(files) {
+		if rules.UniformRegion != "" {
+			regions = append(regions, rules.UniformRegion)
+			continue
+		}
+		batch := files[len(regions):min(len(files), len(regions)+region.MaxBatchSize)]
+		response, err := p.requestRegions(ctx, batch, rules.LogIndex)
 		if err != nil {
-			return survey, err
+			return nil, 0, err
 		}
-		survey.hasOtherRegions = survey.hasOtherRegions || entry.Region != required
-		if survey.violation == nil && !p.isInside(entry.Region, required) {
-			survey.violation = errcode.New(errcode.Placement,
-				"%q is already saved in region %q and cannot move to region %q", entry.Path, entry.Region, required)
+		if len(response.Regions) != len(batch) {
+			return nil, 0, errcode.New(errcode.Unavailable, "the core resolved %d regions, expected %d", len(response.Regions), len(batch))
 		}
+		regions = append(regions, response.Regions...)
 	}
-	return survey, nil
+	return regions, rules.RegionVersion, nil
 }
 
-// listCopies iterates over the versions in the target that have a copy that has not been released.
-func (p *regionPolicy) listCopies(ctx context.Context) iter.Seq2[*pb.Entry, error] {
+// runStep applies step to the whole target.
+func (p *regionPolicy) runStep(ctx context.Context, step pb.NarrowingStep) error {
+	for paths, err := range p.listRulePaths(ctx) {
+		if err == nil {
+			err = p.waitForStep(ctx, &pb.NarrowRegionRequest{
+				Step: step, CollectionId: p.collection.Id, Paths: paths, Region: p.requestedRegion, IsForPublish: p.isForPublish,
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *regionPolicy) waitForStep(ctx context.Context, request *pb.NarrowRegionRequest) error {
+	start := time.Now()
+	for range timing.Repeat(ctx, deletionPollInterval, timing.FixedDelay, timing.Immediately) {
+		response, err := protect.CallCore(ctx, p.core.NarrowRegion, request)
+		if err != nil || len(response.UnconfirmedSites) == 0 {
+			return errcode.FromRPC(err)
+		}
+		if time.Since(start) > deletionTimeout {
+			return errcode.New(errcode.Unavailable, "sites %q have not confirmed the deletion of stripes that were not "+
+				"restricted to region %q", response.UnconfirmedSites, request.Region)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// listRulePaths yields the collection's paths that the target covers, in batches. A project gets a rule for
+// each of its files, because their neighbours are not part of the request.
+func (p *regionPolicy) listRulePaths(ctx context.Context) iter.Seq2[[][]byte, error] {
+	return func(yield func([][]byte, error) bool) {
+		if p.name == p.collection.Name {
+			yield([][]byte{p.path}, nil)
+			return
+		}
+		var paths [][]byte
+		for entry, err := range p.listTarget(ctx) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if len(paths) == region.MaxBatchSize {
+				if !yield(paths, nil) {
+					return
+				}
+				paths = nil
+			}
+			if entry.File.Type != pb.EntryType_ENTRY_TYPE_DIRECTORY {
+				paths = append(paths, entry.File.Path)
+			}
+		}
+		yield(paths, nil)
+	}
+}
+
+// listTarget iterates over a project's items, or a collection's files and copies. It may yield none.
+func (p *regionPolicy) listTarget(ctx context.Context) iter.Seq2[*pb.Entry, error] {
 	return func(yield func(*pb.Entry, error) bool) {
 		query := &pb.ListRequest{Name: p.name, Path: p.path, IncludeVersions: p.name == p.collection.Name}
 		for entry, err := range p.agent.listEntries(ctx, query) {
-			if errcode.Get(err) == errcode.NotFound {
-				return
-			}
-			if (err != nil || entry.Region != "" && entry.DeleteAfterNs == 0) && !yield(entry, err) {
+			if errcode.Get(err) == errcode.NotFound || !yield(entry, err) {
 				return
 			}
 		}
 	}
+}
+
+func (p *regionPolicy) getRequiredRegion() string {
+	return cmp.Or(p.requestedRegion, p.collection.Region)
 }

@@ -36,6 +36,9 @@ func (t *transaction) commitStripe(caller sessionCaller, command *pb.CommitStrip
 	if err := t.checkPurpose(session.Purpose, stripe.CollectionId); err != nil {
 		return err
 	}
+	if err := t.checkItemRegions(stripe, items); err != nil {
+		return err
+	}
 	if err := placement.Validate(stripe, t.table); err != nil {
 		return err
 	}
@@ -62,6 +65,9 @@ func (t *transaction) commitStripe(caller sessionCaller, command *pb.CommitStrip
 		return err
 	}
 	if err := t.setValue(encodeKey(prefixHashes, stripe.Id), bytes.Join(command.FragmentHashes, nil)); err != nil {
+		return err
+	}
+	if err := t.saveSummary(stripe, getItemRange(items)); err != nil {
 		return err
 	}
 	if err := t.saveItems(session, stripe, items); err != nil {

@@ -73,6 +73,9 @@ func (t *transaction) deleteStripe(stripe *pb.Stripe) error {
 	if err := t.queueDeletions(stripe.Id, stripe.RetiredGroups[firstRetired:]); err != nil {
 		return err
 	}
+	if err := t.saveDeletedStripe(stripe); err != nil {
+		return err
+	}
 	for _, prefix := range []byte{prefixStripe, prefixHashes, prefixItems} {
 		if err := t.deleteKey(encodeKey(prefix, stripe.Id)); err != nil {
 			return err
@@ -144,6 +147,9 @@ func (t *transaction) confirmDeletions(command *pb.ConfirmDeletionsCommand) erro
 			return err
 		}
 		if stripe == nil {
+			if err := t.updateDeletedStripe(stripeID, command.Site); err != nil {
+				return err
+			}
 			continue
 		}
 		stripe.RetiredGroups = slices.DeleteFunc(stripe.RetiredGroups, func(retired *pb.GroupPlacement) bool {

@@ -35,6 +35,14 @@ const (
 	prefixHoldSet        = 'J' // PROJECT → HoldSet
 )
 
+// The keys of region rules and stripe summaries.
+const (
+	prefixRegions       = 'R' // COLLECTION → CollectionRegions; COLLECTION / PATH → RegionRule
+	prefixSummary       = 'S' // COLLECTION REGION 0 STRIPE → StripeSummary; alone → the last migrated STRIPE
+	prefixDeletedStripe = 'T' // STRIPE → Stripe with the retired groups whose deletion is queued
+	prefixDeletedItems  = 'U' // STRIPE → output of EncodeItems, for a deleted stripe that was committed
+)
+
 const hashSize = 32
 
 func encodeKey(prefix byte, numbers ...uint64) []byte {

@@ -18,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/logcommand"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // Apply is the kv.ApplyFunc of the durability group. Its result is an encoded pb.DurabilityResult.
@@ -46,6 +47,11 @@ func stampHeader(tx kv.Writer, entry kv.LogEntry) error {
 		return err
 	}
 	header.FormatVersion, header.AreHoldsIncomplete = GetFormatVersion(entry.Version), true
+	if entry.Version == version.Hashed && header.LastStripeId > 0 {
+		if err := tx.Set(encodeKey(prefixSummary), appendNumbers(nil, 0)); err != nil {
+			return err
+		}
+	}
 	return kv.SetMessage(tx, encodeKey(prefixHeader), header)
 }
 
@@ -99,6 +105,10 @@ func (t *transaction) executeCommand(command *pb.DurabilityCommand) error {
 		return t.adoptGroup(command.AdoptGroup)
 	case *pb.DurabilityCommand_ApproveRelease:
 		return t.approveRelease(command.ApproveRelease)
+	case *pb.DurabilityCommand_NarrowRegion:
+		return t.narrowRegion(command.NarrowRegion)
+	case *pb.DurabilityCommand_SummarizeStripes:
+		return t.summarizeStripes()
 	case *pb.DurabilityCommand_ChangeDisk:
 		return t.changeDisk(command.ChangeDisk)
 	case *pb.DurabilityCommand_UpdateCopies:

@@ -80,6 +80,9 @@ func (t *transaction) reserveStripes(caller sessionCaller, command *pb.ReserveSt
 	}
 	stripes := make([]*pb.Stripe, len(command.Stripes))
 	for i, proposal := range command.Stripes {
+		if err := CheckRegionVersion(t.tx, proposal.CollectionId, command.RegionVersion); err != nil {
+			return err
+		}
 		t.header.LastStripeId++
 		t.header.ReservedStripeCount++
 		stripes[i] = &pb.Stripe{
@@ -112,6 +115,9 @@ func (t *transaction) reserveStripes(caller sessionCaller, command *pb.ReserveSt
 	}
 
 	for _, stripe := range stripes {
+		if err := t.saveSummary(stripe, command.Paths); err != nil {
+			return err
+		}
 		if err := t.setValue(encodeKey(prefixSessionStripe, caller.sessionID, stripe.Id), nil); err != nil {
 			return err
 		}

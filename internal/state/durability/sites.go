@@ -128,12 +128,8 @@ func IsDiskEmpty(reader kv.Reader, store *pb.StorageStore, disk *pb.StorageDisk)
 	if disk.UsedBytes > 0 || disk.Failed {
 		return disk.UsedBytes == 0, nil
 	}
-	isEmpty := true
-	err := kv.ScanPrefix(reader, encodeKey(prefixDeletion, uint64(store.Id), disk.Id), func(_, _ []byte) error {
-		isEmpty = false
-		return kv.ErrStopScan
-	})
-	return isEmpty, err
+	hasDeletions, err := hasPrefix(reader, encodeKey(prefixDeletion, uint64(store.Id), disk.Id))
+	return !hasDeletions, err
 }
 
 // changeDisk starts, cancels or completes the removal of a disk. A disk that moved between stores

@@ -134,7 +134,7 @@ func (u *collectionUpdate) stageEntry(
 	needsCopy, err := entry.Decode(file)
 	var durableCopy *pb.DurableCopy
 	if needsCopy {
-		durableCopy, err = findUsableCopy(tree, losses, file)
+		durableCopy, err = u.findUsableCopy(tree, losses, file)
 	}
 	if err != nil {
 		return false, err
@@ -167,11 +167,19 @@ func (u *collectionUpdate) stageEntry(
 	return isPending, u.setValue(encodeEntryKey(u.collectionID, path, stage.Id), entry)
 }
 
-// findUsableCopy returns the copy of file, or nil if it has none or that is lost.
-func findUsableCopy(tree *TreeReader, losses *LossDetector, file *pb.FileVersion) (*pb.DurableCopy, error) {
+// findUsableCopy returns the copy of file, or nil if it has none or that is lost. A released copy
+// outside the required region is saved again too, which moves it.
+func (u *collectionUpdate) findUsableCopy(
+	tree *TreeReader, losses *LossDetector, file *pb.FileVersion,
+) (*pb.DurableCopy, error) {
 	durableCopy, err := tree.FindCopy(file)
 	if durableCopy == nil {
 		return nil, err
+	}
+	if durableCopy.DeleteAfterNs != 0 {
+		if isLegal, err := u.isCopyLegal(u.collectionID, file.Path, durableCopy); !isLegal {
+			return nil, err
+		}
 	}
 	if isLost, err := losses.IsCopyLost(durableCopy); err != nil || isLost {
 		return nil, err

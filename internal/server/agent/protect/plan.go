@@ -31,7 +31,8 @@ var defaultLimits = stripeLimits{
 // sourceFile is the state of one file version, shared by all its stripes.
 type sourceFile struct {
 	version *pb.FileVersion
-	// hasFailed is set, and never cleared, before any block of the file is replaced with zeros.
+	// hasFailed is set, and never cleared, before any block of the file is replaced with zeros. It is also
+	// set when the file moves to the job of another region.
 	hasFailed       atomic.Bool
 	savedBlockCount atomic.Uint64
 }

@@ -47,6 +47,10 @@ type Job struct {
 	RetainUntilNanos int64
 	// Purpose tells what will refer to the copies.
 	Purpose pb.SessionPurpose
+	// ResolveRegions is for RunByRegion.
+	ResolveRegions RegionResolver
+	// route is nil unless RunByRegion has started the job.
+	route *regionRoute
 	// Files yields the versions that have no durable copy, in path order.
 	Files iter.Seq2[*pb.FileVersion, error]
 	// Report receives the job's cumulative counts when they change. Calls do not overlap, and the
@@ -250,10 +254,16 @@ func (p *jobPipeline) sendPlans(ctx context.Context, plans chan<- *stripePlan) e
 type reservedStripe struct {
 	plan        *stripePlan
 	reservation *pb.ReserveStripesResponse
+	// regionVersion is the one under which every file of plan had the job's region.
+	regionVersion uint64
 }
 
-// reserveStripe reserves the files of plan that have not failed. It returns nil if there are none.
+// reserveStripe reserves the files of plan that have not failed or moved. It returns nil if there are none.
 func (p *jobPipeline) reserveStripe(ctx context.Context, plan *stripePlan) (*reservedStripe, error) {
+	regionVersion, err := p.job.route.getRegionVersion(ctx, plan)
+	if err != nil {
+		return nil, err
+	}
 	remaining := plan.removeFailedFiles()
 	if removedSize := plan.payloadSize - remaining.payloadSize; removedSize > 0 {
 		p.progress.updateCounts(func(current *pb.ProtectProgress) { current.PlannedBytes -= removedSize })
@@ -262,19 +272,22 @@ func (p *jobPipeline) reserveStripe(ctx context.Context, plan *stripePlan) (*res
 		return nil, nil
 	}
 	p.mayHaveSession.Store(true)
-	reservation, err := p.session.reserveStripe(ctx, remaining.payloadSize)
+	reservation, err := p.session.reserveStripe(ctx, remaining, regionVersion)
+	if p.job.route.isOvertaken(ctx, remaining, regionVersion, err) {
+		return p.reserveStripe(ctx, remaining)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("reserve a stripe of %d bytes: %w", remaining.payloadSize, err)
 	}
-	return &reservedStripe{remaining, reservation}, nil
+	return &reservedStripe{remaining, reservation, regionVersion}, nil
 }
 
-// writeStripe uploads and commits a stripe. If a failed file makes it obsolete, the other files get a
-// new reservation and seed. Each repetition has fewer files, so the loop ends.
+// writeStripe uploads and commits a stripe. If a failed file or a narrowing makes it obsolete, the other
+// files get a new reservation and seed. Each repetition has fewer files or follows another narrowing.
 func (p *jobPipeline) writeStripe(ctx context.Context, stripe *reservedStripe, signals *stripeSignals) error {
 	for stripe != nil {
 		err := p.uploadAndCommit(ctx, stripe, signals)
-		if !errors.Is(err, errStripeObsolete) {
+		if !errors.Is(err, errStripeObsolete) && !p.job.route.isOvertaken(ctx, stripe.plan, stripe.regionVersion, err) {
 			return err
 		}
 		stripeID, plan := stripe.reservation.GetStripes()[0].GetId(), stripe.plan

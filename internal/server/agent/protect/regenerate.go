@@ -114,7 +114,7 @@ type openedStripe struct {
 // openStripe returns errcode.Denied unless peer is the target of regeneration.
 func (r *regenerator) openStripe(ctx context.Context, peer principal.Principal, regeneration *pb.Regeneration) (*openedStripe, error) {
 	stripeID, groupIndex := regeneration.GetStripeId(), regeneration.GetGroupIndex()
-	manifest, err := callCore(ctx, pb.NewDurabilityClient(r.runtime.Core).GetStripe, &pb.GetStripeRequest{StripeId: stripeID, MinLogIndex: regeneration.GetLogIndex(), IncludeItems: true})
+	manifest, err := CallCore(ctx, pb.NewDurabilityClient(r.runtime.Core).GetStripe, &pb.GetStripeRequest{StripeId: stripeID, MinLogIndex: regeneration.GetLogIndex(), IncludeItems: true})
 	if err != nil {
 		return nil, err
 	}

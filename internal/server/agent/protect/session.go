@@ -10,6 +10,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/region"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/peerhealth"
 )
@@ -49,17 +50,22 @@ func newSession(durability pb.DurabilityClient, job Job) *session {
 	}
 }
 
-// callCore makes an idempotent call, which the connection repeats while it is Unavailable.
-func callCore[Request, Response any](ctx context.Context, call func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (Response, error) {
+// CallCore makes an idempotent call, which the connection repeats while it is Unavailable.
+func CallCore[Request, Response any](ctx context.Context, call func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
 	defer cancel()
 	return call(ctx, request)
 }
 
-func (s *session) reserveStripe(ctx context.Context, payloadSize uint64) (*pb.ReserveStripesResponse, error) {
-	response, err := callCore(ctx, s.durability.ReserveStripes, &pb.ReserveStripesRequest{
+func (s *session) reserveStripe(ctx context.Context, plan *stripePlan, regionVersion uint64) (*pb.ReserveStripesResponse, error) {
+	payloadSize, paths := plan.payloadSize, &pb.PathRange{}
+	for _, run := range plan.runs {
+		region.ExtendRange(paths, run.file.version.GetPath())
+	}
+	response, err := CallCore(ctx, s.durability.ReserveStripes, &pb.ReserveStripesRequest{
 		SessionId: s.template.SessionId, RequestId: []byte(rand.Text()), CollectionId: s.template.CollectionId,
 		Region: s.template.Region, RetainUntilNs: s.template.RetainUntilNs, Purpose: s.template.Purpose,
+		RegionVersion: regionVersion, Paths: paths,
 		PayloadSizes: []uint64{payloadSize}, AvoidSites: s.sites.ListPenalized(),
 	})
 	if err == nil && (len(response.GetStripes()) != 1 || response.GetStripes()[0].GetPayloadSize() != payloadSize) {
@@ -73,16 +79,16 @@ func (s *session) reserveStripe(ctx context.Context, payloadSize uint64) (*pb.Re
 func (s *session) reassignGroup(ctx context.Context, request *pb.ReassignGroupsRequest) (*pb.GetStripeResponse, error) {
 	request.SessionId, request.RequestId = s.template.SessionId, []byte(rand.Text())
 	request.AvoidSites = s.sites.ListPenalized()
-	return callCore(ctx, s.durability.ReassignGroups, request)
+	return CallCore(ctx, s.durability.ReassignGroups, request)
 }
 
 func (s *session) commitStripe(ctx context.Context, request *pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
 	request.SessionId = s.template.SessionId
-	return callCore(ctx, s.durability.CommitStripe, request)
+	return CallCore(ctx, s.durability.CommitStripe, request)
 }
 
 func (s *session) abortStripe(ctx context.Context, stripeID uint64) error {
-	_, err := callCore(ctx, s.durability.AbortStripe, &pb.AbortStripeRequest{SessionId: s.template.SessionId, StripeId: stripeID})
+	_, err := CallCore(ctx, s.durability.AbortStripe, &pb.AbortStripeRequest{SessionId: s.template.SessionId, StripeId: stripeID})
 	return err
 }
 
@@ -90,7 +96,7 @@ func (s *session) abortStripe(ctx context.Context, stripeID uint64) error {
 func (s *session) renewUntilDone(ctx context.Context) {
 	for range timing.Repeat(ctx, renewalInterval, timing.FixedDelay) {
 		callContext, cancel := context.WithTimeout(ctx, renewalInterval)
-		_, _ = callCore(callContext, s.durability.RenewSession, &pb.SessionRequest{SessionId: s.template.SessionId})
+		_, _ = CallCore(callContext, s.durability.RenewSession, &pb.SessionRequest{SessionId: s.template.SessionId})
 		cancel()
 	}
 }
@@ -100,7 +106,7 @@ func (s *session) renewUntilDone(ctx context.Context) {
 func (s *session) endSession(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endTimeout)
 	defer cancel()
-	_, err := callCore(ctx, s.durability.EndSession, &pb.SessionRequest{SessionId: s.template.SessionId})
+	_, err := CallCore(ctx, s.durability.EndSession, &pb.SessionRequest{SessionId: s.template.SessionId})
 	return err
 }
 

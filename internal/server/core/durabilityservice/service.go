@@ -33,6 +33,7 @@ const maxPlanAttempts = 8
 
 type service struct {
 	pb.UnimplementedDurabilityServer
+	pb.UnimplementedRegionsServer
 	pb.UnimplementedRepairServer
 	pb.UnimplementedSnapshotsServer
 	pb.UnimplementedStorageMaintenanceServer
@@ -72,6 +73,7 @@ func New(
 		loops.Go(func() { s.runRetention(ctx) })
 		loops.Go(func() { s.runSweeps(ctx) })
 		loops.Go(func() { s.runProbes(ctx) })
+		loops.Go(func() { s.runSummaryMigration(ctx) })
 		loops.Go(func() { s.runTallies(ctx) })
 		loops.Wait()
 		return nil
@@ -86,6 +88,7 @@ func registerService(runtime *node.Runtime, replica *consensus.Node, keyMonitor 
 	runtime.AddWarnings(s.prober.listWarnings)
 	pb.RegisterStoreProbesServer(runtime.Server, &s.prober)
 	pb.RegisterDurabilityServer(runtime.Server, s)
+	pb.RegisterRegionsServer(runtime.Server, s)
 	pb.RegisterRepairServer(runtime.Server, s)
 	pb.RegisterSnapshotsServer(runtime.Server, s)
 	pb.RegisterStorageMaintenanceServer(runtime.Server, s)

@@ -8,9 +8,11 @@ import (
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/transport"
@@ -60,6 +62,10 @@ func (s *service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 	if count := len(request.PayloadSizes); count == 0 || count > durability.MaxStripesPerReservation {
 		return nil, errcode.New(errcode.Invalid, "payload_sizes has %d elements; expected 1 to %d", count, durability.MaxStripesPerReservation)
 	}
+	paths := request.Paths
+	if err := cmp.Or(names.ValidatePrefix(paths.GetFirstPath()), names.ValidatePrefix(paths.GetLastPath())); err != nil {
+		return nil, err
+	}
 	// The commit would be refused too, and its fragments could not be deleted while the mismatch lasts.
 	if err := s.checkMismatches(s.replica.GetMismatches()); err != nil {
 		return nil, err
@@ -68,6 +74,10 @@ func (s *service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 		command, err := planReservation(state, publisher, collection, request)
 		if err != nil {
 			return nil, err
+		}
+		if s.replica.GetVersion(raftgroup.Durability) >= version.Hashed {
+			reservation := command.GetReserveStripes()
+			reservation.RegionVersion, reservation.Paths = request.RegionVersion, request.Paths
 		}
 		// After planning, so that a federation too small for a key is refused with that reason.
 		return command, s.waitUntilReady(ctx, func() error {
@@ -97,6 +107,9 @@ func planReservation(state snapshot, publisher *pb.Publisher, collection *pb.Col
 	// A retry needs no plan, and its first attempt may have taken the last of the pledges.
 	if stripes, err := durability.GetRequestResult(state, request.SessionId, publisher.Id, request.RequestId); err != nil || stripes != nil {
 		return command, err
+	}
+	if err := durability.CheckRegionVersion(state, collection.Id, request.RegionVersion); err != nil {
+		return nil, err
 	}
 	collectionRegion := cmp.Or(collection.Region, getDefaultRegion(state.table, publisher.Site))
 	planner := placement.Planner{Table: state.table, Random: newRandom(), OwnerSite: publisher.Site, AvoidSites: request.AvoidSites}

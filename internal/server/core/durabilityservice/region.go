@@ -1,0 +1,176 @@
+package durabilityservice
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/region"
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// migrationInterval separates the leader's checks for stripes without a summary.
+const migrationInterval = time.Second
+
+// runSummaryMigration summarizes the stripes of version 1 while this core leads the durability group.
+func (s *service) runSummaryMigration(ctx context.Context) {
+	for range timing.Repeat(ctx, migrationInterval, timing.FixedDelay) {
+		for hasMore := true; hasMore && s.replica.IsLeader(raftgroup.Durability); {
+			var err error
+			if hasMore, err = s.summarizeStripes(ctx); err != nil && ctx.Err() == nil {
+				s.logger.Warn("summarizing the stripes of version 1 failed", "error", err)
+			}
+		}
+	}
+}
+
+// summarizeStripes handles one batch, and reports whether it made progress.
+func (s *service) summarizeStripes(ctx context.Context) (bool, error) {
+	if isNeeded, err := durability.NeedsSummaries(s.replica.GetReader(raftgroup.Durability)); !isNeeded {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, passTimeout)
+	defer cancel()
+	err := s.proposeAndApply(ctx, durability.NewSummarizeCommand())
+	return err == nil, err
+}
+
+// requireOwnCollection returns a collection of the calling agent, if the request has a legal fileCount.
+func (s *service) requireOwnCollection(ctx context.Context, collectionID uint64, fileCount int) (*pb.Collection, error) {
+	if fileCount > region.MaxBatchSize {
+		return nil, errcode.New(errcode.Invalid, "the request has %d paths; the maximum is %d", fileCount, region.MaxBatchSize)
+	}
+	return s.requireAgentCollection(ctx, collectionID)
+}
+
+// openRules returns the rules of a collection, and their snapshot, which the caller must close unless
+// there is an error. The rules are nil until version 2 is active and every stripe has a summary.
+func (s *service) openRules(collectionID uint64) (snapshot, *durability.RegionRules, error) {
+	isActive := s.replica.GetVersion(raftgroup.Durability) >= version.Hashed
+	state, err := s.openSnapshot()
+	if err != nil || !isActive {
+		return state, nil, err
+	}
+	var rules *durability.RegionRules
+	needsSummaries, err := durability.NeedsSummaries(state)
+	if err == nil && !needsSummaries {
+		rules, err = durability.LoadRegionRules(state, state.table, collectionID)
+	}
+	if err != nil {
+		state.Close()
+	}
+	return state, rules, err
+}
+
+// ResolveRegions implements pb.RegionsServer.
+func (s *service) ResolveRegions(ctx context.Context, request *pb.ResolveRegionsRequest) (*pb.ResolveRegionsResponse, error) {
+	if _, err := s.requirePublisher(ctx); err != nil {
+		return nil, err
+	}
+	var err error
+	if request.MinLogIndex == 0 {
+		err = s.replica.WaitLinearizable(ctx, raftgroup.Access, raftgroup.Durability)
+	} else {
+		err = s.replica.WaitApplied(ctx, raftgroup.Durability, request.MinLogIndex)
+	}
+	if err != nil {
+		return nil, err
+	}
+	collection, err := s.requireOwnCollection(ctx, request.CollectionId, len(request.Files))
+	if err != nil {
+		return nil, err
+	}
+	state, rules, err := s.openRules(collection.Id)
+	if err != nil {
+		return nil, err
+	}
+	defer state.Close()
+	if rules == nil {
+		return &pb.ResolveRegionsResponse{}, nil
+	}
+	required := collection.Region
+	if request.Region != "" && rules.IsInside(request.Region, required) {
+		required = request.Region
+	}
+	response := &pb.ResolveRegionsResponse{SupportsRules: true, RegionVersion: rules.Version, LogIndex: state.AppliedIndex}
+	isNarrower := func(other string) bool { return other != required && rules.IsInside(other, required) }
+	if rules.IsLegalEverywhere(required) && !slices.ContainsFunc(rules.Regions, isNarrower) {
+		response.UniformRegion = required
+	}
+	for _, file := range request.Files {
+		fileRegion, err := rules.ResolveRegion(required, file.Path, file.Hash)
+		if err != nil {
+			return nil, err
+		}
+		response.Regions = append(response.Regions, fileRegion)
+	}
+	response.HasWiderStripes, err = rules.HasWiderStripes(collection.Region)
+	return response, err
+}
+
+// NarrowRegion implements pb.RegionsServer.
+func (s *service) NarrowRegion(ctx context.Context, request *pb.NarrowRegionRequest) (*pb.NarrowRegionResponse, error) {
+	if _, err := s.requirePublisher(ctx); err != nil {
+		return nil, err
+	}
+	for _, path := range request.Paths {
+		if err := names.ValidatePrefix(path); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	collection, err := s.requireOwnCollection(ctx, request.CollectionId, len(request.Paths))
+	if err != nil {
+		return nil, err
+	}
+	request.Paths = slices.CompactFunc(slices.SortedFunc(slices.Values(request.Paths), slices.Compare), slices.Equal)
+	for range maxPlanAttempts {
+		commands, response, err := s.planNarrowing(collection, request)
+		if err != nil || len(commands) == 0 {
+			return response, err
+		}
+		for _, command := range commands {
+			// After a conflict, the next plan sees what the other request has done.
+			if err = s.proposeAndApply(ctx, command); errcode.Get(err) == errcode.Conflict {
+				err = s.replica.WaitLinearizable(ctx, raftgroup.Durability)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return nil, errcode.New(errcode.Conflict, "other requests keep changing the regions of collection %q", collection.Name)
+}
+
+// planNarrowing returns the next commands of request, or its response if it needs none.
+func (s *service) planNarrowing(
+	collection *pb.Collection, request *pb.NarrowRegionRequest,
+) ([]*pb.DurabilityCommand, *pb.NarrowRegionResponse, error) {
+	state, rules, err := s.openRules(collection.Id)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer state.Close()
+	if rules == nil {
+		return nil, nil, errcode.New(errcode.Unavailable, "region rules need federation version %d", version.Hashed)
+	}
+	if request.Region == "" {
+		wider, err := rules.FindWiderData(request.Paths, collection.Region, math.MaxUint64)
+		if err != nil {
+			return nil, nil, err
+		}
+		return nil, &pb.NarrowRegionResponse{}, wider.CopyError
+	}
+	isExpelled := func(site string) bool { return s.trust.GetSite(site).GetExpelled() }
+	commands, unconfirmedSites, err := rules.PlanNarrowing(request, collection.Region, isExpelled)
+	return commands, &pb.NarrowRegionResponse{UnconfirmedSites: unconfirmedSites}, err
+}

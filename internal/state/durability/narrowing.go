@@ -1,0 +1,120 @@
+package durability
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// minSiteCount is the number of groups of the narrowest layout.
+const minSiteCount = 2 + placement.ParityGroupCount
+
+// PlanNarrowing returns the commands to apply before it is called again. Without commands, the step of
+// request is complete, except for the deletions that unconfirmedSites owe. A confirmation begins the
+// rules that are not pending.
+func (r *RegionRules) PlanNarrowing(
+	request *pb.NarrowRegionRequest, collectionRegion string, isExpelled func(site string) bool,
+) (commands []*pb.DurabilityCommand, unconfirmedSites []string, _ error) {
+	required := request.Region
+	begin := &pb.NarrowRegionCommand{CollectionId: r.collectionID, Region: required}
+	finish := &pb.NarrowRegionCommand{CollectionId: r.collectionID, Region: required, Step: request.Step}
+	begin.ReplacesRule = request.IsForPublish && !r.IsInside(required, collectionRegion)
+	for _, path := range request.Paths {
+		rule, err := r.getRule(path)
+		if err != nil {
+			return nil, nil, err
+		}
+		isConfirmed, err := r.isConfirmed(path, required)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case rule.PendingRegion == required:
+			finish.Paths, finish.LastStripeId = append(finish.Paths, path), max(finish.LastStripeId, rule.LastStripeId)
+		case !isConfirmed, begin.ReplacesRule && rule.Region != required:
+			begin.Paths = append(begin.Paths, path)
+		}
+	}
+	if request.Step == pb.NarrowingStep_NARROWING_STEP_CANCEL {
+		return newNarrowingCommands(finish), nil, nil
+	}
+	if err := r.checkRequestedRegion(request, collectionRegion); err != nil {
+		return nil, nil, err
+	}
+	if len(begin.Paths) > 0 {
+		if err := r.checkBeginning(begin.Paths, required); err != nil {
+			return nil, nil, err
+		}
+		return newNarrowingCommands(begin), nil, nil
+	}
+	if len(finish.Paths) == 0 {
+		return nil, nil, nil
+	}
+	wider, err := r.FindWiderData(finish.Paths, required, finish.LastStripeId)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := cmp.Or(wider.CopyError, wider.PartialError); err != nil {
+		return nil, nil, err
+	}
+	for _, stripe := range wider.Reservations {
+		commands = append(commands, &pb.DurabilityCommand{
+			SessionId: stripe.SessionId, PublisherId: stripe.PublisherId,
+			Command: &pb.DurabilityCommand_AbortStripe{AbortStripe: &pb.AbortStripeCommand{StripeId: stripe.Id}},
+		})
+	}
+	// The uploads between the two steps may replace released copies, and so delete their stripes.
+	if len(commands) > 0 || request.Step == pb.NarrowingStep_NARROWING_STEP_BEGIN {
+		return commands, nil, nil
+	}
+	unconfirmedSites = slices.DeleteFunc(slices.Sorted(maps.Keys(wider.UnconfirmedSites)), isExpelled)
+	if wider.RemnantError != nil || len(unconfirmedSites) > 0 {
+		return nil, unconfirmedSites, wider.RemnantError
+	}
+	return newNarrowingCommands(finish), nil, nil
+}
+
+// checkRequestedRegion refuses an unknown region, and for a protect one that is too small or wider than the
+// collection's.
+func (r *RegionRules) checkRequestedRegion(request *pb.NarrowRegionRequest, collectionRegion string) error {
+	var known []string
+	for _, site := range r.table.Sites {
+		known = append(known, site.Regions...)
+	}
+	if slices.Sort(known); !slices.Contains(known, request.Region) {
+		return errcode.New(errcode.Placement, "unknown region %.80q; the regions are %q", request.Region, slices.Compact(known))
+	}
+	if request.IsForPublish {
+		return nil
+	}
+	siteCount := len(known) - len(slices.DeleteFunc(known, func(name string) bool { return name == request.Region }))
+	if siteCount < minSiteCount {
+		return errcode.New(errcode.Placement, "region %q has %d sites; durable copies need at least %d",
+			request.Region, siteCount, minSiteCount)
+	}
+	if !r.IsInside(request.Region, collectionRegion) {
+		return errcode.New(errcode.Placement, "region %q does not narrow the collection's region %q", request.Region, collectionRegion)
+	}
+	return nil
+}
+
+// checkBeginning refuses a narrowing that cannot succeed, before it disturbs a running upload.
+func (r *RegionRules) checkBeginning(paths [][]byte, required string) error {
+	wider, err := r.FindWiderData(paths, required, math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(wider.CopyError, wider.PartialError, r.checkRulesBeneath(paths, required))
+}
+
+// newNarrowingCommands returns nothing if command has no paths.
+func newNarrowingCommands(command *pb.NarrowRegionCommand) []*pb.DurabilityCommand {
+	if len(command.Paths) == 0 {
+		return nil
+	}
+	return []*pb.DurabilityCommand{{Command: &pb.DurabilityCommand_NarrowRegion{NarrowRegion: command}}}
+}

@@ -1,0 +1,271 @@
+package durability
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/region"
+	"github.com/fedstore/fedstore/internal/base/version"
+)
+
+func encodeRuleKey(collectionID uint64, path []byte) []byte {
+	return append(append(encodeKey(prefixRegions, collectionID), '/'), path...)
+}
+
+// RegionRules reads the region rules of one collection from a point-in-time view.
+type RegionRules struct {
+	*pb.CollectionRegions
+	reader       kv.Reader
+	table        *SiteTable
+	collectionID uint64
+	// ruleByPath caches the rules that have been read, and the absent ones as empty.
+	ruleByPath map[string]*pb.RegionRule
+}
+
+// LoadRegionRules takes one lookup.
+func LoadRegionRules(reader kv.Reader, table *SiteTable, collectionID uint64) (*RegionRules, error) {
+	rules := &RegionRules{&pb.CollectionRegions{}, reader, table, collectionID, map[string]*pb.RegionRule{}}
+	_, err := kv.GetMessage(reader, encodeKey(prefixRegions, collectionID), rules.CollectionRegions)
+	return rules, err
+}
+
+// CheckRegionVersion fails with Conflict unless regionVersion is the present one of the collection.
+func CheckRegionVersion(reader kv.Reader, collectionID, regionVersion uint64) error {
+	rules, err := LoadRegionRules(reader, nil, collectionID)
+	if err != nil || rules.Version == regionVersion {
+		return err
+	}
+	return errcode.New(errcode.Conflict, "the reservation has region version %d, expected %d; an agent that "+
+		"does not follow region rules needs an upgrade", regionVersion, rules.Version)
+}
+
+// IsInside reports whether every site of region inner is in region outer.
+func (r *RegionRules) IsInside(inner, outer string) bool {
+	return region.IsInside(r.table.Sites, inner, outer)
+}
+
+// IsLegalEverywhere reports whether a stripe in stripeRegion may hold any file of the collection.
+func (r *RegionRules) IsLegalEverywhere(stripeRegion string) bool {
+	return !slices.ContainsFunc(r.Regions, func(other string) bool { return !r.IsInside(stripeRegion, other) })
+}
+
+// getRule returns the rule of exactly path, which is empty if there is none.
+func (r *RegionRules) getRule(path []byte) (*pb.RegionRule, error) {
+	rule := r.ruleByPath[string(path)]
+	if rule == nil {
+		rule = &pb.RegionRule{}
+		if _, err := kv.GetMessage(r.reader, encodeRuleKey(r.collectionID, path), rule); err != nil {
+			return nil, err
+		}
+		r.ruleByPath[string(path)] = rule
+	}
+	return rule, nil
+}
+
+// isConfirmed reports whether a confirmed rule keeps path inside required.
+func (r *RegionRules) isConfirmed(path []byte, required string) (bool, error) {
+	for scope := range names.WalkAncestors(path) {
+		if rule, err := r.getRule(scope); err != nil || rule.Region != "" && r.IsInside(rule.Region, required) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// applyRule returns the narrowest of required and the regions of rule, which belongs to path.
+func (r *RegionRules) applyRule(required string, rule *pb.RegionRule, path []byte) (string, error) {
+	for _, other := range []string{rule.Region, rule.PendingRegion} {
+		switch {
+		case other == "":
+		case r.IsInside(other, required):
+			required = other
+		case !r.IsInside(required, other):
+			return "", errcode.New(errcode.Placement, "path %q is restricted to region %q, which is neither "+
+				"inside region %q nor contains it", path, other, required)
+		}
+	}
+	return required, nil
+}
+
+// applyRules returns the narrowest of required and the regions of the rules that cover path.
+func (r *RegionRules) applyRules(required string, path []byte) (string, error) {
+	for scope := range names.WalkAncestors(path) {
+		rule, err := r.getRule(scope)
+		if err != nil {
+			return "", err
+		}
+		if required, err = r.applyRule(required, rule, scope); err != nil {
+			return "", err
+		}
+	}
+	return required, nil
+}
+
+// ResolveRegion returns the region in which a version must be saved: the narrowest of required, the
+// rules that cover path, and the region of a copy that has not been released.
+func (r *RegionRules) ResolveRegion(required string, path, hash []byte) (string, error) {
+	required, err := r.applyRules(required, path)
+	if err != nil {
+		return "", err
+	}
+	existing, err := GetCopy(r.reader, r.collectionID, path, hash)
+	if existing != nil && existing.DeleteAfterNs == 0 && !r.IsInside(required, existing.Region) &&
+		r.IsInside(existing.Region, required) {
+		required = existing.Region
+	}
+	return required, err
+}
+
+// checkRulesBeneath fails if a rule beneath one of paths has a region that is neither inside required
+// nor contains it, because no region could then take its files.
+func (r *RegionRules) checkRulesBeneath(paths [][]byte, required string) error {
+	isUnrelated := func(other string) bool { return !r.IsInside(other, required) && !r.IsInside(required, other) }
+	if !slices.ContainsFunc(r.Regions, isUnrelated) {
+		return nil
+	}
+	pathOffset := len(encodeRuleKey(r.collectionID, nil))
+	for _, path := range paths {
+		err := kv.ScanPrefix(r.reader, encodeRuleKey(r.collectionID, path), func(key, value []byte) error {
+			rule, rulePath := &pb.RegionRule{}, key[pathOffset:]
+			if bytes.Equal(rulePath, path) || !names.IsWithin(rulePath, path) {
+				return nil
+			}
+			if err := proto.Unmarshal(value, rule); err != nil {
+				return err
+			}
+			_, err := r.applyRule(required, rule, rulePath)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isCopyLegal reports whether the recorded region of durableCopy is inside those of the rules for path.
+func (t *transaction) isCopyLegal(collectionID uint64, path []byte, durableCopy *pb.DurableCopy) (bool, error) {
+	rules, err := LoadRegionRules(t.tx, t.table, collectionID)
+	if err != nil || rules.IsLegalEverywhere(durableCopy.Region) {
+		return err == nil, err
+	}
+	required, err := rules.applyRules(durableCopy.Region, path)
+	if errcode.Get(err) == errcode.Placement {
+		return false, nil
+	}
+	return err == nil && rules.IsInside(durableCopy.Region, required), err
+}
+
+// checkItemRegions refuses a stripe whose recorded region is not legal for one of its items.
+func (t *transaction) checkItemRegions(stripe *pb.Stripe, items []*pb.PackItem) error {
+	if t.entry.Version < version.Hashed {
+		return nil
+	}
+	rules, err := LoadRegionRules(t.tx, t.table, stripe.CollectionId)
+	if err != nil || rules.IsLegalEverywhere(stripe.Region) {
+		return err
+	}
+	for _, item := range items {
+		required, err := rules.ResolveRegion(stripe.Region, item.File.Path, item.File.Hash)
+		if err != nil {
+			return err
+		}
+		if !rules.IsInside(stripe.Region, required) {
+			return errcode.New(errcode.Conflict, "stripe %d is in region %q, but %q is restricted to region %q",
+				stripe.Id, stripe.Region, item.File.Path, required)
+		}
+	}
+	return nil
+}
+
+// narrowRegion applies the step to the rules of all paths, or of none.
+func (t *transaction) narrowRegion(command *pb.NarrowRegionCommand) error {
+	rules, err := LoadRegionRules(t.tx, t.table, command.CollectionId)
+	if err != nil {
+		return err
+	}
+	if command.ReplacesRule {
+		if hasStripes, err := hasPrefix(t.tx, encodeKey(prefixSummary, command.CollectionId)); err != nil {
+			return err
+		} else if hasStripes {
+			return errcode.New(errcode.Placement, "region %q is not inside the collection's region, which never "+
+				"widens once the collection has durable copies", command.Region)
+		}
+	}
+	for _, path := range command.Paths {
+		if err := t.changeRule(rules, path, command); err != nil {
+			return err
+		}
+	}
+
+	for _, path := range command.Paths {
+		key, rule := encodeRuleKey(command.CollectionId, path), rules.ruleByPath[string(path)]
+		if rule.Region == "" && rule.PendingRegion == "" {
+			err = t.deleteKey(key)
+		} else {
+			err = t.setMessage(key, rule)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if command.Step != pb.NarrowingStep_NARROWING_STEP_BEGIN {
+		return nil
+	}
+	rules.Version++
+	return t.saveRegions(rules, command.Region)
+}
+
+// changeRule changes the rule of path in the cache of rules.
+func (t *transaction) changeRule(rules *RegionRules, path []byte, command *pb.NarrowRegionCommand) error {
+	rule, err := rules.getRule(path)
+	if err != nil {
+		return err
+	}
+	isPending := rule.PendingRegion == command.Region
+	switch command.Step {
+	case pb.NarrowingStep_NARROWING_STEP_BEGIN:
+		if command.ReplacesRule {
+			rule.Region = ""
+		}
+		if !isPending {
+			rule.PendingRegion, rule.LastStripeId = command.Region, t.header.LastStripeId
+		}
+		_, err = rules.applyRules(command.Region, path)
+	case pb.NarrowingStep_NARROWING_STEP_CONFIRM:
+		if !isPending || rule.LastStripeId > command.LastStripeId {
+			return errcode.New(errcode.Conflict, "another request has changed the region rule of path %q", path)
+		}
+		if rule.Region == "" || rules.IsInside(command.Region, rule.Region) {
+			rule.Region = command.Region
+		}
+		rule.PendingRegion, rule.LastStripeId = "", 0
+	case pb.NarrowingStep_NARROWING_STEP_CANCEL:
+		if isPending {
+			rule.PendingRegion, rule.LastStripeId = "", 0
+		}
+	}
+	return err
+}
+
+// saveRegions stores the record of the collection of rules, with usedRegion among its regions.
+func (t *transaction) saveRegions(rules *RegionRules, usedRegion string) error {
+	if !slices.Contains(rules.Regions, usedRegion) {
+		rules.Regions = append(rules.Regions, usedRegion)
+	}
+	return t.setMessage(encodeKey(prefixRegions, rules.collectionID), rules.CollectionRegions)
+}
+
+func hasPrefix(reader kv.Reader, prefix []byte) (found bool, err error) {
+	err = kv.ScanPrefix(reader, prefix, func(_, _ []byte) error {
+		found = true
+		return kv.ErrStopScan
+	})
+	return found, err
+}

@@ -1,0 +1,174 @@
+package durability
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/region"
+	"github.com/fedstore/fedstore/internal/base/version"
+)
+
+// Summaries index the stripes by collection and region, deleted ones included until their stores have
+// confirmed the deletion. A narrowing thus reads only the wider stripes of its own collection.
+
+// One pb.SummarizeStripesCommand ends after this many stripes, or once it has read this many items.
+const (
+	maxMigratedStripeCount = 4096
+	maxMigratedItemCount   = 1 << 17
+)
+
+func encodeSummaryPrefix(collectionID uint64, stripeRegion string) []byte {
+	return append(append(encodeKey(prefixSummary, collectionID), stripeRegion...), 0)
+}
+
+func encodeSummaryKey(stripe *pb.Stripe) []byte {
+	return appendNumbers(encodeSummaryPrefix(stripe.CollectionId, stripe.Region), stripe.Id)
+}
+
+func getItemRange(items []*pb.PackItem) *pb.PathRange {
+	paths := &pb.PathRange{}
+	for _, item := range items {
+		region.ExtendRange(paths, item.File.Path)
+	}
+	return paths
+}
+
+// saveSummary records that stripe may hold paths.
+func (t *transaction) saveSummary(stripe *pb.Stripe, paths *pb.PathRange) error {
+	if t.entry.Version < version.Hashed {
+		return nil
+	}
+	rules, err := LoadRegionRules(t.tx, t.table, stripe.CollectionId)
+	if err == nil && !slices.Contains(rules.Regions, stripe.Region) {
+		err = t.saveRegions(rules, stripe.Region)
+	}
+	if err != nil {
+		return err
+	}
+	return t.setMessage(encodeSummaryKey(stripe), &pb.StripeSummary{Paths: paths, CollectionRegion: stripe.CollectionRegion})
+}
+
+// addMissingSummary gives a stripe of version 1 its summary, and returns how many items it has read.
+func (t *transaction) addMissingSummary(stripe *pb.Stripe) (itemCount int, _ error) {
+	if _, found, err := t.tx.Get(encodeSummaryKey(stripe)); found || err != nil {
+		return 0, err
+	}
+	paths := &pb.PathRange{}
+	err := ScanPackItems(t.tx, stripe.Id, func(item *pb.PackItem) error {
+		itemCount++
+		region.ExtendRange(paths, item.File.Path)
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return itemCount, t.saveSummary(stripe, paths)
+}
+
+// NeedsSummaries reports whether version 2 is active and some stripe of version 1 may lack its summary.
+func NeedsSummaries(reader kv.Reader) (bool, error) {
+	_, found, err := reader.Get(encodeKey(prefixSummary))
+	return found, err
+}
+
+// NewSummarizeCommand returns the command that summarizes the next stripes of version 1.
+func NewSummarizeCommand() *pb.DurabilityCommand {
+	return &pb.DurabilityCommand{Command: &pb.DurabilityCommand_SummarizeStripes{SummarizeStripes: &pb.SummarizeStripesCommand{}}}
+}
+
+func (t *transaction) summarizeStripes() error {
+	cursor, found, err := t.tx.Get(encodeKey(prefixSummary))
+	if !found {
+		return err
+	}
+	lastID, stripeCount, itemCount, hasMore := binary.BigEndian.Uint64(cursor), 0, 0, false
+	err = kv.ScanRange(t.tx, encodeKey(prefixStripe, lastID+1), []byte{prefixStripe + 1}, func(key, value []byte) error {
+		if hasMore = stripeCount == maxMigratedStripeCount || itemCount >= maxMigratedItemCount; hasMore {
+			return kv.ErrStopScan
+		}
+		lastID = decodeNumber(key, 0)
+		stripe, err := decodeStripe(lastID, value)
+		if err != nil {
+			return err
+		}
+		readCount, err := t.addMissingSummary(stripe)
+		stripeCount, itemCount = stripeCount+1, itemCount+readCount
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if !hasMore {
+		return t.deleteKey(encodeKey(prefixSummary))
+	}
+	return t.setValue(encodeKey(prefixSummary), appendNumbers(nil, lastID))
+}
+
+// saveDeletedStripe keeps the summary and the items of stripe, whose deletions have just been queued.
+func (t *transaction) saveDeletedStripe(stripe *pb.Stripe) error {
+	if t.entry.Version < version.Hashed {
+		return nil
+	}
+	if _, err := t.addMissingSummary(stripe); err != nil {
+		return err
+	}
+	items, found, err := t.tx.Get(encodeKey(prefixItems, stripe.Id))
+	if found {
+		err = t.setValue(encodeKey(prefixDeletedItems, stripe.Id), items)
+	}
+	if err != nil {
+		return err
+	}
+	return t.pruneDeletedStripe(&pb.Stripe{
+		Id: stripe.Id, CollectionId: stripe.CollectionId, Region: stripe.Region, RetiredGroups: stripe.RetiredGroups,
+	}, "")
+}
+
+// updateDeletedStripe follows a confirmation by site.
+func (t *transaction) updateDeletedStripe(stripeID uint64, site string) error {
+	deleted := &pb.Stripe{}
+	if found, err := kv.GetMessage(t.tx, encodeKey(prefixDeletedStripe, stripeID), deleted); !found || err != nil {
+		return err
+	}
+	return t.pruneDeletedStripe(deleted, site)
+}
+
+// pruneDeletedStripe stores deleted without the groups of site, or of any site if that is empty, that
+// have no queued deletion. With the last group it drops all records of the stripe.
+func (t *transaction) pruneDeletedStripe(deleted *pb.Stripe, site string) error {
+	var remaining []*pb.GroupPlacement
+	for _, retired := range deleted.RetiredGroups {
+		if site == "" || site == retired.Group.Site {
+			if isQueued, err := isDeletionQueued(t.tx, t.table, deleted.Id, retired.Group); err != nil {
+				return err
+			} else if !isQueued {
+				continue
+			}
+		}
+		remaining = append(remaining, retired)
+	}
+	key := encodeKey(prefixDeletedStripe, deleted.Id)
+	if deleted.RetiredGroups = remaining; len(remaining) > 0 {
+		return t.setMessage(key, deleted)
+	}
+	for _, key := range [][]byte{key, encodeKey(prefixDeletedItems, deleted.Id), encodeSummaryKey(deleted)} {
+		if err := t.deleteKey(key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isDeletionQueued reports whether the store of group has yet to confirm the deletion of one of its fragments.
+func isDeletionQueued(reader kv.Reader, table *SiteTable, stripeID uint64, group *pb.Group) (bool, error) {
+	storeID := uint64(table.GetStore(group.Site, group.Store).GetId())
+	for _, fragment := range group.Fragments {
+		_, found, err := reader.Get(encodeKey(prefixDeletion, storeID, fragment.DiskId, stripeID, group.Generation))
+		if found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,248 @@
+// Package regions tests region rules on real processes.
+package regions
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+)
+
+const (
+	ownerSite   = "site01"
+	partnerSite = "site02"
+)
+
+// Every site is in valley, the default. The owner's site takes a group only if it must, so each stripe of
+// valley has one outside north.
+var sitesByRegion = map[string][]string{
+	"north": {"site01", "site02", "site03", "site04"},
+	"east":  {"site02", "site03", "site04", "site05"},
+}
+
+func TestMain(m *testing.M) { simtest.RunTests(m) }
+
+type fixture struct {
+	*testing.T
+	federation *simtest.Federation
+}
+
+type stripe struct {
+	ID            uint64
+	State, Region string
+	Fragments     []struct{ Site string }
+}
+
+func (f fixture) requireExit(expectedCode int, arguments ...string) string {
+	f.Helper()
+	return string(f.federation.RequireExit(f.T, expectedCode, f.federation.GetUserProfile(ownerSite), arguments...).Stderr)
+}
+
+// publishFiles adds a small file at each of paths, and returns the collection's directory.
+func (f fixture) publishFiles(name string, paths ...string) string {
+	files := map[string][]byte{}
+	for _, path := range paths {
+		files[path] = []byte(name + ":" + path)
+	}
+	directory := f.federation.WriteFiles(f.T, name, files)
+	f.requireExit(0, "publish", directory, "--name", name)
+	return directory
+}
+
+func (f fixture) requireRegion(expected string, targets ...string) {
+	f.Helper()
+	for _, target := range targets {
+		var entry struct{ Region string }
+		require.NoError(f, f.federation.RunJSON(f.Context(), f.federation.GetUserProfile(ownerSite), &entry, "stat", target))
+		require.Equal(f, expected, entry.Region, target)
+	}
+}
+
+func (f fixture) listStripes() []stripe {
+	return simtest.DecodeLines[stripe](f.T, f.federation.RunAsAdmin(f.T, ownerSite, "stripe", "list", "--reserved", "--json"))
+}
+
+func (f fixture) hasStripe(stripeID uint64) bool {
+	return slices.ContainsFunc(f.listStripes(), func(s stripe) bool { return s.ID == stripeID })
+}
+
+func TestRegions(t *testing.T) {
+	topology := sim.NewTopology(5)
+	topology.RoundTripMS = new(2.0)
+	for i := range topology.Sites {
+		site := &topology.Sites[i]
+		site.Regions, site.DiskCount = []string{"valley"}, new(3)
+		for region, sites := range sitesByRegion {
+			if slices.Contains(sites, site.Name) {
+				site.Regions = append(site.Regions, region)
+			}
+		}
+	}
+	federation := simtest.Start(t, topology)
+	for _, test := range []struct {
+		name string
+		run  func(fixture)
+	}{
+		{"later protects follow the rules", testRules},
+		{"a refused narrowing leaves no rule", testRefusal},
+		{"publish", testPublish},
+		{"project", testProject},
+		{"a narrowing overtakes an upload", testRace},
+		{"a store has not confirmed", testUnconfirmedDeletion},
+	} {
+		t.Run(test.name, func(t *testing.T) { test.run(fixture{t, federation}) })
+	}
+	for _, listed := range (fixture{t, federation}).listStripes() {
+		for _, fragment := range listed.Fragments {
+			if listed.Region != "valley" {
+				require.Contains(t, sitesByRegion[listed.Region], fragment.Site)
+			}
+		}
+	}
+}
+
+func testRules(f fixture) {
+	f.publishFiles("rules", "n/a", "e/a")
+	f.requireExit(0, "protect", "rules:n", "--region", "north")
+	f.requireExit(0, "protect", "rules:e", "--region", "east")
+	f.publishFiles("rules", "e/b", "n.txt", "n/b", "other")
+	f.requireExit(0, "protect", "rules:")
+	f.requireRegion("north", "rules:n/b")
+	f.requireRegion("east", "rules:e/b")
+	f.requireRegion("valley", "rules:n.txt", "rules:other")
+
+	// Neither a release nor a wider request widens a rule.
+	f.requireExit(0, "unprotect", "rules:n")
+	f.requireExit(0, "protect", "rules:n", "--region", "valley")
+	f.requireRegion("north", "rules:n/a", "rules:n/b")
+	f.publishFiles("rules", "n/c")
+	require.Contains(f, f.requireExit(6, "protect", "rules:n/c", "--region", "east"), `restricted to region "north"`)
+}
+
+func testRefusal(f fixture) {
+	f.publishFiles("refused", "d/a", "neighbour")
+	f.requireExit(0, "protect", "refused:")
+	require.Contains(f, f.requireExit(6, "protect", "refused:d", "--region", "north"), `"d/a" is already saved`)
+
+	// The neighbour keeps the stripe, and with it the ciphertext of the replaced copy.
+	f.requireExit(0, "unprotect", "refused:d")
+	for range 2 {
+		require.Contains(f, f.requireExit(6, "protect", "refused:d", "--region", "north"), "still holds")
+	}
+	f.publishFiles("refused", "d/b")
+	f.requireExit(0, "protect", "refused:")
+	f.requireRegion("valley", "refused:d/b")
+
+	f.requireExit(0, "unprotect", "refused:")
+	f.requireExit(0, "protect", "refused:", "--region", "north")
+	f.requireRegion("north", "refused:d/a", "refused:d/b", "refused:neighbour")
+}
+
+func testPublish(f fixture) {
+	directory := f.publishFiles("saved", "a")
+	f.requireExit(0, "protect", "saved:")
+	f.requireExit(6, "publish", directory, "--name", "saved", "--region", "north")
+	f.publishFiles("saved", "b")
+	f.requireExit(0, "protect", "saved:")
+	f.requireRegion("valley", "saved:b")
+
+	// Without copies, the owner may correct the region.
+	directory = f.publishFiles("unsaved", "a")
+	for _, region := range []string{"east", "valley", "north"} {
+		f.requireExit(0, "publish", directory, "--name", "unsaved", "--region", region)
+	}
+	f.requireExit(0, "protect", "unsaved:")
+	f.requireRegion("north", "unsaved:a")
+	require.Contains(f, f.requireExit(6, "publish", directory, "--name", "unsaved", "--region", "valley"), "never widens")
+}
+
+func testProject(f fixture) {
+	const retainUntil = "2100-01-01T00:00:00Z"
+	runAsPartner := func(arguments ...string) { f.federation.RunAsUser(f.T, partnerSite, arguments...) }
+	f.publishFiles("own", "shared", "private")
+	f.requireExit(0, "project", "create", "study")
+	f.requireExit(0, "project", "add", "study", "own:shared")
+	f.requireExit(0, "protect", "study:", "--region", "north")
+	f.requireExit(0, "protect", "own:")
+	f.requireRegion("north", "own:shared")
+	f.requireRegion("valley", "own:private")
+
+	f.requireExit(0, "grant", "study", sim.GetUser(partnerSite), "--role", "manager")
+	runAsPartner("publish", f.federation.WriteFiles(f.T, "foreign", map[string][]byte{"a": {1}}), "--name", "foreign")
+	runAsPartner("protect", "foreign:")
+	runAsPartner("project", "add", "study", "foreign:")
+	f.requireExit(0, "protect", "study:")
+	require.Contains(f, f.requireExit(6, "protect", "study:", "--region", "north"), "foreign/a")
+	require.Contains(f, f.requireExit(3, "protect", "study:", "--retain-until", retainUntil), "foreign/a")
+
+	runAsPartner("unprotect", "foreign:")
+	runAsPartner("protect", "foreign:", "--region", "north", "--retain-until", retainUntil)
+	f.requireExit(0, "protect", "study:", "--region", "north", "--retain-until", retainUntil)
+}
+
+func testRace(f fixture) {
+	large := simtest.GenerateBytes(1, 100<<20)
+	f.federation.WriteFiles(f.T, "race", map[string][]byte{"d/large": large})
+	f.publishFiles("race", "d/small", "unrelated")
+	require.NoError(f, f.federation.SetLinkRate(ownerSite, 20))
+	ctx, cancel := context.WithTimeout(f.Context(), 2*simtest.Timeout)
+	defer cancel()
+	upload := make(chan error, 1)
+	go func() {
+		result, err := f.federation.RunCommand(ctx, f.federation.GetUserProfile(ownerSite), "protect", "race:d")
+		if result.ExitCode != 0 {
+			err = fmt.Errorf("exit code %d: %s", result.ExitCode, result.Stderr)
+		}
+		upload <- err
+	}()
+	var reservationID uint64
+	simtest.WaitUntil(f.T, func() error {
+		for _, listed := range f.listStripes() {
+			if listed.State == "reserved" {
+				reservationID = listed.ID
+				return nil
+			}
+		}
+		return errors.New("no stripe is reserved")
+	})
+
+	f.requireExit(0, "protect", "race:unrelated", "--region", "north")
+	require.True(f, f.hasStripe(reservationID), "a narrowing of another path aborted the upload")
+	require.Empty(f, upload, "the upload ended before the narrowing")
+	f.requireExit(0, "protect", "race:d/small", "--region", "north")
+	hasWiderStripe := f.hasStripe(reservationID)
+	require.NoError(f, f.federation.SetLinkRate(ownerSite, 1000))
+	require.NoError(f, <-upload)
+	require.False(f, hasWiderStripe, "the narrowing succeeded while a wider stripe held its file")
+	f.requireRegion("north", "race:d/small")
+	f.requireRegion("valley", "race:d/large")
+	require.True(f, slices.Equal(large, f.federation.RunAsUser(f.T, ownerSite, "cat", "race:d/large", "--source", "durable").Stdout))
+}
+
+func testUnconfirmedDeletion(f fixture) {
+	const store = "site05-store"
+	f.publishFiles("moved", "d/a", "d/z")
+	f.requireExit(0, "protect", "moved:")
+	f.requireExit(0, "unprotect", "moved:")
+	require.NoError(f, f.federation.KillTarget(f.Context(), store))
+	simtest.WaitUntil(f.T, func() error {
+		if message := f.requireExit(4, "protect", "moved:d", "--region", "north", "--timeout", "6s"); !strings.Contains(message, `["site05"]`) {
+			return errors.New(message)
+		}
+		return nil
+	})
+
+	// The deleted stripe's range of paths includes the new file, but its items do not.
+	f.publishFiles("moved", "d/m")
+	f.requireExit(0, "protect", "moved:d/m", "--region", "north")
+	f.requireExit(0, "protect", "moved:")
+	require.NoError(f, f.federation.StartTarget(f.Context(), store))
+	f.requireExit(0, "protect", "moved:d", "--region", "north")
+}
