@@ -32,9 +32,20 @@ type agentCall[Progress any] struct {
 	getDurableWork func() uint64
 }
 
-// runCall repeats the call while the agent is unavailable. An attempt times out when its work stops
-// growing. The repetition times out when no attempt gets further than the earlier ones.
 func (a agentCall[Progress]) runCall(ctx context.Context, c *Client) error {
+	attempt := func(ctx context.Context, failureCount int, clock *watchdog.Clock) error {
+		return a.attemptCall(ctx, c, failureCount, clock)
+	}
+	return c.repeatLongCall(ctx, fmt.Sprintf("agent %s@%s", a.name, a.site), attempt, a.getDurableWork, a.findBlockedRead)
+}
+
+// repeatLongCall repeats attempt while subject is unavailable. An attempt times out when it stops reporting
+// progress. The repetition times out when no attempt gets further than the earlier ones.
+func (c *Client) repeatLongCall(
+	ctx context.Context, subject string,
+	attempt func(ctx context.Context, failureCount int, clock *watchdog.Clock) error, getDurableWork func() uint64,
+	explainStall func(context.Context, *Client) error,
+) error {
 	var clock, retryClock watchdog.Clock
 	callerContext := ctx
 	ctx, stop := clock.Watch(ctx, c.options.Timeout)
@@ -42,14 +53,14 @@ func (a agentCall[Progress]) runCall(ctx context.Context, c *Client) error {
 	var lastErr error
 	var durableWork uint64
 	for failureCount := range retry.Default.IterateAttempts(ctx) {
-		err := a.attemptCall(ctx, c, failureCount, &clock)
+		err := attempt(ctx, failureCount, &clock)
 		if err == nil || ctx.Err() == nil && errcode.Get(err) != errcode.Unavailable {
 			return err
 		}
 		if ctx.Err() == nil {
 			lastErr = err
 		}
-		if work := a.getDurableWork(); failureCount == 0 || work > durableWork {
+		if work := getDurableWork(); failureCount == 0 || work > durableWork {
 			durableWork = work
 			retryClock.ReportProgress()
 		} else if lastErr != nil && retryClock.GetIdleTime() > c.options.Timeout {
@@ -57,9 +68,9 @@ func (a agentCall[Progress]) runCall(ctx context.Context, c *Client) error {
 		}
 	}
 	if lastErr == nil {
-		lastErr = a.findBlockedRead(callerContext, c)
+		lastErr = explainStall(callerContext, c)
 	}
-	return fmt.Errorf("agent %s@%s: %w", a.name, a.site, watchdog.AddDetail(context.Cause(ctx), lastErr))
+	return fmt.Errorf("%s: %w", subject, watchdog.AddDetail(context.Cause(ctx), lastErr))
 }
 
 // findBlockedRead returns nil unless the agent answers that it waits for its file system.

@@ -1,12 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
-	"math"
 	"sync"
-	"time"
 	"unicode/utf8"
 
 	"google.golang.org/grpc"
@@ -14,12 +11,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
-)
-
-// A longer list of paths is sent in several requests, each of which takes effect atomically.
-const (
-	maxRequestPathCount = 8192
-	maxRequestPathSize  = 1 << 20
 )
 
 // Project is a set of pinned file versions with the grants to read them.
@@ -67,11 +58,16 @@ func newRequestID() []byte {
 
 // changeProject makes one mutation, which takes effect at most once however often it is retried.
 func (c *Client) changeProject(ctx context.Context, call projectCall, request *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	return c.callProject(ctx, call, request)
+}
+
+// callProject is changeProject for a call that has its own timeout.
+func (c *Client) callProject(ctx context.Context, call projectCall, request *pb.ProjectRequest) (*pb.ProjectResponse, error) {
 	if _, _, err := names.ParseTaggedName(request.GetProject()); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
-	defer cancel()
 	request.RequestId = newRequestID()
 	reply, err := call(ctx, request)
 	if err != nil {
@@ -122,83 +118,6 @@ func (c *Client) guardCall(ctx context.Context, project string, call projectCall
 func (c *Client) CreateProject(ctx context.Context, name string) (Project, error) {
 	reply, err := c.changeProject(ctx, c.catalog.CreateProject, &pb.ProjectRequest{Project: name})
 	return toProject(reply.GetProject()), err
-}
-
-// ItemOptions configure AddFiles and RemoveFiles.
-type ItemOptions struct {
-	// At and SnapshotID make AddFiles pin the versions of a snapshot, which they select as for Fetch.
-	At         time.Time
-	SnapshotID uint64
-	// Tag, if set, makes RemoveFiles withdraw the files from that tag only.
-	Tag string
-	// ReportFailure, if set, is called for each path that selects no file. The others take effect.
-	ReportFailure func(FileFailure)
-}
-
-// AddFiles pins the current versions of the files beneath targets, which name the user's own
-// collections, and returns their number.
-func (c *Client) AddFiles(ctx context.Context, project string, targets []Target, options ItemOptions) (fileCount uint64, err error) {
-	paths := make([]*pb.ProjectPath, len(targets))
-	for i, target := range targets {
-		if err := target.validateFields(); err != nil {
-			return 0, err
-		}
-		paths[i] = &pb.ProjectPath{Collection: target.Name, Path: []byte(target.Path)}
-	}
-	// A core of version 1 would ignore the snapshot, and pin the current versions.
-	if options.SnapshotID == OutsideSnapshots && options.At.IsZero() {
-		options.At = time.Unix(0, math.MaxInt64)
-	} else if options.SnapshotID != 0 && options.SnapshotID != OutsideSnapshots && len(targets) > 0 {
-		if snapshots, err := c.ListSnapshots(ctx, targets[0].Name); err != nil || len(snapshots) == 0 {
-			return 0, cmp.Or(err, errcode.New(errcode.NotFound, "collection %q has no snapshot", targets[0].Name))
-		}
-	}
-	return c.changeItems(ctx, c.guardCall(ctx, project, c.catalog.AddItems), project, paths, options)
-}
-
-// RemoveFiles revokes the files beneath paths, each COLLECTION or COLLECTION/PATH, and returns their
-// number. It also withdraws them from every tag. Only their collection's owner withdraws from a frozen project.
-func (c *Client) RemoveFiles(ctx context.Context, project string, paths []string, options ItemOptions) (fileCount uint64, err error) {
-	converted := make([]*pb.ProjectPath, len(paths))
-	for i, projectPath := range paths {
-		collection, path := names.SplitProjectPath([]byte(projectPath))
-		if err := (Target{Name: collection, Path: string(path)}).validateFields(); err != nil {
-			return 0, errcode.New(errcode.Invalid, "%q is not of the form COLLECTION/PATH: %w", projectPath, err)
-		}
-		converted[i] = &pb.ProjectPath{Collection: collection, Path: path}
-	}
-	if err := c.checkTag(ctx, project, options.Tag); err != nil {
-		return 0, err
-	}
-	fileCount, err = c.changeItems(ctx, c.catalog.RemoveItems, names.JoinTaggedName(project, options.Tag), converted, options)
-	return fileCount, c.explainFrozenRefusal(ctx, project, err)
-}
-
-func (c *Client) changeItems(ctx context.Context, call projectCall, project string, paths []*pb.ProjectPath, options ItemOptions) (fileCount uint64, err error) {
-	failures := &failureSummary{report: options.ReportFailure}
-	for len(paths) > 0 && err == nil {
-		pathCount := 0
-		for size := 0; pathCount < min(len(paths), maxRequestPathCount) && size < maxRequestPathSize; pathCount++ {
-			size += len(paths[pathCount].GetPath())
-		}
-		var reply *pb.ProjectResponse
-		reply, err = c.changeProject(ctx, call, &pb.ProjectRequest{
-			Project: project, Paths: paths[:pathCount], AtNs: toNanos(options.At),
-			SnapshotId: toSnapshotID(options.SnapshotID),
-		})
-		for _, failure := range reply.GetFailures() {
-			failures.addFailure(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))
-		}
-		fileCount, paths = fileCount+reply.GetFileCount(), paths[pathCount:]
-	}
-	return fileCount, failures.getError(err)
-}
-
-// UpdateFiles pins the current version of each of the user's files in project that has changed, and
-// returns their number.
-func (c *Client) UpdateFiles(ctx context.Context, project string) (fileCount uint64, err error) {
-	reply, err := c.changeProject(ctx, c.guardCall(ctx, project, c.catalog.UpdateItems), &pb.ProjectRequest{Project: project})
-	return reply.GetFileCount(), err
 }
 
 // validateText rejects what a protobuf string cannot hold.

@@ -27,7 +27,7 @@ type AuditRecord struct {
 	TimeNs int64                  `protobuf:"varint,1,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// NAME@SITE that acted. Empty for an expiry or a restore.
 	User string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	// Changes: publish, unpublish, create, add, remove, grant, revoke, expire, freeze, transfer,
+	// Changes: publish, unpublish, create, add, update, remove, grant, revoke, expire, freeze, transfer,
 	// approve-transfer, restore, tag, delete-tag.
 	// Changes of durable copies: protect, retain, unprotect, undo-unprotect.
 	// Reads: fetch, read-origin, read-fragments, read-keys.

@@ -1229,8 +1229,10 @@ type ProjectRequest struct {
 	KeepsRole   bool `protobuf:"varint,110,opt,name=keeps_role,json=keepsRole,proto3" json:"keeps_role,omitempty"`
 	KeepsExpiry bool `protobuf:"varint,111,opt,name=keeps_expiry,json=keepsExpiry,proto3" json:"keeps_expiry,omitempty"`
 	// For AddItems: pins the versions of a snapshot instead of the current ones; see ResolveFetchRequest.
-	AtNs          int64   `protobuf:"varint,6,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
-	SnapshotId    *uint64 `protobuf:"varint,50,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
+	AtNs       int64   `protobuf:"varint,6,opt,name=at_ns,json=atNs,proto3" json:"at_ns,omitempty"`
+	SnapshotId *uint64 `protobuf:"varint,50,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
+	// For StreamAddItems and StreamUpdateItems.
+	Mirroring     *MirroringOptions `protobuf:"bytes,80,opt,name=mirroring,proto3" json:"mirroring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1328,6 +1330,13 @@ func (x *ProjectRequest) GetSnapshotId() uint64 {
 	return 0
 }
 
+func (x *ProjectRequest) GetMirroring() *MirroringOptions {
+	if x != nil {
+		return x.Mirroring
+	}
+	return nil
+}
+
 type ProjectResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Omits the grants; GetName returns them.
@@ -1341,8 +1350,19 @@ type ProjectResponse struct {
 	Grant *Grant `protobuf:"bytes,110,opt,name=grant,proto3" json:"grant,omitempty"`
 	// The user of RevokeGrant has never had a grant on the project. A core of 35c7da3 omits it.
 	WasNeverGranted *bool `protobuf:"varint,111,opt,name=was_never_granted,json=wasNeverGranted,proto3,oneof" json:"was_never_granted,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A message without a project only reports progress, and warnings that are new since the last.
+	WorkCount  uint64         `protobuf:"varint,80,opt,name=work_count,json=workCount,proto3" json:"work_count,omitempty"`
+	Warnings   []*FileFailure `protobuf:"bytes,81,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	ItemCounts *ItemCounts    `protobuf:"bytes,82,opt,name=item_counts,json=itemCounts,proto3" json:"item_counts,omitempty"`
+	// Nothing was changed, because the agents of these collections scan only for their owner. The client
+	// publishes them, and repeats the request with MirroringOptions.published_collection_ids.
+	UnscannedCollections []*Collection `protobuf:"bytes,83,rep,name=unscanned_collections,json=unscannedCollections,proto3" json:"unscanned_collections,omitempty"`
+	// The tags that keep a version which the request replaced or dropped.
+	RetainingTags []string `protobuf:"bytes,84,rep,name=retaining_tags,json=retainingTags,proto3" json:"retaining_tags,omitempty"`
+	// Explains a lack of further progress.
+	StallReason   string `protobuf:"bytes,85,opt,name=stall_reason,json=stallReason,proto3" json:"stall_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProjectResponse) Reset() {
@@ -1415,6 +1435,48 @@ func (x *ProjectResponse) GetWasNeverGranted() bool {
 		return *x.WasNeverGranted
 	}
 	return false
+}
+
+func (x *ProjectResponse) GetWorkCount() uint64 {
+	if x != nil {
+		return x.WorkCount
+	}
+	return 0
+}
+
+func (x *ProjectResponse) GetWarnings() []*FileFailure {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *ProjectResponse) GetItemCounts() *ItemCounts {
+	if x != nil {
+		return x.ItemCounts
+	}
+	return nil
+}
+
+func (x *ProjectResponse) GetUnscannedCollections() []*Collection {
+	if x != nil {
+		return x.UnscannedCollections
+	}
+	return nil
+}
+
+func (x *ProjectResponse) GetRetainingTags() []string {
+	if x != nil {
+		return x.RetainingTags
+	}
+	return nil
+}
+
+func (x *ProjectResponse) GetStallReason() string {
+	if x != nil {
+		return x.StallReason
+	}
+	return ""
 }
 
 type ChangeNameRequest struct {
@@ -1527,7 +1589,7 @@ var File_fedstore_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
+	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
 	"\vConsistency\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
 	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\x99\x04\n" +
@@ -1629,7 +1691,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x0fpermitted_files\x18\x03 \x03(\rR\x0epermittedFiles\x1aU\n" +
 	"\x11RefusedFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\x05value:\x028\x01\"\xd3\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\x05value:\x028\x01\"\x90\x03\n" +
 	"\x0eProjectRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x1d\n" +
 	"\n" +
@@ -1642,8 +1704,9 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fkeeps_expiry\x18o \x01(\bR\vkeepsExpiry\x12\x13\n" +
 	"\x05at_ns\x18\x06 \x01(\x03R\x04atNs\x12$\n" +
 	"\vsnapshot_id\x182 \x01(\x04H\x00R\n" +
-	"snapshotId\x88\x01\x01B\x0e\n" +
-	"\f_snapshot_id\"\xbc\x02\n" +
+	"snapshotId\x88\x01\x01\x12;\n" +
+	"\tmirroring\x18P \x01(\v2\x1d.fedstore.v1.MirroringOptionsR\tmirroringB\x0e\n" +
+	"\f_snapshot_id\"\xe3\x04\n" +
 	"\x0fProjectResponse\x12.\n" +
 	"\aproject\x18\x01 \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x12\x1d\n" +
 	"\n" +
@@ -1651,7 +1714,15 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\tpositions\x18\x03 \x03(\v2\x15.fedstore.v1.PositionR\tpositions\x124\n" +
 	"\bfailures\x18\x04 \x03(\v2\x18.fedstore.v1.FileFailureR\bfailures\x12(\n" +
 	"\x05grant\x18n \x01(\v2\x12.fedstore.v1.GrantR\x05grant\x12/\n" +
-	"\x11was_never_granted\x18o \x01(\bH\x00R\x0fwasNeverGranted\x88\x01\x01B\x14\n" +
+	"\x11was_never_granted\x18o \x01(\bH\x00R\x0fwasNeverGranted\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"work_count\x18P \x01(\x04R\tworkCount\x124\n" +
+	"\bwarnings\x18Q \x03(\v2\x18.fedstore.v1.FileFailureR\bwarnings\x128\n" +
+	"\vitem_counts\x18R \x01(\v2\x17.fedstore.v1.ItemCountsR\n" +
+	"itemCounts\x12L\n" +
+	"\x15unscanned_collections\x18S \x03(\v2\x17.fedstore.v1.CollectionR\x14unscannedCollections\x12%\n" +
+	"\x0eretaining_tags\x18T \x03(\tR\rretainingTags\x12!\n" +
+	"\fstall_reason\x18U \x01(\tR\vstallReasonB\x14\n" +
 	"\x12_was_never_granted\"c\n" +
 	"\x11ChangeNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -1663,7 +1734,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vReadPurpose\x12\x17\n" +
 	"\x13READ_PURPOSE_ORIGIN\x10\x00\x12\x1a\n" +
 	"\x16READ_PURPOSE_FRAGMENTS\x10\x01\x12\x15\n" +
-	"\x11READ_PURPOSE_KEYS\x10\x022\xdc\t\n" +
+	"\x11READ_PURPOSE_KEYS\x10\x022\xcf\v\n" +
 	"\aCatalog\x12=\n" +
 	"\aGetName\x12\x1b.fedstore.v1.GetNameRequest\x1a\x15.fedstore.v1.NameInfo\x12E\n" +
 	"\tListNames\x12\x18.fedstore.v1.Consistency\x1a\x1e.fedstore.v1.ListNamesResponse\x12;\n" +
@@ -1674,7 +1745,10 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\rCreateProject\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse\x12E\n" +
 	"\bAddItems\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse\x12H\n" +
 	"\vRemoveItems\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse\x12H\n" +
-	"\vUpdateItems\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse\x12E\n" +
+	"\vUpdateItems\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse\x12M\n" +
+	"\x0eStreamAddItems\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse0\x01\x12P\n" +
+	"\x11StreamRemoveItems\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse0\x01\x12P\n" +
+	"\x11StreamUpdateItems\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse0\x01\x12E\n" +
 	"\bAddGrant\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse\x12H\n" +
 	"\vRevokeGrant\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse\x12J\n" +
 	"\rFreezeProject\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse\x12V\n" +
@@ -1730,9 +1804,11 @@ var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(*Subject)(nil),             // 29: fedstore.v1.Subject
 	(*ProjectPath)(nil),         // 30: fedstore.v1.ProjectPath
 	(*Grant)(nil),               // 31: fedstore.v1.Grant
-	(*FileFailure)(nil),         // 32: fedstore.v1.FileFailure
-	(*ReadAuditRequest)(nil),    // 33: fedstore.v1.ReadAuditRequest
-	(*AuditPage)(nil),           // 34: fedstore.v1.AuditPage
+	(*MirroringOptions)(nil),    // 32: fedstore.v1.MirroringOptions
+	(*FileFailure)(nil),         // 33: fedstore.v1.FileFailure
+	(*ItemCounts)(nil),          // 34: fedstore.v1.ItemCounts
+	(*ReadAuditRequest)(nil),    // 35: fedstore.v1.ReadAuditRequest
+	(*AuditPage)(nil),           // 36: fedstore.v1.AuditPage
 }
 var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	21, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
@@ -1766,51 +1842,61 @@ var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	27, // 28: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
 	30, // 29: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
 	31, // 30: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	25, // 31: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	21, // 32: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	32, // 33: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	31, // 34: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
-	21, // 35: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	24, // 36: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 37: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 38: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	6,  // 39: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	10, // 40: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	12, // 41: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	14, // 42: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	16, // 43: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	16, // 44: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 45: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 46: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 47: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 48: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 49: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	18, // 50: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	18, // 51: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	33, // 52: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	33, // 53: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 54: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 55: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	7,  // 56: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	11, // 57: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	13, // 58: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	15, // 59: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	17, // 60: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	17, // 61: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 62: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 63: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 64: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 65: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 66: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	19, // 67: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	19, // 68: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	34, // 69: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	34, // 70: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	54, // [54:71] is the sub-list for method output_type
-	37, // [37:54] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	32, // 31: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
+	25, // 32: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	21, // 33: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	33, // 34: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	31, // 35: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
+	33, // 36: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
+	34, // 37: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
+	26, // 38: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
+	21, // 39: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	24, // 40: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	3,  // 41: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	1,  // 42: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	6,  // 43: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	10, // 44: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	12, // 45: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	14, // 46: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	16, // 47: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	16, // 48: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 49: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 50: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 51: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 52: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 53: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 54: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	16, // 55: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	16, // 56: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	18, // 57: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	18, // 58: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	35, // 59: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	35, // 60: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 61: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 62: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	7,  // 63: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	11, // 64: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	13, // 65: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	15, // 66: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	17, // 67: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	17, // 68: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 69: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 70: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 71: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 72: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 73: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 74: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	17, // 75: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	17, // 76: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	19, // 77: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	19, // 78: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	36, // 79: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	36, // 80: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	61, // [61:81] is the sub-list for method output_type
+	41, // [41:61] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }
@@ -1822,6 +1908,7 @@ func file_fedstore_v1_catalog_proto_init() {
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_keys_proto_init()
 	file_fedstore_v1_manifest_proto_init()
+	file_fedstore_v1_mirroring_proto_init()
 	file_fedstore_v1_sharing_proto_init()
 	file_fedstore_v1_catalog_proto_msgTypes[8].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[9].OneofWrappers = []any{}

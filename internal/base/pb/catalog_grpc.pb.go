@@ -29,6 +29,9 @@ const (
 	Catalog_AddItems_FullMethodName            = "/fedstore.v1.Catalog/AddItems"
 	Catalog_RemoveItems_FullMethodName         = "/fedstore.v1.Catalog/RemoveItems"
 	Catalog_UpdateItems_FullMethodName         = "/fedstore.v1.Catalog/UpdateItems"
+	Catalog_StreamAddItems_FullMethodName      = "/fedstore.v1.Catalog/StreamAddItems"
+	Catalog_StreamRemoveItems_FullMethodName   = "/fedstore.v1.Catalog/StreamRemoveItems"
+	Catalog_StreamUpdateItems_FullMethodName   = "/fedstore.v1.Catalog/StreamUpdateItems"
 	Catalog_AddGrant_FullMethodName            = "/fedstore.v1.Catalog/AddGrant"
 	Catalog_RevokeGrant_FullMethodName         = "/fedstore.v1.Catalog/RevokeGrant"
 	Catalog_FreezeProject_FullMethodName       = "/fedstore.v1.Catalog/FreezeProject"
@@ -56,6 +59,11 @@ type CatalogClient interface {
 	AddItems(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (*ProjectResponse, error)
 	RemoveItems(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (*ProjectResponse, error)
 	UpdateItems(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (*ProjectResponse, error)
+	// These report progress until their last message. Unlike the unary calls, an addition or update first
+	// has the agents scan, and checks symbolic links.
+	StreamAddItems(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ProjectResponse], error)
+	StreamRemoveItems(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ProjectResponse], error)
+	StreamUpdateItems(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ProjectResponse], error)
 	AddGrant(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (*ProjectResponse, error)
 	RevokeGrant(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (*ProjectResponse, error)
 	FreezeProject(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (*ProjectResponse, error)
@@ -194,6 +202,63 @@ func (c *catalogClient) UpdateItems(ctx context.Context, in *ProjectRequest, opt
 	return out, nil
 }
 
+func (c *catalogClient) StreamAddItems(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ProjectResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[2], Catalog_StreamAddItems_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ProjectRequest, ProjectResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Catalog_StreamAddItemsClient = grpc.ServerStreamingClient[ProjectResponse]
+
+func (c *catalogClient) StreamRemoveItems(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ProjectResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[3], Catalog_StreamRemoveItems_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ProjectRequest, ProjectResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Catalog_StreamRemoveItemsClient = grpc.ServerStreamingClient[ProjectResponse]
+
+func (c *catalogClient) StreamUpdateItems(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ProjectResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[4], Catalog_StreamUpdateItems_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ProjectRequest, ProjectResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Catalog_StreamUpdateItemsClient = grpc.ServerStreamingClient[ProjectResponse]
+
 func (c *catalogClient) AddGrant(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (*ProjectResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ProjectResponse)
@@ -246,7 +311,7 @@ func (c *catalogClient) TransferName(ctx context.Context, in *ChangeNameRequest,
 
 func (c *catalogClient) ReadAudit(ctx context.Context, in *ReadAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AuditPage], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[2], Catalog_ReadAudit_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[5], Catalog_ReadAudit_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -265,7 +330,7 @@ type Catalog_ReadAuditClient = grpc.ServerStreamingClient[AuditPage]
 
 func (c *catalogClient) ReadSiteAudit(ctx context.Context, in *ReadAuditRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AuditPage], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[3], Catalog_ReadSiteAudit_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[6], Catalog_ReadSiteAudit_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -300,6 +365,11 @@ type CatalogServer interface {
 	AddItems(context.Context, *ProjectRequest) (*ProjectResponse, error)
 	RemoveItems(context.Context, *ProjectRequest) (*ProjectResponse, error)
 	UpdateItems(context.Context, *ProjectRequest) (*ProjectResponse, error)
+	// These report progress until their last message. Unlike the unary calls, an addition or update first
+	// has the agents scan, and checks symbolic links.
+	StreamAddItems(*ProjectRequest, grpc.ServerStreamingServer[ProjectResponse]) error
+	StreamRemoveItems(*ProjectRequest, grpc.ServerStreamingServer[ProjectResponse]) error
+	StreamUpdateItems(*ProjectRequest, grpc.ServerStreamingServer[ProjectResponse]) error
 	AddGrant(context.Context, *ProjectRequest) (*ProjectResponse, error)
 	RevokeGrant(context.Context, *ProjectRequest) (*ProjectResponse, error)
 	FreezeProject(context.Context, *ProjectRequest) (*ProjectResponse, error)
@@ -349,6 +419,15 @@ func (UnimplementedCatalogServer) RemoveItems(context.Context, *ProjectRequest) 
 }
 func (UnimplementedCatalogServer) UpdateItems(context.Context, *ProjectRequest) (*ProjectResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateItems not implemented")
+}
+func (UnimplementedCatalogServer) StreamAddItems(*ProjectRequest, grpc.ServerStreamingServer[ProjectResponse]) error {
+	return status.Error(codes.Unimplemented, "method StreamAddItems not implemented")
+}
+func (UnimplementedCatalogServer) StreamRemoveItems(*ProjectRequest, grpc.ServerStreamingServer[ProjectResponse]) error {
+	return status.Error(codes.Unimplemented, "method StreamRemoveItems not implemented")
+}
+func (UnimplementedCatalogServer) StreamUpdateItems(*ProjectRequest, grpc.ServerStreamingServer[ProjectResponse]) error {
+	return status.Error(codes.Unimplemented, "method StreamUpdateItems not implemented")
 }
 func (UnimplementedCatalogServer) AddGrant(context.Context, *ProjectRequest) (*ProjectResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddGrant not implemented")
@@ -558,6 +637,39 @@ func _Catalog_UpdateItems_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_StreamAddItems_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ProjectRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(CatalogServer).StreamAddItems(m, &grpc.GenericServerStream[ProjectRequest, ProjectResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Catalog_StreamAddItemsServer = grpc.ServerStreamingServer[ProjectResponse]
+
+func _Catalog_StreamRemoveItems_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ProjectRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(CatalogServer).StreamRemoveItems(m, &grpc.GenericServerStream[ProjectRequest, ProjectResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Catalog_StreamRemoveItemsServer = grpc.ServerStreamingServer[ProjectResponse]
+
+func _Catalog_StreamUpdateItems_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ProjectRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(CatalogServer).StreamUpdateItems(m, &grpc.GenericServerStream[ProjectRequest, ProjectResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Catalog_StreamUpdateItemsServer = grpc.ServerStreamingServer[ProjectResponse]
+
 func _Catalog_AddGrant_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ProjectRequest)
 	if err := dec(in); err != nil {
@@ -739,6 +851,21 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ResolveFetch",
 			Handler:       _Catalog_ResolveFetch_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "StreamAddItems",
+			Handler:       _Catalog_StreamAddItems_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "StreamRemoveItems",
+			Handler:       _Catalog_StreamRemoveItems_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "StreamUpdateItems",
+			Handler:       _Catalog_StreamUpdateItems_Handler,
 			ServerStreams: true,
 		},
 		{

@@ -411,10 +411,13 @@ type SharingResult struct {
 	// Approvals of further sites that a transfer needs before it takes effect.
 	MissingApprovalCount uint32 `protobuf:"varint,5,opt,name=missing_approval_count,json=missingApprovalCount,proto3" json:"missing_approval_count,omitempty"`
 	// What add_grant has stored, from federation version 2 on.
-	Grant         *Grant `protobuf:"bytes,110,opt,name=grant,proto3" json:"grant,omitempty"`
-	Tag           *Tag   `protobuf:"bytes,90,opt,name=tag,proto3" json:"tag,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Grant *Grant `protobuf:"bytes,110,opt,name=grant,proto3" json:"grant,omitempty"`
+	Tag   *Tag   `protobuf:"bytes,90,opt,name=tag,proto3" json:"tag,omitempty"`
+	// The stage was not published, because overlapping items changed after its base_item_version.
+	IsStageOutdated bool        `protobuf:"varint,80,opt,name=is_stage_outdated,json=isStageOutdated,proto3" json:"is_stage_outdated,omitempty"`
+	ItemCounts      *ItemCounts `protobuf:"bytes,81,opt,name=item_counts,json=itemCounts,proto3" json:"item_counts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SharingResult) Reset() {
@@ -492,6 +495,20 @@ func (x *SharingResult) GetGrant() *Grant {
 func (x *SharingResult) GetTag() *Tag {
 	if x != nil {
 		return x.Tag
+	}
+	return nil
+}
+
+func (x *SharingResult) GetIsStageOutdated() bool {
+	if x != nil {
+		return x.IsStageOutdated
+	}
+	return false
+}
+
+func (x *SharingResult) GetItemCounts() *ItemCounts {
+	if x != nil {
+		return x.ItemCounts
 	}
 	return nil
 }
@@ -695,8 +712,9 @@ type ProjectStage struct {
 	Positions []*Position `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
 	FileCount uint64      `protobuf:"varint,4,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
 	// The requested paths, as COLLECTION/PATH. In federation version 1, only the first ones.
-	Paths            [][]byte `protobuf:"bytes,5,rep,name=paths,proto3" json:"paths,omitempty"`
-	OmittedPathCount uint64   `protobuf:"varint,6,opt,name=omitted_path_count,json=omittedPathCount,proto3" json:"omitted_path_count,omitempty"`
+	Paths            [][]byte        `protobuf:"bytes,5,rep,name=paths,proto3" json:"paths,omitempty"`
+	OmittedPathCount uint64          `protobuf:"varint,6,opt,name=omitted_path_count,json=omittedPathCount,proto3" json:"omitted_path_count,omitempty"`
+	Mirroring        *StageMirroring `protobuf:"bytes,80,opt,name=mirroring,proto3" json:"mirroring,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -771,6 +789,13 @@ func (x *ProjectStage) GetOmittedPathCount() uint64 {
 		return x.OmittedPathCount
 	}
 	return 0
+}
+
+func (x *ProjectStage) GetMirroring() *StageMirroring {
+	if x != nil {
+		return x.Mirroring
+	}
+	return nil
 }
 
 // AbandonedStages can no longer be published, so their items may be deleted. A HoldAttempt is
@@ -1077,9 +1102,12 @@ func (x *ProjectWithdrawal) GetRemovals() []*ProjectItemChange_Removal {
 
 // ProjectItemChange is the stored change of one project version: a stage or removals.
 type ProjectItemChange struct {
-	state         protoimpl.MessageState       `protogen:"open.v1"`
-	StageId       uint64                       `protobuf:"varint,1,opt,name=stage_id,json=stageId,proto3" json:"stage_id,omitempty"`
-	Removals      []*ProjectItemChange_Removal `protobuf:"bytes,2,rep,name=removals,proto3" json:"removals,omitempty"`
+	state    protoimpl.MessageState       `protogen:"open.v1"`
+	StageId  uint64                       `protobuf:"varint,1,opt,name=stage_id,json=stageId,proto3" json:"stage_id,omitempty"`
+	Removals []*ProjectItemChange_Removal `protobuf:"bytes,2,rep,name=removals,proto3" json:"removals,omitempty"`
+	// Paths of the project that cover the stage. Empty for a stage without StageMirroring.
+	Scopes        [][]byte    `protobuf:"bytes,80,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	Rules         []*PathRule `protobuf:"bytes,81,rep,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1124,6 +1152,20 @@ func (x *ProjectItemChange) GetStageId() uint64 {
 func (x *ProjectItemChange) GetRemovals() []*ProjectItemChange_Removal {
 	if x != nil {
 		return x.Removals
+	}
+	return nil
+}
+
+func (x *ProjectItemChange) GetScopes() [][]byte {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *ProjectItemChange) GetRules() []*PathRule {
+	if x != nil {
+		return x.Rules
 	}
 	return nil
 }
@@ -1528,7 +1570,7 @@ var File_fedstore_v1_sharing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x19fedstore/v1/options.proto\"\xb1\b\n" +
+	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/options.proto\"\xb1\b\n" +
 	"\x0eSharingCommand\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1554,7 +1596,7 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
 	"keeps_role\x18n \x01(\bB\x04\x88\xb5\x18\x02R\tkeepsRole\x12'\n" +
 	"\fkeeps_expiry\x18o \x01(\bB\x04\x88\xb5\x18\x02R\vkeepsExpiryB\t\n" +
-	"\acommand\"\xb5\x02\n" +
+	"\acommand\"\x9b\x03\n" +
 	"\rSharingResult\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.fedstore.v1.CollectionR\n" +
@@ -1565,7 +1607,10 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"file_count\x18\x04 \x01(\x04R\tfileCount\x124\n" +
 	"\x16missing_approval_count\x18\x05 \x01(\rR\x14missingApprovalCount\x12(\n" +
 	"\x05grant\x18n \x01(\v2\x12.fedstore.v1.GrantR\x05grant\x12\"\n" +
-	"\x03tag\x18Z \x01(\v2\x10.fedstore.v1.TagR\x03tag\"\\\n" +
+	"\x03tag\x18Z \x01(\v2\x10.fedstore.v1.TagR\x03tag\x12*\n" +
+	"\x11is_stage_outdated\x18P \x01(\bR\x0fisStageOutdated\x128\n" +
+	"\vitem_counts\x18Q \x01(\v2\x17.fedstore.v1.ItemCountsR\n" +
+	"itemCounts\"\\\n" +
 	"\x10TransferApproval\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
 	"\tnew_owner\x18\x02 \x01(\tR\bnewOwner\x12\x17\n" +
@@ -1582,7 +1627,7 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04path\"\xdd\x01\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\x9e\x02\n" +
 	"\fProjectStage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0ecollection_ids\x18\x02 \x03(\x04R\rcollectionIds\x123\n" +
@@ -1590,7 +1635,8 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
 	"file_count\x18\x04 \x01(\x04R\tfileCount\x12\x14\n" +
 	"\x05paths\x18\x05 \x03(\fR\x05paths\x12,\n" +
-	"\x12omitted_path_count\x18\x06 \x01(\x04R\x10omittedPathCount\"M\n" +
+	"\x12omitted_path_count\x18\x06 \x01(\x04R\x10omittedPathCount\x12?\n" +
+	"\tmirroring\x18P \x01(\v2\x1b.fedstore.v1.StageMirroringB\x04\x88\xb5\x18\x02R\tmirroring\"M\n" +
 	"\x0fAbandonedStages\x12\x1d\n" +
 	"\n" +
 	"project_id\x18\x01 \x01(\x04R\tprojectId\x12\x1b\n" +
@@ -1612,10 +1658,12 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x03tag\x18\x02 \x01(\v2\x10.fedstore.v1.TagR\x03tag\"n\n" +
 	"\x11ProjectWithdrawal\x12\x15\n" +
 	"\x06tag_id\x18\x01 \x01(\x04R\x05tagId\x12B\n" +
-	"\bremovals\x18\x02 \x03(\v2&.fedstore.v1.ProjectItemChange.RemovalR\bremovals\"\xb6\x01\n" +
+	"\bremovals\x18\x02 \x03(\v2&.fedstore.v1.ProjectItemChange.RemovalR\bremovals\"\xfb\x01\n" +
 	"\x11ProjectItemChange\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\x04R\astageId\x12B\n" +
-	"\bremovals\x18\x02 \x03(\v2&.fedstore.v1.ProjectItemChange.RemovalR\bremovals\x1aB\n" +
+	"\bremovals\x18\x02 \x03(\v2&.fedstore.v1.ProjectItemChange.RemovalR\bremovals\x12\x16\n" +
+	"\x06scopes\x18P \x03(\fR\x06scopes\x12+\n" +
+	"\x05rules\x18Q \x03(\v2\x15.fedstore.v1.PathRuleR\x05rules\x1aB\n" +
 	"\aRemoval\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\"\xc9\x02\n" +
@@ -1694,7 +1742,10 @@ var file_fedstore_v1_sharing_proto_goTypes = []any{
 	(*ProjectItemChange_Removal)(nil), // 16: fedstore.v1.ProjectItemChange.Removal
 	(*Empty)(nil),                     // 17: fedstore.v1.Empty
 	(*Subject)(nil),                   // 18: fedstore.v1.Subject
-	(*Position)(nil),                  // 19: fedstore.v1.Position
+	(*ItemCounts)(nil),                // 19: fedstore.v1.ItemCounts
+	(*Position)(nil),                  // 20: fedstore.v1.Position
+	(*StageMirroring)(nil),            // 21: fedstore.v1.StageMirroring
+	(*PathRule)(nil),                  // 22: fedstore.v1.PathRule
 }
 var file_fedstore_v1_sharing_proto_depIdxs = []int32{
 	4,  // 0: fedstore.v1.SharingCommand.register_collection:type_name -> fedstore.v1.CollectionOptions
@@ -1713,19 +1764,22 @@ var file_fedstore_v1_sharing_proto_depIdxs = []int32{
 	15, // 13: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
 	14, // 14: fedstore.v1.SharingResult.grant:type_name -> fedstore.v1.Grant
 	9,  // 15: fedstore.v1.SharingResult.tag:type_name -> fedstore.v1.Tag
-	19, // 16: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
-	5,  // 17: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
-	9,  // 18: fedstore.v1.HeldVersion.tag:type_name -> fedstore.v1.Tag
-	16, // 19: fedstore.v1.ProjectWithdrawal.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
-	16, // 20: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
-	0,  // 21: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
-	14, // 22: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
-	19, // 23: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	19, // 16: fedstore.v1.SharingResult.item_counts:type_name -> fedstore.v1.ItemCounts
+	20, // 17: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
+	21, // 18: fedstore.v1.ProjectStage.mirroring:type_name -> fedstore.v1.StageMirroring
+	5,  // 19: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
+	9,  // 20: fedstore.v1.HeldVersion.tag:type_name -> fedstore.v1.Tag
+	16, // 21: fedstore.v1.ProjectWithdrawal.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	16, // 22: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	22, // 23: fedstore.v1.ProjectItemChange.rules:type_name -> fedstore.v1.PathRule
+	0,  // 24: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
+	14, // 25: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
+	20, // 26: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_sharing_proto_init() }
@@ -1734,6 +1788,7 @@ func file_fedstore_v1_sharing_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_mirroring_proto_init()
 	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_sharing_proto_msgTypes[0].OneofWrappers = []any{
 		(*SharingCommand_RegisterCollection)(nil),

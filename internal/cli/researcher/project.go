@@ -69,9 +69,34 @@ func (c commands) printFileCount(verb, project string, fileCount uint64, err err
 		fmt.Sprintf("%s: %s %s", names.EscapeText(project), verb, formatCount(fileCount, "file")))
 }
 
+// addMirroringFlags adds the flags that project add and project update share.
+func addMirroringFlags(subcommand *cobra.Command, options *client.ItemOptions) {
+	subcommand.Flags().BoolVar(&options.SkipScan, "no-scan", false,
+		"pin the index as it is, without the agent; it may hold part of a recent write")
+	subcommand.Flags().StringVar((*string)(&options.Links), "links", string(client.LinksRefuse),
+		"for a symbolic link whose target is not in the project: refuse, content (add the target too) or keep (only the link)")
+}
+
+// printItemResult prints summary, followed by what else the user must know of result.
+func (c commands) printItemResult(project, summary string, result client.ItemResult, err error) error {
+	lines := []string{names.EscapeText(project) + ": " + summary}
+	if result.UnresolvedLinkCount > 0 {
+		lines = append(lines, formatCount(result.UnresolvedLinkCount, "symbolic link")+" without a target in the collection")
+	}
+	if len(result.RetainingTags) > 0 {
+		lines = append(lines, fmt.Sprintf("replaced and removed versions stay readable in tags %s; "+
+			"'fedstore project remove --tag' withdraws them", names.EscapeText(strings.Join(result.RetainingTags, ", "))))
+	}
+	return c.printOutcome(err, result.FileCount > 0, map[string]any{
+		"name": project, "file_count": result.FileCount, "added_count": result.AddedCount,
+		"changed_count": result.ChangedCount, "removed_count": result.RemovedCount,
+		"unresolved_link_count": result.UnresolvedLinkCount, "retaining_tags": append([]string{}, result.RetainingTags...),
+	}, strings.Join(lines, "\n"))
+}
+
 func (c commands) newProjectAddCommand() *cobra.Command {
 	var listPath, collection string
-	options := client.ItemOptions{ReportFailure: c.printFailure}
+	options := client.ItemOptions{ReportFailure: c.printFailure, ReportWarning: c.printWarning}
 	add := c.newCommand("add PROJECT COLLECTION:PATH...", "Pin the current versions of files", cobra.MinimumNArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
 			operands, err := command.ReadOperands(arguments[1:], listPath)
@@ -87,9 +112,14 @@ func (c commands) newProjectAddCommand() *cobra.Command {
 					return err
 				}
 			}
-			fileCount, err := user.AddFiles(ctx, arguments[0], targets, options)
-			return c.printFileCount("added", arguments[0], fileCount, err)
+			result, err := user.AddItems(ctx, arguments[0], targets, options)
+			summary := "added " + formatCount(result.FileCount, "file")
+			if result.RemovedCount > 0 {
+				summary += ", and removed " + formatCount(result.RemovedCount, "deleted file")
+			}
+			return c.printItemResult(arguments[0], summary, result, err)
 		})
+	addMirroringFlags(add, &options)
 	add.Flags().StringVar(&collection, "collection", "", "the collection of all operands, which are then paths as ls and find print them")
 	addSnapshotFlags(add, &options.At, &options.SnapshotID)
 	return command.AddFilesFromFlag(add, &listPath)
@@ -125,14 +155,20 @@ func (c commands) newProjectRemoveCommand() *cobra.Command {
 }
 
 func (c commands) newProjectUpdateCommand() *cobra.Command {
-	return c.newCommand("update PROJECT", "Pin the newer versions of changed files", cobra.ExactArgs(1),
+	options := client.UpdateOptions{ItemOptions: client.ItemOptions{ReportFailure: c.printFailure, ReportWarning: c.printWarning}}
+	update := c.newCommand("update PROJECT", "Mirror the added directories, and pin newer versions", cobra.ExactArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
-			fileCount, err := user.UpdateFiles(ctx, arguments[0])
-			if fileCount > 0 {
-				c.printKeepingTags(ctx, user, arguments[0], "")
+			result, err := user.UpdateItems(ctx, arguments[0], options)
+			verb := "updated"
+			if options.DryRun {
+				verb = "would update"
 			}
-			return c.printFileCount("updated", arguments[0], fileCount, err)
+			return c.printItemResult(arguments[0], fmt.Sprintf("%s %s: %d added, %d changed, %d removed", verb,
+				formatCount(result.FileCount, "file"), result.AddedCount, result.ChangedCount, result.RemovedCount), result, err)
 		})
+	update.Flags().BoolVar(&options.DryRun, "dry-run", false, "count the changes without making them")
+	addMirroringFlags(update, &options.ItemOptions)
+	return update
 }
 
 // writeManifest names each withdrawn file in a message, and returns the summary for --json and as text.

@@ -159,9 +159,6 @@ func (c *ItemCursor) IsParent() bool { return isParent(c.value) }
 // GetVersion returns the project version that published the item that Seek found.
 func (c *ItemCursor) GetVersion() uint64 { return c.version }
 
-// GetValue returns the packed version of the item that Seek found. It is valid until the cursor moves.
-func (c *ItemCursor) GetValue() []byte { return c.value }
-
 // FindHash returns the pinned hash of path, or nil. It is valid until the cursor moves.
 func (c *ItemCursor) FindHash(path []byte) ([]byte, error) {
 	if key, found := c.seekKey(path); !found || !bytes.Equal(key[:len(key)-itemSuffixSize], path) || !c.readStages() {
@@ -182,6 +179,7 @@ func (c *ItemCursor) readStages() bool {
 			c.version, c.value = version, append(c.value[:0], c.iterator.Value()...)
 		}
 	}
+	c.target = names.AppendSuccessor(c.target[:c.prefixSize], c.path)
 	// An unread stage may be the latest.
 	return c.version != 0 && len(c.value) > 0 && (c.valid || c.iterator.GetError() == nil)
 }

@@ -181,7 +181,7 @@ func (l *Load) buildProject(ctx context.Context, c Case, result *Result) error {
 			run  func() error
 		}{
 			{"add", func() error {
-				_, err := user.AddFiles(ctx, project, []client.Target{{Name: source.name}}, client.ItemOptions{})
+				_, err := user.AddFiles(ctx, project, []client.Target{{Name: source.name}}, client.ItemOptions{SkipScan: true})
 				return err
 			}},
 			{"grant", func() error { return user.AddGrant(ctx, project, client.Grant{User: reader.client.GetUser()}) }},

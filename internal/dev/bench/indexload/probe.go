@@ -133,7 +133,7 @@ func (p *probeSet) startGrantProbe(ctx context.Context, project string, owner, r
 		return err
 	}
 	path := string(traffic.GetFilePath(0))
-	if _, err := user.AddFiles(ctx, project, []client.Target{{Name: collection, Path: path}}, client.ItemOptions{}); err != nil {
+	if _, err := user.AddFiles(ctx, project, []client.Target{{Name: collection, Path: path}}, client.ItemOptions{SkipScan: true}); err != nil {
 		return err
 	}
 	waitForAccess := func(changeErr error, isGranted bool) error {

@@ -2,178 +2,168 @@ package catalog
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"errors"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/index"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
-
-// resolveForAddition refuses, before anything is staged, a request that the state machine would
-// refuse to publish.
-func (r *request) resolveForAddition(ctx context.Context, message *pb.ProjectRequest) (resolved *resolution, err error) {
-	err = r.checkAccess(ctx, func() error {
-		if resolved, err = r.resolutions.resolveName(r.caller, message.Project); err != nil {
-			return err
-		}
-		if err := resolved.RequireProject(sharing.RoleManager); err != nil {
-			return err
-		}
-		reader := r.replica.GetReader(raftgroup.Access)
-		return cmp.Or(sharing.CheckUnfrozen(resolved.Project),
-			sharing.CheckAdditionFence(reader, resolved.Project, resolved.User, message.ReadVersion))
-	})
-	return resolved, err
-}
 
 func (s *server) AddItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
 	return serveUnary(ctx, s, message, (*request).addItems, pb.CatalogClient.AddItems, principal.RoleUser)
 }
 
-// addItems pins the current versions within each path. For a path with no current file it pins those
-// of the last snapshot that has it, so a deleted file can be granted but is never added implicitly.
+// selectsDurableVersions reports whether an addition pins saved versions instead of the current ones.
+func selectsDurableVersions(message *pb.ProjectRequest) bool {
+	return message.AtNs != 0 || message.SnapshotId != nil
+}
+
+// addItems makes the project equal to the collection within each path, except for the paths that were removed. For a
+// path with no current file it pins those of the last snapshot that has it, so a deleted file can be granted but is
+// never added implicitly.
 func (r *request) addItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
 	selectors, err := parseSelectors(message.Paths)
 	if err != nil {
 		return nil, err
 	}
-	resolved, err := r.resolveForAddition(ctx, message)
-	if err != nil {
+	if _, err := r.resolveForAddition(ctx, message); err != nil {
 		return nil, err
 	}
-	sources := map[string]*resolution{}
+	collections := map[string]*pb.Collection{}
+	scans := newScanPlan(message)
 	for _, selected := range selectors {
-		source, err := r.resolveName(ctx, selected.collectionName)
-		if err != nil {
-			return nil, err
-		}
-		if source.Collection == nil {
-			return nil, errcode.New(errcode.Invalid, "%q is a project, expected a collection", source.Name)
-		}
-		sources[source.Name] = source
-	}
-	stage := r.newStager(resolved.Project)
-	if message.AtNs == 0 && message.SnapshotId == nil {
-		for _, selected := range selectors {
-			if err := stage.addSubtree(ctx, sources[selected.collectionName].Collection, selected, &pb.IndexRun{Prefix: selected.path}); err != nil {
+		if collections[selected.collectionName] == nil {
+			source, err := r.resolveName(ctx, selected.collectionName)
+			if err != nil {
 				return nil, err
 			}
+			if source.Collection == nil {
+				return nil, errcode.New(errcode.Invalid, "%q is a project, expected a collection", source.Name)
+			}
+			collections[source.Name] = source.Collection
 		}
-		if err := stage.finishCommands(ctx); err != nil {
+		if !selectsDurableVersions(message) {
+			scans.addPath(collections[selected.collectionName], selected.path)
+		}
+	}
+	if response, err := r.runScans(ctx, scans); response != nil || err != nil {
+		return response, err
+	}
+	// From version 2 on, the publication refuses a stage that was computed from a stale project.
+	if r.replica.GetVersion(raftgroup.Access) < version.Hashed {
+		if err := r.confirmGroups(ctx, raftgroup.Access); err != nil {
 			return nil, err
 		}
 	}
-	for _, selected := range selectors {
-		if selected.isMatched {
-			continue
-		}
-		if err := r.stageDurableVersions(ctx, stage, sources[selected.collectionName], selected, message); err != nil {
-			return nil, err
-		}
-	}
-	return r.publishStage(ctx, message, stage, selectors)
+	return r.runItemChange(ctx, message, func(c *itemChange) error { return c.stageAdditions(ctx, collections) })
 }
 
-// publishStage makes the staged items visible. It fails if no selector has matched.
-func (r *request) publishStage(ctx context.Context, message *pb.ProjectRequest, stage *stager, selectors []*selector) (*pb.ProjectResponse, error) {
-	if err := stage.finishCommands(ctx); err != nil {
-		return nil, err
-	}
-	fileCount, failures := summarizeSelectors(selectors, "%q has no published file and no durable copy")
-	if len(failures) == len(selectors) {
-		return nil, errcode.FromFailure(failures[0].Failure)
-	}
-	staged := stage.staged
-	staged.FileCount = fileCount
-	for _, selected := range selectors {
-		if selected.isMatched {
-			staged.Paths = append(staged.Paths, selected.getProjectPath())
-		}
-	}
-	if err := r.recordAddition(message.Project, staged); err != nil {
-		return nil, err
-	}
-	response, err := r.proposeProjectChange(ctx, r.caller, message, &pb.SharingCommand{Command: &pb.SharingCommand_PublishStage{PublishStage: staged}})
-	if err != nil {
-		return nil, err
-	}
-	response.Failures = failures
-	return response, nil
-}
-
-func (s *server) UpdateItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
-	return serveUnary(ctx, s, message, (*request).updateItems, pb.CatalogClient.UpdateItems, principal.RoleUser)
-}
-
-// updateItems pins the current version of each changed item from the caller's own collections. It
-// adds no new files, and an item whose file is gone keeps its version.
-func (r *request) updateItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
-	if len(message.Paths) > 0 {
-		return nil, errcode.New(errcode.Invalid, "an update has %d paths, expected none: it covers the whole project", len(message.Paths))
-	}
-	_, groups, err := r.prepareRead(ctx, message.Project, nil, &pb.Consistency{Linearizable: true})
-	if err != nil {
-		return nil, err
-	}
-	resolved, err := r.resolveForAddition(ctx, message)
-	if err != nil {
-		return nil, err
-	}
-	if err := r.waitForItems(ctx, resolved.Project, appendShardGroups(groups, resolved.collections)); err != nil {
-		return nil, err
-	}
-	stage := r.newStager(resolved.Project)
-	var selectors []*selector
-	for _, collection := range resolved.collections {
-		if collection.Owner != resolved.User || collection.Unpublished {
-			continue
-		}
-		selected := &selector{collectionName: collection.Name}
-		if err := r.stageChangedItems(ctx, stage, resolved, collection, selected); err != nil {
-			return nil, err
-		}
-		if err := stage.finishCommands(ctx); err != nil {
-			return nil, err
-		}
-		if selected.isMatched {
-			selectors = append(selectors, selected)
-		}
-	}
-	if len(selectors) == 0 {
-		return &pb.ProjectResponse{Project: resolved.Project}, nil
-	}
-	return r.publishStage(ctx, message, stage, selectors)
-}
-
-func (s *server) stageChangedItems(ctx context.Context, stage *stager, resolved *resolution, collection *pb.Collection, selected *selector) (err error) {
-	join, err := s.openJoin(resolved, collection, &query{})
+func (c *itemChange) stageAdditions(ctx context.Context, collections map[string]*pb.Collection) error {
+	selectors, err := parseSelectors(c.message.Paths)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, join.Close()) }()
-	for path := range names.WalkSubtree(join, nil, nil) {
-		currentHash, err := join.entries.FindHash(path)
+	c.checksAllLinks = true
+	for _, selected := range selectors {
+		source, err := c.openSource(ctx, collections[selected.collectionName])
 		if err != nil {
 			return err
 		}
-		item, err := join.items.GetFile()
-		if err != nil {
+		if err := source.stageSelector(ctx, selected, true); err != nil {
 			return err
 		}
-		if currentHash == nil || bytes.Equal(currentHash, item.Hash) {
-			continue
-		}
-		// The end excludes files beneath the path, should it become a directory meanwhile.
-		run := &pb.IndexRun{Prefix: item.Path, End: names.AppendSuccessor(nil, item.Path)}
-		if err := stage.addRun(ctx, stagedRun{collection, selected, run}, index.GetItemSize(path)); err != nil {
-			return err
+		if selected.isMatched {
+			c.selectors = append(c.selectors, selected)
 		}
 	}
+	_, c.failures = summarizeSelectors(selectors, "%q has no published file and no durable copy")
+	if len(c.selectors) == 0 {
+		return errcode.FromFailure(c.failures[0].Failure)
+	}
 	return nil
+}
+
+// stageSelector stages the addition of selected. Its parent must have been staged. fallsBackToDurable
+// permits the latest durable versions of a path without a current file.
+func (s *itemSource) stageSelector(ctx context.Context, selected *selector, fallsBackToDurable bool) error {
+	isCurrent := !selectsDurableVersions(s.message) && s.hasEntries(selected.path)
+	selected.isDurable = selectsDurableVersions(s.message) || !isCurrent && fallsBackToDurable && !s.isBeneathAddedFile(selected)
+	reportedRoots := map[string]bool{}
+	getPolicy := func(path []byte) mergePolicy {
+		if selected.hasNestedSelector(path) {
+			return policySkip
+		}
+		if !selected.isDirectory {
+			return policyMirror
+		}
+		kind, root, _ := s.pathRules.GetRule(path)
+		if bytes.Equal(root, selected.path) {
+			return policyMirror
+		}
+		if kind == pb.PathRuleKind_PATH_RULE_KIND_REMOVED && !reportedRoots[string(root)] {
+			reportedRoots[string(root)] = true
+			s.progress.addWarning(s.getProjectPath(root), "left out because it was removed; add it by its own name to share it")
+		}
+		return policyKeep
+	}
+	return s.mergeItems(ctx, selected, getPolicy, func(merge *itemMerge) error {
+		switch {
+		case isCurrent:
+			return merge.addEntries(ctx, &pb.IndexRun{Prefix: selected.path})
+		case selected.isDurable:
+			source, err := s.resolveName(ctx, s.collection.Name)
+			if err != nil {
+				return err
+			}
+			return s.stageDurableVersions(ctx, merge, source, selected, s.message)
+		}
+		return nil
+	})
+}
+
+// hasEntries reports whether the view has more than parent directories within prefix.
+func (s *itemSource) hasEntries(prefix []byte) bool {
+	for range names.WalkSubtree(s.entries, prefix, nil) {
+		if !s.entries.IsParent() {
+			return true
+		}
+	}
+	return false
+}
+
+// isBeneathAddedFile reports whether the parent of selected pins a current file above it.
+func (s *itemSource) isBeneathAddedFile(selected *selector) bool {
+	if selected.parent == nil {
+		return false
+	}
+	for path := range names.WalkAncestors(selected.path) {
+		// Close reports a failed read.
+		if entry, _ := findEntry(s.entries, path); entry != nil && !entry.Type.IsDirectory() {
+			return true
+		}
+	}
+	return false
+}
+
+// beginSelector records the rule of an addition when its first version shows whether it is a directory.
+func (s *itemSource) beginSelector(selected *selector, first *pb.FileVersion) {
+	selected.isMatched = true
+	selected.isDirectory = len(first.Path) > len(selected.path) || first.Type.IsDirectory()
+	kind := pb.PathRuleKind_PATH_RULE_KIND_MIRRORED
+	if !selected.isDirectory {
+		// A file follows a mirrored directory. It needs a rule only to override another.
+		directory := selected.path[:max(bytes.LastIndexByte(selected.path, '/'), 0)]
+		if directoryKind, _, _ := s.pathRules.GetRule(directory); directoryKind != kind {
+			kind = pb.PathRuleKind_PATH_RULE_KIND_NAMED
+		}
+		if previous, _, _ := s.pathRules.GetRule(selected.path); previous == kind {
+			return
+		}
+	} else if selected.isDurable {
+		kind = pb.PathRuleKind_PATH_RULE_KIND_FIXED
+	}
+	s.addRule(selected.path, kind, 0)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
@@ -84,13 +85,15 @@ func TestLargeProjectIsStagedInRunsAndListedInPages(t *testing.T) {
 	require.IsIncreasing(t, entries)
 	f.requireListing(bob, &pb.ListRequest{Name: "study", Recursive: true, StartAfter: []byte(strings.TrimSuffix(entries[fileCount-2], "=1"))}, entries[fileCount-1])
 
-	// A plan from a replica that has none of the entries is truncated and resumed.
+	// A run whose entries have changed since the view is staged from the view.
 	resolved, err := f.server.resolutions.resolveName(alice, "study")
 	require.NoError(t, err)
-	stage, selected := f.server.newStager(resolved.Project), &selector{}
-	require.NoError(t, stage.addRun(f.ctx, stagedRun{resolved.collections[0], selected, &pb.IndexRun{}}, 1))
+	view := f.server.replica.OpenView(raftgroup.GetIndexID(resolved.collections[0].Shard))
+	defer view.Close()
+	f.publishFiles(newFile(id, "later", 1))
+	stage := (&request{server: f.server}).newStager(resolved.Project)
+	require.NoError(t, stage.addRun(f.ctx, stagedRun{resolved.collections[0], view, &pb.IndexRun{Digest: new(uint64(1))}}, 1))
 	require.NoError(t, stage.finishCommands(f.ctx))
-	require.EqualValues(t, fileCount, selected.fileCount)
 
 	// That stage was never published, so it is pruned, but not while it is recent.
 	require.NoError(t, f.server.pruneShards(f.ctx, time.Now().Add(-pruneDelay)))

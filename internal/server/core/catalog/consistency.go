@@ -57,6 +57,8 @@ type request struct {
 	mustNotWait bool
 	// confirmedGroups have applied every write that was acknowledged before the call arrived.
 	confirmedGroups []raftgroup.ID
+	// progress is set for a streamed change of items.
+	progress *progressReporter
 }
 
 // confirmGroups makes the local replica of groups linearizable for this request.

@@ -39,7 +39,7 @@ func TestCachedCoverageServesOnlyItsProjectVersionAndStripe(t *testing.T) {
 	_, err = f.connectClients(alice).RemoveItems(f.ctx, f.newProjectRequest("first", "data/b"))
 	require.NoError(t, err)
 	require.Empty(t, f.getPackSeeds(bob, "first", stripeIDs...))
-	f.shareFiles("first", "data")
+	f.shareFiles("first", "data", "data/b")
 	require.Equal(t, stripeIDs, f.getPackSeeds(bob, "first", stripeIDs...))
 }
 

@@ -1,14 +1,17 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -26,7 +29,11 @@ type projectModel struct {
 	collectionIDs map[string]uint64
 	current       map[string]uint64
 	pinned        map[string]uint64
+	// marks holds what was last done with a path.
+	marks map[string]string
 }
+
+const markMirrored, markNamed, markRemoved = "mirrored", "named", "removed"
 
 func selectWithin(files map[string]uint64, prefixes ...string) map[string]uint64 {
 	selected := maps.Clone(files)
@@ -38,7 +45,7 @@ func selectWithin(files map[string]uint64, prefixes ...string) map[string]uint64
 
 // drawPath returns paths whose names sort on both sides of "/".
 func (m *projectModel) drawPath(t *rapid.T, minDepth int) string {
-	components := rapid.SliceOfN(rapid.SampledFrom([]string{"a", "a.", "a0"}), minDepth, 2).Draw(t, "components")
+	components := rapid.SliceOfN(rapid.SampledFrom([]string{"a", "a.", "a0"}), minDepth, 3).Draw(t, "components")
 	collection := rapid.SampledFrom(slices.Sorted(maps.Keys(m.collectionIDs))).Draw(t, "collection")
 	return strings.Join(append([]string{collection}, components...), "/")
 }
@@ -48,29 +55,97 @@ func (m *projectModel) toFile(projectPath string, size uint64) *pb.FileVersion {
 	return newFile(m.collectionIDs[collection], string(path), size)
 }
 
+func isBeneath(path, directory string) bool { return strings.HasPrefix(path, directory+"/") }
+
+// deleteConflicts deletes the files above and beneath path, and returns their paths.
+func deleteConflicts(files map[string]uint64, path string) (deleted []string) {
+	for _, other := range slices.Sorted(maps.Keys(files)) {
+		if isBeneath(other, path) || isBeneath(path, other) {
+			delete(files, other)
+			deleted = append(deleted, other)
+		}
+	}
+	return deleted
+}
+
 func (m *projectModel) changeFile(t *rapid.T) {
 	path, size := m.drawPath(t, 1), rapid.Uint64Range(0, 2).Draw(t, "size")
-	if file := m.toFile(path, size); size == 0 {
-		m.deleteFile(file.CollectionId, string(file.Path))
+	deleted := deleteConflicts(m.current, path)
+	if size == 0 {
 		delete(m.current, path)
+		deleted = append(deleted, path)
 	} else {
-		m.publishFiles(file)
+		m.publishFiles(m.toFile(path, size))
 		m.current[path] = size
 	}
+	for _, deletedPath := range deleted {
+		file := m.toFile(deletedPath, 0)
+		m.deleteFile(file.CollectionId, string(file.Path))
+	}
+}
+
+// getMark returns the nearest mark at or above path.
+func (m *projectModel) getMark(path string) (mark, root string) {
+	for ancestor := range names.WalkAncestors([]byte(path)) {
+		if mark := m.marks[string(ancestor)]; mark != "" {
+			return mark, string(ancestor)
+		}
+	}
+	return markNamed, ""
+}
+
+// setMark also deletes the additions beneath root, except those that a removal separates from an added root.
+func (m *projectModel) setMark(root, mark string) {
+	maps.DeleteFunc(m.marks, func(path, previous string) bool {
+		isSeparated := false
+		for other, otherMark := range m.marks {
+			isSeparated = isSeparated || otherMark == markRemoved && isBeneath(other, root) && isBeneath(path, other)
+		}
+		return isBeneath(path, root) && previous != markRemoved && (mark == markRemoved || !isSeparated)
+	})
+	m.marks[root] = mark
+}
+
+// mirrorPaths makes the selected paths equal to the current ones.
+func (m *projectModel) mirrorPaths(isSelected func(path string) bool) (fileCount int) {
+	maps.DeleteFunc(m.pinned, func(path string, _ uint64) bool { return isSelected(path) })
+	for path, size := range m.current {
+		if isSelected(path) {
+			deleteConflicts(m.pinned, path)
+			m.pinned[path], fileCount = size, fileCount+1
+		}
+	}
+	return fileCount
 }
 
 func (m *projectModel) addItems(t *rapid.T) {
 	paths := []string{m.drawPath(t, 0), m.drawPath(t, 0)}
-	added := selectWithin(m.current, paths...)
 	response, err := m.connectClients(alice).AddItems(m.ctx, m.newProjectRequest(m.project, paths...))
-	if len(added) == 0 {
+	paths = slices.Compact(slices.Sorted(slices.Values(paths)))
+	matched := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return len(selectWithin(m.current, path)) == 0 })
+	if len(matched) == 0 {
 		requireCode(t, errcode.NotFound, err)
 		return
 	}
 	require.NoError(t, err)
-	require.EqualValues(t, len(added), response.FileCount)
-	require.Equal(t, len(selectWithin(added, paths[0])) == 0 || len(selectWithin(added, paths[1])) == 0, len(response.Failures) == 1)
-	maps.Copy(m.pinned, added)
+	require.Len(t, response.Failures, len(paths)-len(matched))
+	for _, path := range matched {
+		mark := markMirrored
+		if parentMark, _ := m.getMark(filepath.Dir(path)); m.current[path] != 0 && parentMark != markMirrored {
+			mark = markNamed
+		}
+		if previous, _ := m.getMark(path); m.current[path] == 0 || previous != mark {
+			m.setMark(path, mark)
+		}
+	}
+	fileCount := m.mirrorPaths(func(path string) bool {
+		_, root := m.getMark(path)
+		return slices.Contains(matched, root) || slices.Contains(matched, path) && m.current[path] != 0 ||
+			// A path without files is emptied by its parent.
+			len(paths) == 2 && isBeneath(paths[1], paths[0]) && len(selectWithin(m.current, paths[1])) == 0 &&
+				names.IsWithin([]byte(path), []byte(paths[1]))
+	})
+	require.EqualValues(t, fileCount, response.FileCount)
 }
 
 func (m *projectModel) removeItems(t *rapid.T) {
@@ -83,18 +158,34 @@ func (m *projectModel) removeItems(t *rapid.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, len(removed), response.FileCount)
 	maps.DeleteFunc(m.pinned, func(path string, _ uint64) bool { return removed[path] != 0 })
+	m.setMark(path, markRemoved)
 }
 
 func (m *projectModel) updateItems(t *rapid.T) {
-	changedCount := 0
+	previous := maps.Clone(m.pinned)
+	for path := range m.pinned {
+		m.pinned[path] = cmp.Or(m.current[path], m.pinned[path])
+	}
+	m.mirrorPaths(func(path string) bool {
+		mark, _ := m.getMark(path)
+		return mark == markMirrored
+	})
+	expected := &pb.ItemCounts{}
 	for path, size := range m.pinned {
-		if currentSize := m.current[path]; currentSize != 0 && currentSize != size {
-			m.pinned[path], changedCount = currentSize, changedCount+1
+		if previous[path] == 0 {
+			expected.AddedCount++
+		} else if previous[path] != size {
+			expected.ChangedCount++
 		}
 	}
-	response, err := m.connectClients(alice).UpdateItems(m.ctx, m.newProjectRequest(m.project))
-	require.NoError(t, err)
-	require.EqualValues(t, changedCount, response.FileCount)
+	expected.RemovedCount = uint64(len(previous)-len(m.pinned)) + expected.AddedCount
+	for _, isDryRun := range []bool{true, false} {
+		message := m.newProjectRequest(m.project)
+		message.Mirroring = &pb.MirroringOptions{DryRun: isDryRun}
+		response, err := m.connectClients(alice).UpdateItems(m.ctx, message)
+		require.NoError(t, err)
+		require.True(t, proto.Equal(expected, response.ItemCounts), "expected %v, actual %v", expected, response.ItemCounts)
+	}
 }
 
 func (m *projectModel) pruneItems(t *rapid.T) {
@@ -173,6 +264,7 @@ func TestProjectMatchesModel(t *testing.T) {
 		runCount++
 		f.t = t
 		m := &projectModel{fixture: f, project: fmt.Sprint("project", runCount), collectionIDs: map[string]uint64{}, current: map[string]uint64{}, pinned: map[string]uint64{}}
+		m.marks = map[string]string{}
 		for _, suffix := range []string{"", "-b"} {
 			name := fmt.Sprint("data", runCount, suffix)
 			m.collectionIDs[name] = f.registerCollection(name)

@@ -37,7 +37,8 @@ func (s *server) proposeProjectChange(ctx context.Context, user principal.Princi
 		return nil, err
 	}
 	return &pb.ProjectResponse{
-		Project: result.Project, FileCount: result.FileCount, Grant: result.Grant, Positions: []*pb.Position{position},
+		Project: result.Project, FileCount: result.FileCount, ItemCounts: result.ItemCounts, Grant: result.Grant,
+		Positions: []*pb.Position{position},
 	}, nil
 }
 
@@ -116,13 +117,14 @@ func (r *request) countRemoval(ctx context.Context, project *pb.Project, selecto
 
 // countItems counts the visible items within selected. Items that were removed before match it
 // without counting, so that the command can be rerun while a mistyped path still fails.
-func (s *server) countItems(project *pb.Project, collection *pb.Collection, visibility *sharing.Visibility, selected *selector) (err error) {
-	items, err := index.NewItemCursor(s.getShardReader(collection), project.Id, collection.Id, selected.path, visibility.IgnoreRemovals())
+func (r *request) countItems(project *pb.Project, collection *pb.Collection, visibility *sharing.Visibility, selected *selector) (err error) {
+	items, err := index.NewItemCursor(r.getShardReader(collection), project.Id, collection.Id, selected.path, visibility.IgnoreRemovals())
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, items.Close()) }()
 	for path := range names.WalkSubtree(items, selected.path, nil) {
+		r.progress.addWork()
 		selected.isMatched = true
 		if items.GetVersion() < visibility.GetRemovalVersion(collection.Id, path) {
 			continue

@@ -17,15 +17,37 @@ type selector struct {
 	path           []byte
 	// parent is the nearest other selector that covers this one.
 	parent *selector
+	// children holds the paths of the selectors whose parent this is.
+	children subtrees
 
 	isMatched bool
 	// isDurable is set if the selector matches durable versions instead of current ones.
-	isDurable bool
+	isDurable   bool
+	isDirectory bool
+	// hasChanges is set if it has staged something, and hasLinks if it or a child has a link to check.
+	hasChanges, hasLinks bool
 	// fileCount omits directories.
 	fileCount uint64
 }
 
 func (s *selector) getProjectPath() []byte { return names.JoinProjectPath(s.collectionName, s.path) }
+
+// isCovered reports whether the selector or its parent has matched.
+func (s *selector) isCovered() bool { return s.isMatched || s.parent != nil && s.parent.isCovered() }
+
+func (s *selector) hasNestedSelector(path []byte) bool {
+	if len(s.children) == 0 {
+		return false
+	}
+	_, found := s.children.findRoot(path)
+	return found
+}
+
+func (s *selector) markLink() {
+	for ; s != nil; s = s.parent {
+		s.hasLinks = true
+	}
+}
 
 func (s *selector) countFile(file *pb.FileVersion) {
 	s.isMatched = true
@@ -63,6 +85,12 @@ func parseSelectors(paths []*pb.ProjectPath) ([]*selector, error) {
 				selected.parent = selectorsByPath[string(ancestor)]
 			}
 		}
+		if parent := selected.parent; parent != nil {
+			if parent.children == nil {
+				parent.children = subtrees{}
+			}
+			parent.children[string(selected.path)] = true
+		}
 	}
 	slices.SortFunc(selectors, func(a, b *selector) int {
 		return cmp.Or(strings.Compare(a.collectionName, b.collectionName), bytes.Compare(a.path, b.path))
@@ -77,7 +105,7 @@ func summarizeSelectors(selectors []*selector, failureFormat string) (fileCount 
 		if !selected.isMatched {
 			path := selected.getProjectPath()
 			failures = append(failures, &pb.FileFailure{Path: path, Failure: newRefusal(errcode.NotFound, failureFormat, path)})
-		} else if selected.parent == nil || selected.parent.isDurable != selected.isDurable {
+		} else if selected.parent == nil {
 			fileCount += selected.fileCount
 		}
 	}

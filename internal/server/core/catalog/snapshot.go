@@ -184,12 +184,11 @@ func (j *joinCursor) appendSnapshotEntry(entries []*pb.Entry, currentHash []byte
 
 // stageDurableVersions stages selected from the snapshot of message, or else from the last that has it.
 func (r *request) stageDurableVersions(
-	ctx context.Context, stage *stager, source *resolution, selected *selector, message *pb.ProjectRequest,
+	ctx context.Context, merge *itemMerge, source *resolution, selected *selector, message *pb.ProjectRequest,
 ) error {
 	if err := r.confirmGroups(ctx, raftgroup.Durability); err != nil {
 		return err
 	}
-	selected.isDurable = true
 	versions := &query{
 		path: selected.path, recursive: true, includeParents: true,
 		atNanos: message.AtNs, snapshotID: message.SnapshotId, version: &pb.ListingVersion{},
@@ -213,11 +212,7 @@ func (r *request) stageDurableVersions(
 			if entry.Failure != nil {
 				return fmt.Errorf("%q: %w", source.Name+":"+string(entry.Path), errcode.FromFailure(entry.Failure))
 			}
-			if !names.IsWithin(entry.File.Path, selected.path) {
-				continue
-			}
-			selected.countFile(entry.File)
-			if err := stage.addFile(ctx, source.Collection, entry.File); err != nil {
+			if err := merge.addFile(ctx, entry.File); err != nil {
 				return err
 			}
 		}

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -9,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
@@ -18,86 +17,69 @@ import (
 )
 
 const (
-	// plannedStageBytes is what one command is planned to stage. It is half of what a command may,
-	// so a plan from a slightly stale replica is rarely truncated.
+	// plannedStageBytes is what one command stages, at half of what it may.
 	plannedStageBytes = index.MaxStageBytes / 2
 	// maxStageCommandCount bounds the commands in flight. About 65,000 items cover a long round
 	// trip, and delay the shard's publishers by a fraction of a second.
 	maxStageCommandCount = 8
 )
 
+// stagedRun is a run with the state of the shard in which it was planned.
 type stagedRun struct {
 	collection *pb.Collection
-	selector   *selector
+	view       kv.Reader
 	run        *pb.IndexRun
 }
 
 type stageCommand struct {
 	collection   *pb.Collection
+	stage        *pb.IndexStage
 	runs         []stagedRun
-	files        []*pb.FileVersion
 	plannedBytes int
 	future       *consensus.Future
 }
 
-// stager creates the items of one stage through pipelined commands. It cuts a subtree into runs
-// according to the local replica, which may be stale: the shard copies whatever a run holds when it
-// applies, and the rest of a run that was too large is planned again.
+// stager creates the items of one stage through pipelined commands, which may apply in any order. The shard
+// copies a run of entries itself. If they have changed since the view, the view's entries are sent instead.
 type stager struct {
-	server    *server
+	request   *request
 	projectID uint64
 	// staged describes the commands that have been applied.
 	staged *pb.ProjectStage
+	// discardsCommands makes the stager propose nothing.
+	discardsCommands bool
 
 	// building is nil or has not been proposed yet.
-	building      *stageCommand
-	inFlight      []*stageCommand
-	truncatedRuns []stagedRun
+	building    *stageCommand
+	inFlight    []*stageCommand
+	changedRuns []stagedRun
 }
 
-func (s *server) newStager(project *pb.Project) *stager {
-	return &stager{server: s, projectID: project.Id, staged: &pb.ProjectStage{Id: rand.Uint64()}}
-}
-
-// addSubtree stages the current entries within whole.
-func (s *stager) addSubtree(ctx context.Context, collection *pb.Collection, selected *selector, whole *pb.IndexRun) (err error) {
-	entries, err := index.NewEntryCursor(s.server.getShardReader(collection), collection.Id)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, entries.Close()) }()
-	start, plannedBytes := whole.Start, 0
-	for path := range names.WalkSubtree(entries, whole.Prefix, whole.Start) {
-		if len(whole.End) > 0 && bytes.Compare(path, whole.End) >= 0 {
-			break
-		}
-		if plannedBytes >= plannedStageBytes {
-			run := &pb.IndexRun{Prefix: whole.Prefix, Start: start, End: bytes.Clone(path)}
-			if err := s.addRun(ctx, stagedRun{collection, selected, run}, plannedBytes); err != nil {
-				return err
-			}
-			start, plannedBytes = run.End, 0
-		}
-		plannedBytes += index.GetItemSize(path)
-	}
-	last := &pb.IndexRun{Prefix: whole.Prefix, Start: start, End: whole.End}
-	return s.addRun(ctx, stagedRun{collection, selected, last}, max(plannedBytes, index.GetItemSize(whole.Prefix)))
+func (r *request) newStager(project *pb.Project) *stager {
+	return &stager{request: r, projectID: project.Id, staged: &pb.ProjectStage{Id: rand.Uint64()}}
 }
 
 func (s *stager) addRun(ctx context.Context, run stagedRun, plannedBytes int) error {
 	if err := s.reserveBytes(ctx, run.collection, plannedBytes); err != nil {
 		return err
 	}
-	s.building.runs = append(s.building.runs, run)
+	s.building.runs, s.building.stage.Runs = append(s.building.runs, run), append(s.building.stage.Runs, run.run)
 	return nil
 }
 
-// addFile stages a durable version.
 func (s *stager) addFile(ctx context.Context, collection *pb.Collection, file *pb.FileVersion) error {
 	if err := s.reserveBytes(ctx, collection, index.GetItemSize(file.Path)); err != nil {
 		return err
 	}
-	s.building.files = append(s.building.files, file)
+	s.building.stage.Files = append(s.building.stage.Files, file)
+	return nil
+}
+
+func (s *stager) addTombstone(ctx context.Context, collection *pb.Collection, path []byte) error {
+	if err := s.reserveBytes(ctx, collection, index.GetItemSize(path)); err != nil {
+		return err
+	}
+	s.building.stage.RemovedPaths = append(s.building.stage.RemovedPaths, path)
 	return nil
 }
 
@@ -109,26 +91,28 @@ func (s *stager) reserveBytes(ctx context.Context, collection *pb.Collection, pl
 		}
 	}
 	if s.building == nil {
-		s.building = &stageCommand{collection: collection}
+		stage := &pb.IndexStage{ProjectId: s.projectID, StageId: s.staged.Id, CollectionId: collection.Id}
+		s.building = &stageCommand{collection: collection, stage: stage}
 	}
 	s.building.plannedBytes += plannedBytes
 	return nil
 }
 
 func (s *stager) proposeCommand(ctx context.Context) error {
+	command := s.building
+	s.building = nil
+	if s.discardsCommands {
+		return nil
+	}
 	if len(s.inFlight) == maxStageCommandCount {
 		if err := s.finishOldestCommand(ctx); err != nil {
 			return err
 		}
 	}
-	command := s.building
-	stage := &pb.IndexStage{ProjectId: s.projectID, StageId: s.staged.Id, CollectionId: command.collection.Id, Files: command.files}
-	for _, run := range command.runs {
-		stage.Runs = append(stage.Runs, run.run)
-	}
-	proposal := newIndexProposal(command.collection.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_StageItems{StageItems: stage}})
-	command.future = s.server.replica.ProposeAsync(ctx, proposal)
-	s.building, s.inFlight = nil, append(s.inFlight, command)
+	variant := &pb.IndexCommand_StageItems{StageItems: command.stage}
+	proposal := newIndexProposal(command.collection.Shard, &pb.IndexCommand{Command: variant})
+	command.future = s.request.replica.ProposeAsync(ctx, proposal)
+	s.inFlight = append(s.inFlight, command)
 	return nil
 }
 
@@ -139,28 +123,35 @@ func (s *stager) finishOldestCommand(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.request.progress.addWork()
 	var result pb.IndexStageResult
 	if err := proto.Unmarshal(committed.Value, &result); err != nil {
 		return err
 	}
-	hasItems := len(command.files) > 0
 	for i, progress := range result.Runs {
-		planned := command.runs[i]
-		planned.selector.fileCount += progress.FileCount
-		hasItems = hasItems || progress.ParentCount > 0
-		if progress.ItemCount > 0 {
-			hasItems, planned.selector.isMatched = true, true
-		}
 		if progress.Truncated {
-			planned.run = &pb.IndexRun{Prefix: planned.run.Prefix, Start: progress.ResumeStart, End: planned.run.End}
-			s.truncatedRuns = append(s.truncatedRuns, planned)
+			s.changedRuns = append(s.changedRuns, command.runs[i])
 		}
 	}
-	if hasItems {
-		if !slices.Contains(s.staged.CollectionIds, command.collection.Id) {
-			s.staged.CollectionIds = append(s.staged.CollectionIds, command.collection.Id)
+	position := &pb.Position{Group: raftgroup.GetIndexID(command.collection.Shard), Index: committed.Index}
+	s.staged.Positions = sharing.MergePosition(s.staged.Positions, position)
+	return nil
+}
+
+func (s *stager) addRunFiles(ctx context.Context, planned stagedRun) (err error) {
+	entries, err := index.NewEntryCursor(planned.view, planned.collection.Id)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, entries.Close()) }()
+	for range entries.WalkRun(planned.run) {
+		file, err := entries.GetFile()
+		if err != nil {
+			return err
 		}
-		s.staged.Positions = sharing.MergePosition(s.staged.Positions, &pb.Position{Group: raftgroup.GetIndexID(command.collection.Shard), Index: committed.Index})
+		if err := s.addFile(ctx, planned.collection, file); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -170,10 +161,10 @@ func (s *stager) finishCommands(ctx context.Context) error {
 	for {
 		var err error
 		switch {
-		case len(s.truncatedRuns) > 0:
-			rest := s.truncatedRuns[0]
-			s.truncatedRuns = s.truncatedRuns[1:]
-			err = s.addSubtree(ctx, rest.collection, rest.selector, rest.run)
+		case len(s.changedRuns) > 0:
+			planned := s.changedRuns[0]
+			s.changedRuns = s.changedRuns[1:]
+			err = s.addRunFiles(ctx, planned)
 		case s.building != nil:
 			err = s.proposeCommand(ctx)
 		case len(s.inFlight) > 0:

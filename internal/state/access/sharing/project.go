@@ -77,6 +77,10 @@ func (m *mutation) publishStage(stage *pb.ProjectStage) (*pb.SharingResult, erro
 		if collection.Owner != m.command.User {
 			return nil, errcode.New(errcode.Denied, "only the owner of collection %q adds its files to a project", collection.Name)
 		}
+		if collection.Unpublished && stage.Mirroring.GetIsUpdate() {
+			// The update may have mirrored the emptied index.
+			return &pb.SharingResult{IsStageOutdated: true}, nil
+		}
 		if !slices.Contains(project.CollectionIds, id) {
 			project.CollectionIds = append(project.CollectionIds, id)
 		}
@@ -84,14 +88,17 @@ func (m *mutation) publishStage(stage *pb.ProjectStage) (*pb.SharingResult, erro
 	if count := len(project.CollectionIds); count > maxProjectCollectionCount {
 		return nil, errcode.New(errcode.Invalid, "project %q would draw on %d collections, expected at most %d", project.Name, count, maxProjectCollectionCount)
 	}
+	if isOutdated, err := m.isStageOutdated(project, stage); err != nil || isOutdated {
+		return &pb.SharingResult{IsStageOutdated: true}, err
+	}
 	for _, position := range stage.Positions {
 		project.Positions = MergePosition(project.Positions, position)
 	}
-	if err := m.appendItemChange(project, &pb.ProjectItemChange{StageId: stage.Id}); err != nil {
+	if err := m.appendItemChange(project, newStageChange(stage)); err != nil {
 		return nil, err
 	}
 	result, err := m.saveProject(project, m.newAdditionRecord(stage))
-	result.FileCount = stage.FileCount
+	result.FileCount, result.ItemCounts = stage.FileCount, stage.Mirroring.GetCounts()
 	return result, err
 }
 
@@ -100,6 +107,9 @@ func (m *mutation) newAdditionRecord(stage *pb.ProjectStage) *pb.AuditRecord {
 	if m.entry.Version >= version.Hashed {
 		record.StageId, record.Paths = stage.Id, stage.Paths[:min(len(stage.Paths), MaxHistoryPathCount)]
 		record.OmittedPathCount += uint64(len(stage.Paths) - len(record.Paths))
+	}
+	if stage.Mirroring.GetIsUpdate() {
+		record.Action = "update"
 	}
 	return record
 }

@@ -1,0 +1,297 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+const (
+	// maxLinkBatchCount is the number of links that an agent resolves in one call.
+	maxLinkBatchCount = 4096
+	// stagedVersion is the version of the items of a stage that is being checked.
+	stagedVersion = math.MaxUint64
+)
+
+// stagedVisibility shows a project as it will be once a stage is published.
+type stagedVisibility struct {
+	index.Visibility
+	stageID uint64
+}
+
+func (v stagedVisibility) GetItemVersion(stageID, collectionID uint64, path []byte) uint64 {
+	if stageID == v.stageID {
+		return stagedVersion
+	}
+	return v.Visibility.GetItemVersion(stageID, collectionID, path)
+}
+
+// needsLinkCheck is false for a unary call, whose client cannot choose a policy.
+func (c *itemChange) needsLinkCheck() bool {
+	options := c.message.Mirroring
+	needsNoAgent := options.GetSkipsScan() && options.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_LINK
+	return c.progress != nil && !needsNoAgent &&
+		slices.ContainsFunc(c.selectors, func(selected *selector) bool { return selected.hasLinks })
+}
+
+// checkLinks applies the request's policy to the links whose targets the staged project lacks.
+func (c *itemChange) checkLinks(ctx context.Context) error {
+	if c.needsLinkCheck() {
+		c.visibility = stagedVisibility{c.visibility, c.stage.staged.Id}
+		for _, name := range slices.Sorted(maps.Keys(c.sources)) {
+			checker := linkChecker{itemSource: c.sources[name], completeDirectories: subtrees{}}
+			if err := checker.checkCollection(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	if c.mirroring.IsUpdate && c.stage.staged.OmittedPathCount == 0 {
+		c.selectors = slices.DeleteFunc(c.selectors, func(selected *selector) bool { return !selected.hasChanges })
+	}
+	return nil
+}
+
+// linkChecker checks the links of one collection.
+type linkChecker struct {
+	*itemSource
+	// pendingRoots are the subtrees whose links remain to be listed.
+	pendingRoots [][]byte
+	// batch holds the links to resolve next.
+	batch      []*pb.FileVersion
+	batchBytes int
+	// completeDirectories holds the targets whose entries the project has.
+	completeDirectories subtrees
+}
+
+// waitForStage makes the local replica hold all that has been staged.
+func (c *itemChange) waitForStage(ctx context.Context) error {
+	if err := c.stage.finishCommands(ctx); err != nil {
+		return err
+	}
+	for _, position := range c.stage.staged.Positions {
+		if err := c.waitApplied(ctx, position.Group, position.Index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *linkChecker) checkCollection(ctx context.Context) error {
+	for _, selected := range l.selectors {
+		isOutermost := selected.parent == nil || !selected.parent.isCovered()
+		if selected.collectionName == l.collection.Name && selected.hasLinks && isOutermost {
+			l.pendingRoots = append(l.pendingRoots, selected.path)
+		}
+	}
+	for len(l.pendingRoots) > 0 {
+		roots := l.pendingRoots
+		l.pendingRoots = nil
+		if err := l.waitForStage(ctx); err != nil {
+			return err
+		}
+		for _, root := range roots {
+			if err := l.listLinks(ctx, root); err != nil {
+				return err
+			}
+		}
+		if err := l.checkBatch(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *linkChecker) listLinks(ctx context.Context, root []byte) (err error) {
+	items, err := l.openItems(root)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, items.Close()) }()
+	for path := range names.WalkSubtree(items, root, nil) {
+		l.progress.addWork()
+		item, err := items.GetFile()
+		if err != nil {
+			return err
+		}
+		if item.Type != pb.EntryType_ENTRY_TYPE_SYMLINK || items.GetVersion() != stagedVersion && !l.rechecksLink(item) {
+			continue
+		}
+		l.batch, l.batchBytes = append(l.batch, item), l.batchBytes+len(path)
+		if len(l.batch) == maxLinkBatchCount || l.batchBytes >= maxScanPathBytes {
+			if err := l.checkBatch(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// rechecksLink reports whether a link that an earlier version pinned is checked too. It must still be current.
+func (l *linkChecker) rechecksLink(link *pb.FileVersion) bool {
+	kind, _, _ := l.pathRules.GetRule(link.Path)
+	currentHash, _ := l.entries.FindHash(link.Path) // Close reports a failed read.
+	return l.checksAllLinks && kind != pb.PathRuleKind_PATH_RULE_KIND_FIXED && bytes.Equal(currentHash, link.Hash)
+}
+
+// resolveLinks returns one result for each of links, or none if the policy allows that.
+func (l *linkChecker) resolveLinks(ctx context.Context, links []*pb.FileVersion) ([]*pb.ScanProgress, error) {
+	message := &pb.ScanRequest{CollectionId: l.collection.Id}
+	for _, link := range links {
+		message.Paths = append(message.Paths, link.Path)
+	}
+	results, err := l.callAgent(ctx, l.collection, pb.ScanningClient.ResolveLinks, message,
+		"resolve its symbolic links (--links keep pins links unchecked)")
+	switch {
+	case err != nil && l.message.Mirroring.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_LINK:
+		return nil, ctx.Err()
+	case errors.Is(err, errOldAgent):
+		_ = l.addRefusal(links[0].Path, errcode.Unavailable, "nothing was changed, because agent %s@%s cannot check "+
+			"symbolic links: upgrade it, or pass --links keep", l.collection.AgentName, l.collection.AgentSite)
+		return nil, errRefused
+	case err != nil:
+		return nil, err
+	case len(results) != len(links):
+		return nil, errcode.New(errcode.Other, "the agent resolved %d links, expected %d", len(results), len(links))
+	}
+	return results, nil
+}
+
+func (l *linkChecker) checkBatch(ctx context.Context) (err error) {
+	links := l.batch
+	if len(links) == 0 {
+		return nil
+	}
+	l.batch, l.batchBytes = nil, 0
+	results, err := l.resolveLinks(ctx, links)
+	if err != nil {
+		return err
+	}
+	if err := l.waitForStage(ctx); err != nil {
+		return err
+	}
+	// linksByTarget holds the targets to pin, each with a link that needs it.
+	linksByTarget := map[string][]byte{}
+	for i, result := range results {
+		if err := l.checkLink(links[i], result.Link, linksByTarget); err != nil {
+			return err
+		}
+	}
+	return l.pinTargets(ctx, linksByTarget)
+}
+
+func (l *linkChecker) reportUnresolved(path []byte, reason string) {
+	l.mirroring.Counts.UnresolvedLinkCount++
+	l.progress.addWarning(l.getProjectPath(path), "only the symbolic link is shared, because %s", reason)
+}
+
+func (l *linkChecker) checkLink(link *pb.FileVersion, resolved *pb.ResolvedLink, linksByTarget map[string][]byte) error {
+	policy := l.message.Mirroring.GetLinkPolicy()
+	isCurrent := bytes.Equal(resolved.GetHash(), link.Hash)
+	if isCurrent && resolved.UnresolvedReason != "" {
+		l.reportUnresolved(link.Path, resolved.UnresolvedReason)
+	}
+	if policy == pb.LinkPolicy_LINK_POLICY_PIN_LINK {
+		return nil
+	}
+	if !isCurrent {
+		return l.addRefusal(link.Path, errcode.Other, "nothing was changed, because this version of the symbolic link is "+
+			"no longer at its origin, so its target is unknown: --links keep pins links unchecked")
+	}
+	for _, target := range resolved.Targets {
+		if err := names.ValidatePrefix(target); err != nil {
+			return err
+		}
+		isComplete, err := l.hasTarget(target)
+		kind, _, _ := l.pathRules.GetRule(target)
+		switch {
+		case err != nil:
+			return err
+		case isComplete:
+		case kind == pb.PathRuleKind_PATH_RULE_KIND_REMOVED:
+			return l.addRefusal(link.Path, errcode.Other, "nothing was changed, because this symbolic link leads to %q, which "+
+				"was removed from the project: add that by its own name, or pass --links keep", l.getProjectPath(target))
+		case policy == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT:
+			linksByTarget[string(target)] = link.Path
+		default:
+			return l.addRefusal(link.Path, errcode.Other, "nothing was changed, because this symbolic link leads to %q, which "+
+				"is not in the project: --links content adds the targets, and --links keep only the links", l.getProjectPath(target))
+		}
+	}
+	return nil
+}
+
+// hasTarget reports whether the staged project has target, with each current entry beneath it that was not removed.
+func (l *linkChecker) hasTarget(target []byte) (hasTarget bool, err error) {
+	l.progress.addWork()
+	if l.completeDirectories[string(target)] {
+		return true, nil
+	}
+	items, err := l.openItems(target)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, items.Close()) }()
+	for range names.WalkSubtree(items, target, nil) {
+		hasTarget = true
+		break
+	}
+	if !hasTarget || selectsDurableVersions(l.message) {
+		return hasTarget, nil
+	}
+	isDirectory := false
+	for path := range names.WalkSubtree(l.entries, target, nil) {
+		l.progress.addWork()
+		isDirectory = len(path) > len(target)
+		kind, root, _ := l.pathRules.GetRule(path)
+		if l.entries.IsParent() || kind == pb.PathRuleKind_PATH_RULE_KIND_REMOVED && len(root) > len(target) {
+			continue
+		}
+		if hash, err := items.FindHash(path); hash == nil {
+			return false, err
+		}
+	}
+	if isDirectory {
+		l.completeDirectories[string(target)] = true
+	}
+	return true, nil
+}
+
+// pinTargets adds the targets as if the request had named them. The audit log has their paths.
+func (l *linkChecker) pinTargets(ctx context.Context, linksByTarget map[string][]byte) error {
+	targets := newSubtrees(slices.Collect(maps.Keys(linksByTarget)))
+	record := &pb.AuditRecord{
+		User: l.caller.GetAddress(), Action: "add", Name: l.resolved.Name, IsProject: true,
+		StageId: l.stage.staged.Id, Site: l.runtime.Principal.Site,
+	}
+	for _, target := range slices.Sorted(maps.Keys(targets)) {
+		selected := &selector{collectionName: l.collection.Name, path: []byte(target)}
+		if root, _ := targets.findRoot(selected.path); len(root) < len(target) {
+			continue
+		}
+		if err := l.stageSelector(ctx, selected, false); err != nil {
+			return err
+		}
+		if !selected.isMatched {
+			l.reportUnresolved(linksByTarget[target], "its target is not published")
+			continue
+		}
+		if selected.hasLinks && selected.hasChanges {
+			l.pendingRoots = append(l.pendingRoots, selected.path)
+		}
+		l.stage.staged.FileCount += selected.fileCount
+		record.Paths = append(record.Paths, selected.getProjectPath())
+	}
+	l.stage.staged.OmittedPathCount += uint64(len(record.Paths))
+	if len(record.Paths) == 0 || l.message.Mirroring.GetDryRun() {
+		return nil
+	}
+	return l.auditLog.Append(record)
+}

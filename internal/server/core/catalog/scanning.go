@@ -1,0 +1,175 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+)
+
+const (
+	// maxScanPathBytes bounds the paths of a request to an agent. A scan of more covers the whole collection.
+	maxScanPathBytes = 2 << 20
+	// maxConcurrentScanCount bounds the agents that one change calls at a time.
+	maxConcurrentScanCount = 16
+)
+
+var errOldAgent = errors.New("the agent is of federation version 1")
+
+// scanPlan holds the paths whose entries must be current before a change reads them.
+type scanPlan struct {
+	options *pb.MirroringOptions
+	// scans is by collection ID.
+	scans map[uint64]*plannedScan
+}
+
+type plannedScan struct {
+	collection *pb.Collection
+	paths      [][]byte
+	pathBytes  int
+}
+
+func newScanPlan(message *pb.ProjectRequest) *scanPlan {
+	return &scanPlan{options: message.Mirroring, scans: map[uint64]*plannedScan{}}
+}
+
+func (p *scanPlan) addPath(collection *pb.Collection, path []byte) {
+	if p.scans[collection.Id] == nil {
+		p.scans[collection.Id] = &plannedScan{collection: collection}
+	}
+	const fieldBytes = 4
+	scan := p.scans[collection.Id]
+	if scan.pathBytes += len(path) + fieldBytes; scan.pathBytes > maxScanPathBytes {
+		scan.paths, path = scan.paths[:0], nil
+	}
+	scan.paths = append(scan.paths, path)
+}
+
+// runScans makes the local replica hold the planned paths as their file systems had them after the request arrived.
+// Where no agent scans, it only confirms the shard. A response asks the client to publish collections first.
+func (r *request) runScans(ctx context.Context, plan *scanPlan) (*pb.ProjectResponse, error) {
+	var mutex sync.Mutex
+	var unscanned []*pb.Collection
+	var positions []*pb.Position
+	var otherGroups []raftgroup.ID
+	tasks, tasksCtx := errgroup.WithContext(ctx)
+	tasks.SetLimit(maxConcurrentScanCount)
+	for _, id := range slices.Sorted(maps.Keys(plan.scans)) {
+		scan := plan.scans[id]
+		if r.progress == nil || plan.options.GetSkipsScan() || !r.isIndexedByAgent(scan.collection) ||
+			slices.Contains(plan.options.GetPublishedCollectionIds(), id) {
+			otherGroups = append(otherGroups, raftgroup.GetIndexID(scan.collection.Shard))
+			continue
+		}
+		tasks.Go(func() error {
+			position, err := r.scanPaths(tasksCtx, scan, plan.options)
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch {
+			case errors.Is(err, errOldAgent):
+				unscanned = append(unscanned, scan.collection)
+			case err != nil:
+				return err
+			default:
+				positions = append(positions, position)
+			}
+			return nil
+		})
+	}
+	if err := tasks.Wait(); err != nil {
+		return nil, err
+	}
+	if len(unscanned) > 0 {
+		return &pb.ProjectResponse{Project: &pb.Project{}, UnscannedCollections: unscanned}, nil
+	}
+	for _, position := range positions {
+		if err := r.waitApplied(ctx, position.Group, position.Index); err != nil {
+			return nil, err
+		}
+	}
+	return nil, r.confirmGroups(ctx, otherGroups...)
+}
+
+// isIndexedByAgent is false for an unpublished or transferred collection, whose entries no longer change.
+func (s *server) isIndexedByAgent(collection *pb.Collection) bool {
+	publisher, err := membership.GetPublisher(s.replica.GetReader(raftgroup.Access), collection.AgentSite, collection.AgentName)
+	return !collection.Unpublished && (err != nil || publisher.Owner == collection.Owner)
+}
+
+// scanPaths returns the position of the collection's shard that holds the result.
+func (r *request) scanPaths(ctx context.Context, scan *plannedScan, options *pb.MirroringOptions) (*pb.Position, error) {
+	message := &pb.ScanRequest{
+		CollectionId: scan.collection.Id, Paths: scan.paths,
+		FollowsLinks: options.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT,
+	}
+	results, err := r.callAgent(ctx, scan.collection, pb.ScanningClient.ScanPaths, message,
+		"scan it (--no-scan pins the index as it is)")
+	if err != nil {
+		return nil, err
+	}
+	if len(results) != 1 || results[0].Position == nil {
+		return nil, errcode.New(errcode.Other, "the agent sent %d results, expected one position", len(results))
+	}
+	return &pb.Position{Group: raftgroup.GetIndexID(scan.collection.Shard), Index: results[0].Position.Index}, nil
+}
+
+type scanningCall func(
+	pb.ScanningClient, context.Context, *pb.ScanRequest, ...grpc.CallOption,
+) (grpc.ServerStreamingClient[pb.ScanProgress], error)
+
+// callAgent tries each gateway of the collection's agent, and returns the messages that have a result. task
+// completes the explanation of a failure.
+func (r *request) callAgent(
+	ctx context.Context, collection *pb.Collection, call scanningCall, message *pb.ScanRequest, task string,
+) (results []*pb.ScanProgress, err error) {
+	reason := fmt.Sprintf("nothing was changed, because agent %s@%s of collection %q did not %s",
+		collection.AgentName, collection.AgentSite, collection.Name, task)
+	r.progress.setStallReason(reason)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	err = errcode.New(errcode.Unavailable, "site %q has no gateway", collection.AgentSite)
+	for _, target := range transport.GetAgentTargets(r.runtime.Trust.GetSite(collection.AgentSite), collection.AgentName) {
+		connection, dialErr := r.runtime.Dialer.GetConnection(target, "")
+		if dialErr != nil {
+			return nil, dialErr
+		}
+		var stream grpc.ServerStreamingClient[pb.ScanProgress]
+		stream, err = call(pb.NewScanningClient(connection), ctx, message)
+		for results = nil; err == nil && len(results) <= len(message.Paths); {
+			var progress *pb.ScanProgress
+			if progress, err = stream.Recv(); err == nil {
+				r.progress.addWork()
+			}
+			if progress.GetPosition() != nil || progress.GetLink() != nil {
+				results = append(results, progress)
+			}
+		}
+		switch {
+		case err == nil:
+			return nil, errcode.New(errcode.Other, "the agent sent more than %d results", len(message.Paths))
+		case errors.Is(err, io.EOF):
+			r.progress.setStallReason("")
+			return results, nil
+		case status.Code(err) == codes.Unimplemented:
+			return nil, errOldAgent
+		}
+		if err = errcode.New(errcode.Get(err), "%s", transport.GetRPCMessage(err)); errcode.Get(err) != errcode.Unavailable {
+			break
+		}
+	}
+	return nil, errcode.New(errcode.Get(err), "%s: %w", reason, err)
+}

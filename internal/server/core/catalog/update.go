@@ -1,0 +1,167 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+)
+
+// UpdateItems returns a failure as its error, because clients of version 1 ignore the failures of an update.
+func (s *server) UpdateItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	response, err := serveUnary(ctx, s, message, (*request).updateItems, pb.CatalogClient.UpdateItems, principal.RoleUser)
+	if failures := response.GetFailures(); len(failures) > 0 {
+		failure := errcode.FromFailure(failures[0].Failure)
+		return nil, errcode.New(errcode.Get(failure), "%q: %w", failures[0].Path, failure)
+	}
+	return response, err
+}
+
+// updateItems applies the rules of the caller's own published collections.
+func (r *request) updateItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+	if len(message.Paths) > 0 {
+		return nil, errcode.New(errcode.Invalid, "an update has %d paths, expected none: it covers the whole project", len(message.Paths))
+	}
+	// An update that finds no difference publishes nothing, so nothing else would detect a stale project.
+	if err := r.confirmGroups(ctx, raftgroup.Access); err != nil {
+		return nil, err
+	}
+	planned, err := r.beginItemChange(ctx, message, 0)
+	if err != nil {
+		return nil, err
+	}
+	scans := newScanPlan(message)
+	err = planned.visitUpdatedSources(ctx, func(source *itemSource) error { return source.planUpdateScan(ctx, scans) })
+	if err = errors.Join(err, planned.closeSources()); err != nil {
+		return nil, err
+	}
+	if response, err := r.runScans(ctx, scans); response != nil || err != nil {
+		return response, err
+	}
+	return r.runItemChange(ctx, message, func(c *itemChange) error {
+		c.mirroring.IsUpdate = true
+		c.checksAllLinks = message.Mirroring.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT
+		return c.visitUpdatedSources(ctx, func(source *itemSource) error { return source.stageUpdate(ctx) })
+	})
+}
+
+func (c *itemChange) visitUpdatedSources(ctx context.Context, visit func(*itemSource) error) error {
+	for _, collection := range c.resolved.collections {
+		if collection.Owner != c.resolved.User || collection.Unpublished {
+			continue
+		}
+		source, err := c.openSource(ctx, collection)
+		if err != nil {
+			return err
+		}
+		if err := source.inferLegacyRules(); err != nil {
+			return err
+		}
+		if err := visit(source); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// subtrees is a set of paths, each with everything beneath it.
+type subtrees map[string]bool
+
+// findRoot returns the outermost member that path is within.
+func (s subtrees) findRoot(path []byte) (root []byte, found bool) {
+	for ancestor := range names.WalkAncestors(path) {
+		if s[string(ancestor)] {
+			root, found = ancestor, true
+		}
+	}
+	return root, found
+}
+
+func newSubtrees(roots ...[]string) subtrees {
+	set := subtrees{}
+	for _, root := range slices.Concat(roots...) {
+		set[root] = true
+	}
+	return set
+}
+
+// planUpdateScan adds the directories and the named files that an update compares.
+func (s *itemSource) planUpdateScan(ctx context.Context, scans *scanPlan) (err error) {
+	roots := newSubtrees(s.pathRules.ListRoots(pb.PathRuleKind_PATH_RULE_KIND_MIRRORED),
+		s.pathRules.ListRoots(pb.PathRuleKind_PATH_RULE_KIND_LEGACY))
+	for root := range roots {
+		scans.addPath(s.collection, []byte(root))
+	}
+	if roots[""] {
+		return nil
+	}
+	items, err := s.openItems(nil)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, items.Close()) }()
+	for path, found := items.Seek(nil); found && ctx.Err() == nil; {
+		s.progress.addWork()
+		next := names.AppendSuccessor(nil, path)
+		if root, isCovered := roots.findRoot(path); isCovered && len(root) < len(path) {
+			next = names.AppendSubtreeEnd(nil, root)
+		} else if kind, _, _ := s.pathRules.GetRule(path); !isCovered && kind != pb.PathRuleKind_PATH_RULE_KIND_FIXED {
+			scans.addPath(s.collection, bytes.Clone(path))
+		}
+		path, found = items.Seek(next)
+	}
+	return ctx.Err()
+}
+
+func (s *itemSource) stageUpdate(ctx context.Context) error {
+	divergedRoots, err := s.findDivergedLegacyRoots()
+	if err != nil {
+		return err
+	}
+	getPolicy := func(path []byte) mergePolicy {
+		kind, _, _ := s.pathRules.GetRule(path)
+		if kind == pb.PathRuleKind_PATH_RULE_KIND_MIRRORED {
+			return policyMirror
+		}
+		if _, isDiverged := divergedRoots.findRoot(path); isDiverged || kind == pb.PathRuleKind_PATH_RULE_KIND_FIXED {
+			return policyKeep
+		}
+		return policyRefresh
+	}
+	selected := &selector{collectionName: s.collection.Name, isMatched: true}
+	err = s.mergeItems(ctx, selected, getPolicy, func(merge *itemMerge) error {
+		for _, run := range listRuns(newSubtrees(s.pathRules.ListRoots(pb.PathRuleKind_PATH_RULE_KIND_MIRRORED))) {
+			if err := merge.addEntries(ctx, run); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if selected.hasChanges || selected.hasLinks {
+		s.selectors = append(s.selectors, selected)
+	}
+	return err
+}
+
+// listRuns returns disjoint runs, in path order, that cover roots. A root and the paths beneath it are two runs,
+// because "a.txt" sorts between "a" and "a/b".
+func listRuns(roots subtrees) []*pb.IndexRun {
+	if roots[""] {
+		return []*pb.IndexRun{{}}
+	}
+	var runs []*pb.IndexRun
+	for member := range roots {
+		if root, _ := roots.findRoot([]byte(member)); len(root) == len(member) {
+			runs = append(runs, &pb.IndexRun{Prefix: root, End: names.AppendSuccessor(nil, root), Start: root},
+				&pb.IndexRun{Prefix: root, Start: []byte(member + "/")})
+		}
+	}
+	slices.SortFunc(runs, func(a, b *pb.IndexRun) int { return bytes.Compare(a.Start, b.Start) })
+	return runs
+}
