@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/fetch"
@@ -45,6 +46,11 @@ type FetchOptions struct {
 	// if set, selects one by its ID.
 	At         time.Time
 	SnapshotID uint64
+	// Paths, unless it is empty, selects files and subtrees of the target by their full paths in its name.
+	// Each one that is absent fails.
+	Paths []string
+	// MatchesPath, if set, selects files and symbolic links by their full paths. It must select at least one.
+	MatchesPath func(path string) bool
 	// Overwrite replaces existing entries that differ, a directory with everything in it, and corrects
 	// modes and modification times.
 	Overwrite bool
@@ -109,6 +115,10 @@ func (c *Client) Fetch(ctx context.Context, target Target, outputDirectory strin
 	if err != nil {
 		return FetchResult{}, err
 	}
+	subset, err := options.getSubset(target)
+	if err != nil {
+		return FetchResult{}, err
+	}
 	counters, failures := &fetch.Counters{}, &failureSummary{report: options.ReportFailure}
 	if options.ReportProgress != nil {
 		defer timing.RepeatInBackground(progressInterval, func() { options.ReportProgress(toFetchResult(counters)) })()
@@ -122,7 +132,7 @@ func (c *Client) Fetch(ctx context.Context, target Target, outputDirectory strin
 				options.ReportWarning(FileFailure{Path: string(path), Err: err})
 			}
 		},
-		PreserveModes: options.PreserveModes,
+		Subset: subset, PreserveModes: options.PreserveModes,
 		ReportRecheck: func(cause error) {
 			failures.count = 0
 			if options.ReportRecheck != nil {
@@ -136,6 +146,44 @@ func (c *Client) Fetch(ctx context.Context, target Target, outputDirectory strin
 		},
 	})
 	return toFetchResult(counters), failures.getError(err)
+}
+
+func (o *FetchOptions) getSubset(target Target) (subset fetch.Subset, err error) {
+	subset.MatchesPath = o.MatchesPath
+	paths := make([][]byte, len(o.Paths))
+	for i, path := range o.Paths {
+		if paths[i], err = names.CleanPath(path); err != nil {
+			return subset, err
+		}
+	}
+	if len(paths) > 0 {
+		subset.Selection, err = names.NewSelection([]byte(target.Path), paths)
+	}
+	return subset, err
+}
+
+// PlanFetch passes the files and symbolic links that Fetch would select to visit, and counts them in
+// FileCount and TotalBytes. It reads no content and no output directory.
+func (c *Client) PlanFetch(ctx context.Context, target Target, options FetchOptions, visit func(Entry) error) (result FetchResult, _ error) {
+	subset, err := options.getSubset(target)
+	if err != nil {
+		return result, err
+	}
+	filter, failures := subset.NewFilter(), &failureSummary{report: options.ReportFailure}
+	listOptions := ListOptions{Recursive: true, Linearizable: true, At: options.At, SnapshotID: options.SnapshotID}
+	for entry, err := range c.List(ctx, target, listOptions) {
+		isDirectory := entry.Type == TypeDirectory
+		if err == nil && filter.SelectPath([]byte(entry.Path), isDirectory) && !isDirectory {
+			result.FileCount, result.TotalBytes = result.FileCount+1, result.TotalBytes+entry.Size
+			err = visit(entry)
+		}
+		if err != nil {
+			return result, err
+		}
+	}
+	err = filter.EndListing(failures.addFailure)
+	result.FailedCount = failures.count
+	return result, failures.getError(err)
 }
 
 // File is one version of a file. Every read of it returns that version or an error, whatever has

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
@@ -36,6 +37,7 @@ type DirectoryRequest struct {
 	Source          Source
 	OutputDirectory string
 	Overwrite       bool
+	Subset          Subset
 	// PreserveModes ignores the umask, which otherwise applies to the entries of a project.
 	PreserveModes bool
 	Counters      *Counters
@@ -58,6 +60,7 @@ type directoryFetch struct {
 	request   DirectoryRequest
 	output    *destination.Root
 	tree      *destination.Tree
+	filter    *SubsetFilter
 	isAborted func() bool
 	// suspectsUpdate is set after a failure that a project update may have caused.
 	suspectsUpdate atomic.Bool
@@ -79,13 +82,15 @@ type directoryFetch struct {
 func (e *Engine) FetchDirectory(ctx context.Context, request DirectoryRequest) (err error) {
 	var output *destination.Root
 	var fallbackOnce sync.Once
-	progress := &watchdog.Clock{}
+	progress, query := &watchdog.Clock{}, proto.CloneOf(request.Query)
+	query.SelectedPaths = request.Subset.getRequestPaths()
 	for recheckCount := 0; ; recheckCount++ {
 		d := &directoryFetch{
 			transfer: &transfer{
-				Engine: e, query: request.Query, source: request.Source, counters: request.Counters, progress: progress,
+				Engine: e, query: query, source: request.Source, counters: request.Counters, progress: progress,
 			},
-			request: request, output: output, active: semaphore.NewWeighted(maxActiveWeight),
+			request: request, output: output, filter: request.Subset.NewFilter(),
+			active: semaphore.NewWeighted(maxActiveWeight),
 		}
 		if request.ReportFallback != nil {
 			d.reportFallback = func(err error) { fallbackOnce.Do(func() { request.ReportFallback(err) }) }
@@ -124,6 +129,9 @@ func (d *directoryFetch) fetchVersion(ctx context.Context) error {
 	err := d.listPages(ctx, d.timeout, &pb.ResolveFetchRequest{IncludeParentDirectories: true},
 		func(page *pb.FetchPage) error { return d.addPage(ctx, page) })
 	if err == nil {
+		err = d.filter.EndListing(d.reportPathFailure)
+	}
+	if err == nil {
 		d.next.isLast = true
 		err = d.openTree(ctx)
 	}
@@ -150,7 +158,7 @@ func (d *directoryFetch) fetchVersion(ctx context.Context) error {
 	return err
 }
 
-// openTree opens the output directory at the first page.
+// openTree opens the output directory at the first entry.
 func (d *directoryFetch) openTree(ctx context.Context) (err error) {
 	isProject := d.pin.IsProject()
 	if d.output == nil {
@@ -160,7 +168,9 @@ func (d *directoryFetch) openTree(ctx context.Context) (err error) {
 		})
 	}
 	if err == nil && d.tree == nil {
-		options := destination.TreeOptions{Path: d.query.GetPath(), ReportFailure: d.reportPathFailure}
+		options := destination.TreeOptions{
+			Path: d.query.GetPath(), IsFiltered: d.filter.isFiltered(), ReportFailure: d.reportPathFailure,
+		}
 		if isProject {
 			options.ReportLeftover = d.request.ReportLeftover
 		}
@@ -186,11 +196,15 @@ func indexPage(page *pb.FetchPage) (map[uint64]*pb.Collection, map[uint64]*pb.St
 }
 
 func (d *directoryFetch) addPage(ctx context.Context, page *pb.FetchPage) error {
+	entries := d.filter.selectEntries(page.GetEntries())
+	if len(entries) == 0 {
+		return nil
+	}
 	if err := d.openTree(ctx); err != nil {
 		return err
 	}
 	collections, stripes := indexPage(page)
-	for _, entry := range page.GetEntries() {
+	for _, entry := range entries {
 		if !d.checkSnapshotEntry(entry) {
 			continue
 		}

@@ -94,6 +94,7 @@ func TestOutputDirectory(t *testing.T) {
 		"shared-locks": testSharedLocks, "local-locks": testLocalLocks, "power-loss": testPowerLoss,
 		"lost-writeback": testLostWriteback, "failed-sync": testFailedSync, "full": testFullDestination,
 		"folded-case": testFoldedCase, "modes": testModes, "types": testTypeChanges, "overtaken": testOvertaken,
+		"subset": testSubset,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -322,4 +323,45 @@ func testOvertaken(t *testing.T, s *session) {
 	require.Contains(t, string(s.fetchProject(0, output).Stderr), s.collection+"/kept")
 	require.NoError(t, os.Remove(filepath.Join(output, s.collection, "kept")))
 	s.requireFetched(output)
+}
+
+func testSubset(t *testing.T, s *session) {
+	s.shareFiles(map[string][]byte{"a/x.csv": {1}, "a/y": {2}, "a.b/x.csv": {3}, "b/c/y": {4}, "z": {5}}, func() {
+		require.NoError(t, os.Chmod(filepath.Join(s.directory, "b"), 0o700))
+	})
+	listPath := filepath.Join(t.TempDir(), "list")
+	require.NoError(t, os.WriteFile(listPath, []byte("subset/b/c\nsubset/a/x.csv\nsubset/absent\n"), 0o600))
+	for _, test := range []struct {
+		flags        []string
+		expectedCode int
+		expected     string
+	}{
+		{[]string{"--files-from", listPath}, 3, "subset/a/x.csv\nsubset/b/c/y\n"},
+		{[]string{"--name", "*.csv"}, 0, "subset/a.b/x.csv\nsubset/a/x.csv\n"},
+		{[]string{"--name", "y", "--files-from", listPath}, 3, "subset/b/c/y\n"},
+		{[]string{"--name", "absent"}, 3, ""},
+	} {
+		output := t.TempDir()
+		plan := s.fetchProject(test.expectedCode, output+"/dry", append(test.flags, "--dry-run")...)
+		require.Equal(t, test.expected, string(plan.Stdout))
+		s.fetchProject(test.expectedCode, output, test.flags...)
+		var expected, actual []string
+		for _, path := range strings.Fields(test.expected) {
+			for ; path != "."; path = filepath.Dir(path) {
+				expected = append(expected, path)
+			}
+		}
+		require.NoError(t, fs.WalkDir(os.DirFS(output), ".", func(path string, entry fs.DirEntry, err error) error {
+			if path == "subset/b" {
+				info, err := entry.Info()
+				require.NoError(t, err)
+				require.Equal(t, fs.FileMode(0o700), info.Mode().Perm())
+			}
+			actual = append(actual, path)
+			return err
+		}))
+		slices.Sort(expected)
+		require.ElementsMatch(t, slices.Compact(expected), actual[1:], test.flags)
+	}
+	s.RequireExit(t, 2, s.reader, "fetch", s.project+":subset/a", t.TempDir(), "--files-from", listPath)
 }

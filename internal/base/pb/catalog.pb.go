@@ -895,7 +895,10 @@ type ResolveFetchRequest struct {
 	// In a project, a collection's root has the path COLLECTION and sorts as "COLLECTION/".
 	IncludeParentDirectories bool `protobuf:"varint,60,opt,name=include_parent_directories,json=includeParentDirectories,proto3" json:"include_parent_directories,omitempty"`
 	// The version of the earlier pages. The call fails with DATA_LOSS once the project has another.
-	Version       *ListingVersion `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
+	Version *ListingVersion `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
+	// If set, only these files and subtrees within path, and their ancestors. Absent ones are no error.
+	// Cores of version 1 ignore it.
+	SelectedPaths [][]byte `protobuf:"bytes,71,rep,name=selected_paths,json=selectedPaths,proto3" json:"selected_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,6 +978,13 @@ func (x *ResolveFetchRequest) GetIncludeParentDirectories() bool {
 func (x *ResolveFetchRequest) GetVersion() *ListingVersion {
 	if x != nil {
 		return x.Version
+	}
+	return nil
+}
+
+func (x *ResolveFetchRequest) GetSelectedPaths() [][]byte {
+	if x != nil {
+		return x.SelectedPaths
 	}
 	return nil
 }
@@ -1659,7 +1669,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12!\n" +
 	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\x125\n" +
-	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\x9e\x02\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xc5\x02\n" +
 	"\x13ResolveFetchRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1f\n" +
@@ -1669,7 +1679,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vsnapshot_id\x182 \x01(\x04H\x00R\n" +
 	"snapshotId\x88\x01\x01\x12<\n" +
 	"\x1ainclude_parent_directories\x18< \x01(\bR\x18includeParentDirectories\x125\n" +
-	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversionB\x0e\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\x12%\n" +
+	"\x0eselected_paths\x18G \x03(\fR\rselectedPathsB\x0e\n" +
 	"\f_snapshot_id\"\xcf\x02\n" +
 	"\tFetchPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x129\n" +

@@ -1,6 +1,8 @@
 package researcher
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -20,8 +22,27 @@ func addSourceFlags(subcommand *cobra.Command, source *client.Source) {
 
 func (c commands) newFetchCommand() *cobra.Command {
 	var options client.FetchOptions
-	fetch := c.newTargetCommand("fetch NAME:PATH OUTPUT_DIR", "Download verified files; again, resume", 2,
+	var conditions filter
+	var listPath string
+	var isDryRun bool
+	var fetch *cobra.Command
+	fetch = c.newTargetCommand("fetch NAME:PATH OUTPUT_DIR", "Download verified files; again, resume", 2,
 		func(ctx context.Context, user *client.Client, target client.Target, rest []string) error {
+			err := conditions.validateConditions()
+			if err == nil && fetch.Flags().Changed("files-from") {
+				options.Paths, err = command.ReadOperands(nil, listPath)
+			}
+			if err != nil {
+				return err
+			}
+			if fetch.Flags().Changed("name") {
+				options.MatchesPath = func(path string) bool {
+					return conditions.namePattern != "" && conditions.matchesEntry(client.Entry{Path: path})
+				}
+			}
+			if isDryRun {
+				return c.printFetchPlan(ctx, user, target, options)
+			}
 			progress := c.startProgress("fetch")
 			options.ReportFailure, options.ReportWarning = progress.messages.printFailure, progress.messages.printWarning
 			options.ReportFallback = func(err error) { progress.messages.PrintMessage("Reading durable copies instead of %v", err) }
@@ -52,7 +73,31 @@ func (c commands) newFetchCommand() *cobra.Command {
 	addSnapshotFlags(fetch, &options.At, &options.SnapshotID)
 	fetch.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace existing entries that differ, also a directory with its contents")
 	fetch.Flags().BoolVar(&options.PreserveModes, "preserve-modes", false, "ignore the umask, which otherwise applies to a project's files")
-	return fetch
+	fetch.Flags().StringVar(&conditions.namePattern, "name", "", "only files that match `GLOB`, as for find")
+	fetch.Flags().BoolVar(&isDryRun, "dry-run", false, "list and count the selected files, and write nothing")
+	return command.AddFilesFromFlag(fetch, &listPath)
+}
+
+// printFetchPlan prints the selected paths, or with --json only their totals.
+func (c commands) printFetchPlan(ctx context.Context, user *client.Client, target client.Target, options client.FetchOptions) error {
+	options.ReportFailure = c.printFailure
+	output := bufio.NewWriter(c.Stdout)
+	result, err := user.PlanFetch(ctx, target, options, func(entry client.Entry) (err error) {
+		if !c.JSON {
+			_, err = fmt.Fprintln(output, command.QuotePath(entry.Path))
+		}
+		return err
+	})
+	err = cmp.Or(err, output.Flush())
+	if c.JSON {
+		return c.printOutcome(err, result.FailedCount > 0, map[string]any{
+			"file_count": result.FileCount, "total_bytes": result.TotalBytes, "failed_count": result.FailedCount,
+		}, "")
+	}
+	if err == nil {
+		c.PrintMessage("Would fetch %s, %s", formatCount(result.FileCount, "file"), humanize.IBytes(result.TotalBytes))
+	}
+	return err
 }
 
 func (c commands) newCatCommand() *cobra.Command {

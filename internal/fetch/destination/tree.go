@@ -127,7 +127,7 @@ func (t *Tree) popDirectory() {
 func (t *Tree) adoptTop(version *pb.FileVersion) {
 	top, current := t.topNode, t.top.info.Mode()
 	top.version = version
-	isReplaced := t.options.Overwrite && len(t.treeOptions.Path) == 0
+	isReplaced := t.options.Overwrite && len(t.treeOptions.Path) == 0 && !t.treeOptions.IsFiltered
 	isDedicated := t.wasEmpty || isReplaced || addOwnerBits(current.Perm()) == addOwnerBits(top.getIndexedMode())
 	if isDedicated && current&fs.ModeSticky == 0 && top.restrictMode(t.top) == nil {
 		return

@@ -19,12 +19,12 @@ func (s *server) ResolveFetch(message *pb.ResolveFetchRequest, stream grpc.Serve
 
 func (r *request) resolveFetch(ctx context.Context, message *pb.ResolveFetchRequest, send func(*pb.FetchPage) error) error {
 	listing := &query{path: message.Path, startAfter: message.StartAfter, recursive: true, includeExtents: true, atNanos: message.AtNs}
-	listing.includeParents = message.IncludeParentDirectories
+	listing.includeParents, listing.selectedPaths = message.IncludeParentDirectories, message.SelectedPaths
 	listing.version, listing.snapshotID = message.Version, message.SnapshotId
 	isAudited, lowestKeyID := false, uint64(math.MaxUint64)
 	return r.scanPages(ctx, message.Name, &pb.Consistency{Linearizable: true}, listing, func(resolved *resolution, _ []raftgroup.ID, result *page) error {
 		if !isAudited {
-			if err := r.recordRead(resolved, &pb.AuditRecord{Action: "fetch", Paths: getFetchedPaths(resolved, message.Path)}); err != nil {
+			if err := r.recordRead(resolved, &pb.AuditRecord{Action: "fetch", Paths: getFetchedPaths(resolved, message)}); err != nil {
 				return err
 			}
 			isAudited = true
@@ -45,10 +45,15 @@ func (r *request) resolveFetch(ctx context.Context, message *pb.ResolveFetchRequ
 }
 
 // getFetchedPaths names each collection of a whole project, so that its owner sees the fetch.
-func getFetchedPaths(resolved *resolution, path []byte) [][]byte {
-	var paths [][]byte
-	for _, collection := range resolved.selectCollections(path) {
-		paths = append(paths, resolved.toNamePath(collection, resolved.toCollectionPath(path)))
+func getFetchedPaths(resolved *resolution, message *pb.ResolveFetchRequest) (paths [][]byte) {
+	requestedPaths := message.SelectedPaths
+	if len(requestedPaths) == 0 {
+		requestedPaths = [][]byte{message.Path}
+	}
+	for _, path := range requestedPaths {
+		for _, collection := range resolved.selectCollections(path) {
+			paths = append(paths, resolved.toNamePath(collection, resolved.toCollectionPath(path)))
+		}
 	}
 	return paths
 }

@@ -39,6 +39,8 @@ type query struct {
 	// atNanos and snapshotID are those of pb.ResolveFetchRequest. A page needs snapshotID if either is set.
 	atNanos    int64
 	snapshotID *uint64
+	// selectedPaths is pb.ResolveFetchRequest.selected_paths.
+	selectedPaths [][]byte
 	// maxPathCount is maxPagePathCount if it is 0.
 	maxPathCount int
 	// version is that of the earlier pages, and nil before the first.
@@ -126,7 +128,11 @@ func (p *page) appendRun(resolved *resolution, collection *pb.Collection, join *
 		return false, nil
 	}
 	query := join.query
-	for path := range names.WalkSubtree(join, resolved.toCollectionPath(query.path), start) {
+	cursor, err := query.filterCursor(resolved, collection, join)
+	if err != nil {
+		return false, err
+	}
+	for path := range names.WalkSubtree(cursor, resolved.toCollectionPath(query.path), start) {
 		if !query.recursive {
 			if directory := findChildDirectory(query.path, resolved.toNamePath(collection, path)); directory != nil {
 				entry, err := join.describeDirectory(resolved, directory[:len(directory)-1])
@@ -163,6 +169,25 @@ func (p *page) appendRun(resolved *resolution, collection *pb.Collection, join *
 		}
 	}
 	return false, nil
+}
+
+// filterCursor restricts cursor, which is over collection, to q.selectedPaths.
+func (q *query) filterCursor(resolved *resolution, collection *pb.Collection, cursor names.PathCursor) (names.PathCursor, error) {
+	if len(q.selectedPaths) == 0 {
+		return cursor, nil
+	}
+	root := resolved.toNamePath(collection, nil)
+	var paths [][]byte
+	for _, path := range q.selectedPaths {
+		if len(path) == 0 || names.IsWithin(path, root) {
+			paths = append(paths, resolved.toCollectionPath(path))
+		}
+	}
+	selection, err := names.NewSelection(resolved.toCollectionPath(q.path), paths)
+	if err != nil {
+		return nil, err
+	}
+	return selection.FilterCursor(cursor), nil
 }
 
 func (p *page) finishPath(query *query, resumeAfter []byte, added []*pb.Entry) {
@@ -248,6 +273,9 @@ func (r *request) scanPages(ctx context.Context, name string, consistency *pb.Co
 func (r *request) explainAbsence(resolved *resolution, absent *query) error {
 	if err := r.checkStaleness(); err != nil {
 		return err
+	}
+	if len(absent.selectedPaths) > 0 {
+		return nil
 	}
 	target := resolved.Name + ":" + string(absent.path)
 	problem := "is no longer published"

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -55,4 +56,17 @@ func TestListingIsOfOneProjectVersion(t *testing.T) {
 
 	_, err = f.resolveFetch(bob, &pb.ResolveFetchRequest{Name: "study", AtNs: 1})
 	requireCode(t, errcode.Invalid, err)
+}
+
+func TestFetchListsOnlySelectedPaths(t *testing.T) {
+	f := newFixture(t)
+	for _, name := range []string{"data", "data-2", "other"} {
+		id := f.registerCollection(name)
+		f.publishFiles(newFile(id, "a.b", 1), newFile(id, "a/x", 2), newFile(id, "b", 3))
+	}
+	f.shareFiles("study", "data", "data-2", "other")
+	request := &pb.ResolveFetchRequest{Name: "study", SelectedPaths: bytes.Fields([]byte("data/a data-2/b data/absent"))}
+	actual, err := f.resolveFetch(bob, request)
+	require.NoError(t, err)
+	require.Equal(t, []string{"data-2/b=3", "data/a/x=2"}, actual)
 }
