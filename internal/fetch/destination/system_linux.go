@@ -93,10 +93,12 @@ func (f *File) setAttributes(open *os.File, _ *openDirectory, _ string) error {
 // finishPartial reports delayed write errors and sets the attributes. It keeps the lock.
 func (f *File) finishPartial(parent *openDirectory) error {
 	if descriptor := int(f.partial.Fd()); f.partialName == "" {
-		if err := parent.correctMode(descriptor, uint32(f.getMode())); err != nil {
-			return err
+		err := errors.Join(parent.correctMode(descriptor, uint32(f.getMode())), setDescriptorTime(descriptor, f.getModificationTime()))
+		// A FUSE server that sets attributes by path finds none. The next attempt uses a named partial file.
+		if errors.Is(err, unix.ENOENT) {
+			f.tree.platform.lacksUnnamedFiles.Store(true)
 		}
-		return setDescriptorTime(descriptor, f.getModificationTime())
+		return err
 	}
 	// NFS and FUSE write back, and report errors, whenever a descriptor of the file is closed.
 	duplicate, err := unix.FcntlInt(f.partial.Fd(), unix.F_DUPFD_CLOEXEC, 0)
