@@ -30,7 +30,7 @@ type PageID struct {
 // ListPageIDs returns an iterator over the pages of a file of size bytes.
 func ListPageIDs(size uint64) iter.Seq[PageID] {
 	return func(yield func(PageID) bool) {
-		for tier := range getTierCount(size) {
+		for tier := range GetTierCount(size) {
 			for index := range getPageCount(size, tier) {
 				if !yield(PageID{Tier: uint8(tier), Index: index}) {
 					return
@@ -42,11 +42,7 @@ func ListPageIDs(size uint64) iter.Seq[PageID] {
 
 // HasPage reports whether the block tree of a file of size bytes has page id.
 func HasPage(size uint64, id PageID) bool {
-	return int(id.Tier) < getTierCount(size) && id.Index < getPageCount(size, int(id.Tier))
-}
-
-func getTierCount(size uint64) int {
-	return (GetProofSize(size)/HashSize + pageLevelCount - 1) / pageLevelCount
+	return int(id.Tier) < GetTierCount(size) && id.Index < getPageCount(size, int(id.Tier))
 }
 
 func getPageCount(size uint64, tier int) uint64 {
@@ -101,7 +97,7 @@ type treeBuilder struct {
 }
 
 func newTreeBuilder(size uint64, storePage func(PageID, []byte) error) *treeBuilder {
-	tierCount := getTierCount(size)
+	tierCount := GetTierCount(size)
 	return &treeBuilder{size: size, storePage: storePage, pages: make([][]byte, tierCount), nodeCounts: make([]uint64, tierCount)}
 }
 
@@ -142,7 +138,7 @@ type Prover struct {
 
 // NewProver returns a Prover for file. loadPage returns nil for an absent page.
 func NewProver(file *pb.FileVersion, loadPage func(PageID) ([]byte, error)) *Prover {
-	return &Prover{file: file, loadPage: loadPage, cache: make([][2]*subtree, getTierCount(file.GetSize()))}
+	return &Prover{file: file, loadPage: loadPage, cache: make([][2]*subtree, GetTierCount(file.GetSize()))}
 }
 
 // WriteProof fills proof, whose length is GetProofSize, for a block of the file. It returns

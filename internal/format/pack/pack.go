@@ -127,8 +127,8 @@ type Cipher struct {
 	lastBlock uint64
 }
 
-// NewCipher returns the cipher of the record of extent.
-func NewCipher(key Key, extent *pb.Extent) *Cipher {
+// NewAEAD returns AES-256-GCM under key.
+func NewAEAD(key Key) cipher.AEAD {
 	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic(err) // the key has a valid size
@@ -137,7 +137,12 @@ func NewCipher(key Key, extent *pb.Extent) *Cipher {
 	if err != nil {
 		panic(err) // AES has the block size of GCM
 	}
-	return &Cipher{aead: aead, stripeID: extent.GetStripeId(), lastBlock: extent.GetFirstBlock() + extent.GetBlockCount() - 1}
+	return aead
+}
+
+// NewCipher returns the cipher of the record of extent.
+func NewCipher(key Key, extent *pb.Extent) *Cipher {
+	return &Cipher{aead: NewAEAD(key), stripeID: extent.GetStripeId(), lastBlock: extent.GetFirstBlock() + extent.GetBlockCount() - 1}
 }
 
 // getNonce returns blockIndex, three zero bytes, and a byte that is 1 for the record's last segment.

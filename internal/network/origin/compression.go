@@ -1,69 +1,17 @@
 package origin
 
 import (
-	"math"
 	"runtime"
-	"sync"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/time/rate"
-)
 
-const (
-	// The entropy of a segment is estimated from sampleCount samples of sampleSize bytes.
-	sampleCount = 32
-	sampleSize  = 64
-	// maxEntropyBits is the entropy per byte above which compression is not attempted. Samples of
-	// random or compressed data have about 7.9 bits.
-	maxEntropyBits = 7.2
-	// minCompressedSegmentSize is the size in bytes below which a segment fits one packet anyway.
-	minCompressedSegmentSize = sampleCount * sampleSize
+	"github.com/fedstore/fedstore/internal/format/compression"
 )
 
 // matchBudget limits the search for matches to half of the cores. A token is a microsecond of
 // wall time, so the search gets less when it has to wait for a core.
 var matchBudget = rate.NewLimiter(rate.Limit(runtime.GOMAXPROCS(0))*1e6/2, runtime.GOMAXPROCS(0)*1e6/2)
-
-// Pools keep the number of codecs at the number in use, and release them when the node is idle.
-var (
-	encoderPool = sync.Pool{New: func() any {
-		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
-		if err != nil {
-			panic(err) // The options are constant.
-		}
-		return encoder
-	}}
-	decoderPool = sync.Pool{New: func() any {
-		decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(1<<20))
-		if err != nil {
-			panic(err) // The options are constant.
-		}
-		return decoder
-	}}
-)
-
-// isCompressible estimates whether compressing data saves at least a tenth of it.
-func isCompressible(data []byte) bool {
-	if len(data) < minCompressedSegmentSize {
-		return false
-	}
-	var counts [256]int
-	for i := range sampleCount {
-		for _, value := range data[i*(len(data)/sampleCount):][:sampleSize] {
-			counts[value]++
-		}
-	}
-	entropyBits := 0.0
-	for _, count := range counts {
-		if count > 0 {
-			probability := float64(count) / (sampleCount * sampleSize)
-			entropyBits -= probability * math.Log2(probability)
-		}
-	}
-	return entropyBits < maxEntropyBits
-}
 
 // appendCompressed appends a zstd frame. It searches for matches while matchBudget lasts. Huffman
 // coding alone is four times as fast, so a busy agent or a fast link does not wait for the search.
@@ -75,18 +23,5 @@ func appendCompressed(output, data []byte) []byte {
 	defer func() {
 		matchBudget.ReserveN(time.Now(), min(int(time.Since(start).Microseconds()), matchBudget.Burst()))
 	}()
-	return appendMatchedFrame(output, data)
-}
-
-func appendMatchedFrame(output, data []byte) []byte {
-	encoder := encoderPool.Get().(*zstd.Encoder)
-	defer encoderPool.Put(encoder)
-	return encoder.EncodeAll(data, output)
-}
-
-// appendDecompressed fails if the result exceeds the capacity of output.
-func appendDecompressed(output, data []byte) ([]byte, error) {
-	decoder := decoderPool.Get().(*zstd.Decoder)
-	defer decoderPool.Put(decoder)
-	return decoder.DecodeAll(data, output)
+	return compression.AppendCompressed(output, data)
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/compression"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/content/contenttest"
 )
@@ -120,7 +121,7 @@ func TestHuffmanFrameIsValidZstd(t *testing.T) {
 		for range rapid.IntRange(1, 3).Draw(t, "partCount") {
 			expected = append(expected, kinds[rapid.IntRange(0, 2).Draw(t, "kind")][:rapid.IntRange(1, 300_000).Draw(t, "size")]...)
 		}
-		actual, err := appendDecompressed(make([]byte, 0, maxSegmentSize), appendHuffmanFrame(nil, expected))
+		actual, err := compression.AppendDecompressed(make([]byte, 0, maxSegmentSize), appendHuffmanFrame(nil, expected))
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(expected, actual))
 	})
@@ -141,7 +142,7 @@ func TestCompressionRatio(t *testing.T) {
 		require.Less(t, len(encodeResponse(t, splitIntoFiles(source, generateCSV(size), fileSize), source, nil)), size/2)
 		require.Less(t, len(encodeResponse(t, splitIntoFiles(source, generateRandom(size), fileSize), source, nil)), size+size/400)
 	}
-	require.False(t, isCompressible(generateRandom(targetSegmentSize)))
+	require.False(t, compression.IsCompressible(generateRandom(targetSegmentSize)))
 }
 
 func TestTruncatedResponseIsUnavailableAndFailsNoRun(t *testing.T) {
@@ -218,7 +219,7 @@ func BenchmarkWriteResponse(b *testing.B) {
 
 func BenchmarkCodecs(b *testing.B) {
 	data, output := generateCSV(targetSegmentSize), make([]byte, 0, maxSegmentSize)
-	for name, appendFrame := range map[string]func(output, data []byte) []byte{"matches": appendMatchedFrame, "huffman": appendHuffmanFrame} {
+	for name, appendFrame := range map[string]func(output, data []byte) []byte{"matches": compression.AppendCompressed, "huffman": appendHuffmanFrame} {
 		frame := appendFrame(nil, data)
 		b.Run(name+"/encode", func(b *testing.B) {
 			b.SetBytes(targetSegmentSize)
@@ -230,7 +231,7 @@ func BenchmarkCodecs(b *testing.B) {
 		b.Run(name+"/decode", func(b *testing.B) {
 			b.SetBytes(targetSegmentSize)
 			for b.Loop() {
-				_, err := appendDecompressed(output, frame)
+				_, err := compression.AppendDecompressed(output, frame)
 				require.NoError(b, err)
 			}
 		})

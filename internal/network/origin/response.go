@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/format/compression"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
@@ -74,7 +75,7 @@ func (r *responseReader) readSegment(body io.Reader, encoding byte, size uint32)
 	if encoding == encodingZstd {
 		decompressed := segmentPool.Get().(*segmentBuffer)
 		defer segmentPool.Put(decompressed)
-		if records, err = appendDecompressed(decompressed[:0], records); err != nil {
+		if records, err = compression.AppendDecompressed(decompressed[:0], records); err != nil {
 			return errcode.New(errcode.Corrupt, "decompress origin segment of %d bytes: %w", size, err)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/format/compression"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
@@ -181,7 +182,7 @@ func (w *responseWriter) writeSegment(ctx context.Context, plan *segmentPlan) er
 		segment = w.appendPiece(ctx, segment, piece)
 	}
 	call.End()
-	if records := segment[segmentHeaderSize:]; isCompressible(records) {
+	if records := segment[segmentHeaderSize:]; compression.IsCompressible(records) {
 		buffer := segmentPool.Get().(*segmentBuffer)
 		defer segmentPool.Put(buffer)
 		if compressed := appendCompressed(buffer[:segmentHeaderSize], records); len(compressed) < len(segment) {

@@ -1,0 +1,74 @@
+// Package compression compresses pieces of up to 1 MiB with zstd, for transfers and for durable copies.
+package compression
+
+import (
+	"math"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+const (
+	// The entropy of a segment is estimated from sampleCount samples of sampleSize bytes.
+	sampleCount = 32
+	sampleSize  = 64
+	// maxEntropyBits is the entropy per byte above which compression is not attempted. Samples of
+	// random or compressed data have about 7.9 bits.
+	maxEntropyBits = 7.2
+	// minCompressedSegmentSize is the size in bytes below which a segment fits one packet anyway.
+	minCompressedSegmentSize = sampleCount * sampleSize
+)
+
+// Pools keep the number of codecs at the number in use, and release them when the node is idle.
+var (
+	encoderPool = sync.Pool{New: func() any {
+		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
+		if err != nil {
+			panic(err) // The options are constant.
+		}
+		return encoder
+	}}
+	decoderPool = sync.Pool{New: func() any {
+		decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(1<<20))
+		if err != nil {
+			panic(err) // The options are constant.
+		}
+		return decoder
+	}}
+)
+
+// IsCompressible estimates whether compressing data saves at least a tenth of it.
+func IsCompressible(data []byte) bool {
+	if len(data) < minCompressedSegmentSize {
+		return false
+	}
+	var counts [256]int
+	for i := range sampleCount {
+		for _, value := range data[i*(len(data)/sampleCount):][:sampleSize] {
+			counts[value]++
+		}
+	}
+	entropyBits := 0.0
+	for _, count := range counts {
+		if count > 0 {
+			probability := float64(count) / (sampleCount * sampleSize)
+			entropyBits -= probability * math.Log2(probability)
+		}
+	}
+	return entropyBits < maxEntropyBits
+}
+
+// AppendCompressed appends one zstd frame. Its bytes depend only on data and on the library's release.
+func AppendCompressed(output, data []byte) []byte {
+	encoder := encoderPool.Get().(*zstd.Encoder)
+	defer encoderPool.Put(encoder)
+	return encoder.EncodeAll(data, output)
+}
+
+// AppendDecompressed fails if the result exceeds the capacity of output.
+func AppendDecompressed(output, data []byte) ([]byte, error) {
+	decoder := decoderPool.Get().(*zstd.Decoder)
+	defer decoderPool.Put(decoder)
+	return decoder.DecodeAll(data, output)
+}
