@@ -150,6 +150,9 @@ type Entry struct {
 	IsFromBase bool `protobuf:"varint,51,opt,name=is_from_base,json=isFromBase,proto3" json:"is_from_base,omitempty"`
 	// Only with is_for_protect: a project's protect refers to the copy.
 	IsPinned bool `protobuf:"varint,52,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	// Set by ResolveFetch for a copy of format 2. extents then has one element, which names the stripe of the
+	// root and covers all blocks, so that a client of version 1 says to upgrade.
+	Blob *Blob `protobuf:"bytes,130,opt,name=blob,proto3" json:"blob,omitempty"`
 	// The item stays in the manifest of a frozen project or a tag, but cannot be read.
 	IsWithdrawn   bool `protobuf:"varint,90,opt,name=is_withdrawn,json=isWithdrawn,proto3" json:"is_withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -282,6 +285,13 @@ func (x *Entry) GetIsPinned() bool {
 		return x.IsPinned
 	}
 	return false
+}
+
+func (x *Entry) GetBlob() *Blob {
+	if x != nil {
+		return x.Blob
+	}
+	return nil
 }
 
 func (x *Entry) GetIsWithdrawn() bool {
@@ -1599,10 +1609,10 @@ var File_fedstore_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
+	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
 	"\vConsistency\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
-	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\x99\x04\n" +
+	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xc1\x04\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x18\n" +
@@ -1622,7 +1632,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\afailure\x182 \x01(\v2\x14.fedstore.v1.FailureR\afailure\x12 \n" +
 	"\fis_from_base\x183 \x01(\bR\n" +
 	"isFromBase\x12\x1b\n" +
-	"\tis_pinned\x184 \x01(\bR\bisPinned\x12!\n" +
+	"\tis_pinned\x184 \x01(\bR\bisPinned\x12&\n" +
+	"\x04blob\x18\x82\x01 \x01(\v2\x11.fedstore.v1.BlobR\x04blob\x12!\n" +
 	"\fis_withdrawn\x18Z \x01(\bR\visWithdrawn\"`\n" +
 	"\x0eGetNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
@@ -1745,13 +1756,14 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vReadPurpose\x12\x17\n" +
 	"\x13READ_PURPOSE_ORIGIN\x10\x00\x12\x1a\n" +
 	"\x16READ_PURPOSE_FRAGMENTS\x10\x01\x12\x15\n" +
-	"\x11READ_PURPOSE_KEYS\x10\x022\xcf\v\n" +
+	"\x11READ_PURPOSE_KEYS\x10\x022\xa4\f\n" +
 	"\aCatalog\x12=\n" +
 	"\aGetName\x12\x1b.fedstore.v1.GetNameRequest\x1a\x15.fedstore.v1.NameInfo\x12E\n" +
 	"\tListNames\x12\x18.fedstore.v1.Consistency\x1a\x1e.fedstore.v1.ListNamesResponse\x12;\n" +
 	"\x04Stat\x12\x18.fedstore.v1.StatRequest\x1a\x19.fedstore.v1.StatResponse\x129\n" +
 	"\x04List\x12\x18.fedstore.v1.ListRequest\x1a\x15.fedstore.v1.ListPage0\x01\x12J\n" +
-	"\fResolveFetch\x12 .fedstore.v1.ResolveFetchRequest\x1a\x16.fedstore.v1.FetchPage0\x01\x12J\n" +
+	"\fResolveFetch\x12 .fedstore.v1.ResolveFetchRequest\x1a\x16.fedstore.v1.FetchPage0\x01\x12S\n" +
+	"\fLocateRanges\x12 .fedstore.v1.LocateRangesRequest\x1a!.fedstore.v1.LocateRangesResponse\x12J\n" +
 	"\tAuthorize\x12\x1d.fedstore.v1.AuthorizeRequest\x1a\x1e.fedstore.v1.AuthorizeResponse\x12J\n" +
 	"\rCreateProject\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse\x12E\n" +
 	"\bAddItems\x12\x1b.fedstore.v1.ProjectRequest\x1a\x1c.fedstore.v1.ProjectResponse\x12H\n" +
@@ -1783,131 +1795,137 @@ func file_fedstore_v1_catalog_proto_rawDescGZIP() []byte {
 var file_fedstore_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_fedstore_v1_catalog_proto_goTypes = []any{
-	(ReadPurpose)(0),            // 0: fedstore.v1.ReadPurpose
-	(*Consistency)(nil),         // 1: fedstore.v1.Consistency
-	(*Entry)(nil),               // 2: fedstore.v1.Entry
-	(*GetNameRequest)(nil),      // 3: fedstore.v1.GetNameRequest
-	(*NameInfo)(nil),            // 4: fedstore.v1.NameInfo
-	(*ListNamesResponse)(nil),   // 5: fedstore.v1.ListNamesResponse
-	(*StatRequest)(nil),         // 6: fedstore.v1.StatRequest
-	(*StatResponse)(nil),        // 7: fedstore.v1.StatResponse
-	(*StatReply)(nil),           // 8: fedstore.v1.StatReply
-	(*ListingVersion)(nil),      // 9: fedstore.v1.ListingVersion
-	(*ListRequest)(nil),         // 10: fedstore.v1.ListRequest
-	(*ListPage)(nil),            // 11: fedstore.v1.ListPage
-	(*ResolveFetchRequest)(nil), // 12: fedstore.v1.ResolveFetchRequest
-	(*FetchPage)(nil),           // 13: fedstore.v1.FetchPage
-	(*AuthorizeRequest)(nil),    // 14: fedstore.v1.AuthorizeRequest
-	(*AuthorizeResponse)(nil),   // 15: fedstore.v1.AuthorizeResponse
-	(*ProjectRequest)(nil),      // 16: fedstore.v1.ProjectRequest
-	(*ProjectResponse)(nil),     // 17: fedstore.v1.ProjectResponse
-	(*ChangeNameRequest)(nil),   // 18: fedstore.v1.ChangeNameRequest
-	(*ChangeNameResponse)(nil),  // 19: fedstore.v1.ChangeNameResponse
-	nil,                         // 20: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	(*Position)(nil),            // 21: fedstore.v1.Position
-	(*FileVersion)(nil),         // 22: fedstore.v1.FileVersion
-	(*Extent)(nil),              // 23: fedstore.v1.Extent
-	(*Failure)(nil),             // 24: fedstore.v1.Failure
-	(*Project)(nil),             // 25: fedstore.v1.Project
-	(*Collection)(nil),          // 26: fedstore.v1.Collection
-	(*Stripe)(nil),              // 27: fedstore.v1.Stripe
-	(*KeyEpoch)(nil),            // 28: fedstore.v1.KeyEpoch
-	(*Subject)(nil),             // 29: fedstore.v1.Subject
-	(*ProjectPath)(nil),         // 30: fedstore.v1.ProjectPath
-	(*Grant)(nil),               // 31: fedstore.v1.Grant
-	(*MirroringOptions)(nil),    // 32: fedstore.v1.MirroringOptions
-	(*FileFailure)(nil),         // 33: fedstore.v1.FileFailure
-	(*ItemCounts)(nil),          // 34: fedstore.v1.ItemCounts
-	(*ReadAuditRequest)(nil),    // 35: fedstore.v1.ReadAuditRequest
-	(*AuditPage)(nil),           // 36: fedstore.v1.AuditPage
+	(ReadPurpose)(0),             // 0: fedstore.v1.ReadPurpose
+	(*Consistency)(nil),          // 1: fedstore.v1.Consistency
+	(*Entry)(nil),                // 2: fedstore.v1.Entry
+	(*GetNameRequest)(nil),       // 3: fedstore.v1.GetNameRequest
+	(*NameInfo)(nil),             // 4: fedstore.v1.NameInfo
+	(*ListNamesResponse)(nil),    // 5: fedstore.v1.ListNamesResponse
+	(*StatRequest)(nil),          // 6: fedstore.v1.StatRequest
+	(*StatResponse)(nil),         // 7: fedstore.v1.StatResponse
+	(*StatReply)(nil),            // 8: fedstore.v1.StatReply
+	(*ListingVersion)(nil),       // 9: fedstore.v1.ListingVersion
+	(*ListRequest)(nil),          // 10: fedstore.v1.ListRequest
+	(*ListPage)(nil),             // 11: fedstore.v1.ListPage
+	(*ResolveFetchRequest)(nil),  // 12: fedstore.v1.ResolveFetchRequest
+	(*FetchPage)(nil),            // 13: fedstore.v1.FetchPage
+	(*AuthorizeRequest)(nil),     // 14: fedstore.v1.AuthorizeRequest
+	(*AuthorizeResponse)(nil),    // 15: fedstore.v1.AuthorizeResponse
+	(*ProjectRequest)(nil),       // 16: fedstore.v1.ProjectRequest
+	(*ProjectResponse)(nil),      // 17: fedstore.v1.ProjectResponse
+	(*ChangeNameRequest)(nil),    // 18: fedstore.v1.ChangeNameRequest
+	(*ChangeNameResponse)(nil),   // 19: fedstore.v1.ChangeNameResponse
+	nil,                          // 20: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	(*Position)(nil),             // 21: fedstore.v1.Position
+	(*FileVersion)(nil),          // 22: fedstore.v1.FileVersion
+	(*Extent)(nil),               // 23: fedstore.v1.Extent
+	(*Failure)(nil),              // 24: fedstore.v1.Failure
+	(*Blob)(nil),                 // 25: fedstore.v1.Blob
+	(*Project)(nil),              // 26: fedstore.v1.Project
+	(*Collection)(nil),           // 27: fedstore.v1.Collection
+	(*Stripe)(nil),               // 28: fedstore.v1.Stripe
+	(*KeyEpoch)(nil),             // 29: fedstore.v1.KeyEpoch
+	(*Subject)(nil),              // 30: fedstore.v1.Subject
+	(*ProjectPath)(nil),          // 31: fedstore.v1.ProjectPath
+	(*Grant)(nil),                // 32: fedstore.v1.Grant
+	(*MirroringOptions)(nil),     // 33: fedstore.v1.MirroringOptions
+	(*FileFailure)(nil),          // 34: fedstore.v1.FileFailure
+	(*ItemCounts)(nil),           // 35: fedstore.v1.ItemCounts
+	(*LocateRangesRequest)(nil),  // 36: fedstore.v1.LocateRangesRequest
+	(*ReadAuditRequest)(nil),     // 37: fedstore.v1.ReadAuditRequest
+	(*LocateRangesResponse)(nil), // 38: fedstore.v1.LocateRangesResponse
+	(*AuditPage)(nil),            // 39: fedstore.v1.AuditPage
 }
 var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	21, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
 	22, // 1: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
 	23, // 2: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
 	24, // 3: fedstore.v1.Entry.failure:type_name -> fedstore.v1.Failure
-	1,  // 4: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
-	25, // 5: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
-	26, // 6: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
-	26, // 7: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
-	25, // 8: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
-	1,  // 9: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
-	2,  // 10: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
-	7,  // 11: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
-	24, // 12: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
-	1,  // 13: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
-	9,  // 14: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
-	2,  // 15: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
-	9,  // 16: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
-	9,  // 17: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
-	2,  // 18: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
-	26, // 19: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
-	27, // 20: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
-	28, // 21: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
-	28, // 22: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
-	9,  // 23: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
-	29, // 24: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
-	0,  // 25: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
-	22, // 26: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
-	20, // 27: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	27, // 28: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
-	30, // 29: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
-	31, // 30: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	32, // 31: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
-	25, // 32: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	21, // 33: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	33, // 34: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	31, // 35: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
-	33, // 36: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
-	34, // 37: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
-	26, // 38: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
-	21, // 39: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	24, // 40: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 41: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 42: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	6,  // 43: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	10, // 44: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	12, // 45: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	14, // 46: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	16, // 47: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	16, // 48: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 49: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 50: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 51: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 52: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 53: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 54: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 55: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 56: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	18, // 57: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	18, // 58: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	35, // 59: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	35, // 60: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 61: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 62: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	7,  // 63: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	11, // 64: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	13, // 65: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	15, // 66: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	17, // 67: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	17, // 68: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 69: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 70: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 71: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 72: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 73: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 74: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 75: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 76: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	19, // 77: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	19, // 78: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	36, // 79: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	36, // 80: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	61, // [61:81] is the sub-list for method output_type
-	41, // [41:61] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	25, // 4: fedstore.v1.Entry.blob:type_name -> fedstore.v1.Blob
+	1,  // 5: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
+	26, // 6: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
+	27, // 7: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
+	27, // 8: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
+	26, // 9: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
+	1,  // 10: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
+	2,  // 11: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
+	7,  // 12: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
+	24, // 13: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
+	1,  // 14: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
+	9,  // 15: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
+	2,  // 16: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
+	9,  // 17: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
+	9,  // 18: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
+	2,  // 19: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
+	27, // 20: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
+	28, // 21: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
+	29, // 22: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
+	29, // 23: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
+	9,  // 24: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
+	30, // 25: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
+	0,  // 26: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
+	22, // 27: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
+	20, // 28: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	28, // 29: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
+	31, // 30: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
+	32, // 31: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
+	33, // 32: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
+	26, // 33: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	21, // 34: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	34, // 35: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	32, // 36: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
+	34, // 37: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
+	35, // 38: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
+	27, // 39: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
+	21, // 40: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	24, // 41: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	3,  // 42: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	1,  // 43: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	6,  // 44: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	10, // 45: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	12, // 46: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	36, // 47: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
+	14, // 48: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	16, // 49: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	16, // 50: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 51: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 52: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 53: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 54: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 55: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 56: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	16, // 57: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	16, // 58: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	18, // 59: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	18, // 60: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	37, // 61: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	37, // 62: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 63: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 64: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	7,  // 65: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	11, // 66: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	13, // 67: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	38, // 68: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
+	15, // 69: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	17, // 70: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	17, // 71: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 72: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 73: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 74: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 75: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 76: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 77: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	17, // 78: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	17, // 79: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	19, // 80: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	19, // 81: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	39, // 82: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	39, // 83: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	63, // [63:84] is the sub-list for method output_type
+	42, // [42:63] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }
@@ -1916,6 +1934,7 @@ func file_fedstore_v1_catalog_proto_init() {
 		return
 	}
 	file_fedstore_v1_audit_proto_init()
+	file_fedstore_v1_blob_proto_init()
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_keys_proto_init()
 	file_fedstore_v1_manifest_proto_init()

@@ -24,6 +24,7 @@ const (
 	Catalog_Stat_FullMethodName                = "/fedstore.v1.Catalog/Stat"
 	Catalog_List_FullMethodName                = "/fedstore.v1.Catalog/List"
 	Catalog_ResolveFetch_FullMethodName        = "/fedstore.v1.Catalog/ResolveFetch"
+	Catalog_LocateRanges_FullMethodName        = "/fedstore.v1.Catalog/LocateRanges"
 	Catalog_Authorize_FullMethodName           = "/fedstore.v1.Catalog/Authorize"
 	Catalog_CreateProject_FullMethodName       = "/fedstore.v1.Catalog/CreateProject"
 	Catalog_AddItems_FullMethodName            = "/fedstore.v1.Catalog/AddItems"
@@ -53,6 +54,8 @@ type CatalogClient interface {
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListPage], error)
 	// ResolveFetch is linearizable, recursive and audited.
 	ResolveFetch(ctx context.Context, in *ResolveFetchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FetchPage], error)
+	// LocateRanges is linearizable. It repeats the checks of Authorize for fragments.
+	LocateRanges(ctx context.Context, in *LocateRangesRequest, opts ...grpc.CallOption) (*LocateRangesResponse, error)
 	// Authorize is linearizable and audited.
 	Authorize(ctx context.Context, in *AuthorizeRequest, opts ...grpc.CallOption) (*AuthorizeResponse, error)
 	CreateProject(ctx context.Context, in *ProjectRequest, opts ...grpc.CallOption) (*ProjectResponse, error)
@@ -151,6 +154,16 @@ func (c *catalogClient) ResolveFetch(ctx context.Context, in *ResolveFetchReques
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Catalog_ResolveFetchClient = grpc.ServerStreamingClient[FetchPage]
+
+func (c *catalogClient) LocateRanges(ctx context.Context, in *LocateRangesRequest, opts ...grpc.CallOption) (*LocateRangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LocateRangesResponse)
+	err := c.cc.Invoke(ctx, Catalog_LocateRanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *catalogClient) Authorize(ctx context.Context, in *AuthorizeRequest, opts ...grpc.CallOption) (*AuthorizeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -359,6 +372,8 @@ type CatalogServer interface {
 	List(*ListRequest, grpc.ServerStreamingServer[ListPage]) error
 	// ResolveFetch is linearizable, recursive and audited.
 	ResolveFetch(*ResolveFetchRequest, grpc.ServerStreamingServer[FetchPage]) error
+	// LocateRanges is linearizable. It repeats the checks of Authorize for fragments.
+	LocateRanges(context.Context, *LocateRangesRequest) (*LocateRangesResponse, error)
 	// Authorize is linearizable and audited.
 	Authorize(context.Context, *AuthorizeRequest) (*AuthorizeResponse, error)
 	CreateProject(context.Context, *ProjectRequest) (*ProjectResponse, error)
@@ -404,6 +419,9 @@ func (UnimplementedCatalogServer) List(*ListRequest, grpc.ServerStreamingServer[
 }
 func (UnimplementedCatalogServer) ResolveFetch(*ResolveFetchRequest, grpc.ServerStreamingServer[FetchPage]) error {
 	return status.Error(codes.Unimplemented, "method ResolveFetch not implemented")
+}
+func (UnimplementedCatalogServer) LocateRanges(context.Context, *LocateRangesRequest) (*LocateRangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LocateRanges not implemented")
 }
 func (UnimplementedCatalogServer) Authorize(context.Context, *AuthorizeRequest) (*AuthorizeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Authorize not implemented")
@@ -546,6 +564,24 @@ func _Catalog_ResolveFetch_Handler(srv interface{}, stream grpc.ServerStream) er
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Catalog_ResolveFetchServer = grpc.ServerStreamingServer[FetchPage]
+
+func _Catalog_LocateRanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LocateRangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).LocateRanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_LocateRanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).LocateRanges(ctx, req.(*LocateRangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Catalog_Authorize_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AuthorizeRequest)
@@ -800,6 +836,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Stat",
 			Handler:    _Catalog_Stat_Handler,
+		},
+		{
+			MethodName: "LocateRanges",
+			Handler:    _Catalog_LocateRanges_Handler,
 		},
 		{
 			MethodName: "Authorize",

@@ -433,7 +433,9 @@ type ReserveStripesRequest struct {
 	// The collection's region version under which region was chosen.
 	RegionVersion uint64 `protobuf:"varint,100,opt,name=region_version,json=regionVersion,proto3" json:"region_version,omitempty"`
 	// Covers every item of the stripes.
-	Paths         *PathRange `protobuf:"bytes,101,opt,name=paths,proto3" json:"paths,omitempty"`
+	Paths *PathRange `protobuf:"bytes,101,opt,name=paths,proto3" json:"paths,omitempty"`
+	// Of the records: 0 stands for 1. Format 2 needs federation version 2.
+	FormatVersion uint32 `protobuf:"varint,130,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +538,13 @@ func (x *ReserveStripesRequest) GetPaths() *PathRange {
 		return x.Paths
 	}
 	return nil
+}
+
+func (x *ReserveStripesRequest) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 type ReserveStripesResponse struct {
@@ -777,8 +786,11 @@ type CommitStripeResponse struct {
 	// When not empty the stripe did not commit: the acknowledgements of these groups are no
 	// longer current, and the writer reassigns them.
 	StaleGroupIndexes []uint32 `protobuf:"varint,2,rep,packed,name=stale_group_indexes,json=staleGroupIndexes,proto3" json:"stale_group_indexes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// When not empty the stripe did not commit: the base or a part of these items is gone, not fully
+	// redundant or not legal. The writer marks them as abandoned, commits again, and sends them without reuse.
+	RefusedItemIndexes []uint32 `protobuf:"varint,130,rep,packed,name=refused_item_indexes,json=refusedItemIndexes,proto3" json:"refused_item_indexes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CommitStripeResponse) Reset() {
@@ -821,6 +833,13 @@ func (x *CommitStripeResponse) GetLogIndex() uint64 {
 func (x *CommitStripeResponse) GetStaleGroupIndexes() []uint32 {
 	if x != nil {
 		return x.StaleGroupIndexes
+	}
+	return nil
+}
+
+func (x *CommitStripeResponse) GetRefusedItemIndexes() []uint32 {
+	if x != nil {
+		return x.RefusedItemIndexes
 	}
 	return nil
 }
@@ -1998,7 +2017,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\tlog_index\x18\x06 \x01(\x04R\blogIndex\"m\n" +
 	"\x11FragmentDeletions\x12;\n" +
 	"\tdeletions\x18\x01 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\x8c\x03\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\xb4\x03\n" +
 	"\x15ReserveStripesRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1d\n" +
@@ -2012,7 +2031,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"avoidSites\x125\n" +
 	"\apurpose\x182 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\x12%\n" +
 	"\x0eregion_version\x18d \x01(\x04R\rregionVersion\x12,\n" +
-	"\x05paths\x18e \x01(\v2\x16.fedstore.v1.PathRangeR\x05paths\"\x98\x01\n" +
+	"\x05paths\x18e \x01(\v2\x16.fedstore.v1.PathRangeR\x05paths\x12&\n" +
+	"\x0eformat_version\x18\x82\x01 \x01(\rR\rformatVersion\"\x98\x01\n" +
 	"\x16ReserveStripesResponse\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x122\n" +
@@ -2034,10 +2054,11 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\fpack_capsule\x18\x03 \x01(\fR\vpackCapsule\x12+\n" +
 	"\x05items\x18\x04 \x03(\v2\x15.fedstore.v1.PackItemR\x05items\x12'\n" +
 	"\x0ffragment_hashes\x18\x05 \x03(\fR\x0efragmentHashes\x12M\n" +
-	"\x10acknowledgements\x18\x06 \x03(\v2!.fedstore.v1.GroupAcknowledgementR\x10acknowledgements\"c\n" +
+	"\x10acknowledgements\x18\x06 \x03(\v2!.fedstore.v1.GroupAcknowledgementR\x10acknowledgements\"\x96\x01\n" +
 	"\x14CommitStripeResponse\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12.\n" +
-	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexes\"/\n" +
+	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexes\x121\n" +
+	"\x14refused_item_indexes\x18\x82\x01 \x03(\rR\x12refusedItemIndexes\"/\n" +
 	"\x0eSessionRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\"P\n" +

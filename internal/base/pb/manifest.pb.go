@@ -681,7 +681,10 @@ type PackItem struct {
 	Extent *Extent                `protobuf:"bytes,2,opt,name=extent,proto3" json:"extent,omitempty"`
 	// The source failed verification. The record is zero from the failed block on and saves
 	// nothing, but still counts when entitlement to the pack seed is checked.
-	Abandoned     bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// Set in a stripe of format 2. file is then the record's creator, under the path from which it was read,
+	// and extent has the record's offset and the blocks that its pages of tier 1 cover, which may be none.
+	Record        *BlobRecord `protobuf:"bytes,130,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,6 +740,346 @@ func (x *PackItem) GetAbandoned() bool {
 	return false
 }
 
+func (x *PackItem) GetRecord() *BlobRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+// PageRun selects consecutive pages of one tier of a blob.
+type PageRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tier          uint32                 `protobuf:"varint,1,opt,name=tier,proto3" json:"tier,omitempty"`
+	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	PageCount     uint64                 `protobuf:"varint,3,opt,name=page_count,json=pageCount,proto3" json:"page_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PageRun) Reset() {
+	*x = PageRun{}
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PageRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PageRun) ProtoMessage() {}
+
+func (x *PageRun) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PageRun.ProtoReflect.Descriptor instead.
+func (*PageRun) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PageRun) GetTier() uint32 {
+	if x != nil {
+		return x.Tier
+	}
+	return 0
+}
+
+func (x *PageRun) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *PageRun) GetPageCount() uint64 {
+	if x != nil {
+		return x.PageCount
+	}
+	return 0
+}
+
+// BlobRecord describes a record of format 2. In order and without gaps, it holds: the segments of its new
+// blocks, by index; those of its pages, by tier and index; and, if it completes its blob, the capsule and the
+// root segment. A new block is in the record that has its page.
+type BlobRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Size  uint32                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	// Of the capsule and the root segment together; 0 for a part.
+	RootSize uint32 `protobuf:"varint,2,opt,name=root_size,json=rootSize,proto3" json:"root_size,omitempty"`
+	// Of a root that is a compressed block; see blob.GetChecksum.
+	Checksum uint32 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// Without the root.
+	Pages []*PageRun `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	// Set if the record's pages reuse segments of the blob with this hash. All records of a blob agree.
+	BaseHash []byte `protobuf:"bytes,5,opt,name=base_hash,json=baseHash,proto3" json:"base_hash,omitempty"`
+	// The base's ranges that this record's pages replace or omit. A root's include the base's capsule and root.
+	// The blob gets all other ranges of the base. Only the origin addresses are read.
+	DroppedRanges []*BlobRange `protobuf:"bytes,6,rep,name=dropped_ranges,json=droppedRanges,proto3" json:"dropped_ranges,omitempty"`
+	// For a root: the stripes and offsets of the blob's other records, which have committed.
+	Parts         []*Extent `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlobRecord) Reset() {
+	*x = BlobRecord{}
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlobRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlobRecord) ProtoMessage() {}
+
+func (x *BlobRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlobRecord.ProtoReflect.Descriptor instead.
+func (*BlobRecord) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BlobRecord) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *BlobRecord) GetRootSize() uint32 {
+	if x != nil {
+		return x.RootSize
+	}
+	return 0
+}
+
+func (x *BlobRecord) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *BlobRecord) GetPages() []*PageRun {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *BlobRecord) GetBaseHash() []byte {
+	if x != nil {
+		return x.BaseHash
+	}
+	return nil
+}
+
+func (x *BlobRecord) GetDroppedRanges() []*BlobRange {
+	if x != nil {
+		return x.DroppedRanges
+	}
+	return nil
+}
+
+func (x *BlobRecord) GetParts() []*Extent {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// BlobRange is a run of bytes that a blob uses.
+type BlobRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where the bytes were first written. Pages name them by this address.
+	OriginStripeId uint64 `protobuf:"varint,1,opt,name=origin_stripe_id,json=originStripeId,proto3" json:"origin_stripe_id,omitempty"`
+	OriginOffset   uint32 `protobuf:"varint,2,opt,name=origin_offset,json=originOffset,proto3" json:"origin_offset,omitempty"`
+	Size           uint32 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// Where a compaction has moved them; 0 if none has.
+	StripeId      uint64 `protobuf:"varint,4,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
+	Offset        uint32 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlobRange) Reset() {
+	*x = BlobRange{}
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlobRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlobRange) ProtoMessage() {}
+
+func (x *BlobRange) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlobRange.ProtoReflect.Descriptor instead.
+func (*BlobRange) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BlobRange) GetOriginStripeId() uint64 {
+	if x != nil {
+		return x.OriginStripeId
+	}
+	return 0
+}
+
+func (x *BlobRange) GetOriginOffset() uint32 {
+	if x != nil {
+		return x.OriginOffset
+	}
+	return 0
+}
+
+func (x *BlobRange) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *BlobRange) GetStripeId() uint64 {
+	if x != nil {
+		return x.StripeId
+	}
+	return 0
+}
+
+func (x *BlobRange) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+// Blob holds the content of one hash of a collection.
+type Blob struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The capsule and the root segment.
+	Root *BlobRange `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	// The origin offset of the record that ends with root.
+	RecordOffset uint32 `protobuf:"varint,2,opt,name=record_offset,json=recordOffset,proto3" json:"record_offset,omitempty"`
+	// The federation key of the capsule.
+	KeyId uint64 `protobuf:"varint,3,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// Set once root has moved: the record's key, masked with the seed of its present stripe.
+	MaskedRecordKey []byte `protobuf:"bytes,4,opt,name=masked_record_key,json=maskedRecordKey,proto3" json:"masked_record_key,omitempty"`
+	// In a reply: ranges by origin address. Those of one origin stripe are all present or all absent, and
+	// has_more_ranges tells that some are absent.
+	Ranges        []*BlobRange `protobuf:"bytes,5,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	HasMoreRanges bool         `protobuf:"varint,6,opt,name=has_more_ranges,json=hasMoreRanges,proto3" json:"has_more_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Blob) Reset() {
+	*x = Blob{}
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Blob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Blob) ProtoMessage() {}
+
+func (x *Blob) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Blob.ProtoReflect.Descriptor instead.
+func (*Blob) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Blob) GetRoot() *BlobRange {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *Blob) GetRecordOffset() uint32 {
+	if x != nil {
+		return x.RecordOffset
+	}
+	return 0
+}
+
+func (x *Blob) GetKeyId() uint64 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
+func (x *Blob) GetMaskedRecordKey() []byte {
+	if x != nil {
+		return x.MaskedRecordKey
+	}
+	return nil
+}
+
+func (x *Blob) GetRanges() []*BlobRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Blob) GetHasMoreRanges() bool {
+	if x != nil {
+		return x.HasMoreRanges
+	}
+	return false
+}
+
 // DurableCopy is a saved file version.
 type DurableCopy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -759,14 +1102,16 @@ type DurableCopy struct {
 	StageId       uint64 `protobuf:"varint,52,opt,name=stage_id,json=stageId,proto3" json:"stage_id,omitempty"`
 	WasInSnapshot bool   `protobuf:"varint,53,opt,name=was_in_snapshot,json=wasInSnapshot,proto3" json:"was_in_snapshot,omitempty"`
 	// The session that saved it for a snapshot.
-	SessionId     uint64 `protobuf:"fixed64,54,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	SessionId uint64 `protobuf:"fixed64,54,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// Its content is the blob of its hash, and it has no extents.
+	IsBlob        bool `protobuf:"varint,130,opt,name=is_blob,json=isBlob,proto3" json:"is_blob,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DurableCopy) Reset() {
 	*x = DurableCopy{}
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[7]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +1123,7 @@ func (x *DurableCopy) String() string {
 func (*DurableCopy) ProtoMessage() {}
 
 func (x *DurableCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[7]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +1136,7 @@ func (x *DurableCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurableCopy.ProtoReflect.Descriptor instead.
 func (*DurableCopy) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DurableCopy) GetFile() *FileVersion {
@@ -878,6 +1223,13 @@ func (x *DurableCopy) GetSessionId() uint64 {
 	return 0
 }
 
+func (x *DurableCopy) GetIsBlob() bool {
+	if x != nil {
+		return x.IsBlob
+	}
+	return false
+}
+
 // GroupAcknowledgement is a store's statement that a group's fragments are synced.
 type GroupAcknowledgement struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -893,7 +1245,7 @@ type GroupAcknowledgement struct {
 
 func (x *GroupAcknowledgement) Reset() {
 	*x = GroupAcknowledgement{}
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[8]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1257,7 @@ func (x *GroupAcknowledgement) String() string {
 func (*GroupAcknowledgement) ProtoMessage() {}
 
 func (x *GroupAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[8]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1270,7 @@ func (x *GroupAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAcknowledgement.ProtoReflect.Descriptor instead.
 func (*GroupAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupAcknowledgement) GetStripeId() uint64 {
@@ -1012,11 +1364,40 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\vfirst_block\x18\x03 \x01(\x04R\n" +
 	"firstBlock\x12\x1f\n" +
 	"\vblock_count\x18\x04 \x01(\x04R\n" +
-	"blockCount\"\x83\x01\n" +
+	"blockCount\"\xb5\x01\n" +
 	"\bPackItem\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12+\n" +
 	"\x06extent\x18\x02 \x01(\v2\x13.fedstore.v1.ExtentR\x06extent\x12\x1c\n" +
-	"\tabandoned\x18\x03 \x01(\bR\tabandoned\"\xbf\x03\n" +
+	"\tabandoned\x18\x03 \x01(\bR\tabandoned\x120\n" +
+	"\x06record\x18\x82\x01 \x01(\v2\x17.fedstore.v1.BlobRecordR\x06record\"]\n" +
+	"\aPageRun\x12\x12\n" +
+	"\x04tier\x18\x01 \x01(\rR\x04tier\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12\x1d\n" +
+	"\n" +
+	"page_count\x18\x03 \x01(\x04R\tpageCount\"\x8c\x02\n" +
+	"\n" +
+	"BlobRecord\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\rR\x04size\x12\x1b\n" +
+	"\troot_size\x18\x02 \x01(\rR\brootSize\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12*\n" +
+	"\x05pages\x18\x04 \x03(\v2\x14.fedstore.v1.PageRunR\x05pages\x12\x1b\n" +
+	"\tbase_hash\x18\x05 \x01(\fR\bbaseHash\x12=\n" +
+	"\x0edropped_ranges\x18\x06 \x03(\v2\x16.fedstore.v1.BlobRangeR\rdroppedRanges\x12)\n" +
+	"\x05parts\x18\a \x03(\v2\x13.fedstore.v1.ExtentR\x05parts\"\xa3\x01\n" +
+	"\tBlobRange\x12(\n" +
+	"\x10origin_stripe_id\x18\x01 \x01(\x04R\x0eoriginStripeId\x12#\n" +
+	"\rorigin_offset\x18\x02 \x01(\rR\foriginOffset\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\x12\x1b\n" +
+	"\tstripe_id\x18\x04 \x01(\x04R\bstripeId\x12\x16\n" +
+	"\x06offset\x18\x05 \x01(\rR\x06offset\"\xf2\x01\n" +
+	"\x04Blob\x12*\n" +
+	"\x04root\x18\x01 \x01(\v2\x16.fedstore.v1.BlobRangeR\x04root\x12#\n" +
+	"\rrecord_offset\x18\x02 \x01(\rR\frecordOffset\x12\x15\n" +
+	"\x06key_id\x18\x03 \x01(\x04R\x05keyId\x12*\n" +
+	"\x11masked_record_key\x18\x04 \x01(\fR\x0fmaskedRecordKey\x12.\n" +
+	"\x06ranges\x18\x05 \x03(\v2\x16.fedstore.v1.BlobRangeR\x06ranges\x12&\n" +
+	"\x0fhas_more_ranges\x18\x06 \x01(\bR\rhasMoreRanges\"\xd9\x03\n" +
 	"\vDurableCopy\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12-\n" +
 	"\aextents\x18\x02 \x03(\v2\x13.fedstore.v1.ExtentR\aextents\x12!\n" +
@@ -1030,7 +1411,8 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\bstage_id\x184 \x01(\x04R\astageId\x12&\n" +
 	"\x0fwas_in_snapshot\x185 \x01(\bR\rwasInSnapshot\x12\x1d\n" +
 	"\n" +
-	"session_id\x186 \x01(\x06R\tsessionId\"\xc7\x01\n" +
+	"session_id\x186 \x01(\x06R\tsessionId\x12\x18\n" +
+	"\ais_blob\x18\x82\x01 \x01(\bR\x06isBlob\"\xc7\x01\n" +
 	"\x14GroupAcknowledgement\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +
@@ -1063,7 +1445,7 @@ func file_fedstore_v1_manifest_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_manifest_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fedstore_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fedstore_v1_manifest_proto_goTypes = []any{
 	(StripeState)(0),             // 0: fedstore.v1.StripeState
 	(RepairMethod)(0),            // 1: fedstore.v1.RepairMethod
@@ -1074,9 +1456,13 @@ var file_fedstore_v1_manifest_proto_goTypes = []any{
 	(*GroupPlacement)(nil),       // 6: fedstore.v1.GroupPlacement
 	(*Extent)(nil),               // 7: fedstore.v1.Extent
 	(*PackItem)(nil),             // 8: fedstore.v1.PackItem
-	(*DurableCopy)(nil),          // 9: fedstore.v1.DurableCopy
-	(*GroupAcknowledgement)(nil), // 10: fedstore.v1.GroupAcknowledgement
-	(*FileVersion)(nil),          // 11: fedstore.v1.FileVersion
+	(*PageRun)(nil),              // 9: fedstore.v1.PageRun
+	(*BlobRecord)(nil),           // 10: fedstore.v1.BlobRecord
+	(*BlobRange)(nil),            // 11: fedstore.v1.BlobRange
+	(*Blob)(nil),                 // 12: fedstore.v1.Blob
+	(*DurableCopy)(nil),          // 13: fedstore.v1.DurableCopy
+	(*GroupAcknowledgement)(nil), // 14: fedstore.v1.GroupAcknowledgement
+	(*FileVersion)(nil),          // 15: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_manifest_proto_depIdxs = []int32{
 	3,  // 0: fedstore.v1.Group.fragments:type_name -> fedstore.v1.Fragment
@@ -1087,16 +1473,22 @@ var file_fedstore_v1_manifest_proto_depIdxs = []int32{
 	6,  // 5: fedstore.v1.Stripe.pending_groups:type_name -> fedstore.v1.GroupPlacement
 	4,  // 6: fedstore.v1.GroupPlacement.group:type_name -> fedstore.v1.Group
 	1,  // 7: fedstore.v1.GroupPlacement.method:type_name -> fedstore.v1.RepairMethod
-	11, // 8: fedstore.v1.PackItem.file:type_name -> fedstore.v1.FileVersion
+	15, // 8: fedstore.v1.PackItem.file:type_name -> fedstore.v1.FileVersion
 	7,  // 9: fedstore.v1.PackItem.extent:type_name -> fedstore.v1.Extent
-	11, // 10: fedstore.v1.DurableCopy.file:type_name -> fedstore.v1.FileVersion
-	7,  // 11: fedstore.v1.DurableCopy.extents:type_name -> fedstore.v1.Extent
-	3,  // 12: fedstore.v1.GroupAcknowledgement.fragments:type_name -> fedstore.v1.Fragment
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 10: fedstore.v1.PackItem.record:type_name -> fedstore.v1.BlobRecord
+	9,  // 11: fedstore.v1.BlobRecord.pages:type_name -> fedstore.v1.PageRun
+	11, // 12: fedstore.v1.BlobRecord.dropped_ranges:type_name -> fedstore.v1.BlobRange
+	7,  // 13: fedstore.v1.BlobRecord.parts:type_name -> fedstore.v1.Extent
+	11, // 14: fedstore.v1.Blob.root:type_name -> fedstore.v1.BlobRange
+	11, // 15: fedstore.v1.Blob.ranges:type_name -> fedstore.v1.BlobRange
+	15, // 16: fedstore.v1.DurableCopy.file:type_name -> fedstore.v1.FileVersion
+	7,  // 17: fedstore.v1.DurableCopy.extents:type_name -> fedstore.v1.Extent
+	3,  // 18: fedstore.v1.GroupAcknowledgement.fragments:type_name -> fedstore.v1.Fragment
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_manifest_proto_init() }
@@ -1112,7 +1504,7 @@ func file_fedstore_v1_manifest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_manifest_proto_rawDesc), len(file_fedstore_v1_manifest_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -143,7 +143,7 @@ func TestGeometryBounds(t *testing.T) {
 		_, err := NewGeometry(&pb.Layout{DataGroupCount: uint32(invalid[0]), DataFragmentCount: uint32(invalid[1])}, invalid[2])
 		require.Equal(t, errcode.Invalid, errcode.Get(err), "%v", invalid)
 	}
-	_, err := GetStripeGeometry(&pb.Stripe{FormatVersion: FormatVersion + 1})
+	_, err := GetStripeGeometry(&pb.Stripe{FormatVersion: MaxStripeFormatVersion + 1})
 	require.ErrorContains(t, err, "upgrade")
 	for _, size := range []uint64{6_000_000, 64 << 20, MaxPayloadSize} {
 		require.Less(t, float64(newTestGeometry(t, 8, 8, size).GetStoredSize())/float64(size), 1.415)

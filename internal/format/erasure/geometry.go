@@ -19,6 +19,8 @@ import (
 const (
 	// FormatVersion fixes the geometry, the code matrix and the fragment file format.
 	FormatVersion = 1
+	// MaxStripeFormatVersion is that of the latest record format, which has the same fragments.
+	MaxStripeFormatVersion = 2
 	// MaxPayloadSize is the largest payload of a stripe, in bytes.
 	MaxPayloadSize = 1 << 30
 	// MaxCellSize is the size in bytes of the cells of every row but the last.
@@ -86,9 +88,9 @@ func NewGeometry(layout *pb.Layout, payloadSize uint64) (Geometry, error) {
 
 // CheckFormatVersion refuses a stripe that a newer program wrote.
 func CheckFormatVersion(stripe *pb.Stripe) error {
-	if stripe.GetFormatVersion() > FormatVersion {
+	if stripe.GetFormatVersion() > MaxStripeFormatVersion {
 		return errcode.New(errcode.Other, "stripe %d has format version %d, but this program supports up to %d: upgrade it",
-			stripe.GetId(), stripe.GetFormatVersion(), FormatVersion)
+			stripe.GetId(), stripe.GetFormatVersion(), MaxStripeFormatVersion)
 	}
 	return nil
 }
