@@ -29,7 +29,8 @@ func checkPipedLists(s *study) {
 		list = test.convert(s.runAsOwner(append(test.listCommand, s.project+":")...).Stdout)
 		require.Equal(s.t, len(awkwardPaths), s.pipeList(list, "project", "remove", s.project))
 	}
-	s.runAsOwner("project", "add", s.project, s.collection+":")
+	// A removed path returns only when it is added by its own name.
+	s.pipeList(s.runAsOwner("find", s.collection+":").Stdout, "project", "add", s.project, "--collection", s.collection)
 	output := s.t.TempDir()
 	s.runAsOwner("fetch", s.project+":", output)
 	require.Equal(s.t, len(awkwardPaths),
