@@ -27,6 +27,7 @@ func checkPipedLists(s *study) {
 		require.Equal(s.t, len(awkwardPaths),
 			s.pipeList(list, "project", "add", s.project, "--collection", s.collection))
 		list = test.convert(s.runAsOwner(append(test.listCommand, s.project+":")...).Stdout)
+		require.Equal(s.t, len(awkwardPaths), s.pipeList(list, "fetch", s.project+":", s.t.TempDir()))
 		require.Equal(s.t, len(awkwardPaths), s.pipeList(list, "project", "remove", s.project))
 	}
 	// A removed path returns only when it is added by its own name.
