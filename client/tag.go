@@ -183,51 +183,12 @@ func (c *Client) ListTags(ctx context.Context, project string) (tags []Tag, _ er
 	return tags, err
 }
 
-// ProjectChange is one path that differs between two versions of a project.
-type ProjectChange struct {
-	Path string
-	// Change is "added", "removed" or "changed". A change of mode or modification time counts.
-	Change string
-}
-
 // DiffProject yields the differences from the manifest of oldTag to that of newTag, in byte order of
 // path. An empty tag is the current version. An error is the last value.
-func (c *Client) DiffProject(ctx context.Context, project, oldTag, newTag string) iter.Seq2[ProjectChange, error] {
-	return func(yield func(ProjectChange, error) bool) {
-		options := ListOptions{Recursive: true, Linearizable: true}
-		nextOld, stopOld := iter.Pull2(c.List(ctx, Target{Name: project, Tag: oldTag}, options))
-		defer stopOld()
-		nextNew, stopNew := iter.Pull2(c.List(ctx, Target{Name: project, Tag: newTag}, options))
-		defer stopNew()
-		before, oldErr, hasOld := nextOld()
-		after, newErr, hasNew := nextNew()
-		for oldErr == nil && newErr == nil && (hasOld || hasNew) {
-			isOld := hasOld && (!hasNew || before.Path <= after.Path)
-			isNew := hasNew && (!hasOld || after.Path <= before.Path)
-			var change ProjectChange
-			switch {
-			case !isNew:
-				change = ProjectChange{Path: before.Path, Change: "removed"}
-			case !isOld:
-				change = ProjectChange{Path: after.Path, Change: "added"}
-			case before.Type != after.Type || before.Hash != after.Hash || before.Mode != after.Mode ||
-				!before.ModificationTime.Equal(after.ModificationTime):
-				change = ProjectChange{Path: after.Path, Change: "changed"}
-			}
-			if change.Change != "" && !yield(change, nil) {
-				return
-			}
-			if isOld {
-				before, oldErr, hasOld = nextOld()
-			}
-			if isNew {
-				after, newErr, hasNew = nextNew()
-			}
-		}
-		if err := cmp.Or(oldErr, newErr); err != nil {
-			yield(ProjectChange{}, err)
-		}
-	}
+func (c *Client) DiffProject(ctx context.Context, project, oldTag, newTag string) iter.Seq2[Difference, error] {
+	options := ListOptions{Recursive: true, Linearizable: true}
+	return compareListings(
+		c.List(ctx, Target{Name: project, Tag: oldTag}, options), c.List(ctx, Target{Name: project, Tag: newTag}, options))
 }
 
 // ServingProject is a project through which a file of the user's collection can be read.

@@ -275,6 +275,9 @@ func createUpgradeLog(t *testing.T, previous *recordedLog) *recordedLog {
 	}
 	if r.group == raftgroup.Durability {
 		appendEntry(t, log, r, r.encodeNextEntry(probeCommand{Body: encodeMessage(durability.NewSummarizeCommand())}))
+		confirmation := &pb.HoldCommand{Command: &pb.HoldCommand_ConfirmComplete{ConfirmComplete: &pb.Empty{}}}
+		command := &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeHolds{ChangeHolds: confirmation}}
+		appendEntry(t, log, r, r.encodeEnvelope(&pb.RaftCommand{Body: encodeMessage(command)}))
 	}
 	return log
 }

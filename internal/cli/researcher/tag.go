@@ -1,8 +1,6 @@
 package researcher
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -79,12 +77,6 @@ func (c commands) newProjectTagCommand() *cobra.Command {
 	return c.addHoldFlags(subcommand, &options)
 }
 
-type projectChangeJSON struct {
-	Path    string `json:"path"`
-	PathHex string `json:"path_hex,omitempty"`
-	Change  string `json:"change"`
-}
-
 func (c commands) newProjectDiffCommand() *cobra.Command {
 	const summary = "List the paths that differ between a tag and another tag, or the current version"
 	return c.newCommand("diff PROJECT TAG [TAG]", summary, cobra.RangeArgs(2, 3),
@@ -95,18 +87,7 @@ func (c commands) newProjectDiffCommand() *cobra.Command {
 					return err
 				}
 			}
-			output, buffered := bufio.NewWriterSize(c.Stdout, 64<<10), *c.Environment
-			buffered.Stdout = output
-			for change, err := range user.DiffProject(ctx, arguments[0], tags[0], tags[1]) {
-				if err == nil {
-					err = buffered.PrintResult(projectChangeJSON{change.Path, getPathHex(change.Path), change.Change},
-						fmt.Sprintf("%-7s %s", change.Change, command.QuotePath(change.Path)))
-				}
-				if err != nil {
-					return cmp.Or(err, output.Flush())
-				}
-			}
-			return output.Flush()
+			return c.printDifferences(user.DiffProject(ctx, arguments[0], tags[0], tags[1]))
 		})
 }
 

@@ -213,10 +213,12 @@ func (r *request) holdProject(
 		return nil, nil, err
 	}
 	result, position, err := r.runAttempt(ctx, attempt, resolved, message, send)
+	// The attempt may have held again what a withdrawal released just before it opened.
+	isExact := err == nil && result.Project.HoldVersion == resolved.Project.HoldVersion
 	// If this fails, the attempt expires.
 	closeCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxConsensusWait)
 	defer cancel()
-	_ = r.closeAttempt(closeCtx, attempt.projectID, attempt.id, err == nil)
+	_ = r.closeAttempt(closeCtx, attempt.projectID, attempt.id, isExact)
 	return result, position, err
 }
 
