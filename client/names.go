@@ -101,6 +101,8 @@ type AuditRecord struct {
 	OmittedPathCount uint64
 	// TargetUser and Role describe a grant, revocation or transfer.
 	TargetUser, Role string
+	// Tag is the tag that was created, deleted, withdrawn from or read.
+	Tag string
 	// Expiry is that of a grant, or zero.
 	Expiry time.Time
 	// Site authorized the read.
@@ -143,6 +145,7 @@ func (c *Client) ReadPathAudit(
 			converted := AuditRecord{
 				Time: fromNanos(record.GetTimeNs()), User: record.GetUser(), Action: record.GetAction(), OmittedPathCount: record.GetOmittedPathCount(),
 				TargetUser: record.GetTargetUser(), Role: record.GetRole(), Site: record.GetSite(), Name: record.GetName(),
+				Tag:    record.GetTag(),
 				Expiry: fromNanos(record.GetExpiresNs()),
 			}
 			for _, path := range record.GetPaths() {

@@ -210,7 +210,9 @@ type ServingOptions struct {
 
 // ListServingProjects returns the projects that have a readable file within target, which names a
 // collection of the user, whether or not the user has a role on them.
-func (c *Client) ListServingProjects(ctx context.Context, target Target, options ServingOptions) ([]ServingProject, error) {
+func (c *Client) ListServingProjects(
+	ctx context.Context, target Target, options ServingOptions,
+) ([]ServingProject, error) {
 	if err := target.validateFields(); err != nil {
 		return nil, err
 	}

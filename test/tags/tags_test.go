@@ -94,7 +94,8 @@ func (s *study) createProject(owner string, files map[string]string) {
 func (s *study) requireFetch(expectedCode int, expected map[string]string, flags ...string) string {
 	s.t.Helper()
 	outputDirectory, actual := s.t.TempDir(), map[string]string{}
-	_, messages := s.runCommand(expectedCode, reader, append([]string{"fetch", s.project + ":", outputDirectory}, flags...)...)
+	arguments := append([]string{"fetch", s.project + ":", outputDirectory}, flags...)
+	_, messages := s.runCommand(expectedCode, reader, arguments...)
 	tree := os.DirFS(filepath.Join(outputDirectory, s.name))
 	require.NoError(s.t, fs.WalkDir(tree, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
@@ -155,6 +156,7 @@ func (s *study) checkVersions() {
 	s.runCommand(3, manager, "cat", s.getTarget("kept"), "--tag", "v1")
 
 	s.getOutput(contributor, "project", "tag", s.project, "v1", "--delete")
+	require.Regexp(s.t, `(?s)fetch +tag v1.*delete-tag +tag v1`, s.getOutput(contributor, "audit", s.project))
 	s.runCommand(3, reader, "cat", s.getTarget("table/changed"), "--tag", "v1")
 	s.requireMessage(3, s.project, contributor, "unprotect", s.name+":kept")
 	s.getOutput(contributor, "project", "tag", s.project, "v2", "--delete")
@@ -177,8 +179,10 @@ func (s *study) checkWithdrawal() {
 	}
 	s.runCommand(3, reader, "project", "remove", s.project, s.name+"/changed", "--tag", "v1")
 	s.runCommand(3, contributor, "project", "remove", s.project, s.name+"/absent", "--tag", "v1")
-	require.Contains(s.t, s.getOutput(contributor, "project", "remove", s.project, s.name+"/changed", "--tag", "v1"), "1 file")
-	require.Contains(s.t, s.getOutput(contributor, "project", "remove", s.project, s.name+"/changed", "--tag", "v1"), "0 files")
+	for _, expected := range []string{"1 file", "0 files"} {
+		actual := s.getOutput(contributor, "project", "remove", s.project, s.name+"/changed", "--tag", "v1")
+		require.Contains(s.t, actual, expected)
+	}
 	messages := s.requireFetch(3, map[string]string{"kept": "kept"}, "--tag", "v1", "--source", "durable")
 	require.Contains(s.t, messages, s.name+"/changed")
 	require.Contains(s.t, messages, s.name+"/participant")
@@ -229,7 +233,8 @@ func (s *study) getS3Status(path string) int {
 		CAFile          string `json:"ca_file"`
 	}
 	require.NoError(s.t, s.RunAsUser(s.t, reader, "s3", "credentials", "--json").DecodeJSON(&keys))
-	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, keys.Endpoint+"/"+s.project+"/"+s.name+"/"+path, nil)
+	url := keys.Endpoint + "/" + s.project + "/" + s.name + "/" + path
+	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, url, nil)
 	require.NoError(s.t, err)
 	signer := sigv4.New(func(options *v4.SignerOptions) { options.AddPayloadHashHeader = true })
 	require.NoError(s.t, signer.SignRequest(&sigv4.SignRequestInput{
@@ -240,7 +245,8 @@ func (s *study) getS3Status(path string) int {
 	require.NoError(s.t, err)
 	roots := x509.NewCertPool()
 	require.True(s.t, roots.AppendCertsFromPEM(certificate))
-	response, err := (&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}).RoundTrip(request)
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
+	response, err := transport.RoundTrip(request)
 	require.NoError(s.t, err)
 	require.NoError(s.t, response.Body.Close())
 	return response.StatusCode

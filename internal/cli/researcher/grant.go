@@ -115,6 +115,7 @@ type auditJSON struct {
 	PathsHex         []string `json:"paths_hex,omitempty"`
 	OmittedPathCount uint64   `json:"omitted_path_count,omitempty"`
 	TargetUser       string   `json:"target_user,omitempty"`
+	Tag              string   `json:"tag,omitempty"`
 	Role             string   `json:"role,omitempty"`
 	Expires          string   `json:"expires,omitempty"`
 	Site             string   `json:"site,omitempty"`
@@ -133,6 +134,7 @@ func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 	value := auditJSON{
 		Time: command.FormatTime(record.Time), User: record.User, Action: record.Action, Paths: append([]string{}, record.Paths...),
 		OmittedPathCount: record.OmittedPathCount, TargetUser: record.TargetUser, Role: record.Role, Site: record.Site, Name: record.Name,
+		Tag:     record.Tag,
 		Expires: command.FormatTime(record.Expiry),
 	}
 	if slices.ContainsFunc(record.Paths, func(path string) bool { return getPathHex(path) != "" }) {
@@ -141,6 +143,9 @@ func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 		}
 	}
 	subject := strings.TrimSpace(record.TargetUser + " " + record.Role)
+	if record.Tag != "" {
+		subject = "tag " + record.Tag
+	}
 	if !record.Expiry.IsZero() {
 		subject += " until " + record.Expiry.UTC().Format(time.RFC3339)
 	}

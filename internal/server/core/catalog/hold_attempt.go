@@ -29,10 +29,11 @@ const (
 func (s *server) proposeHolds(ctx context.Context, command *pb.HoldCommand) (*pb.HoldSet, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	committed, err := s.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Message: &pb.DurabilityCommand{
+	message := &pb.DurabilityCommand{
 		FormatVersion: durability.GetFormatVersion(s.replica.GetVersion(raftgroup.Durability)),
 		Command:       &pb.DurabilityCommand_ChangeHolds{ChangeHolds: command},
-	}})
+	}
+	committed, err := s.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Message: message})
 	if err != nil {
 		return nil, err
 	}

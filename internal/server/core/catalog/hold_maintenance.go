@@ -126,7 +126,8 @@ func (r *request) endHolds(ctx context.Context, projectID uint64, selectors []*s
 	var batch holdBatch
 	commitBatch := func(holdVersion *uint64) error {
 		removal := &pb.HoldRemoval{Generation: set.Generation, Files: batch.takeFiles(), HoldVersion: holdVersion}
-		_, err := r.proposeHolds(ctx, &pb.HoldCommand{ProjectId: projectID, Command: &pb.HoldCommand_RemoveHolds{RemoveHolds: removal}})
+		command := &pb.HoldCommand{ProjectId: projectID, Command: &pb.HoldCommand_RemoveHolds{RemoveHolds: removal}}
+		_, err := r.proposeHolds(ctx, command)
 		return err
 	}
 	for _, collectionID := range set.CollectionIds {

@@ -148,7 +148,8 @@ func TestTagAuthorizesOnlyItsUnwithdrawnVersions(t *testing.T) {
 	f.requireReadable(true, "study@v1", kept, stripeIDs[0])
 	f.requireReadable(true, "study", last, stripeIDs[2])
 	require.Empty(t, f.getPackSeeds(bob, "study@v1", stripeIDs...))
-	f.requireListing(bob, &pb.ListRequest{Name: "study@v1", Recursive: true}, "data/changed=2 superseded", "data/kept=1 durable")
+	f.requireListing(bob, &pb.ListRequest{Name: "study@v1", Recursive: true},
+		"data/changed=2 superseded", "data/kept=1 durable")
 
 	_, err := f.connectClients(alice).RevokeGrant(f.ctx, f.newProjectRequest("study"))
 	require.NoError(t, err)
@@ -221,8 +222,8 @@ func TestTagOfAFrozenProjectKeepsNoHoldOfAConcurrentWithdrawal(t *testing.T) {
 	f.pinFiles(file)
 	f.createTag("")
 	// The first page is sent after the project has been read, and before the attempt opens.
-	isFirstPage := true
-	_, _, err := (&request{server: f.server, caller: alice}).holdProject(f.ctx, &pb.HoldProjectRequest{Project: "study", Tag: "v1"},
+	r, isFirstPage := &request{server: f.server, caller: alice}, true
+	_, _, err := r.holdProject(f.ctx, &pb.HoldProjectRequest{Project: "study", Tag: "v1"},
 		func(*pb.HoldProjectProgress) error {
 			if isFirstPage {
 				isFirstPage = false

@@ -33,7 +33,9 @@ func (r *request) newCommand(name string, command *pb.SharingCommand) *pb.Sharin
 	return command
 }
 
-func (s *server) HoldProject(message *pb.HoldProjectRequest, stream grpc.ServerStreamingServer[pb.HoldProjectProgress]) error {
+func (s *server) HoldProject(
+	message *pb.HoldProjectRequest, stream grpc.ServerStreamingServer[pb.HoldProjectProgress],
+) error {
 	r, err := s.beginTagRequest(stream.Context(), message.Project)
 	if err != nil {
 		return err

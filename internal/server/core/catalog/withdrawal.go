@@ -27,7 +27,9 @@ func (r *resolution) markIfWithdrawn(entry *pb.Entry) {
 // finishWithdrawal follows the removal that created the version of project. It ends the holds of the
 // withdrawn items, and counts them for each selector that removed no file from the current version.
 // tagName is empty unless the removal was of one tag.
-func (r *request) finishWithdrawal(ctx context.Context, project *pb.Project, tagName string, selectors []*selector) error {
+func (r *request) finishWithdrawal(
+	ctx context.Context, project *pb.Project, tagName string, selectors []*selector,
+) error {
 	if !sharing.NeedsHolds(project) {
 		return nil
 	}
@@ -36,7 +38,8 @@ func (r *request) finishWithdrawal(ctx context.Context, project *pb.Project, tag
 	if err != nil {
 		return err
 	}
-	uncounted := slices.DeleteFunc(slices.Clone(selectors), func(selected *selector) bool { return selected.fileCount > 0 })
+	isCounted := func(selected *selector) bool { return selected.fileCount > 0 }
+	uncounted := slices.DeleteFunc(slices.Clone(selectors), isCounted)
 	for _, resolved := range views {
 		if len(uncounted) == 0 || tagName != "" && resolved.tag.GetName() != tagName {
 			continue
@@ -99,7 +102,9 @@ func (r *request) tryEndHolds(ctx context.Context, project *pb.Project, selector
 	}
 }
 
-func (s *server) ListServingProjects(ctx context.Context, message *pb.ListServingProjectsRequest) (*pb.ServingProjectList, error) {
+func (s *server) ListServingProjects(
+	ctx context.Context, message *pb.ListServingProjectsRequest,
+) (*pb.ServingProjectList, error) {
 	r, err := s.beginDirectRequest(ctx, principal.RoleUser)
 	if err := cmp.Or(err, names.ValidateName(message.Collection)); err != nil {
 		return nil, err

@@ -73,7 +73,8 @@ func FindEqualTag(reader kv.Reader, project *pb.Project, name string) (*pb.Tag, 
 	tag, err := GetTag(reader, project, name)
 	switch {
 	case errcode.Get(err) == errcode.NotFound && project.TagCount >= maxTagCount:
-		return nil, errcode.New(errcode.Invalid, "project %q has %d tags, which is the maximum", project.Name, project.TagCount)
+		return nil, errcode.New(errcode.Invalid, "project %q has %d tags, which is the maximum",
+			project.Name, project.TagCount)
 	case errcode.Get(err) == errcode.NotFound:
 		return nil, names.ValidateTag(name)
 	case err == nil && tag.ItemVersion != project.ItemVersion:
@@ -97,8 +98,8 @@ func (m *mutation) acceptHold(held *pb.HeldVersion) (*pb.SharingResult, error) {
 		return nil, errcode.New(errcode.Conflict, "the freeze or tag of project %q stalled and was abandoned: run it again",
 			project.Name)
 	case held.Tag.GetItemVersion() != project.ItemVersion:
-		return nil, errcode.New(errcode.Conflict, "the files of project %q changed in version %d, after the held version %d: "+
-			"review the project and try again", project.Name, project.ItemVersion, held.Tag.GetItemVersion())
+		return nil, errcode.New(errcode.Conflict, "the files of project %q changed in version %d, after the held "+
+			"version %d: review the project and try again", project.Name, project.ItemVersion, held.Tag.GetItemVersion())
 	case held.Tag.GetName() == "":
 		return m.freezeProject(project)
 	}
