@@ -42,7 +42,7 @@ func TestTagsAndWithdrawals(t *testing.T) {
 	federation := simtest.Start(t, topology)
 	for name, check := range map[string]func(*study){
 		"versions": (*study).checkVersions, "withdrawal": (*study).checkWithdrawal, "frozen": (*study).checkFrozenProject,
-		"unprotected": (*study).checkUnprotected, "notices": (*study).checkNotices,
+		"unprotected": (*study).checkUnprotected, "notices": (*study).checkNotices, "dropped": (*study).checkDroppedFile,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -189,6 +189,20 @@ func (s *study) checkWithdrawal() {
 	s.requireFetch(3, map[string]string{"kept": "kept", "changed": "second"}, "--tag", "v2")
 	require.Equal(s.t, manifest, s.getOutput(reader, "project", "manifest", s.project, "--tag", "v1"))
 	s.getOutput(contributor, "unprotect", s.name+":participant")
+}
+
+func (s *study) checkDroppedFile() {
+	files := map[string]string{"kept": "kept", "dropped": "dropped"}
+	s.createProject(contributor, files)
+	s.getOutput(contributor, "project", "tag", s.project, "v1")
+	require.NoError(s.t, os.Remove(filepath.Join(s.rootPath, "dropped")))
+	s.protectFiles(nil)
+	s.requireMessage(0, "v1", contributor, "project", "update", s.project)
+	s.requireFetch(0, map[string]string{"kept": "kept"})
+	s.requireFetch(0, files, "--tag", "v1")
+	require.Contains(s.t, s.getOutput(contributor, "project", "list", s.name+":dropped"), "(tag v1)")
+	require.Contains(s.t, s.getOutput(contributor, "project", "remove", s.project, s.name+"/dropped"), "1 file")
+	s.requireFetch(3, map[string]string{"kept": "kept"}, "--tag", "v1")
 }
 
 func (s *study) checkFrozenProject() {
