@@ -156,7 +156,8 @@ func (s *study) checkVersions() {
 	s.runCommand(3, manager, "cat", s.getTarget("kept"), "--tag", "v1")
 
 	s.getOutput(contributor, "project", "tag", s.project, "v1", "--delete")
-	require.Regexp(s.t, `(?s)fetch +tag v1.*delete-tag +tag v1`, s.getOutput(contributor, "audit", s.project))
+	require.Regexp(s.t, `(?s)fetch +"versions" \(tag v1\).*delete-tag +\(tag v1\)`,
+		s.getOutput(contributor, "audit", s.project))
 	s.runCommand(3, reader, "cat", s.getTarget("table/changed"), "--tag", "v1")
 	s.requireMessage(3, s.project, contributor, "unprotect", s.name+":kept")
 	s.getOutput(contributor, "project", "tag", s.project, "v2", "--delete")

@@ -143,9 +143,6 @@ func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 		}
 	}
 	subject := strings.TrimSpace(record.TargetUser + " " + record.Role)
-	if record.Tag != "" {
-		subject = "tag " + record.Tag
-	}
 	if !record.Expiry.IsZero() {
 		subject += " until " + record.Expiry.UTC().Format(time.RFC3339)
 	}
@@ -154,6 +151,9 @@ func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 		if otherCount := uint64(len(record.Paths)-1) + record.OmittedPathCount; otherCount > 0 {
 			subject += " and " + formatCount(otherCount, "other path")
 		}
+	}
+	if record.Tag != "" {
+		subject = strings.TrimSpace(subject + " (tag " + record.Tag + ")")
 	}
 	if record.Name != p.name {
 		subject = strings.TrimSpace(subject + " in project " + record.Name)
