@@ -159,6 +159,9 @@ func (c commands) newProjectUpdateCommand() *cobra.Command {
 	update := c.newCommand("update PROJECT", "Mirror the added directories, and pin newer versions", cobra.ExactArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
 			result, err := user.UpdateItems(ctx, arguments[0], options)
+			if result.ChangedCount+result.RemovedCount > 0 {
+				c.printKeepingTags(ctx, user, arguments[0], "")
+			}
 			verb := "updated"
 			if options.DryRun {
 				verb = "would update"
