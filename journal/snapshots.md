@@ -38,3 +38,5 @@ keep adding to the base, which is what they did before, and are refused only whe
   project could not be restored by its owner. Snapshot 0 includes those copies.
 - The confirmation of the epoch used the uploads' context, which ends with them: every protect failed with
   "context canceled" in the first run on real processes.
+- A path that an `unprotect` made a protect leave out first carried over. The model test on real processes showed the
+  result: a complete snapshot with the old tree under the scanned path. Its changes are now recorded as missing.

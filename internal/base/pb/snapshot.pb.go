@@ -1166,7 +1166,7 @@ type StageScanRequest struct {
 	Paths [][]byte `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
 	// Subtrees that the scan could not read. They are recorded as missing.
 	FailedPaths [][]byte `protobuf:"bytes,4,rep,name=failed_paths,json=failedPaths,proto3" json:"failed_paths,omitempty"`
-	// Subtrees that carry over unchanged.
+	// Subtrees whose content must not be saved. What has changed in them is recorded as missing.
 	OmittedPaths [][]byte `protobuf:"bytes,5,rep,name=omitted_paths,json=omittedPaths,proto3" json:"omitted_paths,omitempty"`
 	// Holds the scan's changes. Absent if the agent has sent none in this epoch.
 	IndexPosition *Position `protobuf:"bytes,6,opt,name=index_position,json=indexPosition,proto3" json:"index_position,omitempty"`

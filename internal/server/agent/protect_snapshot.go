@@ -123,6 +123,9 @@ func (w *snapshotWriter) writeStage(ctx context.Context, stage *pb.OpenStageResp
 	}
 	for _, path := range stage.ReleasedPaths {
 		if w.isScanned(path) {
+			if names.IsWithin(w.target.path, path) {
+				path = w.target.path
+			}
 			w.reporter.addFailure(string(path), errcode.New(errcode.Conflict,
 				"left out, because unprotect released it during this protect; run protect again to save it"))
 		}

@@ -327,14 +327,27 @@ func (p *diffPage) comparePath(path []byte) error {
 	}
 	p.entry = durability.AppendTreeEntry(p.entry[:0], packed, isFailed)
 	isChanged := !bytes.Equal(previous, p.entry)
-	if !isChanged && !p.checksCopies || isCovered(p.isOmittedPath, path) {
+	if !isChanged && !p.checksCopies {
 		return nil
+	}
+	if isCovered(p.isOmittedPath, path) {
+		return p.omitContent(path, previous)
 	}
 	needsClaim, err := p.checkCopy(path, isChanged)
 	if isChanged || needsClaim {
 		p.batch.AddEntry(path, p.entry)
 	}
 	return err
+}
+
+// omitContent records p.entry as missing if it has content and differs from previous.
+func (p *diffPage) omitContent(path []byte, previous durability.TreeEntry) error {
+	needsCopy, err := p.entry.Decode(&pb.FileVersion{Path: path})
+	if err != nil || bytes.Equal(previous, p.entry) {
+		return err
+	}
+	p.batch.AddEntry(path, durability.AppendTreeEntry(nil, p.entry.GetPackedVersion(), needsCopy || p.entry.IsMissing()))
+	return nil
 }
 
 // checkCopy lists p.entry as unsaved if it is, and reports whether its copy must change.
