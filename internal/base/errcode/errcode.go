@@ -35,6 +35,8 @@ const (
 type Error struct {
 	Code  Code
 	cause error
+	// isUnimplemented is not part of Code, so that a server does not pass it on as its own answer.
+	isUnimplemented bool
 }
 
 // New returns an *Error with code and a message formatted as by fmt.Errorf.
@@ -76,9 +78,16 @@ func Get(err error) Code {
 // message alone. It returns any other error, including nil and io.EOF, unchanged.
 func FromRPC(err error) error {
 	if rpcStatus, ok := status.FromError(err); ok && err != nil {
-		return New(Get(err), "%s", rpcStatus.Message())
+		return &Error{Code: Get(err), cause: errors.New(rpcStatus.Message()), isUnimplemented: IsUnimplemented(err)}
 	}
 	return err
+}
+
+// IsUnimplemented reports whether the server of a call lacks its method, as an older release may. err may
+// have passed through FromRPC.
+func IsUnimplemented(err error) bool {
+	converted, isConverted := errors.AsType[*Error](err)
+	return isConverted && converted.isUnimplemented || status.Code(err) == codes.Unimplemented
 }
 
 // ToFailure encodes a non-nil err for a batch reply.

@@ -7,9 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/region"
@@ -159,7 +156,7 @@ func (p *regionPolicy) requestRegions(
 		request.Files = append(request.Files, &pb.ResolveRegionsRequest_File{Path: file.Path, Hash: file.Hash})
 	}
 	response, err := protect.CallCore(ctx, p.core.ResolveRegions, request)
-	if status.Code(err) == codes.Unimplemented {
+	if errcode.IsUnimplemented(err) {
 		response, err = &pb.ResolveRegionsResponse{}, nil
 	}
 	if err != nil {
