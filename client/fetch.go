@@ -174,6 +174,10 @@ func (c *Client) PlanFetch(ctx context.Context, target Target, options FetchOpti
 	for entry, err := range c.List(ctx, target, listOptions) {
 		isDirectory := entry.Type == TypeDirectory
 		if err == nil && filter.SelectPath([]byte(entry.Path), isDirectory) && !isDirectory {
+			if entry.Missing || entry.Withdrawn {
+				failures.addFailure([]byte(entry.Path), errcode.New(errcode.NotFound, "its content is missing or withdrawn"))
+				continue
+			}
 			result.FileCount, result.TotalBytes = result.FileCount+1, result.TotalBytes+entry.Size
 			err = visit(entry)
 		}

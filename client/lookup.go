@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -88,8 +89,14 @@ func (c *Client) Stat(ctx context.Context, target Target) (Entry, time.Duration,
 	return toEntry(reply.GetEntry()), time.Duration(reply.GetStalenessNs()), nil
 }
 
+// ProjectVersion identifies the items of a project. It is zero for a collection.
+type ProjectVersion struct{ ProjectID, ItemVersion uint64 }
+
 // ListOptions select the entries of a listing.
 type ListOptions struct {
+	// Version, if set, keeps several calls at one version of a project. A zero value receives the version
+	// before the first entry, and any other fails with KindCorrupt unless the project still has it.
+	Version *ProjectVersion
 	// Recursive lists the whole subtree, in which only empty directories are entries.
 	Recursive bool
 	// Versions adds the durable copies of changed and deleted files.
@@ -115,6 +122,10 @@ func (c *Client) List(ctx context.Context, target Target, options ListOptions) i
 		pin := &fetch.VersionPin{Name: target.getTaggedName(), GetName: func(ctx context.Context) (*pb.NameInfo, error) {
 			return c.catalog.GetName(ctx, &pb.GetNameRequest{Name: target.getTaggedName(), Consistency: consistency})
 		}}
+		version := cmp.Or(options.Version, &ProjectVersion{})
+		if version.ProjectID != 0 {
+			pin.Version = &pb.ListingVersion{ProjectId: version.ProjectID, ItemVersion: version.ItemVersion}
+		}
 		open := func(ctx context.Context) (pb.Catalog_ListClient, error) {
 			return c.catalog.List(ctx, &pb.ListRequest{
 				Name: target.getTaggedName(), Path: []byte(target.Path), Consistency: consistency, Version: pin.Version,
@@ -126,6 +137,7 @@ func (c *Client) List(ctx context.Context, target Target, options ListOptions) i
 			if isSnapshot && page.GetVersion() == nil {
 				return fetch.ErrNoSnapshots
 			}
+			*version = ProjectVersion{pin.Version.GetProjectId(), pin.Version.GetItemVersion()}
 			for _, entry := range page.GetEntries() {
 				if !yield(toEntry(entry), nil) {
 					return errStopped

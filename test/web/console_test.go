@@ -127,6 +127,12 @@ func TestConsoleSessions(t *testing.T) {
 	require.NotContains(t, string(requireReply(http.StatusOK, http.MethodGet, baseURL+"/sites").body), "Stripes")
 	requireReply(http.StatusNotFound, http.MethodGet, baseURL+"/browse/data")
 
+	directory := filepath.Join(federation.PublishRoot, "data")
+	require.NoError(t, os.Symlink("page.html", filepath.Join(directory, "link")))
+	federation.RunAsUser(t, ownerSite, "publish", directory, "--name", "data")
+	federation.RunAsUser(t, ownerSite, "project", "add", "study", "data:link")
+	requireReply(http.StatusBadRequest, http.MethodGet, baseURL+"/download/study?path=data/link")
+
 	federation.RunAsUser(t, ownerSite, "revoke", "study", sim.GetUser(readerSite))
 	requireReply(http.StatusNotFound, http.MethodGet, download)
 	requireReply(http.StatusNotFound, http.MethodGet, baseURL+"/browse/study")

@@ -157,6 +157,10 @@ func TestS3NeverMixesVersions(t *testing.T) {
 	requireError(t, client.sendRequest(t, http.MethodGet, target, "Range", "bytes=1048576-"), http.StatusRequestedRangeNotSatisfiable, "InvalidRange")
 	require.Equal(t, http.StatusNotModified, client.sendRequest(t, http.MethodGet, target, "If-None-Match", etag).status)
 	require.Equal(t, http.StatusOK, client.sendRequest(t, http.MethodGet, "/study/data/empty").status)
+	var firstPage struct{ NextContinuationToken string }
+	require.NoError(t, xml.Unmarshal(client.sendRequest(t, http.MethodGet, "/study?list-type=2&max-keys=1").body, &firstPage))
+	secondPage := "/study?list-type=2&continuation-token=" + firstPage.NextContinuationToken
+	require.Contains(t, string(client.sendRequest(t, http.MethodGet, secondPage).body), "<Key>data/file</Key>")
 
 	// The origin changes in the last block: the reply is refused, or ends early.
 	edited := append(bytes.Clone(first[:len(first)-1]), ^first[len(first)-1])
@@ -169,6 +173,7 @@ func TestS3NeverMixesVersions(t *testing.T) {
 
 	federation.RunAsUser(t, ownerSite, "publish", federation.WriteFiles(t, "data", map[string][]byte{"file": second}), "--name", "data")
 	federation.RunAsUser(t, ownerSite, "project", "update", "study")
+	requireError(t, client.sendRequest(t, http.MethodGet, secondPage), http.StatusConflict, "ContentChanged")
 	requireError(t, client.sendRequest(t, http.MethodGet, target, "Range", "bytes=10-19", "If-Match", etag), http.StatusPreconditionFailed, "PreconditionFailed")
 	requireError(t, client.sendRequest(t, http.MethodGet, target, "Range", "bytes=10-19"), http.StatusPreconditionFailed, "PreconditionFailed")
 	require.NotEqual(t, etag, client.sendRequest(t, http.MethodHead, target).header.Get("ETag"))

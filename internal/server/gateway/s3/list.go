@@ -25,6 +25,8 @@ const (
 type listQuery struct {
 	prefix, delimiter, after string
 	maxKeyCount              int
+	// version is that of the earlier pages, which only a continuation token carries.
+	version client.ProjectVersion
 }
 
 type listPage struct {
@@ -33,6 +35,7 @@ type listPage struct {
 	// lastItem is the last key or common prefix of the page.
 	lastItem    string
 	isTruncated bool
+	version     client.ProjectVersion
 }
 
 // keyText is a key in XML. Unlike encoding/xml, it never replaces a byte: a key that XML cannot
@@ -89,7 +92,7 @@ func (c *call) listObjects() error {
 		result.Marker = new(c.encodeKey(query.after))
 	}
 	if page.isTruncated && isVersion2 {
-		result.NextContinuationToken = base64.RawURLEncoding.EncodeToString([]byte(page.lastItem))
+		result.NextContinuationToken = formatToken(page.lastItem, page.version)
 	} else if page.isTruncated {
 		result.NextMarker = c.encodeOptionalKey(page.lastItem)
 	}
@@ -117,13 +120,28 @@ func (c *call) parseListQuery(isVersion2 bool) (listQuery, error) {
 		return query, newInvalidError("encoding-type", "url")
 	}
 	if isVersion2 {
-		token, err := base64.RawURLEncoding.DecodeString(c.query.Get("continuation-token"))
+		lastItem, version, err := parseToken(c.query.Get("continuation-token"))
 		if err != nil {
 			return query, newInvalidError("continuation-token", "a token of an earlier page")
 		}
-		query.after = cmp.Or(string(token), c.query.Get("start-after"))
+		query.after, query.version = cmp.Or(lastItem, c.query.Get("start-after")), version
 	}
 	return query, nil
+}
+
+// formatToken returns the continuation token "ITEM.PROJECT_ID.ITEM_VERSION".
+func formatToken(lastItem string, version client.ProjectVersion) string {
+	return fmt.Sprintf("%s.%d.%d", base64.RawURLEncoding.EncodeToString([]byte(lastItem)), version.ProjectID, version.ItemVersion)
+}
+
+// parseToken also accepts a token of 35c7da3, which has no version.
+func parseToken(token string) (lastItem string, version client.ProjectVersion, err error) {
+	encodedItem, versionText, hasVersion := strings.Cut(token, ".")
+	item, err := base64.RawURLEncoding.DecodeString(encodedItem)
+	if err == nil && hasVersion {
+		_, err = fmt.Sscanf(versionText, "%d.%d\n", &version.ProjectID, &version.ItemVersion)
+	}
+	return string(item), version, err
 }
 
 // readPage lists the directory that contains the prefix, from the first path that can match. With the
@@ -135,8 +153,8 @@ func (c *call) readPage(query listQuery) (page listPage, _ error) {
 	// subtree. An earlier start only repeats entries that are filtered below.
 	start, _, _ := strings.Cut(max(query.after, getPredecessor(query.prefix)), "\x00")
 	start = strings.TrimRight(start[:min(len(start), names.MaxPathSize)], "/")
-	options := client.ListOptions{Recursive: query.delimiter != "/", StartAfter: start, Linearizable: true}
-	page.lastItem = query.after
+	options := client.ListOptions{Recursive: query.delimiter != "/", StartAfter: start, Linearizable: true, Version: &page.version}
+	page.lastItem, page.version = query.after, query.version
 	for entry, err := range c.user.List(ctx, directory, options) {
 		if err != nil {
 			if err = c.user.CheckAbsence(ctx, c.target.Name, err); err != nil {

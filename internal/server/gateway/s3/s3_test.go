@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/client"
 )
 
 // newPresignedRequest returns a request that is valid for a minute from signingTime.
@@ -60,5 +62,17 @@ func FuzzAuthorizationHeader(f *testing.F) {
 		request.Header.Set("Authorization", header)
 		_, err := (&Issuer{[]byte("key")}).authenticateRequest(request, nil, time.Now())
 		require.Error(t, err)
+	})
+}
+
+func FuzzContinuationToken(f *testing.F) {
+	f.Add("a/b.c", uint64(1), uint64(2))
+	f.Fuzz(func(t *testing.T, lastItem string, projectID, itemVersion uint64) {
+		_, _, _ = parseToken(lastItem)
+		expected := client.ProjectVersion{ProjectID: projectID, ItemVersion: itemVersion}
+		actualItem, actual, err := parseToken(formatToken(lastItem, expected))
+		require.NoError(t, err)
+		require.Equal(t, lastItem, actualItem)
+		require.Equal(t, expected, actual)
 	})
 }
