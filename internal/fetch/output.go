@@ -40,7 +40,7 @@ func (d *directoryFetch) writeFiles(ctx context.Context, j *job, files []*file) 
 	for len(files) > 0 {
 		pending := d.prepareFiles(ctx, files)
 		var unlock func()
-		for unlock == nil && len(pending) > 0 {
+		for waitCount := 0; unlock == nil && len(pending) > 0 && waitCount < maxAttemptCount; waitCount++ {
 			if unlock = d.tree.LockFiles(ctx, files[0].entry.GetPath()); unlock == nil {
 				pending = d.prepareFiles(ctx, pending)
 			}

@@ -198,6 +198,12 @@ func testFailedSync(t *testing.T, s *session) {
 		s.fetchProject(0, output)
 		require.Contains(t, string(s.fetchProject(1, mountPoint).Stderr), "4 files failed", operation)
 	}
+
+	// A syncfs of FUSE does not reach its server, so it proves nothing about a large batch.
+	s.WriteFiles(t, s.collection, generateFiles(300, 1<<20))
+	s.runAsOwner("publish", s.directory, "--name", s.collection)
+	mountPoint := mountModel(t, t.TempDir(), &modelFileSystem{failingOperation: "fsync"})
+	require.Contains(t, string(s.RequireExit(t, 1, s.owner, "fetch", s.collection+":", mountPoint).Stderr), "301 files failed")
 }
 
 func testFullDestination(t *testing.T, s *session) {

@@ -172,7 +172,7 @@ func (f *File) Commit(ctx context.Context) error {
 	f.syncs.Add(1)
 	isPublished := false
 	f.tree.syncer.addItem(&syncItem{
-		file: partial, device: f.device,
+		file: partial, device: f.device, isUnnamed: name == "",
 		publish: func() error {
 			err := f.withParent(func(parent *openDirectory) error { return f.publishPartial(parent, partial, &name) })
 			isPublished = err == nil

@@ -138,11 +138,8 @@ func (d *openDirectory) changeMode(change func(current fs.FileMode) fs.FileMode)
 
 func addOwnerBits(mode fs.FileMode) fs.FileMode { return mode | ownerBits }
 
-// renameIfAbsent is renameExclusive for a file system that lacks it. It is atomic where hard links exist.
+// renameIfAbsent is renameExclusive for a file system that lacks it. It is not atomic.
 func (d *openDirectory) renameIfAbsent(oldName, newName string) error {
-	if err := d.root.Link(oldName, newName); err == nil {
-		return d.root.Remove(oldName)
-	}
 	if _, err := d.root.Lstat(newName); err == nil {
 		return fs.ErrExist
 	}

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxFsyncCount is the largest batch that is synced file by file where syncfs works, which also
+	// maxFsyncCount is the largest batch that is synced without syncfs, which also
 	// waits for the writes of other programs. It bounds the concurrent fsync calls too.
 	maxFsyncCount = 64
 	// maxBatchDelay is how long a batch grows while nobody waits for it.
@@ -56,6 +56,8 @@ type syncItem struct {
 	file        *os.File
 	device      uint64
 	isDirectory bool
+	// isUnnamed is set if publish changes the link count of file.
+	isUnnamed bool
 	// publish, if set, gives the file its final name after a successful sync.
 	publish func() error
 	// finish receives the result after file has been closed.
@@ -66,8 +68,8 @@ type syncItem struct {
 type syncer struct {
 	top      *openDirectory
 	progress *watchdog.Clock
-	// canSyncFileSystem is set if syncfs is as strong as an fsync of each file.
-	canSyncFileSystem bool
+	// trustsSyncfs is set if syncfs is as strong as an fsync of each file.
+	trustsSyncfs bool
 	// needsFinalSync is set if an inode has changed that no later fsync covers.
 	needsFinalSync atomic.Bool
 	// fileSystemErr is the first error of syncfs. It may concern files of any later batch.
@@ -82,7 +84,7 @@ type syncer struct {
 
 func startSyncer(top *openDirectory, progress *watchdog.Clock) *syncer {
 	s := &syncer{
-		top: top, progress: progress, canSyncFileSystem: canSyncFileSystem(top.handle),
+		top: top, progress: progress, trustsSyncfs: trustsSyncfs(top.handle),
 		added: make(chan struct{}, 1), flush: make(chan struct{}, 1),
 	}
 	s.running.Go(func() {
@@ -105,7 +107,7 @@ func startSyncer(top *openDirectory, progress *watchdog.Clock) *syncer {
 func (s *syncer) stopSyncer() error {
 	close(s.added)
 	s.running.Wait()
-	if !s.needsFinalSync.Load() || !s.canSyncFileSystem {
+	if !s.needsFinalSync.Load() {
 		return nil
 	}
 	if err := s.syncFileSystem(); err != nil {
@@ -147,26 +149,34 @@ func (s *syncer) addItem(item *syncItem) {
 
 func (s *syncer) syncFileSystem() error {
 	if s.fileSystemErr == nil {
-		if err := syncFileSystem(s.top.handle); err != nil {
+		if err := ignoreError(syncFileSystem(s.top.handle), errors.ErrUnsupported); err != nil {
 			s.fileSystemErr = fmt.Errorf("%w: %w", errFileSystemSync, err)
 		}
 	}
 	return s.fileSystemErr
 }
 
+// syncBatch writes a large batch with one syncfs. Where that proves too little, the fsync of each file
+// that follows finds it clean.
 func (s *syncer) syncBatch(batch []*syncItem) {
+	isLarge := len(batch) > maxFsyncCount
+	var batchErr error
+	if isLarge {
+		s.needsFinalSync.Store(true)
+		batchErr = s.syncFileSystem()
+	}
 	var covered []*syncItem
 	var fsyncs errgroup.Group
 	fsyncs.SetLimit(maxFsyncCount)
 	for _, item := range batch {
-		if len(batch) > maxFsyncCount && s.canSyncFileSystem && item.device == getDevice(s.top.info) {
+		if isLarge && s.trustsSyncfs && item.device == getDevice(s.top.info) || batchErr != nil {
 			covered = append(covered, item)
 			continue
 		}
 		fsyncs.Go(func() error {
 			err := item.publishFile(syncDescriptor(item.file, item.isDirectory))
-			if err == nil && item.publish != nil {
-				// Not every file system syncs a file's link count with its directory.
+			// Not every file system syncs a file's link count with its directory. The final syncfs does.
+			if err == nil && item.isUnnamed && (!isLarge || item.device != getDevice(s.top.info)) {
 				err = syncDescriptor(item.file, false)
 			}
 			s.finishItem(item, err)
@@ -174,15 +184,10 @@ func (s *syncer) syncBatch(batch []*syncItem) {
 		})
 	}
 	_ = fsyncs.Wait()
-	if len(covered) == 0 {
-		return
-	}
-	s.needsFinalSync.Store(true)
-	err := s.syncFileSystem()
 	for items := range slices.Chunk(covered, len(covered)/publishWorkerCount+1) {
 		s.running.Go(func() {
 			for _, item := range items {
-				s.finishItem(item, item.publishFile(err))
+				s.finishItem(item, item.publishFile(batchErr))
 			}
 		})
 	}

@@ -167,9 +167,9 @@ func evictCachedPages(file *os.File) error {
 	return nil
 }
 
-// canSyncFileSystem reports whether syncfs makes every file durable and reports failed writebacks,
-// which it does from Linux 5.8 on. FUSE and network file systems do not promise that.
-func canSyncFileSystem(directory *os.File) bool {
+// trustsSyncfs reports whether syncfs makes every file durable and reports failed writebacks,
+// which it does from Linux 5.8 on. Overlay, FUSE and network file systems do not promise that.
+func trustsSyncfs(directory *os.File) bool {
 	var system unix.Utsname
 	var status unix.Statfs_t
 	if unix.Uname(&system) != nil || unix.Fstatfs(int(directory.Fd()), &status) != nil {

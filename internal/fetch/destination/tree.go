@@ -125,7 +125,11 @@ func (t *Tree) popDirectory() {
 // adoptTop applies the version of a collection's root to the output directory, unless that has other
 // uses. It then keeps its attributes, and its entries lose the access that the root did not give.
 func (t *Tree) adoptTop(version *pb.FileVersion) {
+	// A concurrent fetch restricts the mode before it writes, so the mode is read after wasEmpty.
 	top, current := t.topNode, t.top.info.Mode()
+	if info, err := t.top.handle.Stat(); err == nil {
+		current = info.Mode()
+	}
 	top.version = version
 	isReplaced := t.options.Overwrite && len(t.treeOptions.Path) == 0 && !t.treeOptions.IsFiltered
 	isDedicated := t.wasEmpty || isReplaced || addOwnerBits(current.Perm()) == addOwnerBits(top.getIndexedMode())
