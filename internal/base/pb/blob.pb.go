@@ -93,6 +93,156 @@ func (x *BlobPart) GetKeyId() uint64 {
 	return 0
 }
 
+// StoredBlob is the header of a blob in the durability group.
+type StoredBlob struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A blob that was written as one record has its ranges here. Any other has none, and has_more_ranges.
+	Blob *Blob `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
+	// Of the content.
+	Size uint64 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// Contains the recorded region of each of its stripes.
+	Region        string `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	CopyCount     uint64 `protobuf:"varint,4,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
+	RangeCount    uint64 `protobuf:"varint,5,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredBlob) Reset() {
+	*x = StoredBlob{}
+	mi := &file_fedstore_v1_blob_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredBlob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredBlob) ProtoMessage() {}
+
+func (x *StoredBlob) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_blob_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredBlob.ProtoReflect.Descriptor instead.
+func (*StoredBlob) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_blob_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoredBlob) GetBlob() *Blob {
+	if x != nil {
+		return x.Blob
+	}
+	return nil
+}
+
+func (x *StoredBlob) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *StoredBlob) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *StoredBlob) GetCopyCount() uint64 {
+	if x != nil {
+		return x.CopyCount
+	}
+	return 0
+}
+
+func (x *StoredBlob) GetRangeCount() uint64 {
+	if x != nil {
+		return x.RangeCount
+	}
+	return 0
+}
+
+// LinkCopiesCommand belongs to a session.
+type LinkCopiesCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Output of durability.EncodeItems; only the files are read.
+	Items            []byte         `protobuf:"bytes,1,opt,name=items,proto3" json:"items,omitempty"`
+	RetainUntilNs    int64          `protobuf:"varint,2,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
+	Purpose          SessionPurpose `protobuf:"varint,3,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
+	CollectionRegion string         `protobuf:"bytes,4,opt,name=collection_region,json=collectionRegion,proto3" json:"collection_region,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *LinkCopiesCommand) Reset() {
+	*x = LinkCopiesCommand{}
+	mi := &file_fedstore_v1_blob_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkCopiesCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkCopiesCommand) ProtoMessage() {}
+
+func (x *LinkCopiesCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_blob_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkCopiesCommand.ProtoReflect.Descriptor instead.
+func (*LinkCopiesCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_blob_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LinkCopiesCommand) GetItems() []byte {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *LinkCopiesCommand) GetRetainUntilNs() int64 {
+	if x != nil {
+		return x.RetainUntilNs
+	}
+	return 0
+}
+
+func (x *LinkCopiesCommand) GetPurpose() SessionPurpose {
+	if x != nil {
+		return x.Purpose
+	}
+	return SessionPurpose_SESSION_PURPOSE_BASE
+}
+
+func (x *LinkCopiesCommand) GetCollectionRegion() string {
+	if x != nil {
+		return x.CollectionRegion
+	}
+	return ""
+}
+
 type PlanBlobsRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -108,7 +258,7 @@ type PlanBlobsRequest struct {
 
 func (x *PlanBlobsRequest) Reset() {
 	*x = PlanBlobsRequest{}
-	mi := &file_fedstore_v1_blob_proto_msgTypes[1]
+	mi := &file_fedstore_v1_blob_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -120,7 +270,7 @@ func (x *PlanBlobsRequest) String() string {
 func (*PlanBlobsRequest) ProtoMessage() {}
 
 func (x *PlanBlobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_blob_proto_msgTypes[1]
+	mi := &file_fedstore_v1_blob_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -133,7 +283,7 @@ func (x *PlanBlobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanBlobsRequest.ProtoReflect.Descriptor instead.
 func (*PlanBlobsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_blob_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_blob_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PlanBlobsRequest) GetCollectionId() uint64 {
@@ -178,13 +328,16 @@ type BlobPlan struct {
 	Parts []*BlobPart `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The number of the predecessor's ranges, for the writer's bound on fragmentation.
 	PredecessorRangeCount uint64 `protobuf:"varint,5,opt,name=predecessor_range_count,json=predecessorRangeCount,proto3" json:"predecessor_range_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The file's hash has a blob that no upload in the file's region may replace, because neither region
+	// contains the other. The writer saves the file in format 1.
+	NeedsFormat_1 bool `protobuf:"varint,131,opt,name=needs_format_1,json=needsFormat1,proto3" json:"needs_format_1,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlobPlan) Reset() {
 	*x = BlobPlan{}
-	mi := &file_fedstore_v1_blob_proto_msgTypes[2]
+	mi := &file_fedstore_v1_blob_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +349,7 @@ func (x *BlobPlan) String() string {
 func (*BlobPlan) ProtoMessage() {}
 
 func (x *BlobPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_blob_proto_msgTypes[2]
+	mi := &file_fedstore_v1_blob_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +362,7 @@ func (x *BlobPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobPlan.ProtoReflect.Descriptor instead.
 func (*BlobPlan) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_blob_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_blob_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BlobPlan) GetIsSaved() bool {
@@ -247,6 +400,13 @@ func (x *BlobPlan) GetPredecessorRangeCount() uint64 {
 	return 0
 }
 
+func (x *BlobPlan) GetNeedsFormat_1() bool {
+	if x != nil {
+		return x.NeedsFormat_1
+	}
+	return false
+}
+
 type PlanBlobsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By index in files. A file that must be sent whole has none.
@@ -257,7 +417,7 @@ type PlanBlobsResponse struct {
 
 func (x *PlanBlobsResponse) Reset() {
 	*x = PlanBlobsResponse{}
-	mi := &file_fedstore_v1_blob_proto_msgTypes[3]
+	mi := &file_fedstore_v1_blob_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +429,7 @@ func (x *PlanBlobsResponse) String() string {
 func (*PlanBlobsResponse) ProtoMessage() {}
 
 func (x *PlanBlobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_blob_proto_msgTypes[3]
+	mi := &file_fedstore_v1_blob_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +442,7 @@ func (x *PlanBlobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanBlobsResponse.ProtoReflect.Descriptor instead.
 func (*PlanBlobsResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_blob_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_blob_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PlanBlobsResponse) GetPlans() map[uint32]*BlobPlan {
@@ -307,7 +467,7 @@ type LinkCopiesRequest struct {
 
 func (x *LinkCopiesRequest) Reset() {
 	*x = LinkCopiesRequest{}
-	mi := &file_fedstore_v1_blob_proto_msgTypes[4]
+	mi := &file_fedstore_v1_blob_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +479,7 @@ func (x *LinkCopiesRequest) String() string {
 func (*LinkCopiesRequest) ProtoMessage() {}
 
 func (x *LinkCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_blob_proto_msgTypes[4]
+	mi := &file_fedstore_v1_blob_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +492,7 @@ func (x *LinkCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkCopiesRequest.ProtoReflect.Descriptor instead.
 func (*LinkCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_blob_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_blob_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LinkCopiesRequest) GetSessionId() uint64 {
@@ -374,7 +534,7 @@ type LinkCopiesResponse struct {
 
 func (x *LinkCopiesResponse) Reset() {
 	*x = LinkCopiesResponse{}
-	mi := &file_fedstore_v1_blob_proto_msgTypes[5]
+	mi := &file_fedstore_v1_blob_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +546,7 @@ func (x *LinkCopiesResponse) String() string {
 func (*LinkCopiesResponse) ProtoMessage() {}
 
 func (x *LinkCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_blob_proto_msgTypes[5]
+	mi := &file_fedstore_v1_blob_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +559,7 @@ func (x *LinkCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkCopiesResponse.ProtoReflect.Descriptor instead.
 func (*LinkCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_blob_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_blob_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LinkCopiesResponse) GetLogIndex() uint64 {
@@ -430,7 +590,7 @@ type LocateRangesRequest struct {
 
 func (x *LocateRangesRequest) Reset() {
 	*x = LocateRangesRequest{}
-	mi := &file_fedstore_v1_blob_proto_msgTypes[6]
+	mi := &file_fedstore_v1_blob_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +602,7 @@ func (x *LocateRangesRequest) String() string {
 func (*LocateRangesRequest) ProtoMessage() {}
 
 func (x *LocateRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_blob_proto_msgTypes[6]
+	mi := &file_fedstore_v1_blob_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +615,7 @@ func (x *LocateRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRangesRequest.ProtoReflect.Descriptor instead.
 func (*LocateRangesRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_blob_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_blob_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LocateRangesRequest) GetName() string {
@@ -492,7 +652,7 @@ type LocateRangesResponse struct {
 
 func (x *LocateRangesResponse) Reset() {
 	*x = LocateRangesResponse{}
-	mi := &file_fedstore_v1_blob_proto_msgTypes[7]
+	mi := &file_fedstore_v1_blob_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +664,7 @@ func (x *LocateRangesResponse) String() string {
 func (*LocateRangesResponse) ProtoMessage() {}
 
 func (x *LocateRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_blob_proto_msgTypes[7]
+	mi := &file_fedstore_v1_blob_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +677,7 @@ func (x *LocateRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRangesResponse.ProtoReflect.Descriptor instead.
 func (*LocateRangesResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_blob_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_blob_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LocateRangesResponse) GetBlob() *Blob {
@@ -551,18 +711,33 @@ const file_fedstore_v1_blob_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x17.fedstore.v1.BlobRecordR\x06record\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x03 \x01(\x06R\tsessionId\x12\x15\n" +
-	"\x06key_id\x18\x04 \x01(\x04R\x05keyId\"\xa3\x01\n" +
+	"\x06key_id\x18\x04 \x01(\x04R\x05keyId\"\x9f\x01\n" +
+	"\n" +
+	"StoredBlob\x12%\n" +
+	"\x04blob\x18\x01 \x01(\v2\x11.fedstore.v1.BlobR\x04blob\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
+	"\x06region\x18\x03 \x01(\tR\x06region\x12\x1d\n" +
+	"\n" +
+	"copy_count\x18\x04 \x01(\x04R\tcopyCount\x12\x1f\n" +
+	"\vrange_count\x18\x05 \x01(\x04R\n" +
+	"rangeCount\"\xb5\x01\n" +
+	"\x11LinkCopiesCommand\x12\x14\n" +
+	"\x05items\x18\x01 \x01(\fR\x05items\x12&\n" +
+	"\x0fretain_until_ns\x18\x02 \x01(\x03R\rretainUntilNs\x125\n" +
+	"\apurpose\x18\x03 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\x12+\n" +
+	"\x11collection_region\x18\x04 \x01(\tR\x10collectionRegion\"\xa3\x01\n" +
 	"\x10PlanBlobsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12\"\n" +
-	"\rmin_log_index\x18\x04 \x01(\x04R\vminLogIndex\"\x83\x02\n" +
+	"\rmin_log_index\x18\x04 \x01(\x04R\vminLogIndex\"\xaa\x02\n" +
 	"\bBlobPlan\x12\x19\n" +
 	"\bis_saved\x18\x01 \x01(\bR\aisSaved\x12:\n" +
 	"\vpredecessor\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\vpredecessor\x12;\n" +
 	"\x1adegraded_origin_stripe_ids\x18\x03 \x03(\x04R\x17degradedOriginStripeIds\x12+\n" +
 	"\x05parts\x18\x04 \x03(\v2\x15.fedstore.v1.BlobPartR\x05parts\x126\n" +
-	"\x17predecessor_range_count\x18\x05 \x01(\x04R\x15predecessorRangeCount\"\xa5\x01\n" +
+	"\x17predecessor_range_count\x18\x05 \x01(\x04R\x15predecessorRangeCount\x12%\n" +
+	"\x0eneeds_format_1\x18\x83\x01 \x01(\bR\fneedsFormat1\"\xa5\x01\n" +
 	"\x11PlanBlobsResponse\x12?\n" +
 	"\x05plans\x18\x01 \x03(\v2).fedstore.v1.PlanBlobsResponse.PlansEntryR\x05plans\x1aO\n" +
 	"\n" +
@@ -604,48 +779,52 @@ func file_fedstore_v1_blob_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_blob_proto_rawDescData
 }
 
-var file_fedstore_v1_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fedstore_v1_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fedstore_v1_blob_proto_goTypes = []any{
 	(*BlobPart)(nil),             // 0: fedstore.v1.BlobPart
-	(*PlanBlobsRequest)(nil),     // 1: fedstore.v1.PlanBlobsRequest
-	(*BlobPlan)(nil),             // 2: fedstore.v1.BlobPlan
-	(*PlanBlobsResponse)(nil),    // 3: fedstore.v1.PlanBlobsResponse
-	(*LinkCopiesRequest)(nil),    // 4: fedstore.v1.LinkCopiesRequest
-	(*LinkCopiesResponse)(nil),   // 5: fedstore.v1.LinkCopiesResponse
-	(*LocateRangesRequest)(nil),  // 6: fedstore.v1.LocateRangesRequest
-	(*LocateRangesResponse)(nil), // 7: fedstore.v1.LocateRangesResponse
-	nil,                          // 8: fedstore.v1.PlanBlobsResponse.PlansEntry
-	(*Extent)(nil),               // 9: fedstore.v1.Extent
-	(*BlobRecord)(nil),           // 10: fedstore.v1.BlobRecord
-	(*FileVersion)(nil),          // 11: fedstore.v1.FileVersion
-	(SessionPurpose)(0),          // 12: fedstore.v1.SessionPurpose
+	(*StoredBlob)(nil),           // 1: fedstore.v1.StoredBlob
+	(*LinkCopiesCommand)(nil),    // 2: fedstore.v1.LinkCopiesCommand
+	(*PlanBlobsRequest)(nil),     // 3: fedstore.v1.PlanBlobsRequest
+	(*BlobPlan)(nil),             // 4: fedstore.v1.BlobPlan
+	(*PlanBlobsResponse)(nil),    // 5: fedstore.v1.PlanBlobsResponse
+	(*LinkCopiesRequest)(nil),    // 6: fedstore.v1.LinkCopiesRequest
+	(*LinkCopiesResponse)(nil),   // 7: fedstore.v1.LinkCopiesResponse
+	(*LocateRangesRequest)(nil),  // 8: fedstore.v1.LocateRangesRequest
+	(*LocateRangesResponse)(nil), // 9: fedstore.v1.LocateRangesResponse
+	nil,                          // 10: fedstore.v1.PlanBlobsResponse.PlansEntry
+	(*Extent)(nil),               // 11: fedstore.v1.Extent
+	(*BlobRecord)(nil),           // 12: fedstore.v1.BlobRecord
 	(*Blob)(nil),                 // 13: fedstore.v1.Blob
-	(*Stripe)(nil),               // 14: fedstore.v1.Stripe
-	(*KeyEpoch)(nil),             // 15: fedstore.v1.KeyEpoch
+	(SessionPurpose)(0),          // 14: fedstore.v1.SessionPurpose
+	(*FileVersion)(nil),          // 15: fedstore.v1.FileVersion
+	(*Stripe)(nil),               // 16: fedstore.v1.Stripe
+	(*KeyEpoch)(nil),             // 17: fedstore.v1.KeyEpoch
 }
 var file_fedstore_v1_blob_proto_depIdxs = []int32{
-	9,  // 0: fedstore.v1.BlobPart.extent:type_name -> fedstore.v1.Extent
-	10, // 1: fedstore.v1.BlobPart.record:type_name -> fedstore.v1.BlobRecord
-	11, // 2: fedstore.v1.PlanBlobsRequest.files:type_name -> fedstore.v1.FileVersion
-	11, // 3: fedstore.v1.BlobPlan.predecessor:type_name -> fedstore.v1.FileVersion
-	0,  // 4: fedstore.v1.BlobPlan.parts:type_name -> fedstore.v1.BlobPart
-	8,  // 5: fedstore.v1.PlanBlobsResponse.plans:type_name -> fedstore.v1.PlanBlobsResponse.PlansEntry
-	11, // 6: fedstore.v1.LinkCopiesRequest.files:type_name -> fedstore.v1.FileVersion
-	12, // 7: fedstore.v1.LinkCopiesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
-	11, // 8: fedstore.v1.LocateRangesRequest.file:type_name -> fedstore.v1.FileVersion
-	13, // 9: fedstore.v1.LocateRangesResponse.blob:type_name -> fedstore.v1.Blob
-	14, // 10: fedstore.v1.LocateRangesResponse.stripes:type_name -> fedstore.v1.Stripe
-	15, // 11: fedstore.v1.LocateRangesResponse.key_epochs:type_name -> fedstore.v1.KeyEpoch
-	2,  // 12: fedstore.v1.PlanBlobsResponse.PlansEntry.value:type_name -> fedstore.v1.BlobPlan
-	1,  // 13: fedstore.v1.Blobs.PlanBlobs:input_type -> fedstore.v1.PlanBlobsRequest
-	4,  // 14: fedstore.v1.Blobs.LinkCopies:input_type -> fedstore.v1.LinkCopiesRequest
-	3,  // 15: fedstore.v1.Blobs.PlanBlobs:output_type -> fedstore.v1.PlanBlobsResponse
-	5,  // 16: fedstore.v1.Blobs.LinkCopies:output_type -> fedstore.v1.LinkCopiesResponse
-	15, // [15:17] is the sub-list for method output_type
-	13, // [13:15] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 0: fedstore.v1.BlobPart.extent:type_name -> fedstore.v1.Extent
+	12, // 1: fedstore.v1.BlobPart.record:type_name -> fedstore.v1.BlobRecord
+	13, // 2: fedstore.v1.StoredBlob.blob:type_name -> fedstore.v1.Blob
+	14, // 3: fedstore.v1.LinkCopiesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
+	15, // 4: fedstore.v1.PlanBlobsRequest.files:type_name -> fedstore.v1.FileVersion
+	15, // 5: fedstore.v1.BlobPlan.predecessor:type_name -> fedstore.v1.FileVersion
+	0,  // 6: fedstore.v1.BlobPlan.parts:type_name -> fedstore.v1.BlobPart
+	10, // 7: fedstore.v1.PlanBlobsResponse.plans:type_name -> fedstore.v1.PlanBlobsResponse.PlansEntry
+	15, // 8: fedstore.v1.LinkCopiesRequest.files:type_name -> fedstore.v1.FileVersion
+	14, // 9: fedstore.v1.LinkCopiesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
+	15, // 10: fedstore.v1.LocateRangesRequest.file:type_name -> fedstore.v1.FileVersion
+	13, // 11: fedstore.v1.LocateRangesResponse.blob:type_name -> fedstore.v1.Blob
+	16, // 12: fedstore.v1.LocateRangesResponse.stripes:type_name -> fedstore.v1.Stripe
+	17, // 13: fedstore.v1.LocateRangesResponse.key_epochs:type_name -> fedstore.v1.KeyEpoch
+	4,  // 14: fedstore.v1.PlanBlobsResponse.PlansEntry.value:type_name -> fedstore.v1.BlobPlan
+	3,  // 15: fedstore.v1.Blobs.PlanBlobs:input_type -> fedstore.v1.PlanBlobsRequest
+	6,  // 16: fedstore.v1.Blobs.LinkCopies:input_type -> fedstore.v1.LinkCopiesRequest
+	5,  // 17: fedstore.v1.Blobs.PlanBlobs:output_type -> fedstore.v1.PlanBlobsResponse
+	7,  // 18: fedstore.v1.Blobs.LinkCopies:output_type -> fedstore.v1.LinkCopiesResponse
+	17, // [17:19] is the sub-list for method output_type
+	15, // [15:17] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_blob_proto_init() }
@@ -663,7 +842,7 @@ func file_fedstore_v1_blob_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_blob_proto_rawDesc), len(file_fedstore_v1_blob_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

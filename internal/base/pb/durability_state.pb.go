@@ -2232,6 +2232,7 @@ type DurabilityCommand struct {
 	//	*DurabilityCommand_NarrowRegion
 	//	*DurabilityCommand_SummarizeStripes
 	//	*DurabilityCommand_ChangeHolds
+	//	*DurabilityCommand_LinkCopies
 	Command       isDurabilityCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2475,6 +2476,15 @@ func (x *DurabilityCommand) GetChangeHolds() *HoldCommand {
 	return nil
 }
 
+func (x *DurabilityCommand) GetLinkCopies() *LinkCopiesCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_LinkCopies); ok {
+			return x.LinkCopies
+		}
+	}
+	return nil
+}
+
 type isDurabilityCommand_Command interface {
 	isDurabilityCommand_Command()
 }
@@ -2559,6 +2569,10 @@ type DurabilityCommand_ChangeHolds struct {
 	ChangeHolds *HoldCommand `protobuf:"bytes,90,opt,name=change_holds,json=changeHolds,proto3,oneof"`
 }
 
+type DurabilityCommand_LinkCopies struct {
+	LinkCopies *LinkCopiesCommand `protobuf:"bytes,131,opt,name=link_copies,json=linkCopies,proto3,oneof"`
+}
+
 func (*DurabilityCommand_SyncSites) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_UpdateStore) isDurabilityCommand_Command() {}
@@ -2599,6 +2613,8 @@ func (*DurabilityCommand_SummarizeStripes) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_ChangeHolds) isDurabilityCommand_Command() {}
 
+func (*DurabilityCommand_LinkCopies) isDurabilityCommand_Command() {}
+
 // DurabilityResult is the result of a DurabilityCommand.
 type DurabilityResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2617,8 +2633,10 @@ type DurabilityResult struct {
 	// The projects that hold copies which were not released or deleted, by index in the command's files.
 	HoldingProjects map[uint32]string `protobuf:"bytes,90,rep,name=holding_projects,json=holdingProjects,proto3" json:"holding_projects,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	HoldSet         *HoldSet          `protobuf:"bytes,91,opt,name=hold_set,json=holdSet,proto3" json:"hold_set,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The items that keep a stripe from committing, or the files that were not linked, by index.
+	RefusedIndexes []uint32 `protobuf:"varint,131,rep,packed,name=refused_indexes,json=refusedIndexes,proto3" json:"refused_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DurabilityResult) Reset() {
@@ -2714,11 +2732,18 @@ func (x *DurabilityResult) GetHoldSet() *HoldSet {
 	return nil
 }
 
+func (x *DurabilityResult) GetRefusedIndexes() []uint32 {
+	if x != nil {
+		return x.RefusedIndexes
+	}
+	return nil
+}
+
 var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
-	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\xe5\x04\n" +
+	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\xe5\x04\n" +
 	"\x10DurabilityHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x19\n" +
@@ -2899,7 +2924,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\vpins_copies\x182 \x01(\bB\x04\x88\xb5\x18\x02R\n" +
 	"pinsCopies\x12C\n" +
 	"\rbegun_release\x183 \x01(\v2\x18.fedstore.v1.PathReleaseB\x04\x88\xb5\x18\x02R\fbegunRelease\x12)\n" +
-	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\"\xda\f\n" +
+	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\"\xa4\r\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2929,8 +2954,10 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\bsnapshot\x182 \x01(\v2\x1c.fedstore.v1.SnapshotCommandB\x04\x88\xb5\x18\x02H\x00R\bsnapshot\x12M\n" +
 	"\rnarrow_region\x18d \x01(\v2 .fedstore.v1.NarrowRegionCommandB\x04\x88\xb5\x18\x02H\x00R\fnarrowRegion\x12Y\n" +
 	"\x11summarize_stripes\x18e \x01(\v2$.fedstore.v1.SummarizeStripesCommandB\x04\x88\xb5\x18\x02H\x00R\x10summarizeStripes\x12C\n" +
-	"\fchange_holds\x18Z \x01(\v2\x18.fedstore.v1.HoldCommandB\x04\x88\xb5\x18\x02H\x00R\vchangeHoldsB\t\n" +
-	"\acommand\"\x90\x05\n" +
+	"\fchange_holds\x18Z \x01(\v2\x18.fedstore.v1.HoldCommandB\x04\x88\xb5\x18\x02H\x00R\vchangeHolds\x12H\n" +
+	"\vlink_copies\x18\x83\x01 \x01(\v2\x1e.fedstore.v1.LinkCopiesCommandB\x04\x88\xb5\x18\x02H\x00R\n" +
+	"linkCopiesB\t\n" +
+	"\acommand\"\xba\x05\n" +
 	"\x10DurabilityResult\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12.\n" +
 	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexes\x12%\n" +
@@ -2940,7 +2967,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\bsnapshot\x182 \x01(\v2\x1b.fedstore.v1.SnapshotResultR\bsnapshot\x12%\n" +
 	"\x0eabsent_indexes\x183 \x03(\rR\rabsentIndexes\x12]\n" +
 	"\x10holding_projects\x18Z \x03(\v22.fedstore.v1.DurabilityResult.HoldingProjectsEntryR\x0fholdingProjects\x12/\n" +
-	"\bhold_set\x18[ \x01(\v2\x14.fedstore.v1.HoldSetR\aholdSet\x1a@\n" +
+	"\bhold_set\x18[ \x01(\v2\x14.fedstore.v1.HoldSetR\aholdSet\x12(\n" +
+	"\x0frefused_indexes\x18\x83\x01 \x03(\rR\x0erefusedIndexes\x1a@\n" +
 	"\x12RetainUntilNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aB\n" +
@@ -3026,8 +3054,9 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*NarrowRegionCommand)(nil),     // 49: fedstore.v1.NarrowRegionCommand
 	(*SummarizeStripesCommand)(nil), // 50: fedstore.v1.SummarizeStripesCommand
 	(*HoldCommand)(nil),             // 51: fedstore.v1.HoldCommand
-	(*SnapshotResult)(nil),          // 52: fedstore.v1.SnapshotResult
-	(*HoldSet)(nil),                 // 53: fedstore.v1.HoldSet
+	(*LinkCopiesCommand)(nil),       // 52: fedstore.v1.LinkCopiesCommand
+	(*SnapshotResult)(nil),          // 53: fedstore.v1.SnapshotResult
+	(*HoldSet)(nil),                 // 54: fedstore.v1.HoldSet
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	34, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
@@ -3081,16 +3110,17 @@ var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	49, // 48: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
 	50, // 49: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
 	51, // 50: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
-	37, // 51: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	32, // 52: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	52, // 53: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
-	33, // 54: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	53, // 55: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	52, // 51: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
+	37, // 52: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	32, // 53: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	53, // 54: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
+	33, // 55: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	54, // 56: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -3098,6 +3128,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 	if File_fedstore_v1_durability_state_proto != nil {
 		return
 	}
+	file_fedstore_v1_blob_proto_init()
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_durability_proto_init()
@@ -3129,6 +3160,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 		(*DurabilityCommand_NarrowRegion)(nil),
 		(*DurabilityCommand_SummarizeStripes)(nil),
 		(*DurabilityCommand_ChangeHolds)(nil),
+		(*DurabilityCommand_LinkCopies)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -628,8 +628,10 @@ type StageEntriesCommand struct {
 	StageId uint64                 `protobuf:"varint,1,opt,name=stage_id,json=stageId,proto3" json:"stage_id,omitempty"`
 	// Changes in ascending order of path; see durability.EntryBatch.
 	PackedEntries []byte `protobuf:"bytes,2,opt,name=packed_entries,json=packedEntries,proto3" json:"packed_entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// No entry is linked to a blob outside it. It may be empty.
+	CollectionRegion string `protobuf:"bytes,131,opt,name=collection_region,json=collectionRegion,proto3" json:"collection_region,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StageEntriesCommand) Reset() {
@@ -674,6 +676,13 @@ func (x *StageEntriesCommand) GetPackedEntries() []byte {
 		return x.PackedEntries
 	}
 	return nil
+}
+
+func (x *StageEntriesCommand) GetCollectionRegion() string {
+	if x != nil {
+		return x.CollectionRegion
+	}
+	return ""
 }
 
 type PruneRules struct {
@@ -834,6 +843,69 @@ func (x *SweepPathsCommand) GetPaths() [][]byte {
 	return nil
 }
 
+// SweepBlobsCommand drops the parts that have expired, and the traces of stripes that are gone.
+type SweepBlobsCommand struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	PartHashes [][]byte               `protobuf:"bytes,1,rep,name=part_hashes,json=partHashes,proto3" json:"part_hashes,omitempty"`
+	// If set, the parts outside this region expire with their session.
+	Region string `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	// The keys, without their collection.
+	Traces        [][]byte `protobuf:"bytes,3,rep,name=traces,proto3" json:"traces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweepBlobsCommand) Reset() {
+	*x = SweepBlobsCommand{}
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweepBlobsCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweepBlobsCommand) ProtoMessage() {}
+
+func (x *SweepBlobsCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweepBlobsCommand.ProtoReflect.Descriptor instead.
+func (*SweepBlobsCommand) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SweepBlobsCommand) GetPartHashes() [][]byte {
+	if x != nil {
+		return x.PartHashes
+	}
+	return nil
+}
+
+func (x *SweepBlobsCommand) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *SweepBlobsCommand) GetTraces() [][]byte {
+	if x != nil {
+		return x.Traces
+	}
+	return nil
+}
+
 type FinishSweepCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sweep began at this log index and time, and covers what was scheduled before both.
@@ -848,7 +920,7 @@ type FinishSweepCommand struct {
 
 func (x *FinishSweepCommand) Reset() {
 	*x = FinishSweepCommand{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[11]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +932,7 @@ func (x *FinishSweepCommand) String() string {
 func (*FinishSweepCommand) ProtoMessage() {}
 
 func (x *FinishSweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[11]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +945,7 @@ func (x *FinishSweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishSweepCommand.ProtoReflect.Descriptor instead.
 func (*FinishSweepCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FinishSweepCommand) GetBeginIndex() uint64 {
@@ -916,6 +988,7 @@ type SnapshotCommand struct {
 	//	*SnapshotCommand_BeginSweep
 	//	*SnapshotCommand_SweepPaths
 	//	*SnapshotCommand_FinishSweep
+	//	*SnapshotCommand_SweepBlobs
 	Command       isSnapshotCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -923,7 +996,7 @@ type SnapshotCommand struct {
 
 func (x *SnapshotCommand) Reset() {
 	*x = SnapshotCommand{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[12]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1008,7 @@ func (x *SnapshotCommand) String() string {
 func (*SnapshotCommand) ProtoMessage() {}
 
 func (x *SnapshotCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[12]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1021,7 @@ func (x *SnapshotCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotCommand.ProtoReflect.Descriptor instead.
 func (*SnapshotCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotCommand) GetCollectionId() uint64 {
@@ -1028,6 +1101,15 @@ func (x *SnapshotCommand) GetFinishSweep() *FinishSweepCommand {
 	return nil
 }
 
+func (x *SnapshotCommand) GetSweepBlobs() *SweepBlobsCommand {
+	if x != nil {
+		if x, ok := x.Command.(*SnapshotCommand_SweepBlobs); ok {
+			return x.SweepBlobs
+		}
+	}
+	return nil
+}
+
 type isSnapshotCommand_Command interface {
 	isSnapshotCommand_Command()
 }
@@ -1062,6 +1144,10 @@ type SnapshotCommand_FinishSweep struct {
 	FinishSweep *FinishSweepCommand `protobuf:"bytes,8,opt,name=finish_sweep,json=finishSweep,proto3,oneof"`
 }
 
+type SnapshotCommand_SweepBlobs struct {
+	SweepBlobs *SweepBlobsCommand `protobuf:"bytes,131,opt,name=sweep_blobs,json=sweepBlobs,proto3,oneof"`
+}
+
 func (*SnapshotCommand_OpenStage) isSnapshotCommand_Command() {}
 
 func (*SnapshotCommand_StageEntries) isSnapshotCommand_Command() {}
@@ -1075,6 +1161,8 @@ func (*SnapshotCommand_BeginSweep) isSnapshotCommand_Command() {}
 func (*SnapshotCommand_SweepPaths) isSnapshotCommand_Command() {}
 
 func (*SnapshotCommand_FinishSweep) isSnapshotCommand_Command() {}
+
+func (*SnapshotCommand_SweepBlobs) isSnapshotCommand_Command() {}
 
 type SnapshotResult struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1093,7 +1181,7 @@ type SnapshotResult struct {
 
 func (x *SnapshotResult) Reset() {
 	*x = SnapshotResult{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[13]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1193,7 @@ func (x *SnapshotResult) String() string {
 func (*SnapshotResult) ProtoMessage() {}
 
 func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[13]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1206,7 @@ func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResult.ProtoReflect.Descriptor instead.
 func (*SnapshotResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotResult) GetOpened() *OpenStageResponse {
@@ -1179,7 +1267,7 @@ type StageScanRequest struct {
 
 func (x *StageScanRequest) Reset() {
 	*x = StageScanRequest{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[14]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1279,7 @@ func (x *StageScanRequest) String() string {
 func (*StageScanRequest) ProtoMessage() {}
 
 func (x *StageScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[14]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1292,7 @@ func (x *StageScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageScanRequest.ProtoReflect.Descriptor instead.
 func (*StageScanRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StageScanRequest) GetCollectionId() uint64 {
@@ -1277,7 +1365,7 @@ type StageScanProgress struct {
 
 func (x *StageScanProgress) Reset() {
 	*x = StageScanProgress{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[15]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1377,7 @@ func (x *StageScanProgress) String() string {
 func (*StageScanProgress) ProtoMessage() {}
 
 func (x *StageScanProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[15]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1390,7 @@ func (x *StageScanProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageScanProgress.ProtoReflect.Descriptor instead.
 func (*StageScanProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StageScanProgress) GetUnsavedFiles() []*FileVersion {
@@ -1336,7 +1424,7 @@ type CommitSnapshotRequest struct {
 
 func (x *CommitSnapshotRequest) Reset() {
 	*x = CommitSnapshotRequest{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[16]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1436,7 @@ func (x *CommitSnapshotRequest) String() string {
 func (*CommitSnapshotRequest) ProtoMessage() {}
 
 func (x *CommitSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[16]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1449,7 @@ func (x *CommitSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CommitSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommitSnapshotRequest) GetCollectionId() uint64 {
@@ -1392,7 +1480,7 @@ type CommitSnapshotProgress struct {
 
 func (x *CommitSnapshotProgress) Reset() {
 	*x = CommitSnapshotProgress{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[17]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1492,7 @@ func (x *CommitSnapshotProgress) String() string {
 func (*CommitSnapshotProgress) ProtoMessage() {}
 
 func (x *CommitSnapshotProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[17]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1505,7 @@ func (x *CommitSnapshotProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitSnapshotProgress.ProtoReflect.Descriptor instead.
 func (*CommitSnapshotProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommitSnapshotProgress) GetSnapshot() *Snapshot {
@@ -1457,7 +1545,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[18]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1557,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[18]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1570,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListSnapshotsRequest) GetCollection() string {
@@ -1503,7 +1591,7 @@ type PruneSnapshotsRequest struct {
 
 func (x *PruneSnapshotsRequest) Reset() {
 	*x = PruneSnapshotsRequest{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[19]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1603,7 @@ func (x *PruneSnapshotsRequest) String() string {
 func (*PruneSnapshotsRequest) ProtoMessage() {}
 
 func (x *PruneSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[19]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1616,7 @@ func (x *PruneSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*PruneSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PruneSnapshotsRequest) GetCollection() string {
@@ -1561,7 +1649,7 @@ type SnapshotPage struct {
 
 func (x *SnapshotPage) Reset() {
 	*x = SnapshotPage{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[20]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1661,7 @@ func (x *SnapshotPage) String() string {
 func (*SnapshotPage) ProtoMessage() {}
 
 func (x *SnapshotPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[20]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1674,7 @@ func (x *SnapshotPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPage.ProtoReflect.Descriptor instead.
 func (*SnapshotPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotPage) GetSnapshots() []*Snapshot {
@@ -1649,10 +1737,11 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x0efirst_stage_id\x18\x05 \x01(\x04R\ffirstStageId\"U\n" +
 	"\x11OpenStageResponse\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\x04R\astageId\x12%\n" +
-	"\x0ereleased_paths\x18\x02 \x03(\fR\rreleasedPaths\"W\n" +
+	"\x0ereleased_paths\x18\x02 \x03(\fR\rreleasedPaths\"\x85\x01\n" +
 	"\x13StageEntriesCommand\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\x04R\astageId\x12%\n" +
-	"\x0epacked_entries\x18\x02 \x01(\fR\rpackedEntries\"\x8c\x01\n" +
+	"\x0epacked_entries\x18\x02 \x01(\fR\rpackedEntries\x12,\n" +
+	"\x11collection_region\x18\x83\x01 \x01(\tR\x10collectionRegion\"\x8c\x01\n" +
 	"\n" +
 	"PruneRules\x12&\n" +
 	"\x0fkeep_last_count\x18\x01 \x01(\rR\rkeepLastCount\x12(\n" +
@@ -1662,13 +1751,18 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x05rules\x18\x01 \x01(\v2\x17.fedstore.v1.PruneRulesR\x05rules\x12.\n" +
 	"\x13retention_period_ns\x18\x02 \x01(\x03R\x11retentionPeriodNs\")\n" +
 	"\x11SweepPathsCommand\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\fR\x05paths\"\xa5\x01\n" +
+	"\x05paths\x18\x01 \x03(\fR\x05paths\"d\n" +
+	"\x11SweepBlobsCommand\x12\x1f\n" +
+	"\vpart_hashes\x18\x01 \x03(\fR\n" +
+	"partHashes\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
+	"\x06traces\x18\x03 \x03(\fR\x06traces\"\xa5\x01\n" +
 	"\x12FinishSweepCommand\x12\x1f\n" +
 	"\vbegin_index\x18\x01 \x01(\x04R\n" +
 	"beginIndex\x12\"\n" +
 	"\rbegin_time_ns\x18\x02 \x01(\x03R\vbeginTimeNs\x12*\n" +
 	"\x11aborted_stage_ids\x18\x03 \x03(\x04R\x0fabortedStageIds\x12\x1e\n" +
-	"\vnext_due_ns\x18\x04 \x01(\x03R\tnextDueNs\"\xfe\x03\n" +
+	"\vnext_due_ns\x18\x04 \x01(\x03R\tnextDueNs\"\xc2\x04\n" +
 	"\x0fSnapshotCommand\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12>\n" +
 	"\n" +
@@ -1680,7 +1774,9 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"beginSweep\x12A\n" +
 	"\vsweep_paths\x18\a \x01(\v2\x1e.fedstore.v1.SweepPathsCommandH\x00R\n" +
 	"sweepPaths\x12D\n" +
-	"\ffinish_sweep\x18\b \x01(\v2\x1f.fedstore.v1.FinishSweepCommandH\x00R\vfinishSweepB\t\n" +
+	"\ffinish_sweep\x18\b \x01(\v2\x1f.fedstore.v1.FinishSweepCommandH\x00R\vfinishSweep\x12B\n" +
+	"\vsweep_blobs\x18\x83\x01 \x01(\v2\x1e.fedstore.v1.SweepBlobsCommandH\x00R\n" +
+	"sweepBlobsB\t\n" +
 	"\acommand\"\xde\x01\n" +
 	"\x0eSnapshotResult\x126\n" +
 	"\x06opened\x18\x01 \x01(\v2\x1e.fedstore.v1.OpenStageResponseR\x06opened\x12\x1d\n" +
@@ -1748,7 +1844,7 @@ func file_fedstore_v1_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_fedstore_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_fedstore_v1_snapshot_proto_goTypes = []any{
 	(SessionPurpose)(0),            // 0: fedstore.v1.SessionPurpose
 	(*TreeCounts)(nil),             // 1: fedstore.v1.TreeCounts
@@ -1762,19 +1858,20 @@ var file_fedstore_v1_snapshot_proto_goTypes = []any{
 	(*PruneRules)(nil),             // 9: fedstore.v1.PruneRules
 	(*PruneSnapshotsCommand)(nil),  // 10: fedstore.v1.PruneSnapshotsCommand
 	(*SweepPathsCommand)(nil),      // 11: fedstore.v1.SweepPathsCommand
-	(*FinishSweepCommand)(nil),     // 12: fedstore.v1.FinishSweepCommand
-	(*SnapshotCommand)(nil),        // 13: fedstore.v1.SnapshotCommand
-	(*SnapshotResult)(nil),         // 14: fedstore.v1.SnapshotResult
-	(*StageScanRequest)(nil),       // 15: fedstore.v1.StageScanRequest
-	(*StageScanProgress)(nil),      // 16: fedstore.v1.StageScanProgress
-	(*CommitSnapshotRequest)(nil),  // 17: fedstore.v1.CommitSnapshotRequest
-	(*CommitSnapshotProgress)(nil), // 18: fedstore.v1.CommitSnapshotProgress
-	(*ListSnapshotsRequest)(nil),   // 19: fedstore.v1.ListSnapshotsRequest
-	(*PruneSnapshotsRequest)(nil),  // 20: fedstore.v1.PruneSnapshotsRequest
-	(*SnapshotPage)(nil),           // 21: fedstore.v1.SnapshotPage
-	(*Empty)(nil),                  // 22: fedstore.v1.Empty
-	(*Position)(nil),               // 23: fedstore.v1.Position
-	(*FileVersion)(nil),            // 24: fedstore.v1.FileVersion
+	(*SweepBlobsCommand)(nil),      // 12: fedstore.v1.SweepBlobsCommand
+	(*FinishSweepCommand)(nil),     // 13: fedstore.v1.FinishSweepCommand
+	(*SnapshotCommand)(nil),        // 14: fedstore.v1.SnapshotCommand
+	(*SnapshotResult)(nil),         // 15: fedstore.v1.SnapshotResult
+	(*StageScanRequest)(nil),       // 16: fedstore.v1.StageScanRequest
+	(*StageScanProgress)(nil),      // 17: fedstore.v1.StageScanProgress
+	(*CommitSnapshotRequest)(nil),  // 18: fedstore.v1.CommitSnapshotRequest
+	(*CommitSnapshotProgress)(nil), // 19: fedstore.v1.CommitSnapshotProgress
+	(*ListSnapshotsRequest)(nil),   // 20: fedstore.v1.ListSnapshotsRequest
+	(*PruneSnapshotsRequest)(nil),  // 21: fedstore.v1.PruneSnapshotsRequest
+	(*SnapshotPage)(nil),           // 22: fedstore.v1.SnapshotPage
+	(*Empty)(nil),                  // 23: fedstore.v1.Empty
+	(*Position)(nil),               // 24: fedstore.v1.Position
+	(*FileVersion)(nil),            // 25: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: fedstore.v1.Snapshot.counts:type_name -> fedstore.v1.TreeCounts
@@ -1784,32 +1881,33 @@ var file_fedstore_v1_snapshot_proto_depIdxs = []int32{
 	6,  // 4: fedstore.v1.SnapshotCommand.open_stage:type_name -> fedstore.v1.OpenStageRequest
 	8,  // 5: fedstore.v1.SnapshotCommand.stage_entries:type_name -> fedstore.v1.StageEntriesCommand
 	10, // 6: fedstore.v1.SnapshotCommand.prune_snapshots:type_name -> fedstore.v1.PruneSnapshotsCommand
-	22, // 7: fedstore.v1.SnapshotCommand.begin_sweep:type_name -> fedstore.v1.Empty
+	23, // 7: fedstore.v1.SnapshotCommand.begin_sweep:type_name -> fedstore.v1.Empty
 	11, // 8: fedstore.v1.SnapshotCommand.sweep_paths:type_name -> fedstore.v1.SweepPathsCommand
-	12, // 9: fedstore.v1.SnapshotCommand.finish_sweep:type_name -> fedstore.v1.FinishSweepCommand
-	7,  // 10: fedstore.v1.SnapshotResult.opened:type_name -> fedstore.v1.OpenStageResponse
-	2,  // 11: fedstore.v1.SnapshotResult.snapshots:type_name -> fedstore.v1.Snapshot
-	23, // 12: fedstore.v1.StageScanRequest.index_position:type_name -> fedstore.v1.Position
-	24, // 13: fedstore.v1.StageScanProgress.unsaved_files:type_name -> fedstore.v1.FileVersion
-	2,  // 14: fedstore.v1.CommitSnapshotProgress.snapshot:type_name -> fedstore.v1.Snapshot
-	23, // 15: fedstore.v1.CommitSnapshotProgress.position:type_name -> fedstore.v1.Position
-	9,  // 16: fedstore.v1.PruneSnapshotsRequest.rules:type_name -> fedstore.v1.PruneRules
-	2,  // 17: fedstore.v1.SnapshotPage.snapshots:type_name -> fedstore.v1.Snapshot
-	6,  // 18: fedstore.v1.Snapshots.OpenStage:input_type -> fedstore.v1.OpenStageRequest
-	15, // 19: fedstore.v1.Snapshots.StageScan:input_type -> fedstore.v1.StageScanRequest
-	17, // 20: fedstore.v1.Snapshots.CommitSnapshot:input_type -> fedstore.v1.CommitSnapshotRequest
-	19, // 21: fedstore.v1.Snapshots.ListSnapshots:input_type -> fedstore.v1.ListSnapshotsRequest
-	20, // 22: fedstore.v1.Snapshots.PruneSnapshots:input_type -> fedstore.v1.PruneSnapshotsRequest
-	7,  // 23: fedstore.v1.Snapshots.OpenStage:output_type -> fedstore.v1.OpenStageResponse
-	16, // 24: fedstore.v1.Snapshots.StageScan:output_type -> fedstore.v1.StageScanProgress
-	18, // 25: fedstore.v1.Snapshots.CommitSnapshot:output_type -> fedstore.v1.CommitSnapshotProgress
-	21, // 26: fedstore.v1.Snapshots.ListSnapshots:output_type -> fedstore.v1.SnapshotPage
-	21, // 27: fedstore.v1.Snapshots.PruneSnapshots:output_type -> fedstore.v1.SnapshotPage
-	23, // [23:28] is the sub-list for method output_type
-	18, // [18:23] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 9: fedstore.v1.SnapshotCommand.finish_sweep:type_name -> fedstore.v1.FinishSweepCommand
+	12, // 10: fedstore.v1.SnapshotCommand.sweep_blobs:type_name -> fedstore.v1.SweepBlobsCommand
+	7,  // 11: fedstore.v1.SnapshotResult.opened:type_name -> fedstore.v1.OpenStageResponse
+	2,  // 12: fedstore.v1.SnapshotResult.snapshots:type_name -> fedstore.v1.Snapshot
+	24, // 13: fedstore.v1.StageScanRequest.index_position:type_name -> fedstore.v1.Position
+	25, // 14: fedstore.v1.StageScanProgress.unsaved_files:type_name -> fedstore.v1.FileVersion
+	2,  // 15: fedstore.v1.CommitSnapshotProgress.snapshot:type_name -> fedstore.v1.Snapshot
+	24, // 16: fedstore.v1.CommitSnapshotProgress.position:type_name -> fedstore.v1.Position
+	9,  // 17: fedstore.v1.PruneSnapshotsRequest.rules:type_name -> fedstore.v1.PruneRules
+	2,  // 18: fedstore.v1.SnapshotPage.snapshots:type_name -> fedstore.v1.Snapshot
+	6,  // 19: fedstore.v1.Snapshots.OpenStage:input_type -> fedstore.v1.OpenStageRequest
+	16, // 20: fedstore.v1.Snapshots.StageScan:input_type -> fedstore.v1.StageScanRequest
+	18, // 21: fedstore.v1.Snapshots.CommitSnapshot:input_type -> fedstore.v1.CommitSnapshotRequest
+	20, // 22: fedstore.v1.Snapshots.ListSnapshots:input_type -> fedstore.v1.ListSnapshotsRequest
+	21, // 23: fedstore.v1.Snapshots.PruneSnapshots:input_type -> fedstore.v1.PruneSnapshotsRequest
+	7,  // 24: fedstore.v1.Snapshots.OpenStage:output_type -> fedstore.v1.OpenStageResponse
+	17, // 25: fedstore.v1.Snapshots.StageScan:output_type -> fedstore.v1.StageScanProgress
+	19, // 26: fedstore.v1.Snapshots.CommitSnapshot:output_type -> fedstore.v1.CommitSnapshotProgress
+	22, // 27: fedstore.v1.Snapshots.ListSnapshots:output_type -> fedstore.v1.SnapshotPage
+	22, // 28: fedstore.v1.Snapshots.PruneSnapshots:output_type -> fedstore.v1.SnapshotPage
+	24, // [24:29] is the sub-list for method output_type
+	19, // [19:24] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_snapshot_proto_init() }
@@ -1818,7 +1916,7 @@ func file_fedstore_v1_snapshot_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
-	file_fedstore_v1_snapshot_proto_msgTypes[12].OneofWrappers = []any{
+	file_fedstore_v1_snapshot_proto_msgTypes[13].OneofWrappers = []any{
 		(*SnapshotCommand_OpenStage)(nil),
 		(*SnapshotCommand_StageEntries)(nil),
 		(*SnapshotCommand_CommitStage)(nil),
@@ -1826,6 +1924,7 @@ func file_fedstore_v1_snapshot_proto_init() {
 		(*SnapshotCommand_BeginSweep)(nil),
 		(*SnapshotCommand_SweepPaths)(nil),
 		(*SnapshotCommand_FinishSweep)(nil),
+		(*SnapshotCommand_SweepBlobs)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1833,7 +1932,7 @@ func file_fedstore_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_snapshot_proto_rawDesc), len(file_fedstore_v1_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,6 +43,14 @@ const (
 	prefixDeletedItems  = 'U' // STRIPE → output of EncodeItems, for a deleted stripe that was committed
 )
 
+// The keys of blobs.
+const (
+	prefixBlob     = 'B' // COLLECTION HASH → StoredBlob; COLLECTION HASH ORIGIN_STRIPE → Blob with only ranges
+	prefixBlobUser = 'N' // STRIPE HASH → the origin stripes of the blob's ranges in STRIPE; see needsUserKey
+	prefixBlobPart = 'P' // COLLECTION HASH STRIPE OFFSET → BlobPart
+	prefixTrace    = 'C' // COLLECTION # HASH STRIPE → empty; COLLECTION / PATH 0 STRIPE → empty
+)
+
 const hashSize = 32
 
 func encodeKey(prefix byte, numbers ...uint64) []byte {
@@ -63,6 +71,11 @@ func decodeNumber(key []byte, numberIndex int) uint64 {
 
 func appendVersion(key []byte, collectionID uint64, path, hash []byte) []byte {
 	return append(append(append(appendNumbers(key, collectionID), path...), 0), hash...)
+}
+
+// encodeHashKey returns a key that consists of prefix, a collection or stripe ID, and hash.
+func encodeHashKey(prefix byte, id uint64, hash []byte) []byte {
+	return append(appendNumbers(append(make([]byte, 0, 9+hashSize), prefix), id), hash...)
 }
 
 func encodeCopyKey(collectionID uint64, path, hash []byte) []byte {
