@@ -89,6 +89,9 @@ func runOtherCommands(t *testing.T, federation *simtest.Federation) {
 	runAsOwner := func(arguments ...string) { federation.RunAsUser(t, ownerSite, arguments...) }
 	publishFiles(t, federation, "data", map[string][]byte{"changing": fileVersions[0]})
 	runAsOwner("project", "tag", "study", "v1", "--allow-unprotected")
+	publishFiles(t, federation, "data", map[string][]byte{"dropped": fileVersions[0]})
+	runAsOwner("project", "update", "study")
+	require.NoError(t, os.Remove(filepath.Join(federation.PublishRoot, "data", "dropped")))
 	runAsOwner("project", "update", "study")
 	runAsOwner("project", "tag", "study", "v2", "--allow-unprotected")
 	runAsOwner("project", "remove", "study", "data/changing", "--tag", "v1")
