@@ -28,10 +28,13 @@ type itemChange struct {
 }
 
 func (c *Client) newItemChange(project string, options ItemOptions) *itemChange {
-	return &itemChange{client: c, project: project, options: options, failures: &failureSummary{report: options.ReportFailure}}
+	return &itemChange{client: c, project: project, options: options,
+		failures: &failureSummary{report: options.ReportFailure}}
 }
 
-func (i *itemChange) sendPaths(ctx context.Context, call projectCall, paths []*pb.ProjectPath) (_ ItemResult, err error) {
+func (i *itemChange) sendPaths(
+	ctx context.Context, call projectCall, paths []*pb.ProjectPath,
+) (_ ItemResult, err error) {
 	for len(paths) > 0 && err == nil {
 		pathCount := 0
 		for size := 0; pathCount < min(len(paths), maxRequestPathCount) && size < maxRequestPathSize; pathCount++ {
@@ -62,7 +65,8 @@ func (i *itemChange) sendRequest(ctx context.Context, call projectCall, paths []
 	result.ChangedCount += counts.GetChangedCount()
 	result.RemovedCount += counts.GetRemovedCount()
 	result.UnresolvedLinkCount += counts.GetUnresolvedLinkCount()
-	result.RetainingTags = slices.Compact(slices.Sorted(slices.Values(append(result.RetainingTags, reply.GetRetainingTags()...))))
+	result.RetainingTags = slices.Compact(slices.Sorted(slices.Values(append(result.RetainingTags,
+		reply.GetRetainingTags()...))))
 	return err
 }
 
@@ -89,7 +93,8 @@ func (i *itemChange) newCall(streamCall projectStreamCall, unaryCall projectCall
 					return nil, fmt.Errorf("nothing was changed, because collection %q could not be scanned "+
 						"(--no-scan pins the index as it is): %w", collection.Name, err)
 				}
-				request.Mirroring.PublishedCollectionIds = append(request.Mirroring.PublishedCollectionIds, collection.Id)
+				request.Mirroring.PublishedCollectionIds = append(request.Mirroring.PublishedCollectionIds,
+					collection.Id)
 			}
 		}
 	}
@@ -139,7 +144,9 @@ func (i *itemChange) reportWarning(path string, err error) {
 }
 
 // callOldCore refuses the options that a core of version 1 would ignore.
-func (i *itemChange) callOldCore(ctx context.Context, call projectCall, request *pb.ProjectRequest) (*pb.ProjectResponse, error) {
+func (i *itemChange) callOldCore(
+	ctx context.Context, call projectCall, request *pb.ProjectRequest,
+) (*pb.ProjectResponse, error) {
 	if i.isDryRun || i.options.Links == LinksContent {
 		return nil, errcode.New(errcode.Unavailable, "--dry-run and --links content need an upgraded core")
 	}

@@ -72,7 +72,9 @@ type ItemResult struct {
 
 // AddItems makes project equal to the user's own collections beneath targets, after their agents have scanned them.
 // Paths that RemoveFiles took out stay out unless a target names them. UpdateItems mirrors the directories.
-func (c *Client) AddItems(ctx context.Context, project string, targets []Target, options ItemOptions) (ItemResult, error) {
+func (c *Client) AddItems(
+	ctx context.Context, project string, targets []Target, options ItemOptions,
+) (ItemResult, error) {
 	paths := make([]*pb.ProjectPath, len(targets))
 	for i, target := range targets {
 		if err := target.validateFields(); err != nil {
@@ -85,22 +87,28 @@ func (c *Client) AddItems(ctx context.Context, project string, targets []Target,
 		options.At = time.Unix(0, math.MaxInt64)
 	} else if options.SnapshotID != 0 && options.SnapshotID != OutsideSnapshots && len(targets) > 0 {
 		if snapshots, err := c.ListSnapshots(ctx, targets[0].Name); err != nil || len(snapshots) == 0 {
-			return ItemResult{}, cmp.Or(err, errcode.New(errcode.NotFound, "collection %q has no snapshot", targets[0].Name))
+			return ItemResult{}, cmp.Or(err, errcode.New(errcode.NotFound, "collection %q has no snapshot",
+				targets[0].Name))
 		}
 	}
 	change := c.newItemChange(project, options)
-	return change.sendPaths(ctx, c.guardCall(ctx, project, change.newCall(c.catalog.StreamAddItems, c.catalog.AddItems)), paths)
+	call := change.newCall(c.catalog.StreamAddItems, c.catalog.AddItems)
+	return change.sendPaths(ctx, c.guardCall(ctx, project, call), paths)
 }
 
 // AddFiles is AddItems, and returns the number of files.
-func (c *Client) AddFiles(ctx context.Context, project string, targets []Target, options ItemOptions) (fileCount uint64, err error) {
+func (c *Client) AddFiles(
+	ctx context.Context, project string, targets []Target, options ItemOptions,
+) (fileCount uint64, err error) {
 	result, err := c.AddItems(ctx, project, targets, options)
 	return result.FileCount, err
 }
 
 // RemoveFiles revokes the files beneath paths, each COLLECTION or COLLECTION/PATH, and returns their
 // number. It also withdraws them from every tag. Only their collection's owner withdraws from a frozen project.
-func (c *Client) RemoveFiles(ctx context.Context, project string, paths []string, options ItemOptions) (fileCount uint64, err error) {
+func (c *Client) RemoveFiles(
+	ctx context.Context, project string, paths []string, options ItemOptions,
+) (fileCount uint64, err error) {
 	converted := make([]*pb.ProjectPath, len(paths))
 	for i, projectPath := range paths {
 		collection, path := names.SplitProjectPath([]byte(projectPath))
@@ -122,7 +130,8 @@ func (c *Client) RemoveFiles(ctx context.Context, project string, paths []string
 func (c *Client) UpdateItems(ctx context.Context, project string, options UpdateOptions) (ItemResult, error) {
 	change := c.newItemChange(project, options.ItemOptions)
 	change.isDryRun = options.DryRun
-	err := change.sendRequest(ctx, c.guardCall(ctx, project, change.newCall(c.catalog.StreamUpdateItems, c.catalog.UpdateItems)), nil)
+	call := change.newCall(c.catalog.StreamUpdateItems, c.catalog.UpdateItems)
+	err := change.sendRequest(ctx, c.guardCall(ctx, project, call), nil)
 	return change.result, change.failures.getError(err)
 }
 

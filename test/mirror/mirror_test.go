@@ -62,7 +62,8 @@ func (s *study) createLink(path, text string) {
 
 func (s *study) runCommand(expectedCode int, verb string, arguments ...string) sim.CommandResult {
 	s.t.Helper()
-	return s.RequireExit(s.t, expectedCode, s.GetUserProfile(owner), append([]string{"project", verb, s.project}, arguments...)...)
+	return s.RequireExit(s.t, expectedCode, s.GetUserProfile(owner),
+		append([]string{"project", verb, s.project}, arguments...)...)
 }
 
 func (s *study) requireCounts(expected itemCounts, verb string, arguments ...string) sim.CommandResult {
@@ -117,7 +118,8 @@ func testUpdate(t *testing.T, federation *simtest.Federation) {
 	})
 	s.RunAsUser(t, owner, "protect", s.getTarget("saved"))
 	s.writeFiles(map[string]string{"store/c/1": "e"})
-	s.requireCounts(itemCounts{AddedCount: 5}, "add", s.getTarget("store"), s.getTarget("table"), s.getTarget("named/file"))
+	s.requireCounts(itemCounts{AddedCount: 5}, "add", s.getTarget("store"), s.getTarget("table"),
+		s.getTarget("named/file"))
 	s.requireCounts(itemCounts{AddedCount: 1}, "add", s.getTarget("saved"), "--snapshot", "1")
 
 	s.RunAsUser(t, owner, "protect", s.project+":")
@@ -130,7 +132,8 @@ func testUpdate(t *testing.T, federation *simtest.Federation) {
 	s.requireCounts(itemCounts{AddedCount: 2, ChangedCount: 2, RemovedCount: 1}, "update", "--dry-run")
 	result := s.requireCounts(itemCounts{AddedCount: 2, ChangedCount: 2, RemovedCount: 1}, "update")
 	require.Contains(t, string(result.Stdout), `"retaining_tags":["first"]`)
-	require.Equal(t, "b", string(s.RunAsUser(t, reader, "cat", "update:update-data/table/old.parquet", "--tag", "first").Stdout))
+	require.Equal(t, "b", string(s.RunAsUser(t, reader, "cat", "update:update-data/table/old.parquet", "--tag",
+		"first").Stdout))
 	s.requireCounts(itemCounts{}, "update")
 
 	mtime := time.Unix(1_000_000_000, 0)
@@ -150,7 +153,8 @@ func testUpdate(t *testing.T, federation *simtest.Federation) {
 }
 
 func testTypeChanges(t *testing.T, federation *simtest.Federation) {
-	s := newStudy(t, federation, "types", map[string]string{"d/file": "a", "d/directory/x": "b", "file": "c", "directory/x": "d"})
+	s := newStudy(t, federation, "types", map[string]string{"d/file": "a", "d/directory/x": "b", "file": "c",
+		"directory/x": "d"})
 	s.runCommand(0, "add", s.getTarget("d"), s.getTarget("file"), s.getTarget("directory/x"))
 	for _, path := range []string{"d/file", "d/directory", "file", "directory"} {
 		s.removePath(path)
@@ -181,9 +185,11 @@ func testLinks(t *testing.T, federation *simtest.Federation) {
 	s.createLink("sub/outside", "/nonexistent/file")
 	require.Contains(t, string(s.runCommand(1, "add", s.getTarget("sub")).Stderr), first)
 	require.Empty(t, s.RunAsUser(t, owner, "ls", "-r", "annex:").Stdout)
-	result := s.requireCounts(itemCounts{AddedCount: 5, UnresolvedLinkCount: 1}, "add", s.getTarget("sub"), "--links", "content")
+	result := s.requireCounts(itemCounts{AddedCount: 5, UnresolvedLinkCount: 1}, "add", s.getTarget("sub"), "--links",
+		"content")
 	require.Contains(t, string(result.Stderr), "annex-data/sub/outside")
-	expected := map[string]string{first: "a", "sub/one": "a", "sub/plain": "c", "sub/inside": "c", "sub/outside": "no content"}
+	expected := map[string]string{first: "a", "sub/one": "a", "sub/plain": "c", "sub/inside": "c",
+		"sub/outside": "no content"}
 	s.requireTree(expected)
 
 	s.createLink("sub/two", "../"+second)
@@ -215,7 +221,8 @@ func testConcurrentAdditions(t *testing.T, federation *simtest.Federation) {
 	addedCounts := make([]int, commandCount)
 	for i := range commandCount {
 		commands.Go(func() {
-			addedCounts[i] = simtest.DecodeLines[itemCounts](t, s.runCommand(0, "add", s.getTarget("d"), "--json"))[0].AddedCount
+			addedCounts[i] = simtest.DecodeLines[itemCounts](t,
+				s.runCommand(0, "add", s.getTarget("d"), "--json"))[0].AddedCount
 		})
 	}
 	commands.Wait()
@@ -225,9 +232,11 @@ func testConcurrentAdditions(t *testing.T, federation *simtest.Federation) {
 
 func testOfflineAgent(t *testing.T, federation *simtest.Federation) {
 	s := newStudy(t, federation, "offline", map[string]string{"d/file": "a"})
+	s.createLink("links/one", "../d/file")
 	s.RunAsUser(t, owner, "protect", s.getTarget(""))
 	require.NoError(t, s.KillTarget(t.Context(), owner+"-agent"))
 	require.Contains(t, string(s.runCommand(4, "add", s.getTarget("d"), "--timeout", "5s").Stderr), "--no-scan")
 	s.requireCounts(itemCounts{AddedCount: 1}, "add", s.getTarget("d"), "--no-scan")
-	s.requireTree(map[string]string{"d/file": "a"})
+	s.requireCounts(itemCounts{AddedCount: 1}, "add", s.getTarget("links"), "--snapshot", "1", "--links", "keep")
+	s.requireTree(map[string]string{"d/file": "a", "links/one": "a"})
 }

@@ -44,7 +44,8 @@ func TestReleasedDirectoriesAreMirroredOnlyOnceAddedAgain(t *testing.T) {
 	writeFile("store/1", "1")
 	writeFile("neighbour", "1")
 	require.NoError(t, os.Rename(filepath.Join(root, "table/old"), filepath.Join(root, "table/new")))
-	require.Contains(t, string(f.RequireExit(t, 1, profile, "project", "update", "study").Stderr), "project add study data:store")
+	require.Contains(t, string(f.RequireExit(t, 1, profile, "project", "update", "study").Stderr),
+		"project add study data:store")
 	f.RequireExit(t, exitUnavailable, profile, "project", "add", "study", "data:table")
 	requirePaths("data/named", "data/store/0", "data/table/old")
 

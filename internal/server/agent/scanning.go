@@ -66,7 +66,8 @@ func (s scanningServer) runRequest(
 		job.Watcher = monitor.watcher
 	}
 	return u.runExclusive(ctx, func(current *epoch) error {
-		return run(ctx, u, indexUpdate{epoch: current, collection: a.getCollection(collection.Id), targets: targets, job: job})
+		return run(ctx, u, indexUpdate{epoch: current, collection: a.getCollection(collection.Id), targets: targets,
+			job: job})
 	})
 }
 
@@ -89,7 +90,8 @@ func (s scanningServer) ScanPaths(request *pb.ScanRequest, stream scanStream) er
 		if position, err = u.updateIndex(ctx, update); err != nil || !request.FollowsLinks {
 			return cmp.Or(err, failure)
 		}
-		targetPosition, err := u.scanLinkTargets(ctx, update, func([]string) error { return nil }, func(string, error) {})
+		targetPosition, err := u.scanLinkTargets(ctx, update, func([]string) error { return nil },
+			func(string, error) {})
 		position = cmp.Or(targetPosition, position)
 		return cmp.Or(err, failure)
 	})

@@ -90,7 +90,8 @@ func (c *itemChange) stageAdditions(ctx context.Context, collections map[string]
 // permits the latest durable versions of a path without a current file.
 func (s *itemSource) stageSelector(ctx context.Context, selected *selector, fallsBackToDurable bool) error {
 	isCurrent := !selectsDurableVersions(s.message) && s.hasEntries(selected.path)
-	selected.isDurable = selectsDurableVersions(s.message) || !isCurrent && fallsBackToDurable && !s.isBeneathAddedFile(selected)
+	selected.isDurable = selectsDurableVersions(s.message) ||
+		!isCurrent && fallsBackToDurable && !s.isBeneathAddedFile(selected)
 	reportedRoots := map[string]bool{}
 	getPolicy := func(path []byte) mergePolicy {
 		if selected.hasNestedSelector(path) {
@@ -105,7 +106,8 @@ func (s *itemSource) stageSelector(ctx context.Context, selected *selector, fall
 		}
 		if kind == pb.PathRuleKind_PATH_RULE_KIND_REMOVED && !reportedRoots[string(root)] {
 			reportedRoots[string(root)] = true
-			s.progress.addWarning(s.getProjectPath(root), "left out because it was removed; add it by its own name to share it")
+			s.progress.addWarning(s.getProjectPath(root),
+				"left out because it was removed; add it by its own name to share it")
 		}
 		return policyKeep
 	}

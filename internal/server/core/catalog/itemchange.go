@@ -62,15 +62,17 @@ type itemSource struct {
 	view      *consensus.View
 	entries   *index.EntryCursor
 	pathRules sharing.PathRules
-	// isHashed is set if the shard has tombstones and digests.
-	isHashed bool
+	// hasTombstones is set if the shard is of version 2, which also has digests and parent directories.
+	hasTombstones bool
 	// directories holds the items above selectors that the change has already made directories.
 	directories map[string]bool
 }
 
 // resolveForAddition refuses, before anything is staged, a request that the state machine would
 // refuse to publish.
-func (r *request) resolveForAddition(ctx context.Context, message *pb.ProjectRequest) (resolved *resolution, err error) {
+func (r *request) resolveForAddition(
+	ctx context.Context, message *pb.ProjectRequest,
+) (resolved *resolution, err error) {
 	err = r.checkAccess(ctx, func() error {
 		if resolved, err = r.resolutions.resolveName(r.caller, message.Project); err != nil {
 			return err
@@ -153,8 +155,9 @@ func (c *itemChange) openSource(ctx context.Context, collection *pb.Collection) 
 		return nil, err
 	}
 	c.sources[collection.Name] = &itemSource{
-		itemChange: c, collection: collection, view: view, entries: entries, pathRules: c.rules.GetPathRules(collection.Id),
-		isHashed: c.replica.GetVersion(group) >= version.Hashed, directories: map[string]bool{},
+		itemChange: c, collection: collection, view: view, entries: entries,
+		pathRules:     c.rules.GetPathRules(collection.Id),
+		hasTombstones: c.replica.GetVersion(group) >= version.Hashed, directories: map[string]bool{},
 	}
 	return c.sources[collection.Name], nil
 }
@@ -170,7 +173,8 @@ func (c *itemChange) closeSources() (err error) {
 }
 
 func (s *itemSource) openItems(scope []byte) (*index.ItemCursor, error) {
-	return index.NewItemCursor(s.getShardReader(s.collection), s.resolved.Project.Id, s.collection.Id, scope, s.visibility)
+	return index.NewItemCursor(s.getShardReader(s.collection), s.resolved.Project.Id, s.collection.Id, scope,
+		s.visibility)
 }
 
 func (s *itemSource) getProjectPath(path []byte) []byte {
@@ -227,7 +231,8 @@ func (c *itemChange) finishChange(ctx context.Context, stageErr error) (*pb.Proj
 		return nil, err
 	}
 	if count := len(c.mirroring.Rules); count > maxRuleCount {
-		return nil, errcode.New(errcode.Invalid, "the request adds %d directories, expected at most %d: add their parent",
+		return nil, errcode.New(errcode.Invalid,
+			"the request adds %d directories, expected at most %d: add their parent",
 			count, maxRuleCount)
 	}
 	staged, counts := c.stage.staged, c.mirroring.Counts

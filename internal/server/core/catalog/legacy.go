@@ -45,7 +45,8 @@ func (s *itemSource) inferLegacyRules() (err error) {
 		if hash, _ := s.entries.FindHash(path); bytes.Equal(hash, item.Hash) { // Close reports a failed read.
 			oldestCurrentVersion = min(oldestCurrentVersion, items.GetVersion())
 		}
-		if kind, root, found := s.pathRules.GetRule(path); found && (kind != pb.PathRuleKind_PATH_RULE_KIND_REMOVED || len(root) > 0) {
+		if kind, root, found := s.pathRules.GetRule(path); found &&
+			(kind != pb.PathRuleKind_PATH_RULE_KIND_REMOVED || len(root) > 0) {
 			continue
 		}
 		if items.GetVersion() > wholeVersion && slices.ContainsFunc(record.Paths, s.isWholeCollection) {
@@ -108,10 +109,10 @@ func (s *itemSource) findDivergedLegacyRoots() (subtrees, error) {
 		}
 		diverged[root] = true
 		if len(s.failures) < maxRefusalCount {
-			s.failures = append(s.failures, &pb.FileFailure{Path: s.getProjectPath([]byte(root)), Failure: newRefusal(errcode.Other,
-				"not updated, because it was added before federation version 2 and has gained or lost entries, such as %q. "+
-					"To share it as it is now, and mirror it from version 2 on, run: fedstore project add %s %s",
-				path, s.resolved.Name, quoteArgument(s.collection.Name+":"+root))})
+			failure := newRefusal(errcode.Other, "not updated, because it was added before federation version 2 and "+
+				"has gained or lost entries, such as %q. To share it as it is now, and mirror it from version 2 on, "+
+				"run: fedstore project add %s %s", path, s.resolved.Name, quoteArgument(s.collection.Name+":"+root))
+			s.failures = append(s.failures, &pb.FileFailure{Path: s.getProjectPath([]byte(root)), Failure: failure})
 		}
 	}
 	return diverged, nil

@@ -36,10 +36,8 @@ func (v stagedVisibility) GetItemVersion(stageID, collectionID uint64, path []by
 
 // needsLinkCheck is false for a unary call, whose client cannot choose a policy.
 func (c *itemChange) needsLinkCheck() bool {
-	options := c.message.Mirroring
-	needsNoAgent := options.GetSkipsScan() && options.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_LINK
-	return c.progress != nil && !needsNoAgent &&
-		slices.ContainsFunc(c.selectors, func(selected *selector) bool { return selected.hasLinks })
+	return c.progress != nil && slices.ContainsFunc(c.selectors,
+		func(selected *selector) bool { return selected.hasLinks })
 }
 
 // checkLinks applies the request's policy to the links whose targets the staged project lacks.
@@ -85,6 +83,12 @@ func (c *itemChange) waitForStage(ctx context.Context) error {
 }
 
 func (l *linkChecker) checkCollection(ctx context.Context) error {
+	// A request that pins only links must not depend on an agent that it did not need for a scan.
+	options := l.message.Mirroring
+	if options.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_LINK &&
+		(options.GetSkipsScan() || selectsDurableVersions(l.message) || !l.isIndexedByAgent(l.collection)) {
+		return nil
+	}
 	for _, selected := range l.selectors {
 		isOutermost := selected.parent == nil || !selected.parent.isCovered()
 		if selected.collectionName == l.collection.Name && selected.hasLinks && isOutermost {
@@ -121,7 +125,8 @@ func (l *linkChecker) listLinks(ctx context.Context, root []byte) (err error) {
 		if err != nil {
 			return err
 		}
-		if item.Type != pb.EntryType_ENTRY_TYPE_SYMLINK || items.GetVersion() != stagedVersion && !l.rechecksLink(item) {
+		if item.Type != pb.EntryType_ENTRY_TYPE_SYMLINK ||
+			items.GetVersion() != stagedVersion && !l.rechecksLink(item) {
 			continue
 		}
 		l.batch, l.batchBytes = append(l.batch, item), l.batchBytes+len(path)
@@ -150,8 +155,9 @@ func (l *linkChecker) resolveLinks(ctx context.Context, links []*pb.FileVersion)
 	results, err := l.callAgent(ctx, l.collection, pb.ScanningClient.ResolveLinks, message,
 		"resolve its symbolic links (--links keep pins links unchecked)")
 	switch {
-	case err != nil && l.message.Mirroring.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_LINK:
-		return nil, ctx.Err()
+	case errors.Is(err, errOldAgent) && l.message.Mirroring.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_LINK:
+		l.progress.setStallReason("")
+		return nil, nil
 	case errors.Is(err, errOldAgent):
 		_ = l.addRefusal(links[0].Path, errcode.Unavailable, "nothing was changed, because agent %s@%s cannot check "+
 			"symbolic links: upgrade it, or pass --links keep", l.collection.AgentName, l.collection.AgentSite)
@@ -192,7 +198,9 @@ func (l *linkChecker) reportUnresolved(path []byte, reason string) {
 	l.progress.addWarning(l.getProjectPath(path), "only the symbolic link is shared, because %s", reason)
 }
 
-func (l *linkChecker) checkLink(link *pb.FileVersion, resolved *pb.ResolvedLink, linksByTarget map[string][]byte) error {
+func (l *linkChecker) checkLink(
+	link *pb.FileVersion, resolved *pb.ResolvedLink, linksByTarget map[string][]byte,
+) error {
 	policy := l.message.Mirroring.GetLinkPolicy()
 	isCurrent := bytes.Equal(resolved.GetHash(), link.Hash)
 	if isCurrent && resolved.UnresolvedReason != "" {
@@ -202,8 +210,9 @@ func (l *linkChecker) checkLink(link *pb.FileVersion, resolved *pb.ResolvedLink,
 		return nil
 	}
 	if !isCurrent {
-		return l.addRefusal(link.Path, errcode.Other, "nothing was changed, because this version of the symbolic link is "+
-			"no longer at its origin, so its target is unknown: --links keep pins links unchecked")
+		return l.addRefusal(link.Path, errcode.Other,
+			"nothing was changed, because this version of the symbolic link is "+
+				"no longer at its origin, so its target is unknown: --links keep pins links unchecked")
 	}
 	for _, target := range resolved.Targets {
 		if err := names.ValidatePrefix(target); err != nil {
@@ -216,13 +225,17 @@ func (l *linkChecker) checkLink(link *pb.FileVersion, resolved *pb.ResolvedLink,
 			return err
 		case isComplete:
 		case kind == pb.PathRuleKind_PATH_RULE_KIND_REMOVED:
-			return l.addRefusal(link.Path, errcode.Other, "nothing was changed, because this symbolic link leads to %q, which "+
-				"was removed from the project: add that by its own name, or pass --links keep", l.getProjectPath(target))
+			return l.addRefusal(link.Path, errcode.Other,
+				"nothing was changed, because this symbolic link leads to %q, which "+
+					"was removed from the project: add that by its own name, or pass --links keep",
+				l.getProjectPath(target))
 		case policy == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT:
 			linksByTarget[string(target)] = link.Path
 		default:
-			return l.addRefusal(link.Path, errcode.Other, "nothing was changed, because this symbolic link leads to %q, which "+
-				"is not in the project: --links content adds the targets, and --links keep only the links", l.getProjectPath(target))
+			return l.addRefusal(link.Path, errcode.Other,
+				"nothing was changed, because this symbolic link leads to %q, which "+
+					"is not in the project: --links content adds the targets, and --links keep only the links",
+				l.getProjectPath(target))
 		}
 	}
 	return nil

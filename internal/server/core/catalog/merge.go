@@ -149,7 +149,7 @@ func (m *itemMerge) addEntries(ctx context.Context, run *pb.IndexRun) (err error
 		case err != nil:
 		case !isNew:
 			err = m.finishRun(ctx)
-		case m.isHashed:
+		case m.hasTombstones:
 			err = m.extendRun(ctx, file.Path, entries.GetValue())
 		default:
 			err = m.stage.addFile(ctx, m.collection, file)
@@ -221,7 +221,8 @@ func (m *itemMerge) mergeItem(ctx context.Context) error {
 		}
 	case policyKeep:
 	}
-	if i := m.findEnclosingLeaf(old.file.Path); i >= 0 && m.leaves[i].itemVersion == 0 && !m.leaves[i].file.Type.IsDirectory() {
+	if i := m.findEnclosingLeaf(old.file.Path); i >= 0 && m.leaves[i].itemVersion == 0 &&
+		!m.leaves[i].file.Type.IsDirectory() {
 		return m.dropItem(ctx, old)
 	}
 	m.appendLeaf(old)
@@ -229,7 +230,8 @@ func (m *itemMerge) mergeItem(ctx context.Context) error {
 }
 
 func isSameVersion(a, b *pb.FileVersion) bool {
-	return bytes.Equal(a.Hash, b.Hash) && a.Type == b.Type && a.Size == b.Size && a.Mode == b.Mode && a.MtimeNs == b.MtimeNs
+	return bytes.Equal(a.Hash, b.Hash) && a.Type == b.Type && a.Size == b.Size && a.Mode == b.Mode &&
+		a.MtimeNs == b.MtimeNs
 }
 
 // pinVersion makes file part of the result in place of old, which may be zero, and reports whether they differ.
@@ -259,7 +261,7 @@ func (m *itemMerge) makeDirectory(ctx context.Context, enclosing leaf, path []by
 	case enclosing.itemVersion == 0 && !isDirectory:
 		return errcode.New(errcode.Conflict, "collection %q has both the file %q and %q, so nothing was changed: "+
 			"run the command again, or select one of them", m.collection.Name, enclosing.file.Path, path)
-	case enclosing.itemVersion == 0 || isDirectory && !m.isHashed:
+	case enclosing.itemVersion == 0 || isDirectory && !m.hasTombstones:
 		return nil
 	}
 	m.directories[string(enclosing.file.Path)] = true
@@ -272,9 +274,10 @@ func (m *itemMerge) makeDirectory(ctx context.Context, enclosing leaf, path []by
 }
 
 func (m *itemMerge) dropItem(ctx context.Context, old leaf) error {
-	if !m.isHashed {
-		return m.addRefusal(old.file.Path, errcode.Unavailable, "nothing was changed, because the project still has this "+
-			"path, and dropping it needs federation version 2: until then, run 'fedstore project remove' for it first")
+	if !m.hasTombstones {
+		return m.addRefusal(old.file.Path, errcode.Unavailable,
+			"nothing was changed, because the project still has this "+
+				"path, and dropping it needs federation version 2: until then, run 'fedstore project remove' for it first")
 	}
 	m.countChange(m.selected, old, nil)
 	return m.stage.addTombstone(ctx, m.collection, old.file.Path)

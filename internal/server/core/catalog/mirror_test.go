@@ -52,13 +52,15 @@ func TestLegacyDirectoryIsNotUpdatedOnceItGainsOrLosesEntries(t *testing.T) {
 	require.NoError(t, err)
 	// The record of this update must not be taken for an addition of the collection.
 	f.publishLegacyStage("study", []string{"data"}, newFiles(2)...)
-	f.publishFiles(append(newFiles(3), newFile(id, "gain/b", 3), newFile(id, "neighbour", 3), newFile(id, "same/removed", 3))...)
+	f.publishFiles(append(newFiles(3), newFile(id, "gain/b", 3), newFile(id, "neighbour", 3),
+		newFile(id, "same/removed", 3))...)
 
 	_, err = f.updateProject("study")
 	require.ErrorContains(t, err, "fedstore project add study data:gain")
 	listing := &pb.ListRequest{Name: "study", Recursive: true}
 	f.requireListing(bob, listing,
-		"data/gain/a=2 superseded", "data/loss/a=2 superseded", "data/loss/b=1 superseded", "data/named=3", "data/same/a=3")
+		"data/gain/a=2 superseded", "data/loss/a=2 superseded", "data/loss/b=1 superseded", "data/named=3",
+		"data/same/a=3")
 	f.shareFiles("study", "data/gain")
 	_, err = f.updateProject("study")
 	require.ErrorContains(t, err, "fedstore project add study data:loss")
@@ -66,7 +68,8 @@ func TestLegacyDirectoryIsNotUpdatedOnceItGainsOrLosesEntries(t *testing.T) {
 	f.publishFiles(newFile(id, "loss/c", 4))
 	_, err = f.updateProject("study")
 	require.NoError(t, err)
-	f.requireListing(bob, listing, "data/gain/a=3", "data/gain/b=3", "data/loss/a=3", "data/loss/c=4", "data/named=3", "data/same/a=3")
+	f.requireListing(bob, listing, "data/gain/a=3", "data/gain/b=3", "data/loss/a=3", "data/loss/c=4", "data/named=3",
+		"data/same/a=3")
 }
 
 func TestLegacyDirectoriesAreInferredWhereTheHistoryIsAmbiguous(t *testing.T) {

@@ -45,7 +45,8 @@ func (p *progressReporter) addWarning(path []byte, format string, arguments ...a
 		return
 	}
 	p.mutex.Lock()
-	p.warnings = append(p.warnings, &pb.FileFailure{Path: path, Failure: newRefusal(errcode.Other, format, arguments...)})
+	p.warnings = append(p.warnings, &pb.FileFailure{Path: path,
+		Failure: newRefusal(errcode.Other, format, arguments...)})
 	isFull := len(p.warnings) >= maxPendingWarningCount
 	p.mutex.Unlock()
 	if isFull {
@@ -77,7 +78,8 @@ func (p *progressReporter) sendProgress() {
 func streamProgress(
 	serve func(*request, context.Context, *pb.ProjectRequest) (*pb.ProjectResponse, error),
 ) func(*request, context.Context, *pb.ProjectRequest, func(*pb.ProjectResponse) error) error {
-	return func(r *request, ctx context.Context, message *pb.ProjectRequest, send func(*pb.ProjectResponse) error) error {
+	return func(r *request, ctx context.Context, message *pb.ProjectRequest,
+		send func(*pb.ProjectResponse) error) error {
 		if r.caller.Role != principal.RoleUser {
 			return errcode.New(errcode.Denied, "only a user changes a project, and %q has role %q",
 				r.caller.GetAddress(), r.caller.Role)

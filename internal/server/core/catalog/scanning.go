@@ -106,12 +106,15 @@ func (r *request) runScans(ctx context.Context, plan *scanPlan) (*pb.ProjectResp
 
 // isIndexedByAgent is false for an unpublished or transferred collection, whose entries no longer change.
 func (s *server) isIndexedByAgent(collection *pb.Collection) bool {
-	publisher, err := membership.GetPublisher(s.replica.GetReader(raftgroup.Access), collection.AgentSite, collection.AgentName)
+	publisher, err := membership.GetPublisher(s.replica.GetReader(raftgroup.Access), collection.AgentSite,
+		collection.AgentName)
 	return !collection.Unpublished && (err != nil || publisher.Owner == collection.Owner)
 }
 
 // scanPaths returns the position of the collection's shard that holds the result.
-func (r *request) scanPaths(ctx context.Context, scan *plannedScan, options *pb.MirroringOptions) (*pb.Position, error) {
+func (r *request) scanPaths(
+	ctx context.Context, scan *plannedScan, options *pb.MirroringOptions,
+) (*pb.Position, error) {
 	message := &pb.ScanRequest{
 		CollectionId: scan.collection.Id, Paths: scan.paths,
 		FollowsLinks: options.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT,
@@ -142,7 +145,8 @@ func (r *request) callAgent(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	err = errcode.New(errcode.Unavailable, "site %q has no gateway", collection.AgentSite)
-	for _, target := range transport.GetAgentTargets(r.runtime.Trust.GetSite(collection.AgentSite), collection.AgentName) {
+	site := r.runtime.Trust.GetSite(collection.AgentSite)
+	for _, target := range transport.GetAgentTargets(site, collection.AgentName) {
 		connection, dialErr := r.runtime.Dialer.GetConnection(target, "")
 		if dialErr != nil {
 			return nil, dialErr
@@ -167,7 +171,8 @@ func (r *request) callAgent(
 		case status.Code(err) == codes.Unimplemented:
 			return nil, errOldAgent
 		}
-		if err = errcode.New(errcode.Get(err), "%s", transport.GetRPCMessage(err)); errcode.Get(err) != errcode.Unavailable {
+		err = errcode.New(errcode.Get(err), "%s", transport.GetRPCMessage(err))
+		if errcode.Get(err) != errcode.Unavailable {
 			break
 		}
 	}

@@ -85,7 +85,8 @@ func (s *stager) addTombstone(ctx context.Context, collection *pb.Collection, pa
 
 // reserveBytes leaves s.building as a command for collection that includes plannedBytes.
 func (s *stager) reserveBytes(ctx context.Context, collection *pb.Collection, plannedBytes int) error {
-	if s.building != nil && (s.building.collection.Id != collection.Id || s.building.plannedBytes+plannedBytes > plannedStageBytes) {
+	if s.building != nil && (s.building.collection.Id != collection.Id ||
+		s.building.plannedBytes+plannedBytes > plannedStageBytes) {
 		if err := s.proposeCommand(ctx); err != nil {
 			return err
 		}

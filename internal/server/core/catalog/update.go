@@ -15,7 +15,8 @@ import (
 
 // UpdateItems returns a failure as its error, because clients of version 1 ignore the failures of an update.
 func (s *server) UpdateItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
-	response, err := serveUnary(ctx, s, message, (*request).updateItems, pb.CatalogClient.UpdateItems, principal.RoleUser)
+	response, err := serveUnary(ctx, s, message, (*request).updateItems, pb.CatalogClient.UpdateItems,
+		principal.RoleUser)
 	if failures := response.GetFailures(); len(failures) > 0 {
 		failure := errcode.FromFailure(failures[0].Failure)
 		return nil, errcode.New(errcode.Get(failure), "%q: %w", failures[0].Path, failure)
@@ -26,7 +27,8 @@ func (s *server) UpdateItems(ctx context.Context, message *pb.ProjectRequest) (*
 // updateItems applies the rules of the caller's own published collections.
 func (r *request) updateItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
 	if len(message.Paths) > 0 {
-		return nil, errcode.New(errcode.Invalid, "an update has %d paths, expected none: it covers the whole project", len(message.Paths))
+		return nil, errcode.New(errcode.Invalid, "an update has %d paths, expected none: it covers the whole project",
+			len(message.Paths))
 	}
 	// An update that finds no difference publishes nothing, so nothing else would detect a stale project.
 	if err := r.confirmGroups(ctx, raftgroup.Access); err != nil {

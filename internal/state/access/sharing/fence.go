@@ -108,15 +108,13 @@ func (m *mutation) checkStageFence(project *pb.Project, stage *pb.ProjectStage) 
 func scanRemovals(
 	reader kv.Reader, projectID, firstVersion uint64, visit func(uint64, *pb.ProjectItemChange) error,
 ) error {
-	prefix := makeKey(tableItemChange, projectID)
-	start := makeKey(tableItemChange, projectID, firstVersion)
-	return kv.ScanRange(reader, start, kv.GetPrefixEnd(prefix), func(key, value []byte) error {
-		change := &pb.ProjectItemChange{}
-		if err := decodeValue(key, value, change); err != nil || len(change.Removals) == 0 {
-			return err
+	visitChange := func(changeVersion uint64, change *pb.ProjectItemChange) error {
+		if len(change.Removals) == 0 {
+			return nil
 		}
-		return visit(binary.BigEndian.Uint64(key[len(prefix):]), change)
-	})
+		return visit(changeVersion, change)
+	}
+	return scanItemChanges(reader, projectID, firstVersion, LatestVersion, visitChange)
 }
 
 // pathSet maps its paths to true, and their other ancestors to false.

@@ -59,20 +59,21 @@ func (m *mutation) isStageOutdated(project *pb.Project, stage *pb.ProjectStage) 
 		staged.addPath(path)
 	}
 	firstVersion := stage.Mirroring.BaseItemVersion + 1
-	err = scanItemChanges(m.tx, project.Id, firstVersion, LatestVersion, func(_ uint64, change *pb.ProjectItemChange) error {
-		isOutdated = isOutdated || isLegacyStage(change) || slices.ContainsFunc(change.Scopes, staged.hasOverlap)
-		for _, removal := range change.Removals {
-			if isOutdated || !slices.Contains(stage.CollectionIds, removal.CollectionId) {
-				continue
+	err = scanItemChanges(m.tx, project.Id, firstVersion, LatestVersion,
+		func(_ uint64, change *pb.ProjectItemChange) error {
+			isOutdated = isOutdated || isLegacyStage(change) || slices.ContainsFunc(change.Scopes, staged.hasOverlap)
+			for _, removal := range change.Removals {
+				if isOutdated || !slices.Contains(stage.CollectionIds, removal.CollectionId) {
+					continue
+				}
+				collection, err := GetCollection(m.tx, removal.CollectionId)
+				if err != nil {
+					return err
+				}
+				isOutdated = staged.hasOverlap(names.JoinProjectPath(collection.Name, removal.Path))
 			}
-			collection, err := GetCollection(m.tx, removal.CollectionId)
-			if err != nil {
-				return err
-			}
-			isOutdated = staged.hasOverlap(names.JoinProjectPath(collection.Name, removal.Path))
-		}
-		return nil
-	})
+			return nil
+		})
 	return isOutdated, err
 }
 
@@ -160,24 +161,25 @@ func LoadProjectRules(reader kv.Reader, project *pb.Project) (*ProjectRules, err
 	p := &ProjectRules{byCollection: map[uint64]PathRules{}, LegacyRecords: map[uint64]*pb.AuditRecord{}}
 	// legacyVersions is by the number of earlier stages.
 	legacyVersions, stageCount := map[int]uint64{}, 0
-	err := scanItemChanges(reader, project.Id, 0, project.ItemVersion, func(version uint64, change *pb.ProjectItemChange) error {
-		if isLegacyStage(change) {
-			legacyVersions[stageCount] = version
-		}
-		if len(change.Removals) == 0 {
-			stageCount++
-		}
-		for _, rule := range change.Rules {
-			p.GetPathRules(rule.CollectionId).AddRule(rule.Path, rule.Kind, cmp.Or(rule.Version, version))
-		}
-		for _, removal := range change.Removals {
-			rules := p.GetPathRules(removal.CollectionId)
-			events := rules[string(removal.Path)]
-			events.removalVersion = version
-			rules[string(removal.Path)] = events
-		}
-		return nil
-	})
+	err := scanItemChanges(reader, project.Id, 0, project.ItemVersion,
+		func(version uint64, change *pb.ProjectItemChange) error {
+			if isLegacyStage(change) {
+				legacyVersions[stageCount] = version
+			}
+			if len(change.Removals) == 0 {
+				stageCount++
+			}
+			for _, rule := range change.Rules {
+				p.GetPathRules(rule.CollectionId).AddRule(rule.Path, rule.Kind, cmp.Or(rule.Version, version))
+			}
+			for _, removal := range change.Removals {
+				rules := p.GetPathRules(removal.CollectionId)
+				events := rules[string(removal.Path)]
+				events.removalVersion = version
+				rules[string(removal.Path)] = events
+			}
+			return nil
+		})
 	if err != nil || len(legacyVersions) == 0 {
 		return p, err
 	}
