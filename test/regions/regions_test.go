@@ -66,7 +66,8 @@ func (f fixture) requireRegion(expected string, targets ...string) {
 }
 
 func (f fixture) listStripes() []stripe {
-	return simtest.DecodeLines[stripe](f.T, f.federation.RunAsAdmin(f.T, ownerSite, "stripe", "list", "--reserved", "--json"))
+	listing := f.federation.RunAsAdmin(f.T, ownerSite, "stripe", "list", "--reserved", "--json")
+	return simtest.DecodeLines[stripe](f.T, listing)
 }
 
 func (f fixture) hasStripe(stripeID uint64) bool {
@@ -223,7 +224,8 @@ func testRace(f fixture) {
 	require.False(f, hasWiderStripe, "the narrowing succeeded while a wider stripe held its file")
 	f.requireRegion("north", "race:d/small")
 	f.requireRegion("valley", "race:d/large")
-	require.True(f, slices.Equal(large, f.federation.RunAsUser(f.T, ownerSite, "cat", "race:d/large", "--source", "durable").Stdout))
+	restored := f.federation.RunAsUser(f.T, ownerSite, "cat", "race:d/large", "--source", "durable").Stdout
+	require.True(f, slices.Equal(large, restored))
 }
 
 func testUnconfirmedDeletion(f fixture) {
@@ -233,7 +235,8 @@ func testUnconfirmedDeletion(f fixture) {
 	f.requireExit(0, "unprotect", "moved:")
 	require.NoError(f, f.federation.KillTarget(f.Context(), store))
 	simtest.WaitUntil(f.T, func() error {
-		if message := f.requireExit(4, "protect", "moved:d", "--region", "north", "--timeout", "6s"); !strings.Contains(message, `["site05"]`) {
+		message := f.requireExit(4, "protect", "moved:d", "--region", "north", "--timeout", "6s")
+		if !strings.Contains(message, `["site05"]`) {
 			return errors.New(message)
 		}
 		return nil

@@ -73,7 +73,8 @@ func TestRegionsHoldBeforeAndAfterTheActivation(t *testing.T) {
 	f.waitForStatus(t, site, func(s status) bool { return isActivated(s) && s.DurableWritesReady })
 	// Only the core's check, which needs the migration, has this message.
 	simtest.WaitUntil(t, func() error {
-		if message := requireExit(6, "protect", "mixed:", "--region", "nowhere"); !strings.Contains(message, "unknown region") {
+		message := requireExit(6, "protect", "mixed:", "--region", "nowhere")
+		if !strings.Contains(message, "unknown region") {
 			return fmt.Errorf("the stripes have no summaries yet: %s", message)
 		}
 		return nil

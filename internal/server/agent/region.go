@@ -151,7 +151,9 @@ func (p *regionPolicy) getRules() *pb.ResolveRegionsResponse {
 func (p *regionPolicy) requestRegions(
 	ctx context.Context, files []*pb.FileVersion, minLogIndex uint64,
 ) (*pb.ResolveRegionsResponse, error) {
-	request := &pb.ResolveRegionsRequest{CollectionId: p.collection.Id, Region: p.requestedRegion, MinLogIndex: minLogIndex}
+	request := &pb.ResolveRegionsRequest{
+		CollectionId: p.collection.Id, Region: p.requestedRegion, MinLogIndex: minLogIndex,
+	}
 	for _, file := range files {
 		request.Files = append(request.Files, &pb.ResolveRegionsRequest_File{Path: file.Path, Hash: file.Hash})
 	}
@@ -195,7 +197,8 @@ func (p *regionPolicy) resolveRegions(
 			return nil, 0, err
 		}
 		if len(response.Regions) != len(batch) {
-			return nil, 0, errcode.New(errcode.Unavailable, "the core resolved %d regions, expected %d", len(response.Regions), len(batch))
+			return nil, 0, errcode.New(errcode.Unavailable, "the core resolved %d regions, expected %d",
+				len(response.Regions), len(batch))
 		}
 		regions = append(regions, response.Regions...)
 	}

@@ -67,7 +67,8 @@ func (u *unruledPolicy) confirmRegions(ctx context.Context) error {
 		return nil
 	}
 	for key := range u.agent.unruledPolicies.Range {
-		if other := key.(*unruledPolicy); u.isOverlapping(other) && !u.isInside(other.getRequiredRegion(), u.getRequiredRegion()) {
+		other := key.(*unruledPolicy)
+		if u.isOverlapping(other) && !u.isInside(other.getRequiredRegion(), u.getRequiredRegion()) {
 			select {
 			case <-other.uploads.Done():
 			case <-ctx.Done():

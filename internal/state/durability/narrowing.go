@@ -86,7 +86,8 @@ func (r *RegionRules) checkRequestedRegion(request *pb.NarrowRegionRequest, coll
 		known = append(known, site.Regions...)
 	}
 	if slices.Sort(known); !slices.Contains(known, request.Region) {
-		return errcode.New(errcode.Placement, "unknown region %.80q; the regions are %q", request.Region, slices.Compact(known))
+		return errcode.New(errcode.Placement, "unknown region %.80q; the regions are %q",
+			request.Region, slices.Compact(known))
 	}
 	if request.IsForPublish {
 		return nil
@@ -97,7 +98,8 @@ func (r *RegionRules) checkRequestedRegion(request *pb.NarrowRegionRequest, coll
 			request.Region, siteCount, minSiteCount)
 	}
 	if !r.IsInside(request.Region, collectionRegion) {
-		return errcode.New(errcode.Placement, "region %q does not narrow the collection's region %q", request.Region, collectionRegion)
+		return errcode.New(errcode.Placement, "region %q does not narrow the collection's region %q",
+			request.Region, collectionRegion)
 	}
 	return nil
 }

@@ -47,7 +47,8 @@ func (t *transaction) saveSummary(stripe *pb.Stripe, paths *pb.PathRange) error 
 	if err != nil {
 		return err
 	}
-	return t.setMessage(encodeSummaryKey(stripe), &pb.StripeSummary{Paths: paths, CollectionRegion: stripe.CollectionRegion})
+	summary := &pb.StripeSummary{Paths: paths, CollectionRegion: stripe.CollectionRegion}
+	return t.setMessage(encodeSummaryKey(stripe), summary)
 }
 
 // addMissingSummary gives a stripe of version 1 its summary, and returns how many items it has read.
@@ -75,7 +76,9 @@ func NeedsSummaries(reader kv.Reader) (bool, error) {
 
 // NewSummarizeCommand returns the command that summarizes the next stripes of version 1.
 func NewSummarizeCommand() *pb.DurabilityCommand {
-	return &pb.DurabilityCommand{Command: &pb.DurabilityCommand_SummarizeStripes{SummarizeStripes: &pb.SummarizeStripesCommand{}}}
+	return &pb.DurabilityCommand{
+		Command: &pb.DurabilityCommand_SummarizeStripes{SummarizeStripes: &pb.SummarizeStripesCommand{}},
+	}
 }
 
 func (t *transaction) summarizeStripes() error {

@@ -181,7 +181,9 @@ func (r *regionRoute) isOvertaken(ctx context.Context, plan *stripePlan, regionV
 }
 
 // moveFiles hands back to the router the files of plan that now have another region.
-func (r *regionRoute) moveFiles(ctx context.Context, plan *stripePlan) (regionVersion uint64, hasMovedFiles bool, _ error) {
+func (r *regionRoute) moveFiles(
+	ctx context.Context, plan *stripePlan,
+) (regionVersion uint64, hasMovedFiles bool, _ error) {
 	files := make([]*pb.FileVersion, len(plan.runs))
 	for i, run := range plan.runs {
 		files[i] = run.file.version

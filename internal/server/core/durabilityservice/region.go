@@ -43,9 +43,12 @@ func (s *service) summarizeStripes(ctx context.Context) (bool, error) {
 }
 
 // requireOwnCollection returns a collection of the calling agent, if the request has a legal fileCount.
-func (s *service) requireOwnCollection(ctx context.Context, collectionID uint64, fileCount int) (*pb.Collection, error) {
+func (s *service) requireOwnCollection(
+	ctx context.Context, collectionID uint64, fileCount int,
+) (*pb.Collection, error) {
 	if fileCount > region.MaxBatchSize {
-		return nil, errcode.New(errcode.Invalid, "the request has %d paths; the maximum is %d", fileCount, region.MaxBatchSize)
+		return nil, errcode.New(errcode.Invalid, "the request has %d paths; the maximum is %d",
+			fileCount, region.MaxBatchSize)
 	}
 	return s.requireAgentCollection(ctx, collectionID)
 }
@@ -70,7 +73,9 @@ func (s *service) openRules(collectionID uint64) (snapshot, *durability.RegionRu
 }
 
 // ResolveRegions implements pb.RegionsServer.
-func (s *service) ResolveRegions(ctx context.Context, request *pb.ResolveRegionsRequest) (*pb.ResolveRegionsResponse, error) {
+func (s *service) ResolveRegions(
+	ctx context.Context, request *pb.ResolveRegionsRequest,
+) (*pb.ResolveRegionsResponse, error) {
 	if _, err := s.requirePublisher(ctx); err != nil {
 		return nil, err
 	}
