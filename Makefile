@@ -8,8 +8,11 @@ WALL_CLOCK_TESTS = TestDurableVersionsStayListed|TestAuditSurvivesRestart|TestCo
 SCRIPTS = .ci/run $(wildcard bench/*.sh bench/*/*.sh test/*/*.sh) test/planted/run
 SEEDS = 1-4
 PARALLEL = 1
+# The leading dot keeps the go command out of this directory.
+PYTHON_ENVIRONMENT = $(CURDIR)/bin/.python
+export FEDSTORE_TEST_PYTHON ?= $(wildcard $(PYTHON_ENVIRONMENT)/bin/python)
 
-.PHONY: build chaos chaos-extended dist generate help planted race skew test test-short verify
+.PHONY: build chaos chaos-extended dist generate help planted python race skew test test-short verify
 
 build: ## Build bin/fedstore
 	CGO_ENABLED=0 go build -o bin/fedstore ./cmd/fedstore
@@ -49,6 +52,12 @@ verify: ## Check formatting, lint, the module files and the other platforms' bui
 	pyflakes3 bench/generate.py
 	GOOS=darwin go build ./...
 	GOOS=windows go build ./...
+
+python: ## Install xarray and pyarrow for 'make test', and lint the script that uses them; needs micromamba
+	micromamba create --yes --quiet --prefix $(PYTHON_ENVIRONMENT) --file test/web/environment.yml
+	$(PYTHON_ENVIRONMENT)/bin/mypy --strict --cache-dir=/dev/null test/web/datasets.py
+	$(PYTHON_ENVIRONMENT)/bin/ruff check --no-cache test/web/datasets.py
+	$(PYTHON_ENVIRONMENT)/bin/ruff format --no-cache --line-length 120 --check test/web/datasets.py
 
 generate: ## Regenerate internal/base/pb from proto/
 	GOBIN=$(CURDIR)/bin go install google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12

@@ -2,6 +2,7 @@ package web
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -44,16 +45,22 @@ func requireFiles(t *testing.T, directory string, expected map[string][]byte) {
 	require.Len(t, expected, fileCount)
 }
 
-// runProgram gives the program client's credentials and no others.
-func runProgram(t *testing.T, client *s3Client, program string, arguments ...string) (string, error) {
-	command := exec.CommandContext(t.Context(), program, arguments...)
+// newClientCommand gives the program client's credentials and no others.
+func newClientCommand(
+	ctx context.Context, t *testing.T, client *s3Client, program string, arguments ...string,
+) *exec.Cmd {
+	command := exec.CommandContext(ctx, program, arguments...)
 	command.Env = []string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir(), "LC_ALL=C.UTF-8", "AWS_DEFAULT_REGION=us-east-1", "AWS_EC2_METADATA_DISABLED=true",
 		"AWS_ACCESS_KEY_ID=" + client.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + client.SecretAccessKey,
 		"RCLONE_CONFIG_SITE_TYPE=s3", "RCLONE_CONFIG_SITE_PROVIDER=Other", "RCLONE_CONFIG_SITE_ENDPOINT=" + client.Endpoint, "RCLONE_CA_CERT=" + client.CAFile,
 		"RCLONE_CONFIG_SITE_ACCESS_KEY_ID=" + client.AccessKeyID, "RCLONE_CONFIG_SITE_SECRET_ACCESS_KEY=" + client.SecretAccessKey,
 	}
-	output, err := command.CombinedOutput()
+	return command
+}
+
+func runProgram(t *testing.T, client *s3Client, program string, arguments ...string) (string, error) {
+	output, err := newClientCommand(t.Context(), t, client, program, arguments...).CombinedOutput()
 	return string(output), err
 }
 
