@@ -8,6 +8,7 @@ package chaos
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/fnv"
@@ -16,6 +17,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedstore/fedstore/client"
@@ -29,6 +31,8 @@ const (
 	collectionCount = 5
 	// The sites at these indexes of the shuffled order own the other collections.
 	bulkRoleIndex, delayedRoleIndex, largeRoleIndex = collectionCount, collectionCount + 1, collectionCount + 2
+	// treeOwnerCount sites from treeRoleIndex on each have a treeOwner, a holdOwner and a regionOwner.
+	treeRoleIndex, treeOwnerCount = collectionCount + 3, 3
 	// The first northSiteCount sites of the shuffled order are also in region north.
 	northSiteCount = 8
 	// smallPledgeBytes is reached in mid-run, so that concurrent writers compete for the remainder.
@@ -63,6 +67,9 @@ type campaign struct {
 	publishers       []*publisher
 	delayedPublisher *publisher
 	largePublisher   *largePublisher
+	treeOwners       []*treeOwner
+	holdOwners       []*holdOwner
+	regionFileCount  atomic.Uint64
 	mountPoints      []string
 	damage           damage
 	// siteLocks are held by the fault that has stopped a site's processes.
@@ -126,7 +133,7 @@ func (c *campaign) runPhases(ctx context.Context) error {
 	if err := c.injectPromisedFailure(ctx); err != nil {
 		return fmt.Errorf("inject the promised failure: %w", err)
 	}
-	c.restoreSavedVersions(ctx)
+	c.restoreSavedData(ctx)
 	c.probeAllGrants(ctx)
 	return ctx.Err()
 }
@@ -149,10 +156,8 @@ func (c *campaign) startFederation(ctx context.Context) error {
 	for index := range topology.Sites {
 		site := &topology.Sites[index]
 		roleIndex, pledgedBytes := slices.Index(c.sites, site.Name), uint64(defaultPledgeBytes)
-		site.Regions = []string{"valley"}
-		if roleIndex < northSiteCount {
-			site.Regions = append(site.Regions, "north")
-		} else if roleIndex == siteCount-2 {
+		site.Regions = getSiteRegions(roleIndex)
+		if roleIndex == siteCount-2 {
 			pledgedBytes = smallPledgeBytes
 		}
 		site.Pledge = fmt.Sprint(pledgedBytes)
@@ -222,6 +227,24 @@ func startTasks(ctx context.Context, tasks ...func(context.Context)) (stop func(
 // sleepFor reports whether duration passed before ctx ended.
 func sleepFor(ctx context.Context, duration time.Duration) bool {
 	return timing.Sleep(ctx, duration) == nil
+}
+
+// retrySteps runs the steps in order, each until it succeeds.
+func retrySteps(ctx context.Context, steps ...func() error) error {
+	for _, step := range steps {
+		if err := sim.RetryUntilSuccess(ctx, step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func generateBytes(random *rand.Rand, size int) []byte {
+	var key [32]byte
+	binary.LittleEndian.PutUint64(key[:], random.Uint64())
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8(key).Read(data)
+	return data
 }
 
 func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Duration {

@@ -53,6 +53,11 @@ func (c *campaign) runCommand(ctx context.Context, profile string, arguments ...
 	return result.Stdout, nil
 }
 
+func (c *campaign) runUserCommand(ctx context.Context, site string, arguments ...string) error {
+	_, err := c.runCommand(ctx, c.federation.GetUserProfile(site), arguments...)
+	return err
+}
+
 func (c *campaign) runAdminCommand(ctx context.Context, site string, arguments ...string) ([]byte, error) {
 	return c.runCommand(ctx, c.federation.GetAdminProfile(site), arguments...)
 }
@@ -161,7 +166,7 @@ func (c *campaign) fetchDirectory(ctx context.Context, site string, target clien
 	event := newClientEvent(history.Fetch, site, target)
 	event.Source = string(source)
 	return c.recordOperation(event, func(event *history.Event) error {
-		_, err := c.runCommand(ctx, c.federation.GetUserProfile(site), "fetch", target.String(), outputDirectory, "--source", event.Source)
+		err := c.runUserCommand(ctx, site, "fetch", target.String(), outputDirectory, "--source", event.Source)
 		event.Files = map[string]string{}
 		output := os.DirFS(outputDirectory)
 		return errors.Join(err, fs.WalkDir(output, ".", func(path string, entry fs.DirEntry, err error) error {

@@ -45,6 +45,12 @@ func (c *campaign) createProjects(ctx context.Context) error {
 		c.projects = append(c.projects, created)
 		group.Go(func() error { return created.createProject(ctx) })
 	}
+	for index, site := range c.sites[treeRoleIndex:][:treeOwnerCount] {
+		owner := c.newTreeOwner(site)
+		c.treeOwners = append(c.treeOwners, owner)
+		c.holdOwners = append(c.holdOwners, &holdOwner{campaign: c, site: site, roundCount: index})
+		group.Go(func() error { return owner.createProject(ctx) })
+	}
 	return group.Wait()
 }
 
@@ -65,12 +71,7 @@ func (p *project) createProject(ctx context.Context) error {
 	for _, site := range slices.Concat(p.managers, p.members, p.guests) {
 		steps = append(steps, func() error { return p.grantAccess(ctx, p.site, p.name, site) })
 	}
-	for _, step := range steps {
-		if err := sim.RetryUntilSuccess(ctx, step); err != nil {
-			return err
-		}
-	}
-	return nil
+	return retrySteps(ctx, steps...)
 }
 
 func (p *project) createEmptyProject(ctx context.Context, name string) error {

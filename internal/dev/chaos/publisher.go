@@ -79,10 +79,7 @@ func (p *publisher) editFile(path string, mayDelete bool) error {
 			p.hashes[path] = p.contents.addVersion(data)
 			err = overwriteRange(fullPath, data[offset:offset+8], int64(offset))
 		default:
-			data := make([]byte, drawItem(p.random, p.sizes))
-			var key [32]byte
-			binary.LittleEndian.PutUint64(key[:], p.random.Uint64())
-			_, _ = rand.NewChaCha8(key).Read(data)
+			data := generateBytes(p.random, drawItem(p.random, p.sizes))
 			p.hashes[path] = p.contents.addVersion(data)
 			temporaryPath := p.getDirectory() + ".tmp"
 			err = errors.Join(os.MkdirAll(filepath.Dir(fullPath), 0o755), os.WriteFile(temporaryPath, data, 0o644), os.Rename(temporaryPath, fullPath))
@@ -129,8 +126,7 @@ func (p *publisher) protectFiles(ctx context.Context, prefix string) error {
 func (p *publisher) releaseFile(ctx context.Context, path string) error {
 	event := history.Event{Kind: history.Release, Site: p.site, Name: p.collection, Path: path, Files: map[string]string{path: p.hashes[path]}}
 	return p.recordOperation(event, func(*history.Event) error {
-		_, err := p.runCommand(ctx, p.federation.GetUserProfile(p.site), "unprotect", p.collection+":"+path)
-		return err
+		return p.runUserCommand(ctx, p.site, "unprotect", p.collection+":"+path)
 	})
 }
 

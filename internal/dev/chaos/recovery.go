@@ -17,10 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim"
 )
 
-const (
-	voterCount         = 7
-	restoreConcurrency = 24
-)
+const voterCount = 7
 
 // awaitCondition records when condition first holds. It starts no attempt after limit has passed
 // since event.Start, except the first.
@@ -218,51 +215,6 @@ func (c *campaign) injectPromisedFailure(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
-}
-
-// restoreSavedVersions reads every version that was ever protected and is still listed, as its owner.
-// The restore checker decides which of them had to be there.
-func (c *campaign) restoreSavedVersions(ctx context.Context) {
-	start := c.recorder.GetTime()
-	var group sync.WaitGroup
-	for _, owner := range c.publishers {
-		group.Go(func() {
-			var entries []client.Entry
-			event := history.Event{Kind: history.AwaitRecovery, Start: start, Detail: check.ServiceCondition, Name: "versions of " + owner.collection}
-			c.awaitCondition(ctx, event, check.ServiceRecoveryLimit, func(ctx context.Context) (err error) {
-				entries, err = c.listEntries(ctx, owner.site, client.Target{Name: owner.collection}, client.ListOptions{Versions: true, Linearizable: true})
-				return err
-			})
-			var readers errgroup.Group
-			readers.SetLimit(restoreConcurrency / collectionCount)
-			for _, entry := range entries {
-				if entry.Durable {
-					readers.Go(func() error { owner.restoreVersion(ctx, entry, start); return nil })
-				}
-			}
-			_ = readers.Wait()
-		})
-	}
-	group.Wait()
-}
-
-func (p *publisher) restoreVersion(ctx context.Context, entry client.Entry, failureTime time.Duration) {
-	target := client.Target{Name: p.collection, Path: entry.Path}
-	event := newClientEvent(history.Restore, p.site, target)
-	event.Hash, event.Regions = entry.Hash, []string{entry.Region}
-	ctx, cancel := context.WithDeadline(ctx, p.recorder.StartTime.Add(failureTime+check.ServiceRecoveryLimit))
-	defer cancel()
-	_ = p.recordOperation(event, func(event *history.Event) error {
-		for {
-			file, err := p.clients[p.site].OpenFile(ctx, target, client.OpenOptions{Source: client.SourceDurable, At: entry.ProtectTime})
-			if err == nil {
-				err = p.readRange(ctx, file, 0, client.ToEnd, event)
-			}
-			if classifyError(err) != history.Unavailable || event.ActualDigest != event.ExpectedDigest || !sleepFor(ctx, time.Second) {
-				return err
-			}
-		}
-	})
 }
 
 // probeAllGrants lets every user try every project, so that the grants checker sees a grant that the

@@ -43,6 +43,21 @@ func (c *campaign) getClientTasks(ctx context.Context) []func(context.Context) {
 		siteReader := &reader{campaign: c, site: site}
 		addLoop("reader "+site, 120*time.Millisecond, func(random *rand.Rand) error { return siteReader.runRound(ctx, random) })
 	}
+	for index, tree := range c.treeOwners {
+		held, narrowed := c.holdOwners[index], &regionOwner{campaign: c, site: tree.site}
+		addLoop("tree owner "+tree.site, 2*time.Second, func(random *rand.Rand) error {
+			return tree.runRound(ctx, random)
+		})
+		addLoop("snapshot reader "+tree.site, 500*time.Millisecond, func(random *rand.Rand) error {
+			return tree.runReadRound(ctx, random)
+		})
+		addLoop("hold owner "+tree.site, time.Second, func(random *rand.Rand) error {
+			return held.runRound(ctx, random)
+		})
+		addLoop("region owner "+tree.site, 2*time.Second, func(random *rand.Rand) error {
+			return narrowed.runRound(ctx, random)
+		})
+	}
 	site := c.sites[bulkRoleIndex]
 	bulk := &bulkPublisher{publisher: publisher{campaign: c, site: site, collection: "bulk-" + site}}
 	addLoop("bulk", time.Second, func(*rand.Rand) error { return bulk.runRound(ctx) })

@@ -81,29 +81,77 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 	agentCrash := history.Event{Kind: history.Crash, Name: "a-agent", Error: coreCrash.Error}
 	grantWait, serviceWait := history.Event{Kind: history.AwaitGrant}, history.Event{Kind: history.AwaitRecovery, Detail: ServiceCondition}
 
+	newTreeEvent := func(kind history.Kind, paths ...string) history.Event {
+		event := history.Event{Kind: kind, Name: "tree", SnapshotID: 1, Files: map[string]string{}}
+		for _, path := range paths {
+			event.Files[path] = "entry"
+		}
+		return event
+	}
+	snapshot, treeRestore := newTreeEvent(history.Snapshot, "a"), newTreeEvent(history.RestoreTree, "a")
+	mirrorA, mirrorB := newTreeEvent(history.Mirror, "a"), newTreeEvent(history.Mirror, "b")
+	fetchA, mixedFetch := newTreeEvent(history.FetchTree, "a"), newTreeEvent(history.FetchTree, "a", "b")
+	narrowing := history.Event{Kind: history.Narrow, Name: "data", Regions: []string{"cape"}}
+	newRegionListing := func(regions string) history.Event {
+		return history.Event{Kind: history.ListRegions, Files: map[string]string{"data": regions}}
+	}
+	retain, freeze := newCollectionEvent(history.Retain, "old"), newCollectionEvent(history.Freeze, "old")
+	heldRelease := newCollectionEvent(history.ReleaseHeld, "")
+	heldRestore := newCollectionEvent(history.RestoreHeld, "old")
+
 	for name, test := range map[string]struct {
 		check          func([]history.Event) []Violation
 		legal, illegal events
 	}{
-		"read after revocation":        {checkGrants, events{grant, revoke, withInterval(readOld, 2, 9)}, events{grant, revoke, readOld}},
-		"bytes before an error":        {checkGrants, events{grant, partialRead}, events{grant, revoke, partialRead}},
-		"delayed grant":                {checkGrants, events{revoke, lostGrant, readOld}, events{lostGrant, revoke, readOld}},
-		"delayed revocation":           {checkGrants, events{addOld, lostRevoke, grant, readOld, refusal}, events{addOld, grant, lostRevoke, refusal, readOld}},
-		"lost grant":                   {checkGrants, events{addOld, grant, revoke, refusal}, events{addOld, grant, refusal}},
-		"removed item":                 {checkProjectItems, events{grant, addOld, remove, refusal}, events{grant, addOld, remove, readOld}},
-		"replaced pin":                 {checkProjectItems, events{addOld, withOutcome(addNew, history.Failed), readOld}, events{addOld, addNew, readOld}},
-		"lost item":                    {checkProjectItems, events{grant, addOld, revoke, refusal}, events{grant, addOld, refusal}},
-		"incomplete project fetch":     {checkProjectItems, events{addOld, withOutcome(emptyProjectFetch, history.Corrupt)}, events{addOld, emptyProjectFetch}},
-		"incomplete collection fetch":  {checkPublisherOrder, events{editOld, emptyCollectionFetch}, events{editOld, publishOld, emptyCollectionFetch}},
-		"lost copy":                    {checkDurableCopies, events{protect, copyPresent, release, copyAbsent}, events{protect, copyPresent, copyAbsent}},
-		"index goes back":              {checkPublisherOrder, events{editOld, editNew, listOld, listNew}, events{editOld, editNew, listNew, listOld}},
-		"lost change":                  {checkPublisherOrder, events{editOld, publishOld, editNew, listOld}, events{editOld, editNew, publishNew, listOld}},
-		"own write":                    {checkReadYourWrites, events{editOld, publishOld, editNew, localListOld}, events{editOld, editNew, publishNew, localListOld}},
-		"own write in a lookup":        {checkReadYourWrites, events{editOld, publishOld, editNew, lookupOld}, events{editOld, editNew, publishNew, lookupOld}},
-		"wrong bytes":                  {checkContent, events{readOld}, events{partialRead}},
-		"false change":                 {checkContent, events{editOld, editNew, changedRead}, events{editOld, changedRead}},
-		"unlisted copy":                {checkRestore, events{protect, release}, events{protect, release, protect}},
-		"failed restore":               {checkRestore, events{protect, restore}, events{protect, withOutcome(restore, history.Unavailable)}},
+		"read after revocation":       {checkGrants, events{grant, revoke, withInterval(readOld, 2, 9)}, events{grant, revoke, readOld}},
+		"bytes before an error":       {checkGrants, events{grant, partialRead}, events{grant, revoke, partialRead}},
+		"delayed grant":               {checkGrants, events{revoke, lostGrant, readOld}, events{lostGrant, revoke, readOld}},
+		"delayed revocation":          {checkGrants, events{addOld, lostRevoke, grant, readOld, refusal}, events{addOld, grant, lostRevoke, refusal, readOld}},
+		"lost grant":                  {checkGrants, events{addOld, grant, revoke, refusal}, events{addOld, grant, refusal}},
+		"removed item":                {checkProjectItems, events{grant, addOld, remove, refusal}, events{grant, addOld, remove, readOld}},
+		"replaced pin":                {checkProjectItems, events{addOld, withOutcome(addNew, history.Failed), readOld}, events{addOld, addNew, readOld}},
+		"lost item":                   {checkProjectItems, events{grant, addOld, revoke, refusal}, events{grant, addOld, refusal}},
+		"incomplete project fetch":    {checkProjectItems, events{addOld, withOutcome(emptyProjectFetch, history.Corrupt)}, events{addOld, emptyProjectFetch}},
+		"incomplete collection fetch": {checkPublisherOrder, events{editOld, emptyCollectionFetch}, events{editOld, publishOld, emptyCollectionFetch}},
+		"lost copy":                   {checkDurableCopies, events{protect, copyPresent, release, copyAbsent}, events{protect, copyPresent, copyAbsent}},
+		"index goes back":             {checkPublisherOrder, events{editOld, editNew, listOld, listNew}, events{editOld, editNew, listNew, listOld}},
+		"lost change":                 {checkPublisherOrder, events{editOld, publishOld, editNew, listOld}, events{editOld, editNew, publishNew, listOld}},
+		"own write":                   {checkReadYourWrites, events{editOld, publishOld, editNew, localListOld}, events{editOld, editNew, publishNew, localListOld}},
+		"own write in a lookup":       {checkReadYourWrites, events{editOld, publishOld, editNew, lookupOld}, events{editOld, editNew, publishNew, lookupOld}},
+		"wrong bytes":                 {checkContent, events{readOld}, events{partialRead}},
+		"false change":                {checkContent, events{editOld, editNew, changedRead}, events{editOld, changedRead}},
+		"unlisted copy":               {checkRestore, events{protect, release}, events{protect, release, protect}},
+		"failed restore":              {checkRestore, events{protect, restore}, events{protect, withOutcome(restore, history.Unavailable)}},
+		"extra entry": {checkSnapshots,
+			events{snapshot, fetchA, treeRestore},
+			events{snapshot, mixedFetch, treeRestore}},
+		"missing entry": {checkSnapshots,
+			events{snapshot, treeRestore},
+			events{snapshot, newTreeEvent(history.RestoreTree)}},
+		"lost snapshot": {checkSnapshots,
+			events{withOutcome(snapshot, history.Failed)},
+			events{snapshot, fetchA}},
+		"mixed versions": {checkProjectTrees,
+			events{mirrorA, mirrorB, withInterval(fetchA, 2, 9)},
+			events{mirrorA, mirrorB, withInterval(mixedFetch, 2, 9)}},
+		"stale version": {checkProjectTrees,
+			events{mirrorA, withOutcome(mirrorB, history.Failed), fetchA},
+			events{mirrorA, mirrorB, fetchA}},
+		"lost project": {checkProjectTrees,
+			events{mirrorA, treeRestore},
+			events{mirrorA, withOutcome(treeRestore, history.Unavailable)}},
+		"wider copy": {checkRegions,
+			events{newRegionListing("coast"), narrowing, newRegionListing("cape")},
+			events{narrowing, newRegionListing("cape coast")}},
+		"no copy in the region": {checkRegions,
+			events{withOutcome(narrowing, history.Failed), newRegionListing("")},
+			events{narrowing, newRegionListing("")}},
+		"release of a held copy": {checkHolds,
+			events{heldRelease, retain, heldRestore},
+			events{retain, heldRelease, heldRestore}},
+		"lost held copy": {checkHolds,
+			events{freeze, heldRestore},
+			events{freeze, withOutcome(heldRestore, history.Refused)}},
 		"site outside region":          {checkPlacement, events{siteA, siteB, manifest}, events{siteA, manifest}},
 		"incomplete manifest":          {checkPlacement, events{siteA, newStripeEvent(history.DiskSample, first)}, events{siteA, newStripeEvent(history.Manifest, first)}},
 		"two groups on a site's disks": {checkPlacement, events{newStripeEvent(history.DiskSample, first, second)}, events{newStripeEvent(history.DiskSample, first, history.Fragment{Site: "a", Disk: "2", Group: 1})}},

@@ -30,6 +30,8 @@ var minSuccessCounts = map[history.Kind]int{
 	history.Protect: 25, history.Release: 2, history.ListCopies: 75, history.AwaitGrant: 7, history.Restore: 75,
 	history.Fault: 13, history.Manifest: 19, history.DiskSample: 125, history.ReplicaDigest: 250,
 	history.AwaitRecovery: 5, history.Lookup: 1000,
+	history.Snapshot: 6, history.Mirror: 5, history.FetchTree: 6, history.Narrow: 1, history.ListRegions: 3,
+	history.Retain: 1, history.Freeze: 1,
 }
 
 // minRefusalCount is the least number of refused fetches, without which no revocation was tested.

@@ -41,6 +41,24 @@ const (
 	AwaitRecovery Kind = "await-recovery" // from the end of the faults until the condition Detail held
 )
 
+// Operations on whole trees. Files maps each quoted path to its type, mode, mtime and content.
+const (
+	Snapshot    Kind = "snapshot"     // Name:Path held Files, and was protected as SnapshotID
+	Mirror      Kind = "mirror"       // project Name was updated while its directory held Files
+	FetchTree   Kind = "fetch-tree"   // a fetch of project Name, or of Name:Path in SnapshotID, wrote Files
+	RestoreTree Kind = "restore-tree" // the same after the promised failure
+)
+
+// Operations on regions and holds.
+const (
+	Narrow      Kind = "narrow"       // the only file of collection Name was protected in Regions
+	ListRegions Kind = "list-regions" // Files maps each such collection to the regions of its stripes
+	Retain      Kind = "retain"       // Name:Path, with Hash, was protected until long after the run
+	Freeze      Kind = "freeze"       // a project that pins it was frozen
+	ReleaseHeld Kind = "release-held" // it was released
+	RestoreHeld Kind = "restore-held" // it was read after the promised failure
+)
+
 // Faults and observations.
 const (
 	Setup           Kind = "setup"            // Site has Regions and PledgedBytes
@@ -76,13 +94,14 @@ type Event struct {
 	Detail  string        `json:"detail,omitempty"`
 
 	// Site is where the client or the observed replica or disk is.
-	Site   string            `json:"site,omitempty"`
-	User   string            `json:"user,omitempty"`
-	Name   string            `json:"name,omitempty"`
-	Path   string            `json:"path,omitempty"`
-	Source string            `json:"source,omitempty"`
-	Hash   string            `json:"hash,omitempty"`
-	Files  map[string]string `json:"files,omitempty"`
+	Site       string            `json:"site,omitempty"`
+	User       string            `json:"user,omitempty"`
+	Name       string            `json:"name,omitempty"`
+	Path       string            `json:"path,omitempty"`
+	Source     string            `json:"source,omitempty"`
+	Hash       string            `json:"hash,omitempty"`
+	Files      map[string]string `json:"files,omitempty"`
+	SnapshotID uint64            `json:"snapshot_id,omitempty"`
 	// The digests of the bytes that a read returned, and of those that were written at that range.
 	ActualDigest   string `json:"actual_digest,omitempty"`
 	ExpectedDigest string `json:"expected_digest,omitempty"`
@@ -105,11 +124,12 @@ const (
 
 // Stripe is a line of 'fedstore stripe list --json', or the part of a stripe on one site's disks.
 type Stripe struct {
-	ID        uint64     `json:"id"`
-	State     string     `json:"state,omitempty"`
-	Region    string     `json:"region,omitempty"`
-	Layout    string     `json:"layout,omitempty"`
-	Fragments []Fragment `json:"fragments"`
+	ID           uint64     `json:"id"`
+	State        string     `json:"state,omitempty"`
+	Region       string     `json:"region,omitempty"`
+	Layout       string     `json:"layout,omitempty"`
+	PayloadBytes uint64     `json:"payload_bytes,omitempty"`
+	Fragments    []Fragment `json:"fragments"`
 }
 
 // Fragment is one fragment in a manifest or on a disk.
