@@ -164,7 +164,9 @@ func (o *FetchOptions) getSubset(target Target) (subset fetch.Subset, err error)
 
 // PlanFetch passes the files and symbolic links that Fetch would select to visit, and counts them in
 // FileCount and TotalBytes. It reads no content and no output directory.
-func (c *Client) PlanFetch(ctx context.Context, target Target, options FetchOptions, visit func(Entry) error) (result FetchResult, _ error) {
+func (c *Client) PlanFetch(
+	ctx context.Context, target Target, options FetchOptions, visit func(Entry) error,
+) (result FetchResult, _ error) {
 	subset, err := options.getSubset(target)
 	if err != nil {
 		return result, err
@@ -175,7 +177,8 @@ func (c *Client) PlanFetch(ctx context.Context, target Target, options FetchOpti
 		isDirectory := entry.Type == TypeDirectory
 		if err == nil && filter.SelectPath([]byte(entry.Path), isDirectory) && !isDirectory {
 			if entry.Missing || entry.Withdrawn {
-				failures.addFailure([]byte(entry.Path), errcode.New(errcode.NotFound, "its content is missing or withdrawn"))
+				failures.addFailure([]byte(entry.Path),
+					errcode.New(errcode.NotFound, "its content is missing or withdrawn"))
 				continue
 			}
 			result.FileCount, result.TotalBytes = result.FileCount+1, result.TotalBytes+entry.Size

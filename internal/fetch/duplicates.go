@@ -45,7 +45,8 @@ func (t *originalTable) splitDuplicates(files []*file, finished <-chan struct{})
 func (t *originalTable) findOriginal(f *file, finished <-chan struct{}) *original {
 	version := f.entry.GetFile()
 	hasSource := f.originErr == nil || f.durableErr == nil
-	if !hasSource || version.GetType() != pb.EntryType_ENTRY_TYPE_FILE || version.GetSize() < minDuplicateSize || len(version.GetHash()) != content.HashSize {
+	if !hasSource || version.GetType() != pb.EntryType_ENTRY_TYPE_FILE ||
+		version.GetSize() < minDuplicateSize || len(version.GetHash()) != content.HashSize {
 		return nil
 	}
 	hash := content.Hash(version.GetHash())

@@ -59,7 +59,8 @@ type fakeFederation struct {
 func newFakeFederation() *fakeFederation {
 	return &fakeFederation{
 		data: map[string][]byte{}, served: map[string][]byte{}, stripes: map[uint64]*stripetest.Stripe{},
-		version: &pb.ListingVersion{}, seed: pack.NewSeed(), callCounts: map[string]int{}, layout: &pb.Layout{DataGroupCount: 4, DataFragmentCount: 2},
+		version: &pb.ListingVersion{}, seed: pack.NewSeed(), callCounts: map[string]int{},
+		layout: &pb.Layout{DataGroupCount: 4, DataFragmentCount: 2},
 	}
 }
 
@@ -170,7 +171,8 @@ func (s *fakePageStream) Recv() (*pb.FetchPage, error) {
 		page.Version, request.Version = f.version, f.version
 	}
 	for _, entry := range f.entries {
-		if len(page.Entries) < 100 && names.IsWithin(entry.Path, request.Path) && bytes.Compare(entry.Path, request.StartAfter) > 0 {
+		if len(page.Entries) < 100 && names.IsWithin(entry.Path, request.Path) &&
+			bytes.Compare(entry.Path, request.StartAfter) > 0 {
 			page.Entries, request.StartAfter = append(page.Entries, entry), entry.Path
 		}
 	}

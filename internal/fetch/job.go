@@ -137,7 +137,8 @@ var errEndOfRange = errors.New("end of the requested part of the listing")
 // project has changed. The versions that the job transfers never change.
 func (j *job) refreshListing() {
 	listed, manifests, remaining := map[*file]bool{}, maps.Clone(j.manifests), j.files
-	err := j.listPages(j.ctx, j.getIdleTimeout(), &pb.ResolveFetchRequest{StartAfter: j.startAfter}, func(page *pb.FetchPage) error {
+	request := &pb.ResolveFetchRequest{StartAfter: j.startAfter}
+	err := j.listPages(j.ctx, j.getIdleTimeout(), request, func(page *pb.FetchPage) error {
 		for _, stripe := range page.GetStripes() {
 			manifests[stripe.GetId()] = stripe
 		}

@@ -36,7 +36,8 @@ type Version struct {
 // Resolve returns the version of the one regular file that query names.
 func (e *Engine) Resolve(ctx context.Context, query *pb.ResolveFetchRequest) (*Version, error) {
 	version := &Version{query: query}
-	err := (&transfer{Engine: e, query: query}).listPages(ctx, e.timeout, &pb.ResolveFetchRequest{}, func(page *pb.FetchPage) error {
+	lookup := &transfer{Engine: e, query: query}
+	err := lookup.listPages(ctx, e.timeout, &pb.ResolveFetchRequest{}, func(page *pb.FetchPage) error {
 		if len(page.GetEntries()) == 0 {
 			return nil
 		}

@@ -31,7 +31,8 @@ func newProjectVersions(f *fakeFederation, versionCount int) (versions [][]*pb.E
 		changed := f.addFile(1, fmt.Sprint("changed", i), 100).File
 		own := f.addFile(1, fmt.Sprint("c/b", i), 100)
 		versions = append(versions, slices.Concat(
-			[]*pb.Entry{{Path: []byte("c/a"), File: changed}, own}, unchanged, []*pb.Entry{{Path: []byte("c/z"), File: changed}}))
+			[]*pb.Entry{{Path: []byte("c/a"), File: changed}, own}, unchanged,
+			[]*pb.Entry{{Path: []byte("c/z"), File: changed}}))
 	}
 	return versions
 }
@@ -105,6 +106,7 @@ func TestProjectRefusesAtOnACoreOfVersion1(t *testing.T) {
 	f := newFakeFederation()
 	f.setProjectVersion(newProjectVersions(f, 1), 0)
 	f.omitsVersion = true
-	_, err := NewEngine(f, testTimeout).Resolve(t.Context(), &pb.ResolveFetchRequest{Name: "study", Path: []byte("c/a"), AtNs: 1})
+	_, err := NewEngine(f, testTimeout).Resolve(t.Context(),
+		&pb.ResolveFetchRequest{Name: "study", Path: []byte("c/a"), AtNs: 1})
 	require.ErrorContains(t, err, "--at applies to collections")
 }

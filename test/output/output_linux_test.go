@@ -115,7 +115,8 @@ func (s *session) fetchConcurrently(outputs []string, expected []byte, flags ...
 	for i, output := range outputs {
 		jobs.Go(func() error {
 			time.Sleep(time.Duration(i) * 60 * time.Millisecond)
-			result, err := s.RunCommand(ctx, s.reader, append([]string{"fetch", s.project + ":", output, "--json"}, flags...)...)
+			result, err := s.RunCommand(ctx, s.reader,
+				append([]string{"fetch", s.project + ":", output, "--json"}, flags...)...)
 			if err != nil {
 				return err
 			}
@@ -203,7 +204,8 @@ func testFailedSync(t *testing.T, s *session) {
 	s.WriteFiles(t, s.collection, generateFiles(300, 1<<20))
 	s.runAsOwner("publish", s.directory, "--name", s.collection)
 	mountPoint := mountModel(t, t.TempDir(), &modelFileSystem{failingOperation: "fsync"})
-	require.Contains(t, string(s.RequireExit(t, 1, s.owner, "fetch", s.collection+":", mountPoint).Stderr), "301 files failed")
+	require.Contains(t, string(s.RequireExit(t, 1, s.owner, "fetch", s.collection+":", mountPoint).Stderr),
+		"301 files failed")
 }
 
 func testFullDestination(t *testing.T, s *session) {
@@ -310,7 +312,8 @@ func testOvertaken(t *testing.T, s *session) {
 	result, err := reader.Fetch(t.Context(), client.Target{Name: s.project}, output, client.FetchOptions{
 		ReportLeftover: func(path string) { leftovers = append(leftovers, path) },
 		ReportFailure: func(client.FileFailure) {
-			err := errors.Join(os.Remove(filepath.Join(s.directory, "kept")), os.Remove(filepath.Join(s.directory, "removed")))
+			err := errors.Join(os.Remove(filepath.Join(s.directory, "kept")),
+				os.Remove(filepath.Join(s.directory, "removed")))
 			for _, arguments := range [][]string{
 				{"publish", s.directory, "--name", s.collection},
 				{"project", "remove", s.project, s.collection + "/kept", s.collection + "/removed"},

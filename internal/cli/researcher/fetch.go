@@ -53,7 +53,8 @@ func (c commands) newFetchCommand() *cobra.Command {
 			var leftoverCount atomic.Uint64
 			options.ReportLeftover = func(path string) {
 				leftoverCount.Add(1)
-				progress.messages.PrintMessage("fedstore: warning: %q: left in place, but not in this version of the project", path)
+				progress.messages.PrintMessage(
+					"fedstore: warning: %q: left in place, but not in this version of the project", path)
 			}
 			options.ReportRecheck = func(cause error) {
 				leftoverCount.Store(0)
@@ -71,15 +72,19 @@ func (c commands) newFetchCommand() *cobra.Command {
 		})
 	addSourceFlags(fetch, &options.Source)
 	addSnapshotFlags(fetch, &options.At, &options.SnapshotID)
-	fetch.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace existing entries that differ, also a directory with its contents")
-	fetch.Flags().BoolVar(&options.PreserveModes, "preserve-modes", false, "ignore the umask, which otherwise applies to a project's files")
+	fetch.Flags().BoolVar(&options.Overwrite, "overwrite", false,
+		"replace existing entries that differ, also a directory with its contents")
+	fetch.Flags().BoolVar(&options.PreserveModes, "preserve-modes", false,
+		"ignore the umask, which otherwise applies to a project's files")
 	fetch.Flags().StringVar(&conditions.namePattern, "name", "", "only files that match `GLOB`, as for find")
 	fetch.Flags().BoolVar(&isDryRun, "dry-run", false, "list and count the selected files, and write nothing")
 	return command.AddFilesFromFlag(fetch, &listPath)
 }
 
 // printFetchPlan prints the selected paths, or with --json only their totals.
-func (c commands) printFetchPlan(ctx context.Context, user *client.Client, target client.Target, options client.FetchOptions) error {
+func (c commands) printFetchPlan(
+	ctx context.Context, user *client.Client, target client.Target, options client.FetchOptions,
+) error {
 	options.ReportFailure = c.printFailure
 	output := bufio.NewWriter(c.Stdout)
 	result, err := user.PlanFetch(ctx, target, options, func(entry client.Entry) (err error) {

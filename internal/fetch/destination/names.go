@@ -101,8 +101,8 @@ func (d *Directory) checkDistinctNames(open *openDirectory) error {
 			if isStored, err := d.storedNames.hasName(open, name.hash); err != nil {
 				return err
 			} else if !isStored {
-				return errcode.New(errcode.Conflict,
-					"the output file system merges entries of this directory whose names differ only in case or Unicode form")
+				return errcode.New(errcode.Conflict, "the output file system merges entries of this directory "+
+					"whose names differ only in case or Unicode form")
 			}
 		}
 	}

@@ -26,7 +26,8 @@ const (
 )
 
 // temporaryNamePattern also matches the partial files of 35c7da3, which have no name hash.
-var temporaryNamePattern = regexp.MustCompile(`^\.fedstore-(?:([0-9a-f]{16})-[0-9a-f]{16}|[0-9a-f]{24})\.(?:partial|lock)$`)
+var temporaryNamePattern = regexp.MustCompile(
+	`^\.fedstore-(?:([0-9a-f]{16})-[0-9a-f]{16}|[0-9a-f]{24})\.(?:partial|lock)$`)
 
 // formatTemporaryName returns a name that is short even if the final name has the greatest length allowed.
 func formatTemporaryName(nameHash, id uint64, suffix string) string {

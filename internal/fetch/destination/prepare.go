@@ -28,8 +28,8 @@ type Request struct {
 // fetch writes the same version. It returns errcode.Conflict if the path holds something that may not
 // be replaced.
 func (d *Directory) Prepare(ctx context.Context, request Request) (*File, error) {
-	f := &File{tree: d.tree, parent: d, path: string(request.Path), version: request.Version, reportDurable: request.ReportDurable}
-	f.isPrivate = request.IsPrivate || !f.hasManyBlocks()
+	f := &File{tree: d.tree, parent: d, path: string(request.Path), version: request.Version}
+	f.reportDurable, f.isPrivate = request.ReportDurable, request.IsPrivate || !f.hasManyBlocks()
 	if d.tree.isExclusive.Load() {
 		return f, nil
 	}
@@ -70,7 +70,8 @@ func (f *File) inspectExisting(ctx context.Context, parent *openDirectory) error
 		err = f.inspectContent(ctx, parent, info)
 	}
 	// Overwrite also replaces a file that cannot be read.
-	if f.IsPresent || err != nil && (!f.tree.options.Overwrite || ctx.Err() != nil || errcode.Get(err) == errcode.Conflict) {
+	ignoresError := f.tree.options.Overwrite && ctx.Err() == nil && errcode.Get(err) != errcode.Conflict
+	if f.IsPresent || err != nil && !ignoresError {
 		return err
 	}
 	if isRemoved, err := f.tree.removeOwnEntry(parent, f.path, nil); isRemoved || err != nil {

@@ -25,7 +25,8 @@ func (f *File) createUnnamed(parent *openDirectory) (*os.File, error) {
 	if platform.lacksUnnamedFiles.Load() {
 		return nil, errors.ErrUnsupported
 	}
-	descriptor, err := unix.Openat(int(parent.handle.Fd()), ".", unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, uint32(f.getMode()))
+	descriptor, err := unix.Openat(int(parent.handle.Fd()), ".",
+		unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, uint32(f.getMode()))
 	if err != nil {
 		// The named partial file reports the error if it has another cause.
 		if errors.Is(err, unix.EOPNOTSUPP) || errors.Is(err, unix.EISDIR) {
@@ -46,7 +47,8 @@ func (f *File) linkUnnamed(parent *openDirectory, file *os.File) error {
 	// Before Linux 6.10, AT_EMPTY_PATH fails with ENOENT for an unprivileged user.
 	if errors.Is(err, unix.ENOENT) {
 		platform.lacksEmptyPathLink.Store(true)
-		err = unix.Linkat(unix.AT_FDCWD, "/proc/self/fd/"+strconv.Itoa(descriptor), parentDescriptor, f.getName(), unix.AT_SYMLINK_FOLLOW)
+		err = unix.Linkat(unix.AT_FDCWD, "/proc/self/fd/"+strconv.Itoa(descriptor),
+			parentDescriptor, f.getName(), unix.AT_SYMLINK_FOLLOW)
 	}
 	// If /proc is not mounted or hard links are refused, the next attempt uses a named partial file.
 	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EPERM) {
@@ -93,7 +95,8 @@ func (f *File) setAttributes(open *os.File, _ *openDirectory, _ string) error {
 // finishPartial reports delayed write errors and sets the attributes. It keeps the lock.
 func (f *File) finishPartial(parent *openDirectory) error {
 	if descriptor := int(f.partial.Fd()); f.partialName == "" {
-		err := errors.Join(parent.correctMode(descriptor, uint32(f.getMode())), setDescriptorTime(descriptor, f.getModificationTime()))
+		err := errors.Join(parent.correctMode(descriptor, uint32(f.getMode())),
+			setDescriptorTime(descriptor, f.getModificationTime()))
 		// A FUSE server that sets attributes by path finds none. The next attempt uses a named partial file.
 		if errors.Is(err, unix.ENOENT) {
 			f.tree.platform.lacksUnnamedFiles.Store(true)
@@ -150,7 +153,9 @@ func preallocateSpace(file *os.File, offset, size int64) {
 func startWriteback(file *os.File) {
 	if connection, err := file.SyscallConn(); err == nil {
 		// Control keeps the descriptor valid if another goroutine commits the file.
-		_ = connection.Control(func(descriptor uintptr) { _ = unix.SyncFileRange(int(descriptor), 0, 0, unix.SYNC_FILE_RANGE_WRITE) })
+		_ = connection.Control(func(descriptor uintptr) {
+			_ = unix.SyncFileRange(int(descriptor), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+		})
 	}
 }
 

@@ -182,7 +182,8 @@ func TestNextVersionRemovesOnlyUnmodifiedOwnEntries(t *testing.T) {
 	newFileEntry("c/present", "1").requireWritten(t, directory, Options{})
 	tree := openTree(t, directory, Options{RecordsWrites: true})
 	_, err := tree.writeEntries(t,
-		newFileEntry("c/changed", "1"), newFileEntry("c/file", "1"), newFileEntry("c/modified/f", "1"), newFileEntry("c/present", "1"),
+		newFileEntry("c/changed", "1"), newFileEntry("c/file", "1"), newFileEntry("c/modified/f", "1"),
+		newFileEntry("c/present", "1"),
 		newFileEntry("c/removed/f", "1"), newFileEntry("c/subtree/f", "1"), newFileEntry("other/f", "1"))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "c/modified/f"), []byte("2"), 0o600))
@@ -196,7 +197,8 @@ func TestNextVersionRemovesOnlyUnmodifiedOwnEntries(t *testing.T) {
 	}
 	require.ElementsMatch(t, []string{"c/modified/f", "c/present"}, tree.leftovers)
 	require.Equal(t, []string{"c"}, listNames(t, directory))
-	require.Equal(t, []string{"changed", "file", "modified", "present", "subtree"}, listNames(t, filepath.Join(directory, "c")))
+	require.Equal(t, []string{"changed", "file", "modified", "present", "subtree"},
+		listNames(t, filepath.Join(directory, "c")))
 }
 
 func FuzzParseTemporaryName(f *testing.F) {
