@@ -436,8 +436,10 @@ type ReserveStripesRequest struct {
 	Paths *PathRange `protobuf:"bytes,101,opt,name=paths,proto3" json:"paths,omitempty"`
 	// Of the records: 0 stands for 1. Format 2 needs federation version 2.
 	FormatVersion uint32 `protobuf:"varint,130,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For SESSION_PURPOSE_COMPACTION: the stripes whose bytes these will hold.
+	SourceStripeIds []uint64 `protobuf:"varint,160,rep,packed,name=source_stripe_ids,json=sourceStripeIds,proto3" json:"source_stripe_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReserveStripesRequest) Reset() {
@@ -545,6 +547,13 @@ func (x *ReserveStripesRequest) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *ReserveStripesRequest) GetSourceStripeIds() []uint64 {
+	if x != nil {
+		return x.SourceStripeIds
+	}
+	return nil
 }
 
 type ReserveStripesResponse struct {
@@ -1585,7 +1594,8 @@ type FederationStatus struct {
 	// Set while the caller's site is leaving, holds no fragment, and must still keep its disks.
 	LeaveBlocker string `protobuf:"bytes,40,opt,name=leave_blocker,json=leaveBlocker,proto3" json:"leave_blocker,omitempty"`
 	// Of the last restore of the metadata; absent if there was none.
-	Restore       *RestoreRelease `protobuf:"bytes,120,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore       *RestoreRelease   `protobuf:"bytes,120,opt,name=restore,proto3" json:"restore,omitempty"`
+	Compaction    *CompactionStatus `protobuf:"bytes,160,opt,name=compaction,proto3" json:"compaction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1749,6 +1759,13 @@ func (x *FederationStatus) GetLeaveBlocker() string {
 func (x *FederationStatus) GetRestore() *RestoreRelease {
 	if x != nil {
 		return x.Restore
+	}
+	return nil
+}
+
+func (x *FederationStatus) GetCompaction() *CompactionStatus {
+	if x != nil {
+		return x.Compaction
 	}
 	return nil
 }
@@ -1977,7 +1994,7 @@ var File_fedstore_v1_durability_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x18fedstore/v1/region.proto\x1a\x1afedstore/v1/snapshot.proto\"\xf9\x01\n" +
+	"\x1cfedstore/v1/durability.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/catalog.proto\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x16fedstore/v1/keys.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x18fedstore/v1/region.proto\x1a\x1afedstore/v1/snapshot.proto\"\xf9\x01\n" +
 	"\n" +
 	"DiskReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -2017,7 +2034,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\tlog_index\x18\x06 \x01(\x04R\blogIndex\"m\n" +
 	"\x11FragmentDeletions\x12;\n" +
 	"\tdeletions\x18\x01 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\xb4\x03\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\xe1\x03\n" +
 	"\x15ReserveStripesRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1d\n" +
@@ -2032,7 +2049,8 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\apurpose\x182 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\x12%\n" +
 	"\x0eregion_version\x18d \x01(\x04R\rregionVersion\x12,\n" +
 	"\x05paths\x18e \x01(\v2\x16.fedstore.v1.PathRangeR\x05paths\x12&\n" +
-	"\x0eformat_version\x18\x82\x01 \x01(\rR\rformatVersion\"\x98\x01\n" +
+	"\x0eformat_version\x18\x82\x01 \x01(\rR\rformatVersion\x12+\n" +
+	"\x11source_stripe_ids\x18\xa0\x01 \x03(\x04R\x0fsourceStripeIds\"\x98\x01\n" +
 	"\x16ReserveStripesResponse\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x122\n" +
@@ -2124,7 +2142,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	" \x01(\tR\arelease\x12+\n" +
 	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\x12?\n" +
 	"\vmaintenance\x18\f \x03(\v2\x1d.fedstore.v1.MaintenanceTimesR\vmaintenance\x12$\n" +
-	"\x0ebackup_time_ns\x18\x1e \x01(\x03R\fbackupTimeNs\"\xa6\a\n" +
+	"\x0ebackup_time_ns\x18\x1e \x01(\x03R\fbackupTimeNs\"\xe6\a\n" +
 	"\x10FederationStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x123\n" +
@@ -2148,7 +2166,10 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\bwarnings\x18\x0f \x03(\v2\x14.fedstore.v1.WarningR\bwarnings\x12J\n" +
 	"\x11pending_deletions\x18\x10 \x01(\v2\x1d.fedstore.v1.PendingDeletionsR\x10pendingDeletions\x12#\n" +
 	"\rleave_blocker\x18( \x01(\tR\fleaveBlocker\x125\n" +
-	"\arestore\x18x \x01(\v2\x1b.fedstore.v1.RestoreReleaseR\arestore\x1a:\n" +
+	"\arestore\x18x \x01(\v2\x1b.fedstore.v1.RestoreReleaseR\arestore\x12>\n" +
+	"\n" +
+	"compaction\x18\xa0\x01 \x01(\v2\x1d.fedstore.v1.CompactionStatusR\n" +
+	"compaction\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa6\x01\n" +
@@ -2241,8 +2262,9 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*KeyStatus)(nil),              // 36: fedstore.v1.KeyStatus
 	(*ReplicaMismatch)(nil),        // 37: fedstore.v1.ReplicaMismatch
 	(*Warning)(nil),                // 38: fedstore.v1.Warning
-	(*Empty)(nil),                  // 39: fedstore.v1.Empty
-	(*Position)(nil),               // 40: fedstore.v1.Position
+	(*CompactionStatus)(nil),       // 39: fedstore.v1.CompactionStatus
+	(*Empty)(nil),                  // 40: fedstore.v1.Empty
+	(*Position)(nil),               // 41: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
@@ -2271,37 +2293,38 @@ var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	38, // 23: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
 	22, // 24: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
 	21, // 25: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
-	1,  // 26: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	39, // 27: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 28: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 29: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 30: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 31: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 32: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 33: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 34: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 35: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	13, // 36: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	16, // 37: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	39, // 38: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 39: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 40: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	39, // 41: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 42: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	14, // 43: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 44: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	39, // 45: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	39, // 46: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	40, // 47: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	39, // 48: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
-	14, // 49: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	17, // 50: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	20, // 51: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	39, // [39:52] is the sub-list for method output_type
-	26, // [26:39] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	39, // 26: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
+	1,  // 27: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	40, // 28: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 29: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 30: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 31: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 32: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 33: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 34: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 35: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 36: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	13, // 37: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	16, // 38: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	40, // 39: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 40: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 41: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	40, // 42: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 43: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	14, // 44: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 45: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	40, // 46: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	40, // 47: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	41, // 48: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	40, // 49: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
+	14, // 50: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	17, // 51: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	20, // 52: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	40, // [40:53] is the sub-list for method output_type
+	27, // [27:40] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }
@@ -2311,6 +2334,7 @@ func file_fedstore_v1_durability_proto_init() {
 	}
 	file_fedstore_v1_catalog_proto_init()
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_compaction_proto_init()
 	file_fedstore_v1_consensus_proto_init()
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_keys_proto_init()

@@ -1189,10 +1189,11 @@ type ReserveStripesCommand struct {
 	Alternatives []*GroupAlternatives `protobuf:"bytes,4,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
 	Purpose      SessionPurpose       `protobuf:"varint,50,opt,name=purpose,proto3,enum=fedstore.v1.SessionPurpose" json:"purpose,omitempty"`
 	// As in ReserveStripesRequest.
-	RegionVersion uint64     `protobuf:"varint,100,opt,name=region_version,json=regionVersion,proto3" json:"region_version,omitempty"`
-	Paths         *PathRange `protobuf:"bytes,101,opt,name=paths,proto3" json:"paths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RegionVersion   uint64     `protobuf:"varint,100,opt,name=region_version,json=regionVersion,proto3" json:"region_version,omitempty"`
+	Paths           *PathRange `protobuf:"bytes,101,opt,name=paths,proto3" json:"paths,omitempty"`
+	SourceStripeIds []uint64   `protobuf:"varint,160,rep,packed,name=source_stripe_ids,json=sourceStripeIds,proto3" json:"source_stripe_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReserveStripesCommand) Reset() {
@@ -1270,6 +1271,13 @@ func (x *ReserveStripesCommand) GetRegionVersion() uint64 {
 func (x *ReserveStripesCommand) GetPaths() *PathRange {
 	if x != nil {
 		return x.Paths
+	}
+	return nil
+}
+
+func (x *ReserveStripesCommand) GetSourceStripeIds() []uint64 {
+	if x != nil {
+		return x.SourceStripeIds
 	}
 	return nil
 }
@@ -2849,7 +2857,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x17ConfirmDeletionsCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\tR\x05store\x12;\n" +
-	"\tdeletions\x18\x03 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\"\xef\x02\n" +
+	"\tdeletions\x18\x03 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\"\xa2\x03\n" +
 	"\x15ReserveStripesCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12&\n" +
@@ -2858,7 +2866,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\falternatives\x18\x04 \x03(\v2\x1e.fedstore.v1.GroupAlternativesR\falternatives\x12;\n" +
 	"\apurpose\x182 \x01(\x0e2\x1b.fedstore.v1.SessionPurposeB\x04\x88\xb5\x18\x02R\apurpose\x12+\n" +
 	"\x0eregion_version\x18d \x01(\x04B\x04\x88\xb5\x18\x02R\rregionVersion\x122\n" +
-	"\x05paths\x18e \x01(\v2\x16.fedstore.v1.PathRangeB\x04\x88\xb5\x18\x02R\x05paths\"?\n" +
+	"\x05paths\x18e \x01(\v2\x16.fedstore.v1.PathRangeB\x04\x88\xb5\x18\x02R\x05paths\x121\n" +
+	"\x11source_stripe_ids\x18\xa0\x01 \x03(\x04B\x04\x88\xb5\x18\x02R\x0fsourceStripeIds\"?\n" +
 	"\x11GroupAlternatives\x12*\n" +
 	"\x06groups\x18\x01 \x03(\v2\x12.fedstore.v1.GroupR\x06groups\"\x90\x01\n" +
 	"\x15ReassignGroupsCommand\x12\x1d\n" +

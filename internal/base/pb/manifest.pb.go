@@ -368,9 +368,13 @@ type Stripe struct {
 	// Reserved targets of repairs, at most one per group.
 	PendingGroups []*GroupPlacement `protobuf:"bytes,15,rep,name=pending_groups,json=pendingGroups,proto3" json:"pending_groups,omitempty"`
 	// The federation key of every capsule in the stripe.
-	KeyId         uint64 `protobuf:"varint,20,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyId uint64 `protobuf:"varint,20,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// A compaction writes or wrote it. It has no reference until the switch.
+	IsCompacted bool `protobuf:"varint,160,opt,name=is_compacted,json=isCompacted,proto3" json:"is_compacted,omitempty"`
+	// Not 0 once a compaction has moved all references away: the log index of that switch.
+	ReplacedLogIndex uint64 `protobuf:"varint,161,opt,name=replaced_log_index,json=replacedLogIndex,proto3" json:"replaced_log_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Stripe) Reset() {
@@ -511,6 +515,20 @@ func (x *Stripe) GetPendingGroups() []*GroupPlacement {
 func (x *Stripe) GetKeyId() uint64 {
 	if x != nil {
 		return x.KeyId
+	}
+	return 0
+}
+
+func (x *Stripe) GetIsCompacted() bool {
+	if x != nil {
+		return x.IsCompacted
+	}
+	return false
+}
+
+func (x *Stripe) GetReplacedLogIndex() uint64 {
+	if x != nil {
+		return x.ReplacedLogIndex
 	}
 	return 0
 }
@@ -826,7 +844,10 @@ type BlobRecord struct {
 	// The blob gets all other ranges of the base. Only the origin addresses are read.
 	DroppedRanges []*BlobRange `protobuf:"bytes,6,rep,name=dropped_ranges,json=droppedRanges,proto3" json:"dropped_ranges,omitempty"`
 	// For a root: the stripes and offsets of the blob's other records, which have committed.
-	Parts         []*Extent `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts []*Extent `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Set in a stripe that a compaction wrote. The item's offset is then that of the first run. Its other
+	// fields are those of the record as it was first written, without dropped_ranges and parts.
+	Moved         *MovedRecord `protobuf:"bytes,160,opt,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,6 +931,85 @@ func (x *BlobRecord) GetParts() []*Extent {
 	return nil
 }
 
+func (x *BlobRecord) GetMoved() *MovedRecord {
+	if x != nil {
+		return x.Moved
+	}
+	return nil
+}
+
+// MovedRecord describes the bytes of a record that were referenced when a compaction copied them.
+type MovedRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The record's ID.
+	OriginStripeId uint64 `protobuf:"varint,1,opt,name=origin_stripe_id,json=originStripeId,proto3" json:"origin_stripe_id,omitempty"`
+	OriginOffset   uint32 `protobuf:"varint,2,opt,name=origin_offset,json=originOffset,proto3" json:"origin_offset,omitempty"`
+	// The record's key, masked with the seed of the stripe that has this item.
+	MaskedKey []byte `protobuf:"bytes,3,opt,name=masked_key,json=maskedKey,proto3" json:"masked_key,omitempty"`
+	// Offsets within the record, ascending. The stripe has these runs of whole segments without gaps.
+	Runs          []*ByteRange `protobuf:"bytes,4,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MovedRecord) Reset() {
+	*x = MovedRecord{}
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MovedRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MovedRecord) ProtoMessage() {}
+
+func (x *MovedRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MovedRecord.ProtoReflect.Descriptor instead.
+func (*MovedRecord) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MovedRecord) GetOriginStripeId() uint64 {
+	if x != nil {
+		return x.OriginStripeId
+	}
+	return 0
+}
+
+func (x *MovedRecord) GetOriginOffset() uint32 {
+	if x != nil {
+		return x.OriginOffset
+	}
+	return 0
+}
+
+func (x *MovedRecord) GetMaskedKey() []byte {
+	if x != nil {
+		return x.MaskedKey
+	}
+	return nil
+}
+
+func (x *MovedRecord) GetRuns() []*ByteRange {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 // BlobRange is a run of bytes that a blob uses.
 type BlobRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -926,7 +1026,7 @@ type BlobRange struct {
 
 func (x *BlobRange) Reset() {
 	*x = BlobRange{}
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[9]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1038,7 @@ func (x *BlobRange) String() string {
 func (*BlobRange) ProtoMessage() {}
 
 func (x *BlobRange) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[9]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1051,7 @@ func (x *BlobRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobRange.ProtoReflect.Descriptor instead.
 func (*BlobRange) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BlobRange) GetOriginStripeId() uint64 {
@@ -1010,7 +1110,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[10]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1122,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[10]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1135,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Blob) GetRoot() *BlobRange {
@@ -1111,7 +1211,7 @@ type DurableCopy struct {
 
 func (x *DurableCopy) Reset() {
 	*x = DurableCopy{}
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[11]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1223,7 @@ func (x *DurableCopy) String() string {
 func (*DurableCopy) ProtoMessage() {}
 
 func (x *DurableCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[11]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1236,7 @@ func (x *DurableCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurableCopy.ProtoReflect.Descriptor instead.
 func (*DurableCopy) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DurableCopy) GetFile() *FileVersion {
@@ -1245,7 +1345,7 @@ type GroupAcknowledgement struct {
 
 func (x *GroupAcknowledgement) Reset() {
 	*x = GroupAcknowledgement{}
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[12]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1357,7 @@ func (x *GroupAcknowledgement) String() string {
 func (*GroupAcknowledgement) ProtoMessage() {}
 
 func (x *GroupAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_manifest_proto_msgTypes[12]
+	mi := &file_fedstore_v1_manifest_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1370,7 @@ func (x *GroupAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAcknowledgement.ProtoReflect.Descriptor instead.
 func (*GroupAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_manifest_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupAcknowledgement) GetStripeId() uint64 {
@@ -1329,7 +1429,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\rstore_address\x18\x05 \x01(\tR\fstoreAddress\x12 \n" +
 	"\vunavailable\x18\x06 \x01(\bR\vunavailable\x12\x18\n" +
 	"\adamaged\x18\a \x01(\bR\adamaged\x12&\n" +
-	"\vunconfirmed\x18x \x01(\bB\x04\x88\xb5\x18\x02R\vunconfirmed\"\x88\x05\n" +
+	"\vunconfirmed\x18x \x01(\bB\x04\x88\xb5\x18\x02R\vunconfirmed\"\xe7\x05\n" +
 	"\x06Stripe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x12.\n" +
@@ -1348,7 +1448,9 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x0freference_count\x18\r \x01(\x04R\x0ereferenceCount\x12B\n" +
 	"\x0eretired_groups\x18\x0e \x03(\v2\x1b.fedstore.v1.GroupPlacementR\rretiredGroups\x12B\n" +
 	"\x0epending_groups\x18\x0f \x03(\v2\x1b.fedstore.v1.GroupPlacementR\rpendingGroups\x12\x1b\n" +
-	"\x06key_id\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x02R\x05keyId\"\xfc\x01\n" +
+	"\x06key_id\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x02R\x05keyId\x12(\n" +
+	"\fis_compacted\x18\xa0\x01 \x01(\bB\x04\x88\xb5\x18\x02R\visCompacted\x123\n" +
+	"\x12replaced_log_index\x18\xa1\x01 \x01(\x04B\x04\x88\xb5\x18\x02R\x10replacedLogIndex\"\xfc\x01\n" +
 	"\x0eGroupPlacement\x12\x1f\n" +
 	"\vgroup_index\x18\x01 \x01(\rR\n" +
 	"groupIndex\x12(\n" +
@@ -1375,7 +1477,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x1d\n" +
 	"\n" +
-	"page_count\x18\x03 \x01(\x04R\tpageCount\"\x8c\x02\n" +
+	"page_count\x18\x03 \x01(\x04R\tpageCount\"\xbd\x02\n" +
 	"\n" +
 	"BlobRecord\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x1b\n" +
@@ -1384,7 +1486,14 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x05pages\x18\x04 \x03(\v2\x14.fedstore.v1.PageRunR\x05pages\x12\x1b\n" +
 	"\tbase_hash\x18\x05 \x01(\fR\bbaseHash\x12=\n" +
 	"\x0edropped_ranges\x18\x06 \x03(\v2\x16.fedstore.v1.BlobRangeR\rdroppedRanges\x12)\n" +
-	"\x05parts\x18\a \x03(\v2\x13.fedstore.v1.ExtentR\x05parts\"\xa3\x01\n" +
+	"\x05parts\x18\a \x03(\v2\x13.fedstore.v1.ExtentR\x05parts\x12/\n" +
+	"\x05moved\x18\xa0\x01 \x01(\v2\x18.fedstore.v1.MovedRecordR\x05moved\"\xa7\x01\n" +
+	"\vMovedRecord\x12(\n" +
+	"\x10origin_stripe_id\x18\x01 \x01(\x04R\x0eoriginStripeId\x12#\n" +
+	"\rorigin_offset\x18\x02 \x01(\rR\foriginOffset\x12\x1d\n" +
+	"\n" +
+	"masked_key\x18\x03 \x01(\fR\tmaskedKey\x12*\n" +
+	"\x04runs\x18\x04 \x03(\v2\x16.fedstore.v1.ByteRangeR\x04runs\"\xa3\x01\n" +
 	"\tBlobRange\x12(\n" +
 	"\x10origin_stripe_id\x18\x01 \x01(\x04R\x0eoriginStripeId\x12#\n" +
 	"\rorigin_offset\x18\x02 \x01(\rR\foriginOffset\x12\x12\n" +
@@ -1445,7 +1554,7 @@ func file_fedstore_v1_manifest_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_manifest_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fedstore_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fedstore_v1_manifest_proto_goTypes = []any{
 	(StripeState)(0),             // 0: fedstore.v1.StripeState
 	(RepairMethod)(0),            // 1: fedstore.v1.RepairMethod
@@ -1458,11 +1567,13 @@ var file_fedstore_v1_manifest_proto_goTypes = []any{
 	(*PackItem)(nil),             // 8: fedstore.v1.PackItem
 	(*PageRun)(nil),              // 9: fedstore.v1.PageRun
 	(*BlobRecord)(nil),           // 10: fedstore.v1.BlobRecord
-	(*BlobRange)(nil),            // 11: fedstore.v1.BlobRange
-	(*Blob)(nil),                 // 12: fedstore.v1.Blob
-	(*DurableCopy)(nil),          // 13: fedstore.v1.DurableCopy
-	(*GroupAcknowledgement)(nil), // 14: fedstore.v1.GroupAcknowledgement
-	(*FileVersion)(nil),          // 15: fedstore.v1.FileVersion
+	(*MovedRecord)(nil),          // 11: fedstore.v1.MovedRecord
+	(*BlobRange)(nil),            // 12: fedstore.v1.BlobRange
+	(*Blob)(nil),                 // 13: fedstore.v1.Blob
+	(*DurableCopy)(nil),          // 14: fedstore.v1.DurableCopy
+	(*GroupAcknowledgement)(nil), // 15: fedstore.v1.GroupAcknowledgement
+	(*FileVersion)(nil),          // 16: fedstore.v1.FileVersion
+	(*ByteRange)(nil),            // 17: fedstore.v1.ByteRange
 }
 var file_fedstore_v1_manifest_proto_depIdxs = []int32{
 	3,  // 0: fedstore.v1.Group.fragments:type_name -> fedstore.v1.Fragment
@@ -1473,22 +1584,24 @@ var file_fedstore_v1_manifest_proto_depIdxs = []int32{
 	6,  // 5: fedstore.v1.Stripe.pending_groups:type_name -> fedstore.v1.GroupPlacement
 	4,  // 6: fedstore.v1.GroupPlacement.group:type_name -> fedstore.v1.Group
 	1,  // 7: fedstore.v1.GroupPlacement.method:type_name -> fedstore.v1.RepairMethod
-	15, // 8: fedstore.v1.PackItem.file:type_name -> fedstore.v1.FileVersion
+	16, // 8: fedstore.v1.PackItem.file:type_name -> fedstore.v1.FileVersion
 	7,  // 9: fedstore.v1.PackItem.extent:type_name -> fedstore.v1.Extent
 	10, // 10: fedstore.v1.PackItem.record:type_name -> fedstore.v1.BlobRecord
 	9,  // 11: fedstore.v1.BlobRecord.pages:type_name -> fedstore.v1.PageRun
-	11, // 12: fedstore.v1.BlobRecord.dropped_ranges:type_name -> fedstore.v1.BlobRange
+	12, // 12: fedstore.v1.BlobRecord.dropped_ranges:type_name -> fedstore.v1.BlobRange
 	7,  // 13: fedstore.v1.BlobRecord.parts:type_name -> fedstore.v1.Extent
-	11, // 14: fedstore.v1.Blob.root:type_name -> fedstore.v1.BlobRange
-	11, // 15: fedstore.v1.Blob.ranges:type_name -> fedstore.v1.BlobRange
-	15, // 16: fedstore.v1.DurableCopy.file:type_name -> fedstore.v1.FileVersion
-	7,  // 17: fedstore.v1.DurableCopy.extents:type_name -> fedstore.v1.Extent
-	3,  // 18: fedstore.v1.GroupAcknowledgement.fragments:type_name -> fedstore.v1.Fragment
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 14: fedstore.v1.BlobRecord.moved:type_name -> fedstore.v1.MovedRecord
+	17, // 15: fedstore.v1.MovedRecord.runs:type_name -> fedstore.v1.ByteRange
+	12, // 16: fedstore.v1.Blob.root:type_name -> fedstore.v1.BlobRange
+	12, // 17: fedstore.v1.Blob.ranges:type_name -> fedstore.v1.BlobRange
+	16, // 18: fedstore.v1.DurableCopy.file:type_name -> fedstore.v1.FileVersion
+	7,  // 19: fedstore.v1.DurableCopy.extents:type_name -> fedstore.v1.Extent
+	3,  // 20: fedstore.v1.GroupAcknowledgement.fragments:type_name -> fedstore.v1.Fragment
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_manifest_proto_init() }
@@ -1504,7 +1617,7 @@ func file_fedstore_v1_manifest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_manifest_proto_rawDesc), len(file_fedstore_v1_manifest_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -250,8 +250,10 @@ type StripeSummary struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Paths            *PathRange             `protobuf:"bytes,1,opt,name=paths,proto3" json:"paths,omitempty"`
 	CollectionRegion string                 `protobuf:"bytes,2,opt,name=collection_region,json=collectionRegion,proto3" json:"collection_region,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Stripe.is_compacted. Such a stripe may hold data that is older than itself.
+	IsCompacted   bool `protobuf:"varint,160,opt,name=is_compacted,json=isCompacted,proto3" json:"is_compacted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StripeSummary) Reset() {
@@ -296,6 +298,13 @@ func (x *StripeSummary) GetCollectionRegion() string {
 		return x.CollectionRegion
 	}
 	return ""
+}
+
+func (x *StripeSummary) GetIsCompacted() bool {
+	if x != nil {
+		return x.IsCompacted
+	}
+	return false
 }
 
 type NarrowRegionCommand struct {
@@ -504,8 +513,10 @@ type NarrowRegionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These sites have yet to confirm a deletion, so the rule is not confirmed.
 	UnconfirmedSites []string `protobuf:"bytes,1,rep,name=unconfirmed_sites,json=unconfirmedSites,proto3" json:"unconfirmed_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Wider stripes hold the data, so the rule is not confirmed until a compaction has moved it.
+	NeedsCompaction bool `protobuf:"varint,160,opt,name=needs_compaction,json=needsCompaction,proto3" json:"needs_compaction,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NarrowRegionResponse) Reset() {
@@ -543,6 +554,13 @@ func (x *NarrowRegionResponse) GetUnconfirmedSites() []string {
 		return x.UnconfirmedSites
 	}
 	return nil
+}
+
+func (x *NarrowRegionResponse) GetNeedsCompaction() bool {
+	if x != nil {
+		return x.NeedsCompaction
+	}
+	return false
 }
 
 type ResolveRegionsRequest struct {
@@ -771,10 +789,11 @@ const file_fedstore_v1_region_proto_rawDesc = "" +
 	"\tPathRange\x12\x1d\n" +
 	"\n" +
 	"first_path\x18\x01 \x01(\fR\tfirstPath\x12\x1b\n" +
-	"\tlast_path\x18\x02 \x01(\fR\blastPath\"j\n" +
+	"\tlast_path\x18\x02 \x01(\fR\blastPath\"\x8e\x01\n" +
 	"\rStripeSummary\x12,\n" +
 	"\x05paths\x18\x01 \x01(\v2\x16.fedstore.v1.PathRangeR\x05paths\x12+\n" +
-	"\x11collection_region\x18\x02 \x01(\tR\x10collectionRegion\"\xe3\x01\n" +
+	"\x11collection_region\x18\x02 \x01(\tR\x10collectionRegion\x12\"\n" +
+	"\fis_compacted\x18\xa0\x01 \x01(\bR\visCompacted\"\xe3\x01\n" +
 	"\x13NarrowRegionCommand\x12.\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1a.fedstore.v1.NarrowingStepR\x04step\x12#\n" +
 	"\rcollection_id\x18\x02 \x01(\x04R\fcollectionId\x12\x14\n" +
@@ -788,9 +807,10 @@ const file_fedstore_v1_region_proto_rawDesc = "" +
 	"\rcollection_id\x18\x02 \x01(\x04R\fcollectionId\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\fR\x05paths\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12$\n" +
-	"\x0eis_for_publish\x18\x05 \x01(\bR\fisForPublish\"C\n" +
+	"\x0eis_for_publish\x18\x05 \x01(\bR\fisForPublish\"o\n" +
 	"\x14NarrowRegionResponse\x12+\n" +
-	"\x11unconfirmed_sites\x18\x01 \x03(\tR\x10unconfirmedSites\"\xe7\x01\n" +
+	"\x11unconfirmed_sites\x18\x01 \x03(\tR\x10unconfirmedSites\x12*\n" +
+	"\x10needs_compaction\x18\xa0\x01 \x01(\bR\x0fneedsCompaction\"\xe7\x01\n" +
 	"\x15ResolveRegionsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12=\n" +
 	"\x05files\x18\x02 \x03(\v2'.fedstore.v1.ResolveRegionsRequest.FileR\x05files\x12\x16\n" +

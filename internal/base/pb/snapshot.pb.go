@@ -29,19 +29,23 @@ const (
 	SessionPurpose_SESSION_PURPOSE_BASE     SessionPurpose = 0
 	SessionPurpose_SESSION_PURPOSE_SNAPSHOT SessionPurpose = 1
 	SessionPurpose_SESSION_PURPOSE_PROJECT  SessionPurpose = 2
+	// Its commits save no copy; a SwitchStripesCommand makes its stripes referenced.
+	SessionPurpose_SESSION_PURPOSE_COMPACTION SessionPurpose = 160
 )
 
 // Enum value maps for SessionPurpose.
 var (
 	SessionPurpose_name = map[int32]string{
-		0: "SESSION_PURPOSE_BASE",
-		1: "SESSION_PURPOSE_SNAPSHOT",
-		2: "SESSION_PURPOSE_PROJECT",
+		0:   "SESSION_PURPOSE_BASE",
+		1:   "SESSION_PURPOSE_SNAPSHOT",
+		2:   "SESSION_PURPOSE_PROJECT",
+		160: "SESSION_PURPOSE_COMPACTION",
 	}
 	SessionPurpose_value = map[string]int32{
-		"SESSION_PURPOSE_BASE":     0,
-		"SESSION_PURPOSE_SNAPSHOT": 1,
-		"SESSION_PURPOSE_PROJECT":  2,
+		"SESSION_PURPOSE_BASE":       0,
+		"SESSION_PURPOSE_SNAPSHOT":   1,
+		"SESSION_PURPOSE_PROJECT":    2,
+		"SESSION_PURPOSE_COMPACTION": 160,
 	}
 )
 
@@ -1819,11 +1823,12 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x05rules\x18\x02 \x01(\v2\x17.fedstore.v1.PruneRulesR\x05rules\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"C\n" +
 	"\fSnapshotPage\x123\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x15.fedstore.v1.SnapshotR\tsnapshots*e\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x15.fedstore.v1.SnapshotR\tsnapshots*\x86\x01\n" +
 	"\x0eSessionPurpose\x12\x18\n" +
 	"\x14SESSION_PURPOSE_BASE\x10\x00\x12\x1c\n" +
 	"\x18SESSION_PURPOSE_SNAPSHOT\x10\x01\x12\x1b\n" +
-	"\x17SESSION_PURPOSE_PROJECT\x10\x022\xa6\x03\n" +
+	"\x17SESSION_PURPOSE_PROJECT\x10\x02\x12\x1f\n" +
+	"\x1aSESSION_PURPOSE_COMPACTION\x10\xa0\x012\xa6\x03\n" +
 	"\tSnapshots\x12J\n" +
 	"\tOpenStage\x12\x1d.fedstore.v1.OpenStageRequest\x1a\x1e.fedstore.v1.OpenStageResponse\x12L\n" +
 	"\tStageScan\x12\x1d.fedstore.v1.StageScanRequest\x1a\x1e.fedstore.v1.StageScanProgress0\x01\x12[\n" +
