@@ -101,6 +101,7 @@ func runOtherCommands(t *testing.T, federation *simtest.Federation) {
 	runAsOwner("unprotect", "released:", "--undo")
 	runAsOwner("unprotect", "released:")
 	federation.RequireExit(t, 3, federation.GetUserProfile(ownerSite), "unprotect", "held:")
+	runAsOwner("project", "remove", "study", "data/notes") // Tag v2 holds it.
 	runAsOwner("unprotect", "data:notes")
 	runAsOwner("protect", "data:", "--retain-until", holdDate)
 	runAsOwner("unpublish", "cached")
