@@ -34,6 +34,12 @@ type BlockReader interface {
 	// ReadFrame fills frame, whose length is GetFrameSize, and verifies it. It returns
 	// errcode.Corrupt if the content changed. After an error, frame holds unverified bytes.
 	ReadFrame(blockIndex uint64, frame []byte) error
+	// ReadChainingValues returns the verified content of a page of the file's block tree.
+	ReadChainingValues(id PageID) ([]Hash, error)
+	// ReadSample fills sample with the bytes at offset, without verification.
+	ReadSample(offset uint64, sample []byte) error
+	// IsHole reports whether the file system says that a block is not allocated. Nothing has verified that.
+	IsHole(blockIndex uint64) bool
 	Close() error
 }
 

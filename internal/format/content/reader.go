@@ -21,10 +21,21 @@ func ReadFrame(file *pb.FileVersion, source io.ReaderAt, prover *Prover, blockIn
 			return err
 		}
 	}
-	if err := ReadBlock(source, blockIndex, data); errors.Is(err, io.ErrUnexpectedEOF) {
-		return errcode.New(errcode.Corrupt, "content changed: %q is shorter than the indexed %d bytes", file.GetPath(), size)
-	} else if err != nil {
+	if err := ReadSample(file, source, blockIndex*BlockSize, data); err != nil {
 		return err
 	}
 	return VerifyBlock(file, blockIndex, proof, data)
+}
+
+// ReadSample implements BlockReader.ReadSample over the bytes of file in source.
+func ReadSample(file *pb.FileVersion, source io.ReaderAt, offset uint64, sample []byte) error {
+	readCount, err := source.ReadAt(sample, int64(offset))
+	if readCount == len(sample) {
+		return nil
+	}
+	if errors.Is(err, io.EOF) {
+		return errcode.New(errcode.Corrupt, "content changed: %q is shorter than the indexed %d bytes",
+			file.GetPath(), file.GetSize())
+	}
+	return err
 }

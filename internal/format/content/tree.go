@@ -164,6 +164,25 @@ func (p *Prover) WriteProof(blockIndex uint64, proof []byte) error {
 	return nil
 }
 
+// GetChainingValues returns the nodes of page id, which the caller must not modify. Its errors are those
+// of WriteProof.
+func (p *Prover) GetChainingValues(id PageID) ([]Hash, error) {
+	if !HasPage(p.file.GetSize(), id) {
+		return nil, errcode.New(errcode.Invalid, "a file of %d bytes has no page %d in tier %d",
+			p.file.GetSize(), id.Index, id.Tier)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var page *subtree
+	for tier := len(p.cache) - 1; tier >= int(id.Tier); tier-- {
+		var err error
+		if page, err = p.getSubtree(tier, id.Index>>(pageLevelCount*(tier-int(id.Tier))), page); err != nil {
+			return nil, err
+		}
+	}
+	return page.levels[0], nil
+}
+
 // getSubtree returns a page that is verified against parent, or against the file's hash if parent
 // is nil. It requires p.mutex.
 func (p *Prover) getSubtree(tier int, index uint64, parent *subtree) (*subtree, error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"sync/atomic"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -28,6 +29,8 @@ type fileReader struct {
 	// provers use the tree of the last scan and the rebuilt one. proverIndex is the last that worked.
 	provers     [2]*content.Prover
 	proverIndex atomic.Uint32
+	sparseCheck sync.Once
+	isSparse    bool
 }
 
 func (r *fileReader) openContent(root *dataset.Directory, purpose readPurpose) error {
@@ -111,14 +114,52 @@ func (r *fileReader) loadPage(path string, id content.PageID) ([]byte, error) {
 
 // ReadFrame implements content.BlockReader.
 func (r *fileReader) ReadFrame(blockIndex uint64, frame []byte) error {
-	err := r.readWithStoredTree(blockIndex, frame)
-	if errors.Is(err, content.ErrTreeMissing) {
-		if err = r.agent.restoreTree(r.ctx, r.file); err == nil {
-			err = r.readWithStoredTree(blockIndex, frame)
-		}
-	}
+	err := r.readWithTree(func(prover *content.Prover) error {
+		return content.ReadFrame(r.file, r.data, prover, blockIndex, frame)
+	})
 	if err == nil && blockIndex == 0 && r.isCredential(frame[content.GetProofSize(r.file.Size):]) {
 		return errcode.New(errcode.Denied, "%q holds a fedstore credential, which an agent never serves", r.file.Path)
+	}
+	return err
+}
+
+// ReadChainingValues implements content.BlockReader.
+func (r *fileReader) ReadChainingValues(id content.PageID) (values []content.Hash, _ error) {
+	if r.provers[0] == nil {
+		return nil, errcode.New(errcode.Invalid, "%q of %d bytes has no block tree", r.file.Path, r.file.Size)
+	}
+	err := r.readWithTree(func(prover *content.Prover) (err error) {
+		values, err = prover.GetChainingValues(id)
+		return err
+	})
+	return values, err
+}
+
+// ReadSample implements content.BlockReader.
+func (r *fileReader) ReadSample(offset uint64, sample []byte) error {
+	defer r.fileCalls.BeginCall(r.path).End()
+	if err := content.ReadSample(r.file, r.data, offset, sample); err != nil {
+		return r.agent.handleReadError(r.file, err)
+	}
+	return nil
+}
+
+// IsHole implements content.BlockReader.
+func (r *fileReader) IsHole(blockIndex uint64) bool {
+	defer r.fileCalls.BeginCall(r.path).End()
+	descriptor, isFile := r.data.(dataset.File)
+	r.sparseCheck.Do(func() { r.isSparse = isFile && descriptor.IsSparse() })
+	size := content.GetBlockSize(r.file.Size, blockIndex)
+	return r.isSparse && descriptor.IsHole(int64(blockIndex*content.BlockSize), size)
+}
+
+// readWithTree calls read with the file's block tree, which it rebuilds if the cache lacks it.
+func (r *fileReader) readWithTree(read func(*content.Prover) error) error {
+	err := r.readWithStoredTree(read)
+	if errors.Is(err, content.ErrTreeMissing) {
+		if err = r.agent.restoreTree(r.ctx, r.file); err == nil {
+			err = r.readWithStoredTree(read)
+		}
 	}
 	if err != nil {
 		return r.agent.handleReadError(r.file, err)
@@ -132,12 +173,12 @@ func (r *fileReader) isCredential(block []byte) bool {
 	return dataset.HasCredentialPrefix(block) || r.file.Mode&0o077 == 0 && dataset.HasCredential(block)
 }
 
-func (r *fileReader) readWithStoredTree(blockIndex uint64, frame []byte) error {
+func (r *fileReader) readWithStoredTree(read func(*content.Prover) error) error {
 	defer r.fileCalls.BeginCall(r.path).End()
 	i := r.proverIndex.Load()
-	err := content.ReadFrame(r.file, r.data, r.provers[i], blockIndex, frame)
+	err := read(r.provers[i])
 	if errors.Is(err, content.ErrTreeMissing) {
-		if err = content.ReadFrame(r.file, r.data, r.provers[1-i], blockIndex, frame); err == nil {
+		if err = read(r.provers[1-i]); err == nil {
 			r.proverIndex.Store(1 - i)
 		}
 	}

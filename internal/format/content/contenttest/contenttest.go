@@ -71,6 +71,16 @@ func (r *blockReader) ReadFrame(blockIndex uint64, frame []byte) error {
 	return content.ReadFrame(r.file, r.data, r.prover, blockIndex, frame)
 }
 
+func (r *blockReader) ReadChainingValues(id content.PageID) ([]content.Hash, error) {
+	return r.prover.GetChainingValues(id)
+}
+
+func (r *blockReader) ReadSample(offset uint64, sample []byte) error {
+	return content.ReadSample(r.file, r.data, offset, sample)
+}
+
+func (r *blockReader) IsHole(uint64) bool { return false }
+
 func (r *blockReader) Close() error {
 	r.source.openCount.Add(-1)
 	return nil

@@ -38,3 +38,5 @@ func (File) GetFreshStat() (Stat, error)              { return Stat{}, errUnsupp
 func (File) GetAttributes() (Attributes, error)       { return Attributes{}, errUnsupported }
 func (File) ProtectMappings() bool                    { return false }
 func (File) MayBeOffline() bool                       { return false }
+func (File) IsSparse() bool                           { return false }
+func (File) IsHole(int64, int) bool                   { return false }

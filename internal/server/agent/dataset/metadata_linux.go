@@ -157,3 +157,15 @@ func (f File) MayBeOffline() bool {
 	var stat unix.Stat_t
 	return unix.Fstat(int(f), &stat) == nil && stat.Blocks <= 1 && stat.Size > maxInlineSize
 }
+
+// IsSparse reports whether the file occupies less space than its size.
+func (f File) IsSparse() bool {
+	var stat unix.Stat_t
+	return unix.Fstat(int(f), &stat) == nil && stat.Blocks*512 < stat.Size
+}
+
+// IsHole reports whether the file system finds no data in the size bytes from offset.
+func (f File) IsHole(offset int64, size int) bool {
+	dataOffset, err := unix.Seek(int(f), offset, unix.SEEK_DATA)
+	return err == unix.ENXIO || err == nil && dataOffset >= offset+int64(size) //nolint:errorlint // A bare Errno.
+}

@@ -32,9 +32,16 @@ const (
 // getWorkerCount is at least 4, so that reads from a slow file system overlap on a small machine.
 func getWorkerCount() int { return max(4, runtime.GOMAXPROCS(0)) }
 
+// rangeFiller is the payload of a stripe. It is safe for concurrent use.
+type rangeFiller interface {
+	// fillRange writes the payload bytes from offset into target, with zeros past the payload's end. Every
+	// call must give an offset the same byte, or fail. After an error, target is not sent.
+	fillRange(ctx context.Context, target []byte, offset uint64) error
+}
+
 // stripeEncoder turns a payload into group streams.
 type stripeEncoder struct {
-	payload  *payload
+	payload  rangeFiller
 	geometry erasure.Geometry
 	// workers bounds the batches being encoded, over all stripes of a job, and admits them in order.
 	workers      *semaphore.Weighted
@@ -42,7 +49,7 @@ type stripeEncoder struct {
 	running      sync.WaitGroup
 }
 
-func newStripeEncoder(payload *payload, geometry erasure.Geometry, workers *semaphore.Weighted) *stripeEncoder {
+func newStripeEncoder(payload rangeFiller, geometry erasure.Geometry, workers *semaphore.Weighted) *stripeEncoder {
 	rowSize := geometry.GetDataGroupCount() * geometry.GetDataFragmentCount() * erasure.MaxCellSize
 	return &stripeEncoder{payload: payload, geometry: geometry, workers: workers, rowsPerBatch: max(1, batchPayloadSize/rowSize)}
 }

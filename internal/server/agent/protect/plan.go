@@ -53,6 +53,8 @@ type stripePlan struct {
 	runs        []blockRun
 	payloadSize uint64
 	pathBytes   int
+	// formatVersion is that of the records: blob.FormatVersion, or 0 for format 1.
+	formatVersion uint32
 }
 
 func (p *stripePlan) addRun(run blockRun) {
@@ -63,7 +65,7 @@ func (p *stripePlan) addRun(run blockRun) {
 
 // removeFailedFiles returns the plan without the files that have failed.
 func (p *stripePlan) removeFailedFiles() *stripePlan {
-	remaining := &stripePlan{}
+	remaining := &stripePlan{formatVersion: p.formatVersion}
 	for _, run := range p.runs {
 		if !run.file.hasFailed.Load() {
 			remaining.addRun(run)

@@ -26,6 +26,8 @@ type progressTracker struct {
 	mutex      sync.Mutex
 	current    *pb.ProtectProgress
 	hasChanged bool
+	// logIndex is that of the job's last commit.
+	logIndex uint64
 }
 
 func (p *progressTracker) updateCounts(change func(*pb.ProtectProgress)) {
@@ -41,14 +43,24 @@ func (p *progressTracker) addFailure(file *pb.FileVersion, err error) {
 	})
 }
 
-// addCommit counts a committed stripe, and the files whose last blocks it saved. items is parallel to plan.runs.
-func (p *progressTracker) addCommit(plan *stripePlan, items []*pb.PackItem, storedBytes, logIndex uint64) {
+// addStripe counts a stripe that the entry at logIndex has committed.
+func (p *progressTracker) addStripe(storedBytes, logIndex uint64) {
 	p.updateCounts(func(current *pb.ProtectProgress) {
 		current.StripeCount++
 		current.StoredBytes += storedBytes
-		if len(current.Positions) == 0 || current.Positions[0].GetIndex() < logIndex {
-			current.Positions = []*pb.Position{{Group: raftgroup.Durability, Index: logIndex}}
-		}
+		p.advancePositionLocked(logIndex)
+	})
+}
+
+func (p *progressTracker) advancePositionLocked(logIndex uint64) {
+	if logIndex > p.logIndex {
+		p.logIndex, p.current.Positions = logIndex, []*pb.Position{{Group: raftgroup.Durability, Index: logIndex}}
+	}
+}
+
+// addRecords counts the files whose last blocks a committed stripe has saved. items is parallel to plan.runs.
+func (p *progressTracker) addRecords(plan *stripePlan, items []*pb.PackItem) {
+	p.updateCounts(func(current *pb.ProtectProgress) {
 		for index, run := range plan.runs {
 			version := run.file.version
 			if items[index].GetAbandoned() || run.file.savedBlockCount.Add(run.blockCount) != content.GetBlockCount(version.GetSize()) {

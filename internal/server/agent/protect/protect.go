@@ -76,8 +76,6 @@ type jobPipeline struct {
 	// sendingStripeCount counts the stripes that most stores have yet to acknowledge. At zero, only
 	// slow groups use the uplink.
 	sendingStripeCount atomic.Int32
-	// mayHaveSession is set before the first reservation is requested.
-	mayHaveSession atomic.Bool
 }
 
 func newPipeline(job Job, durability pb.DurabilityClient, limits stripeLimits) *jobPipeline {
@@ -117,20 +115,23 @@ func (s *stripeSignals) markDone() {
 	s.mostlySent.fire()
 }
 
-func (p *jobPipeline) runJob(ctx context.Context) error {
+func (p *jobPipeline) runJob(ctx context.Context) error { return p.runSession(ctx, p.writeStripes) }
+
+// runSession calls write while it renews the session and reports progress, and then ends the session.
+func (p *jobPipeline) runSession(ctx context.Context, write func(context.Context) error) error {
 	var background sync.WaitGroup
 	reportContext, stopReports := context.WithCancel(context.WithoutCancel(ctx))
 	background.Go(func() { p.progress.sendReports(reportContext, p.job.Report) })
 	renewalContext, stopRenewals := context.WithCancel(ctx)
 	background.Go(func() { p.session.renewUntilDone(renewalContext) })
 
-	err := p.writeStripes(ctx)
+	err := write(ctx)
 	stopRenewals()
 	stopReports()
 	background.Wait()
 
 	// Saved files do not depend on the end of the session, so the caller does not wait for it.
-	if p.mayHaveSession.Load() {
+	if p.session.mayBeOpen.Load() {
 		go func() {
 			if err := p.session.endSession(ctx); err != nil {
 				p.logger.Warn("ending a protect session failed, so it will expire", "error", err)
@@ -271,7 +272,6 @@ func (p *jobPipeline) reserveStripe(ctx context.Context, plan *stripePlan) (*res
 	if len(remaining.runs) == 0 {
 		return nil, nil
 	}
-	p.mayHaveSession.Store(true)
 	reservation, err := p.session.reserveStripe(ctx, remaining, regionVersion)
 	if p.job.route.isOvertaken(ctx, remaining, regionVersion, err) {
 		return p.reserveStripe(ctx, remaining)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -35,6 +36,8 @@ type session struct {
 	// sites has the sites to avoid. A slow one's severity is its time for a group divided by that of the
 	// stripe's median site.
 	sites peerhealth.Table
+	// mayBeOpen is set before the first request that opens the session.
+	mayBeOpen atomic.Bool
 }
 
 func newSession(durability pb.DurabilityClient, job Job) *session {
@@ -62,10 +65,11 @@ func (s *session) reserveStripe(ctx context.Context, plan *stripePlan, regionVer
 	for _, run := range plan.runs {
 		region.ExtendRange(paths, run.file.version.GetPath())
 	}
+	s.mayBeOpen.Store(true)
 	response, err := CallCore(ctx, s.durability.ReserveStripes, &pb.ReserveStripesRequest{
 		SessionId: s.template.SessionId, RequestId: []byte(rand.Text()), CollectionId: s.template.CollectionId,
 		Region: s.template.Region, RetainUntilNs: s.template.RetainUntilNs, Purpose: s.template.Purpose,
-		RegionVersion: regionVersion, Paths: paths,
+		RegionVersion: regionVersion, Paths: paths, FormatVersion: plan.formatVersion,
 		PayloadSizes: []uint64{payloadSize}, AvoidSites: s.sites.ListPenalized(),
 	})
 	if err == nil && (len(response.GetStripes()) != 1 || response.GetStripes()[0].GetPayloadSize() != payloadSize) {

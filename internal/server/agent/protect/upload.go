@@ -15,7 +15,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
-	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/network/peerhealth"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
 )
@@ -66,18 +65,20 @@ type attempt struct {
 
 func (a *attempt) getGroup() *pb.Group { return a.stripe.GetGroups()[a.groupIndex] }
 
-// uploadAndCommit makes one write attempt of a stripe, under a new seed.
-func (p *jobPipeline) uploadAndCommit(ctx context.Context, reserved *reservedStripe, signals *stripeSignals) error {
-	stripe := reserved.reservation.GetStripes()[0]
+// commitFunc completes a request that has the stripe's ID, acknowledgements and hashes, and proposes it.
+type commitFunc func(*pb.CommitStripeRequest) (*pb.CommitStripeResponse, error)
+
+// sendStripe uploads payload to the stripe of reservation, and calls commit until no acknowledgement is
+// stale. No fill runs during a call of commit, or after the return.
+func (p *jobPipeline) sendStripe(
+	ctx context.Context, reservation *pb.ReserveStripesResponse, payload rangeFiller, signals *stripeSignals,
+	commit commitFunc,
+) error {
+	stripe := reservation.GetStripes()[0]
 	geometry, err := erasure.GetStripeGeometry(stripe)
 	if err != nil {
 		return err
 	}
-	payload, err := newPayload(p.job.Source, reserved.plan, stripe.GetId(), reserved.reservation.GetFederationPublicKey(), pack.NewSeed(), p.progress.addFailure)
-	if err != nil {
-		return err
-	}
-	defer payload.closeReaders()
 	p.sendingStripeCount.Add(1)
 	upload := &stripeUpload{
 		pipeline: p, stripeID: stripe.GetId(), encoder: newStripeEncoder(payload, geometry, p.workers), signals: signals,
@@ -85,20 +86,16 @@ func (p *jobPipeline) uploadAndCommit(ctx context.Context, reserved *reservedStr
 		attempts:               make([]*attempt, geometry.GetGroupCount()),
 	}
 	defer upload.markMostlyAcknowledged()
-	if err := upload.sendAllGroups(ctx, stripe, reserved.reservation.GetLogIndex()); err != nil {
+	if err := upload.sendAllGroups(ctx, stripe, reservation.GetLogIndex()); err != nil {
 		return err
 	}
 	for {
-		request := upload.newCommitRequest()
-		if !slices.ContainsFunc(request.Items, func(item *pb.PackItem) bool { return !item.GetAbandoned() }) {
-			return errStripeObsolete
-		}
-		response, err := p.session.commitStripe(ctx, request)
+		response, err := commit(upload.newCommitRequest())
 		if err != nil {
 			return fmt.Errorf("commit stripe %d: %w", stripe.GetId(), err)
 		}
 		if len(response.GetStaleGroupIndexes()) == 0 {
-			p.progress.addCommit(reserved.plan, request.Items, geometry.GetStoredSize(), response.GetLogIndex())
+			p.progress.addStripe(geometry.GetStoredSize(), response.GetLogIndex())
 			return nil
 		}
 		if err := upload.resendGroups(ctx, response.GetStaleGroupIndexes()); err != nil {
@@ -108,8 +105,7 @@ func (p *jobPipeline) uploadAndCommit(ctx context.Context, reserved *reservedStr
 }
 
 func (u *stripeUpload) newCommitRequest() *pb.CommitStripeRequest {
-	payload := u.encoder.payload
-	request := &pb.CommitStripeRequest{StripeId: u.stripeID, PackCapsule: payload.sealer.GetPackCapsule(), Items: payload.getItems()}
+	request := &pb.CommitStripeRequest{StripeId: u.stripeID}
 	for _, finished := range u.attempts {
 		request.Acknowledgements = append(request.Acknowledgements, finished.acknowledgement)
 		for _, hash := range finished.hashes {
