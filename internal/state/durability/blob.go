@@ -3,7 +3,6 @@ package durability
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -116,8 +115,8 @@ func (b *Blob) ListRangesInStripe(reader kv.Reader, stripeID uint64) (ranges []*
 		if err != nil {
 			return nil, err
 		}
-		for originID := range slices.Chunk(originIDs, 8) {
-			more, err := b.GetRanges(reader, binary.BigEndian.Uint64(originID))
+		for _, originID := range decodeNumbers(originIDs) {
+			more, err := b.GetRanges(reader, originID)
 			if err != nil {
 				return nil, err
 			}
@@ -149,6 +148,15 @@ func GetCopyBlob(reader kv.Reader, durableCopy *pb.DurableCopy) (*Blob, error) {
 		return nil, nil
 	}
 	return GetBlob(reader, durableCopy.File.CollectionId, durableCopy.File.Hash)
+}
+
+// GetCopyRegion returns the recorded region of a copy. A blob may have been narrowed since its copy was saved.
+func GetCopyRegion(reader kv.Reader, durableCopy *pb.DurableCopy) (string, error) {
+	blob, err := GetCopyBlob(reader, durableCopy)
+	if blob == nil {
+		return durableCopy.GetRegion(), err
+	}
+	return blob.Region, nil
 }
 
 // ListCopyStripeIDs returns the stripes of a copy of either format, which may be nil, in ascending order.
@@ -217,4 +225,35 @@ func ListParts(reader kv.Reader, collectionID uint64, hash []byte) (parts []*pb.
 		return proto.Unmarshal(value, part)
 	})
 	return parts, err
+}
+
+// BlobCursor reads many headers faster than GetBlob does. It does not observe later writes.
+type BlobCursor struct {
+	reader kv.Reader
+	// iterator is opened at first use.
+	iterator kv.Iterator
+}
+
+// NewBlobCursor returns a cursor that the caller must close.
+func NewBlobCursor(reader kv.Reader) *BlobCursor { return &BlobCursor{reader: reader} }
+
+// GetBlob returns nil if the collection has no blob with hash.
+func (c *BlobCursor) GetBlob(collectionID uint64, hash []byte) (_ *Blob, err error) {
+	if c.iterator == nil {
+		if c.iterator, err = c.reader.NewIterator([]byte{prefixBlob}, []byte{prefixBlob + 1}); err != nil {
+			return nil, err
+		}
+	}
+	key := encodeHashKey(prefixBlob, collectionID, hash)
+	if len(hash) != hashSize || !c.iterator.SeekGE(key) || !bytes.Equal(c.iterator.Key(), key) {
+		return nil, c.iterator.GetError()
+	}
+	return decodeBlob(collectionID, key[9:], c.iterator.Value())
+}
+
+// Close releases the iterator. GetBlob has already reported its errors.
+func (c *BlobCursor) Close() {
+	if c.iterator != nil {
+		_ = c.iterator.Close()
+	}
 }

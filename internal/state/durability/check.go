@@ -28,9 +28,11 @@ type Checker struct {
 	indexReader *BatchReader
 	// expected accumulates the counters that the manifests imply.
 	expected *transaction
-	// referenceBalance is the sum, over all extents, of a hash of the stripe ID, less the same sum
+	// referenceBalance is the sum, over all extents, parts and stripes of blobs, of a hash of the stripe ID, less the same sum
 	// taken from the stripes' reference counts.
 	referenceBalance uint64
+	// copyBalance does the same for the copies of blobs and the blobs' counts of them.
+	copyBalance uint64
 }
 
 func (c *Checker) reportViolation(format string, arguments ...any) {
@@ -173,6 +175,9 @@ func (c *Checker) checkReferences(table *SiteTable) error {
 		for _, extent := range durableCopy.Extents {
 			c.referenceBalance += hashStripeID(extent.StripeId)
 		}
+		if durableCopy.IsBlob {
+			c.copyBalance += hashBlobID(durableCopy.File.CollectionId, durableCopy.File.Hash)
+		}
 		if c.ReportLostCopy != nil && canHaveLosses && durableCopy.DeleteAfterNs == 0 {
 			if isLost, err := losses.IsCopyLost(durableCopy); err != nil {
 				return err
@@ -191,6 +196,9 @@ func (c *Checker) checkReferences(table *SiteTable) error {
 		c.referenceBalance += hashStripeID(extent.StripeId)
 		return err
 	})
+	if err == nil {
+		err = c.checkBlobs()
+	}
 	if err == nil && c.referenceBalance != 0 {
 		c.reportViolation("the extents of the durable copies differ from the reference counts of the stripes")
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/state/placement"
@@ -17,7 +18,8 @@ import (
 const maxPackCapsuleSize = 1024
 
 // commitStripe turns a reservation into a manifest and saves the files that it completes. If an
-// acknowledgement is not current, it changes nothing and lists the group in the result.
+// acknowledgement is not current, it changes nothing and lists the group in the result; so it does
+// for an item whose base or parts cannot be used.
 func (t *transaction) commitStripe(caller sessionCaller, command *pb.CommitStripeCommand) error {
 	session, stripe, err := t.loadSessionStripe(caller, command.StripeId)
 	if err != nil {
@@ -54,6 +56,15 @@ func (t *transaction) commitStripe(caller sessionCaller, command *pb.CommitStrip
 	if len(t.result.StaleGroupIndexes) > 0 {
 		return nil
 	}
+	writer, err := t.newCopyWriter(caller.sessionID, session, stripe.CollectionId)
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	plans, err := writer.planBlobs(stripe, items)
+	if err != nil || len(t.result.RefusedIndexes) > 0 {
+		return err
+	}
 
 	stripe.State, stripe.PackCapsule = pb.StripeState_STRIPE_STATE_COMMITTED, command.PackCapsule
 	t.header.ReservedStripeCount--
@@ -70,7 +81,7 @@ func (t *transaction) commitStripe(caller sessionCaller, command *pb.CommitStrip
 	if err := t.saveSummary(stripe, getItemRange(items)); err != nil {
 		return err
 	}
-	if err := t.saveItems(session, stripe, items); err != nil {
+	if err := writer.saveItems(stripe, items, plans); err != nil {
 		return err
 	}
 	session.ReservedStripeCount--
@@ -123,20 +134,13 @@ func parseItems(stripe *pb.Stripe, encoded []byte) ([]*pb.PackItem, error) {
 		if len(items) == pack.MaxItemCount {
 			return errcode.New(errcode.Invalid, "stripe %d has more than %d items", stripe.Id, pack.MaxItemCount)
 		}
-		if err := names.ValidatePath(file.Path); err != nil {
+		if err := checkItemFile(file, stripe.CollectionId); err != nil {
 			return err
 		}
-		if file.CollectionId != stripe.CollectionId || file.Mode > 0o777 || uint32(file.Type) > uint32(pb.EntryType_ENTRY_TYPE_SYMLINK) {
-			return errcode.New(errcode.Invalid, "item %q has collection %d, mode %#o and type %d, which stripe %d of collection %d cannot hold",
-				file.Path, file.CollectionId, file.Mode, file.Type, stripe.Id, stripe.CollectionId)
+		recordSize, err := getRecordSize(stripe, item)
+		if err != nil {
+			return err
 		}
-		blockCount := content.GetBlockCount(file.Size)
-		if extent.BlockCount == 0 || extent.FirstBlock >= blockCount || extent.BlockCount > blockCount-extent.FirstBlock ||
-			extent.BlockCount > stripe.PayloadSize/content.BlockSize+1 {
-			return errcode.New(errcode.Invalid, "item %q has %d blocks from block %d, which exceeds its %d blocks or the payload of stripe %d",
-				file.Path, extent.BlockCount, extent.FirstBlock, blockCount, stripe.Id)
-		}
-		recordSize := pack.GetRecordSize(file.Size, extent.FirstBlock, extent.BlockCount)
 		if extent.Offset < recordEnd || extent.Offset > stripe.PayloadSize || recordSize > stripe.PayloadSize-extent.Offset {
 			return errcode.New(errcode.Invalid, "item %q has %d bytes at offset %d, but stripe %d has only [%d, %d) unused",
 				file.Path, recordSize, extent.Offset, stripe.Id, recordEnd, stripe.PayloadSize)
@@ -149,4 +153,33 @@ func parseItems(stripe *pb.Stripe, encoded []byte) ([]*pb.PackItem, error) {
 		return nil, errcode.New(errcode.Invalid, "the items of stripe %d are empty or malformed", stripe.Id)
 	}
 	return items, err
+}
+
+func checkItemFile(file *pb.FileVersion, collectionID uint64) error {
+	if err := names.ValidatePath(file.Path); err != nil {
+		return err
+	}
+	if file.CollectionId != collectionID || file.Mode > 0o777 || uint32(file.Type) > uint32(pb.EntryType_ENTRY_TYPE_SYMLINK) {
+		return errcode.New(errcode.Invalid, "item %q has collection %d, mode %#o and type %d, which collection %d cannot hold",
+			file.Path, file.CollectionId, file.Mode, file.Type, collectionID)
+	}
+	return nil
+}
+
+// getRecordSize fails unless the record of item is valid in the format of stripe.
+func getRecordSize(stripe *pb.Stripe, item *pb.PackItem) (uint64, error) {
+	file, extent := item.File, item.Extent
+	if hasRecord := item.Record != nil; hasRecord != (stripe.FormatVersion == blob.FormatVersion) {
+		return 0, errcode.New(errcode.Invalid, "item %q does not have format %d of stripe %d",
+			file.Path, stripe.FormatVersion, stripe.Id)
+	} else if hasRecord {
+		return uint64(item.Record.Size), checkRecord(item)
+	}
+	blockCount := content.GetBlockCount(file.Size)
+	if extent.BlockCount == 0 || extent.FirstBlock >= blockCount || extent.BlockCount > blockCount-extent.FirstBlock ||
+		extent.BlockCount > stripe.PayloadSize/content.BlockSize+1 {
+		return 0, errcode.New(errcode.Invalid, "item %q has %d blocks from block %d, which exceeds its %d blocks or the payload of stripe %d",
+			file.Path, extent.BlockCount, extent.FirstBlock, blockCount, stripe.Id)
+	}
+	return pack.GetRecordSize(file.Size, extent.FirstBlock, extent.BlockCount), nil
 }

@@ -46,31 +46,23 @@ func (t *transaction) applyReferenceChanges(references referenceChanges) error {
 	return nil
 }
 
-// saveItems records the extents of a stripe that has just committed, saves the files that they
+// saveItems records the extents or records of a stripe that has just committed, saves the files that they
 // complete, and stores the stripe.
-func (t *transaction) saveItems(session *pb.ProtectSession, stripe *pb.Stripe, items []*pb.PackItem) (err error) {
-	writer, err := t.newCopyWriter(session, stripe)
-	if err != nil {
-		return err
+func (w *copyWriter) saveItems(stripe *pb.Stripe, items []*pb.PackItem, plans []*blobPlan) error {
+	t, references, areAllNew := w.transaction, w.blobs.references, w.areAllCopiesNew(items)
+	for i, item := range items {
+		var err error
+		if item.Record != nil {
+			err = w.saveRecord(stripe, item, plans[i], areAllNew)
+		} else if !item.Abandoned {
+			err = w.saveExtent(stripe, item, areAllNew)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	defer func() { err = errors.Join(err, writer.Close()) }()
-	references, areAllNew := writer.references, t.areAllCopiesNew(items)
-	for _, item := range items {
-		if item.Abandoned {
-			continue
-		}
-		extents := []*pb.Extent{item.Extent}
-		if item.Extent.BlockCount < content.GetBlockCount(item.File.Size) {
-			var err error
-			if extents, err = t.addPartialExtent(stripe.SessionId, item, references); err != nil {
-				return err
-			}
-		}
-		if extents != nil {
-			if err := writer.addCopy(item.File, extents, areAllNew); err != nil {
-				return err
-			}
-		}
+	if err := errors.Join(w.blobs.flushBlobs(), w.saveActivity()); err != nil {
+		return err
 	}
 	// A stripe with no reference stays until its session ends, so that a retried commit finds it.
 	if stripe.ReferenceCount = uint64(references[stripe.Id]); stripe.ReferenceCount > 0 {
@@ -84,6 +76,16 @@ func (t *transaction) saveItems(session *pb.ProtectSession, stripe *pb.Stripe, i
 	delete(references, stripe.Id)
 	maps.DeleteFunc(references, func(_ uint64, change int64) bool { return change == 0 })
 	return t.applyReferenceChanges(references)
+}
+
+func (w *copyWriter) saveExtent(stripe *pb.Stripe, item *pb.PackItem, isNew bool) (err error) {
+	extents := []*pb.Extent{item.Extent}
+	if item.Extent.BlockCount < content.GetBlockCount(item.File.Size) {
+		if extents, err = w.addPartialExtent(w.sessionID, item, w.blobs.references); extents == nil || err != nil {
+			return err
+		}
+	}
+	return w.addCopy(item.File, copyContent{extents: extents, region: stripe.Region}, isNew)
 }
 
 // areAllCopiesNew reports whether the items are distinct versions in key order, none of which has a

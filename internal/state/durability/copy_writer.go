@@ -8,14 +8,21 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 )
 
-// copyWriter saves the file versions that the commit of a stripe completes.
+// copyWriter saves the file versions that the commit of a stripe completes, or that a session links.
 type copyWriter struct {
 	*collectionUpdate
-	session    *pb.ProtectSession
-	stripe     *pb.Stripe
-	tree       *TreeReader
-	losses     *LossDetector
-	references referenceChanges
+	sessionID uint64
+	session   *pb.ProtectSession
+	tree      *TreeReader
+	judge     *ReuseJudge
+	blobs     *blobWriter
+}
+
+// copyContent is a blob, or else extents, that was written or linked in region.
+type copyContent struct {
+	blob    *Blob
+	extents []*pb.Extent
+	region  string
 }
 
 // checkPurpose refuses copies for the base of a collection that has a snapshot, since no restore would find them.
@@ -32,22 +39,31 @@ func (t *transaction) checkPurpose(purpose pb.SessionPurpose, collectionID uint6
 }
 
 // newCopyWriter returns a writer that the caller must close.
-func (t *transaction) newCopyWriter(session *pb.ProtectSession, stripe *pb.Stripe) (*copyWriter, error) {
-	tree, err := NewTreeReader(t.tx, stripe.CollectionId)
+func (t *transaction) newCopyWriter(sessionID uint64, session *pb.ProtectSession, collectionID uint64) (*copyWriter, error) {
+	judge, err := NewReuseJudge(t.tx, t.table, collectionID)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := NewTreeReader(t.tx, collectionID)
 	if err != nil {
 		return nil, err
 	}
 	return &copyWriter{
-		collectionUpdate: &collectionUpdate{transaction: t, collectionID: stripe.CollectionId, state: tree.State},
-		session:          session, stripe: stripe, tree: tree,
-		losses: &LossDetector{Reader: t.tx, Table: t.table}, references: referenceChanges{},
+		collectionUpdate: &collectionUpdate{transaction: t, collectionID: collectionID, state: tree.State},
+		sessionID:        sessionID, session: session, tree: tree, judge: judge, blobs: t.newBlobWriter(),
 	}, nil
 }
 
-// Close stores the collection's state.
-func (w *copyWriter) Close() error {
-	if err := w.tree.Close(); err != nil || w.entry.Version < version.Hashed {
-		return err
+// Close releases the iterators, whose errors have been reported.
+func (w *copyWriter) Close() {
+	w.blobs.cursor.Close()
+	_ = w.tree.Close()
+}
+
+// saveActivity stores the collection's state.
+func (w *copyWriter) saveActivity() error {
+	if w.entry.Version < version.Hashed {
+		return nil
 	}
 	if stage := w.state.OpenStage; stage != nil {
 		stage.LastActivityNs = w.entry.TimeNanos
@@ -56,40 +72,44 @@ func (w *copyWriter) Close() error {
 }
 
 // addCopy saves a file version. isNew tells that it has no copy.
-func (w *copyWriter) addCopy(file *pb.FileVersion, extents []*pb.Extent, isNew bool) (err error) {
+func (w *copyWriter) addCopy(file *pb.FileVersion, saved copyContent, isNew bool) (err error) {
 	var durableCopy *pb.DurableCopy
 	if !isNew {
 		if durableCopy, err = GetCopy(w.tx, file.CollectionId, file.Path, file.Hash); err != nil {
 			return err
 		}
 	}
-	purpose := w.session.Purpose
+	purpose, keepsContent := w.session.Purpose, false
 	if durableCopy == nil {
 		durableCopy = &pb.DurableCopy{ProtectedNs: w.entry.TimeNanos, IsAfterBase: true}
-	} else if extents, err = w.selectExtents(durableCopy, file, extents); err != nil {
+	} else if keepsContent, err = w.canKeepContent(durableCopy, file, saved); err != nil {
 		return err
 	} else if purpose == pb.SessionPurpose_SESSION_PURPOSE_BASE {
 		durableCopy.ReprotectedNs = append(durableCopy.ReprotectedNs, w.entry.TimeNanos)
 	}
-	w.references.addExtents(durableCopy.Extents, -1)
-	w.references.addExtents(extents, 1)
+	if !keepsContent {
+		if err := w.setContent(durableCopy, saved); err != nil {
+			return err
+		}
+	} else if durableCopy.IsBlob && saved.blob != nil {
+		durableCopy.Region = saved.blob.Region
+	}
 	if durableCopy.IsAfterBase || purpose == pb.SessionPurpose_SESSION_PURPOSE_BASE {
 		durableCopy.File = file
 	}
-	durableCopy.Extents, durableCopy.Region = extents, w.stripe.Region
 	if err := w.claimIfPending(w.tree, durableCopy); err != nil {
 		return err
 	}
 	switch purpose {
 	case pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT:
 		// Only a stage cancels a release or sets a retention: this session's own may have been aborted.
-		durableCopy.SessionId = w.stripe.SessionId
+		durableCopy.SessionId = w.sessionID
 		if durableCopy.StageId == 0 {
 			w.session.UnreferencedCollectionId = w.collectionID
 		}
 		return w.saveCopy(durableCopy)
 	case pb.SessionPurpose_SESSION_PURPOSE_PROJECT:
-		durableCopy.SessionId, durableCopy.IsPinned = w.stripe.SessionId, true
+		durableCopy.SessionId, durableCopy.IsPinned = w.sessionID, true
 	default:
 		durableCopy.IsAfterBase, w.state.HasBase = false, true
 	}
@@ -97,13 +117,26 @@ func (w *copyWriter) addCopy(file *pb.FileVersion, extents []*pb.Extent, isNew b
 	return errors.Join(w.cancelRelease(durableCopy), w.saveCopy(durableCopy))
 }
 
-// selectExtents keeps the extents of an existing copy in the same region, so that concurrent readers
-// are not disturbed. A copy that is lost, offline or in another region gets the new ones.
-func (w *copyWriter) selectExtents(existing *pb.DurableCopy, file *pb.FileVersion, extents []*pb.Extent) ([]*pb.Extent, error) {
-	health, err := w.losses.GetHealth(existing)
-	isUsable := health == CopyReadable || health == CopyOffline && w.entry.Version < version.Hashed
-	if isUsable && existing.Region == w.stripe.Region && existing.File.Size == file.Size {
-		return existing.Extents, err
+// canKeepContent keeps the content of an existing copy in the same region, so that concurrent readers
+// are not disturbed. A copy that is lost, offline or in another region gets the new one.
+func (w *copyWriter) canKeepContent(existing *pb.DurableCopy, file *pb.FileVersion, saved copyContent) (bool, error) {
+	if existing.IsBlob && saved.blob != nil {
+		return true, nil
 	}
-	return extents, err
+	health, err := w.judge.losses.GetHealth(existing)
+	isUsable := health == CopyReadable || health == CopyOffline && w.entry.Version < version.Hashed
+	return isUsable && existing.Region == saved.region && existing.File.Size == file.Size, err
+}
+
+func (w *copyWriter) setContent(durableCopy *pb.DurableCopy, saved copyContent) error {
+	if err := w.blobs.detachCopy(durableCopy); err != nil {
+		return err
+	}
+	if saved.blob != nil {
+		w.blobs.attachCopy(durableCopy, saved.blob)
+	} else {
+		durableCopy.Extents, durableCopy.Region = saved.extents, saved.region
+		w.blobs.references.addExtents(saved.extents, 1)
+	}
+	return nil
 }

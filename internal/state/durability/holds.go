@@ -1,7 +1,6 @@
 package durability
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -46,10 +45,7 @@ func FindHold(reader kv.Reader, collectionID uint64, path, hash []byte) (project
 
 func listHoldingProjects(reader kv.Reader, collectionID uint64) (projectIDs []uint64, _ error) {
 	value, _, err := reader.Get(encodeKey(prefixHoldingProject, collectionID))
-	for encoded := range slices.Chunk(value, 8) {
-		projectIDs = append(projectIDs, binary.BigEndian.Uint64(encoded))
-	}
-	return projectIDs, err
+	return decodeNumbers(value), err
 }
 
 // GetHoldSet returns nil for a project that never had an attempt.

@@ -1,9 +1,15 @@
 package durability
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -11,7 +17,8 @@ import (
 
 // The items of a stripe are one value: the collection ID, then for each item the integers below as
 // unsigned varints, the path suffix and the hash. Every replica receives it through the log, so
-// paths, offsets and times are stored as differences from the previous item.
+// paths, offsets and times are stored as differences from the previous item. The items of
+// format 2 start with recordMarker, and each ends with the output of appendRecord.
 const (
 	fieldSharedPathLength = iota
 	fieldSuffixLength
@@ -25,11 +32,18 @@ const (
 	itemFieldCount
 )
 
+// recordMarker is a varint that is not minimal, so no collection ID starts with it.
+const recordMarker = "\x80\x00"
+
 var errMalformedItems = errors.New("pack items are malformed")
 
 // EncodeItems encodes the items of one stripe of collectionID. Every hash must be 32 bytes long.
 func EncodeItems(collectionID uint64, items []*pb.PackItem) []byte {
-	encoded := binary.AppendUvarint(make([]byte, 0, 64*len(items)), collectionID)
+	encoded, hasRecords := make([]byte, 0, 64*len(items)), len(items) > 0 && items[0].GetRecord() != nil
+	if hasRecords {
+		encoded = append(encoded, recordMarker...)
+	}
+	encoded = binary.AppendUvarint(encoded, collectionID)
 	var previous *pb.PackItem
 	for _, item := range items {
 		file, extent := item.GetFile(), item.GetExtent()
@@ -57,13 +71,47 @@ func EncodeItems(collectionID uint64, items []*pb.PackItem) []byte {
 			encoded = binary.AppendUvarint(encoded, field)
 		}
 		encoded = append(append(encoded, path[sharedLength:]...), file.GetHash()...)
+		if hasRecords {
+			encoded = appendRecord(encoded, item.GetRecord())
+		}
 		previous = item
 	}
 	return encoded
 }
 
+// appendRecord appends the size of record, the offset of its root, and the length and the protobuf of its
+// other fields, of which a small file has at most one.
+func appendRecord(encoded []byte, record *pb.BlobRecord) []byte {
+	encoded = binary.AppendUvarint(encoded, uint64(record.GetSize()))
+	encoded = binary.AppendUvarint(encoded, uint64(record.GetSize()-record.GetRootSize()))
+	rest := proto.CloneOf(cmp.Or(record, &pb.BlobRecord{}))
+	rest.Size, rest.RootSize = 0, 0
+	value, _ := proto.MarshalOptions{Deterministic: true}.Marshal(rest) // It has no string, so this cannot fail.
+	return protowire.AppendBytes(encoded, value)
+}
+
+// decodeRecord returns nil if encoded does not start with a record.
+func decodeRecord(encoded []byte) (_ *pb.BlobRecord, remainder []byte) {
+	var sizes [2]uint32
+	for i := range sizes {
+		size, length := binary.Uvarint(encoded)
+		if length <= 0 || size > math.MaxUint32 {
+			return nil, nil
+		}
+		sizes[i], encoded = uint32(size), encoded[length:]
+	}
+	rest, length := protowire.ConsumeBytes(encoded)
+	record := &pb.BlobRecord{}
+	if length < 0 || len(rest) > 0 && proto.Unmarshal(rest, record) != nil {
+		return nil, nil
+	}
+	record.Size, record.RootSize = sizes[0], sizes[0]-sizes[1]
+	return record, encoded[length:]
+}
+
 // decodeItems calls visit with each item of encoded. visit may keep the item.
 func decodeItems(encoded []byte, stripeID uint64, visit func(*pb.PackItem) error) error {
+	encoded, hasRecords := bytes.CutPrefix(encoded, []byte(recordMarker))
 	collectionID, length := binary.Uvarint(encoded)
 	if length <= 0 {
 		return errMalformedItems
@@ -93,6 +141,12 @@ func decodeItems(encoded []byte, stripeID uint64, visit func(*pb.PackItem) error
 		path = pathAndHash[:pathLength:pathLength]
 		mtimeNanos += int64(fields[fieldMtimeDifference]>>1) ^ -int64(fields[fieldMtimeDifference]&1)
 		offset += fields[fieldOffsetDifference]
+		var record *pb.BlobRecord
+		if hasRecords {
+			if record, encoded = decodeRecord(encoded); record == nil {
+				return errMalformedItems
+			}
+		}
 		err := visit(&pb.PackItem{
 			File: &pb.FileVersion{
 				CollectionId: collectionID, Path: path, Hash: pathAndHash[pathLength:], Size: fields[fieldSize],
@@ -100,6 +154,7 @@ func decodeItems(encoded []byte, stripeID uint64, visit func(*pb.PackItem) error
 			},
 			Extent:    &pb.Extent{StripeId: stripeID, Offset: offset, FirstBlock: fields[fieldFirstBlock], BlockCount: fields[fieldBlockCount]},
 			Abandoned: fields[fieldTypeAndAbandoned]%2 == 1,
+			Record:    record,
 		})
 		if err != nil {
 			return err

@@ -25,6 +25,14 @@ func TestItemsRoundTrip(t *testing.T) {
 				Abandoned: rapid.Bool().Draw(t, "abandoned"),
 			}
 		})).Draw(t, "items")
+		if rapid.Bool().Draw(t, "hasRecords") {
+			for _, item := range expected {
+				item.Record = &pb.BlobRecord{
+					Size: rapid.Uint32().Draw(t, "size"), RootSize: rapid.Uint32().Draw(t, "rootSize"),
+					Checksum: rapid.Uint32().Draw(t, "checksum"), BaseHash: rapid.SliceOf(rapid.Byte()).Draw(t, "baseHash"),
+				}
+			}
+		}
 		var actual []*pb.PackItem
 		require.NoError(t, decodeItems(EncodeItems(collectionID, expected), 5, func(item *pb.PackItem) error {
 			actual = append(actual, item)
@@ -36,6 +44,8 @@ func TestItemsRoundTrip(t *testing.T) {
 
 func FuzzDecodeItems(f *testing.F) {
 	item := &pb.PackItem{File: &pb.FileVersion{Path: []byte("a/b"), Hash: make([]byte, hashSize)}}
+	f.Add(EncodeItems(1, []*pb.PackItem{item, item}))
+	item.Record = &pb.BlobRecord{Size: 300, RootSize: 200, Parts: []*pb.Extent{{StripeId: 1}}}
 	f.Add(EncodeItems(1, []*pb.PackItem{item, item}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		err := decodeItems(encoded, 1, func(item *pb.PackItem) error {

@@ -1,6 +1,9 @@
 package durability
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // The first byte of each key. Integers are big-endian, and a version is COLLECTION PATH 0 HASH, which
 // sorts by path and then by hash because no path contains a zero byte.
@@ -67,6 +70,14 @@ func appendNumbers(key []byte, numbers ...uint64) []byte {
 // decodeNumber returns the integer at numberIndex in a key from encodeKey.
 func decodeNumber(key []byte, numberIndex int) uint64 {
 	return binary.BigEndian.Uint64(key[1+8*numberIndex:])
+}
+
+// decodeNumbers is the inverse of appendNumbers.
+func decodeNumbers(value []byte) (numbers []uint64) {
+	for encoded := range slices.Chunk(value, 8) {
+		numbers = append(numbers, binary.BigEndian.Uint64(encoded))
+	}
+	return numbers
 }
 
 func appendVersion(key []byte, collectionID uint64, path, hash []byte) []byte {

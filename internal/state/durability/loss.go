@@ -51,21 +51,30 @@ func (d *LossDetector) IsCopyLost(durableCopy *pb.DurableCopy) (bool, error) {
 }
 
 // GetHealth returns the state of durableCopy.
-func (d *LossDetector) GetHealth(durableCopy *pb.DurableCopy) (worst CopyHealth, err error) {
+func (d *LossDetector) GetHealth(durableCopy *pb.DurableCopy) (CopyHealth, error) {
+	return d.getWorstHealth(ListCopyStripeIDs(d.Reader, durableCopy))
+}
+
+func (d *LossDetector) getBlobHealth(blob *Blob) (CopyHealth, error) {
+	return d.getWorstHealth(blob.ListStripeIDs(d.Reader))
+}
+
+// getWorstHealth returns listingErr if that is not nil.
+func (d *LossDetector) getWorstHealth(stripeIDs []uint64, listingErr error) (worst CopyHealth, err error) {
 	if d.healthByStripe == nil {
 		d.healthByStripe = map[uint64]CopyHealth{}
 	}
-	for _, extent := range durableCopy.Extents {
-		health, isKnown := d.healthByStripe[extent.StripeId]
+	for _, stripeID := range stripeIDs {
+		health, isKnown := d.healthByStripe[stripeID]
 		if !isKnown {
-			if health, err = d.getStripeHealth(extent.StripeId); err != nil {
+			if health, err = d.getStripeHealth(stripeID); err != nil {
 				return CopyReadable, err
 			}
-			d.healthByStripe[extent.StripeId] = health
+			d.healthByStripe[stripeID] = health
 		}
 		worst = max(worst, health)
 	}
-	return worst, nil
+	return worst, listingErr
 }
 
 func (d *LossDetector) getStripeHealth(stripeID uint64) (CopyHealth, error) {
@@ -76,22 +85,26 @@ func (d *LossDetector) getStripeHealth(stripeID uint64) (CopyHealth, error) {
 	if err != nil {
 		return CopyReadable, err
 	}
+	return classifyStripe(d.Table, stripe), nil
+}
+
+func classifyStripe(table *SiteTable, stripe *pb.Stripe) CopyHealth {
 	lostCount, unreadableCount := 0, 0
 	for _, group := range stripe.GetGroups() {
-		if d.Table.GetSite(group.Site).GetState() == pb.SiteState_SITE_STATE_LOST || d.Table.IsDamaged(group) {
+		if table.GetSite(group.Site).GetState() == pb.SiteState_SITE_STATE_LOST || table.IsDamaged(group) {
 			lostCount++
 		}
-		if !d.Table.IsReadable(group) || !d.Table.IsConfirmed(group, stripeID) {
+		if !table.IsReadable(group) || !table.IsConfirmed(group, stripe.Id) {
 			unreadableCount++
 		}
 	}
 	switch {
 	case lostCount > placement.ParityGroupCount:
-		return CopyLost, nil
+		return CopyLost
 	case unreadableCount > placement.ParityGroupCount:
-		return CopyOffline, nil
+		return CopyOffline
 	default:
-		return CopyReadable, nil
+		return CopyReadable
 	}
 }
 

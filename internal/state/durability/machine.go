@@ -89,6 +89,8 @@ func (t *transaction) executeCommand(command *pb.DurabilityCommand) error {
 		return t.reassignGroups(caller, command.ReassignGroups)
 	case *pb.DurabilityCommand_CommitStripe:
 		return t.commitStripe(caller, command.CommitStripe)
+	case *pb.DurabilityCommand_LinkCopies:
+		return t.linkCopies(caller, command.LinkCopies)
 	case *pb.DurabilityCommand_AbortStripe:
 		return t.abortStripe(caller, command.AbortStripe)
 	case *pb.DurabilityCommand_RenewSession:

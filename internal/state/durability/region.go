@@ -149,17 +149,16 @@ func (r *RegionRules) checkRulesBeneath(paths [][]byte, required string) error {
 	return nil
 }
 
-// isCopyLegal reports whether the recorded region of durableCopy is inside those of the rules for path.
-func (t *transaction) isCopyLegal(collectionID uint64, path []byte, durableCopy *pb.DurableCopy) (bool, error) {
-	rules, err := LoadRegionRules(t.tx, t.table, collectionID)
-	if err != nil || rules.IsLegalEverywhere(durableCopy.Region) {
-		return err == nil, err
+// isLegal reports whether a version may be in stripes whose recorded region is stripeRegion.
+func (r *RegionRules) isLegal(stripeRegion string, path, hash []byte) (bool, error) {
+	if r.IsLegalEverywhere(stripeRegion) {
+		return true, nil
 	}
-	required, err := rules.applyRules(durableCopy.Region, path)
+	required, err := r.ResolveRegion(stripeRegion, path, hash)
 	if errcode.Get(err) == errcode.Placement {
 		return false, nil
 	}
-	return err == nil && rules.IsInside(durableCopy.Region, required), err
+	return err == nil && r.IsInside(stripeRegion, required), err
 }
 
 // checkItemRegions refuses a stripe whose recorded region is not legal for one of its items.

@@ -2,6 +2,7 @@ package durability
 
 import (
 	"bytes"
+	"errors"
 	"math"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -50,7 +51,8 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 		return err
 	}
 	t.result.RetainUntilNs = map[uint32]int64{}
-	references := referenceChanges{}
+	blobs := t.newBlobWriter()
+	defer blobs.cursor.Close()
 	for i, file := range command.Files {
 		durableCopy, err := GetCopy(t.tx, file.CollectionId, file.Path, file.Hash)
 		if err != nil {
@@ -83,9 +85,8 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 				err = t.saveCopy(durableCopy)
 			}
 		case action == pb.CopyAction_COPY_ACTION_DELETE && isDue && !t.header.AreHoldsIncomplete:
-			references.addExtents(durableCopy.Extents, -1)
 			t.result.AcceptedCount++
-			if err = t.cancelRelease(durableCopy); err == nil {
+			if err = errors.Join(blobs.detachCopy(durableCopy), t.cancelRelease(durableCopy)); err == nil {
 				err = t.deleteKey(encodeCopyKey(file.CollectionId, file.Path, file.Hash))
 			}
 		}
@@ -96,7 +97,7 @@ func (t *transaction) updateCopies(command *pb.UpdateCopiesCommand) error {
 	if command.Action == pb.CopyAction_COPY_ACTION_RELEASE && command.BegunRelease != nil && t.result.DeleteAfterNs != 0 {
 		return t.beginRelease(command.Files[0].CollectionId, command.BegunRelease.Path)
 	}
-	return t.applyReferenceChanges(references)
+	return blobs.finishBlobs()
 }
 
 // releaseCopy keeps the deletion time of a copy that is already released.

@@ -10,8 +10,13 @@ import (
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
-// maxStripeFormatVersion is not erasure.FormatVersion, because a rejection must not depend on the build.
-const maxStripeFormatVersion = 1
+// getMaxStripeFormat does not use a constant of package erasure, because a rejection must not depend on the build.
+func getMaxStripeFormat(federationVersion uint32) uint32 {
+	if federationVersion < version.Hashed {
+		return 1
+	}
+	return 2
+}
 
 const (
 	// MaxStripesPerReservation keeps a command and its result near 1.5 MiB.
@@ -102,8 +107,8 @@ func (t *transaction) reserveStripes(caller sessionCaller, command *pb.ReserveSt
 			stripes[i].Groups = append(stripes[i].Groups, newPlacement(group, t.entry.Index))
 			t.changedSites[group.Site] = true
 		}
-		if proposal.FormatVersion == 0 || proposal.FormatVersion > maxStripeFormatVersion {
-			return errcode.New(errcode.Invalid, "stripe format version is %d; expected 1 to %d", proposal.FormatVersion, maxStripeFormatVersion)
+		if maxFormat := getMaxStripeFormat(t.entry.Version); proposal.FormatVersion == 0 || proposal.FormatVersion > maxFormat {
+			return errcode.New(errcode.Invalid, "stripe format version is %d; expected 1 to %d", proposal.FormatVersion, maxFormat)
 		}
 		err := placement.ReserveStripe(t.table, stripes[i])
 		if err == nil && t.entry.Version >= version.Hashed {

@@ -83,7 +83,7 @@ func (u *collectionUpdate) getOpenStage(stageID uint64) *pb.SnapshotStage {
 }
 
 // stageEntries is idempotent, and commands with different paths commute.
-func (u *collectionUpdate) stageEntries(command *pb.StageEntriesCommand) (err error) {
+func (u *collectionUpdate) stageEntries(command *pb.StageEntriesCommand) error {
 	if err := checkEntries(command.PackedEntries); err != nil {
 		return err
 	}
@@ -92,33 +92,36 @@ func (u *collectionUpdate) stageEntries(command *pb.StageEntriesCommand) (err er
 		return nil
 	}
 	stage.LastActivityNs = u.entry.TimeNanos
-	tree, err := NewTreeReader(u.tx, u.collectionID)
+	w, err := u.newCopyWriter(0, nil, u.collectionID)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, tree.Close()) }()
-	losses, entryIndex := &LossDetector{Reader: u.tx, Table: u.table}, uint32(0)
-	return index.ScanChanges(command.PackedEntries, nil, func(path, value []byte) error {
-		isPending, err := u.stageEntry(tree, losses, path, value)
+	defer w.Close()
+	w.collectionUpdate = u
+	entryIndex := uint32(0)
+	err = index.ScanChanges(command.PackedEntries, nil, func(path, value []byte) error {
+		isPending, err := w.stageEntry(path, value, command.CollectionRegion)
 		if isPending {
 			u.result.Snapshot.PendingIndexes = append(u.result.Snapshot.PendingIndexes, entryIndex)
 		}
 		entryIndex++
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	return w.blobs.finishBlobs()
 }
 
 // stageEntry reports whether the content of entry has yet to be saved.
-func (u *collectionUpdate) stageEntry(
-	tree *TreeReader, losses *LossDetector, path []byte, entry TreeEntry,
-) (isPending bool, err error) {
-	stage := u.state.OpenStage
+func (w *copyWriter) stageEntry(path []byte, entry TreeEntry, collectionRegion string) (isPending bool, err error) {
+	u, tree, stage := w.collectionUpdate, w.tree, w.state.OpenStage
 	previous, previousStageID, err := tree.FindEntry(path, stage.Id)
 	if err != nil {
 		return false, err
 	}
 	isEqual := previousStageID != 0 && bytes.Equal(previous, entry)
-	previousFile, file := &pb.FileVersion{Path: path}, &pb.FileVersion{Path: path}
+	previousFile, file := &pb.FileVersion{Path: path}, &pb.FileVersion{CollectionId: u.collectionID, Path: path}
 	wasPending := false
 	if previousStageID == stage.Id {
 		var pending TreeEntry
@@ -133,8 +136,9 @@ func (u *collectionUpdate) stageEntry(
 	}
 	needsCopy, err := entry.Decode(file)
 	var durableCopy *pb.DurableCopy
+	hasCopy := false
 	if needsCopy {
-		durableCopy, err = u.findUsableCopy(tree, losses, file)
+		durableCopy, hasCopy, err = w.findUsableCopy(file)
 	}
 	if err != nil {
 		return false, err
@@ -146,6 +150,11 @@ func (u *collectionUpdate) stageEntry(
 		}
 		durableCopy.RetainUntilNs = stage.RetainUntilNs
 		return false, u.saveCopy(durableCopy)
+	}
+	if needsCopy && !hasCopy {
+		if durableCopy, err = w.linkEntry(file, collectionRegion); err != nil {
+			return false, err
+		}
 	}
 	previous.addCounts(stage.Counts, previousFile, -1)
 	entry.addCounts(stage.Counts, file, 1)
@@ -169,21 +178,36 @@ func (u *collectionUpdate) stageEntry(
 
 // findUsableCopy returns the copy of file, or nil if it has none or that is lost. A released copy
 // outside the required region is saved again too, which moves it.
-func (u *collectionUpdate) findUsableCopy(
-	tree *TreeReader, losses *LossDetector, file *pb.FileVersion,
-) (*pb.DurableCopy, error) {
-	durableCopy, err := tree.FindCopy(file)
+func (w *copyWriter) findUsableCopy(file *pb.FileVersion) (_ *pb.DurableCopy, hasCopy bool, _ error) {
+	durableCopy, err := w.tree.FindCopy(file)
 	if durableCopy == nil {
-		return nil, err
+		return nil, false, err
 	}
 	if durableCopy.DeleteAfterNs != 0 {
-		if isLegal, err := u.isCopyLegal(u.collectionID, file.Path, durableCopy); !isLegal {
-			return nil, err
+		copyRegion, err := GetCopyRegion(w.tx, durableCopy)
+		if err != nil {
+			return nil, true, err
+		}
+		if isLegal, err := w.judge.isLegal(copyRegion, file.Path, file.Hash); !isLegal {
+			return nil, true, err
 		}
 	}
-	if isLost, err := losses.IsCopyLost(durableCopy); err != nil || isLost {
+	if w.judge.canHaveUnreadable {
+		if isLost, err := w.judge.losses.IsCopyLost(durableCopy); err != nil || isLost {
+			return nil, true, err
+		}
+	}
+	return durableCopy, true, nil
+}
+
+// linkEntry returns a new copy of file, which the caller saves, or nil if its hash has no usable blob.
+func (w *copyWriter) linkEntry(file *pb.FileVersion, collectionRegion string) (*pb.DurableCopy, error) {
+	blob, err := w.blobs.findUsableBlob(w.judge, file, collectionRegion)
+	if blob == nil {
 		return nil, err
 	}
+	durableCopy := &pb.DurableCopy{File: file, ProtectedNs: w.entry.TimeNanos, IsAfterBase: true}
+	w.blobs.attachCopy(durableCopy, blob)
 	return durableCopy, nil
 }
 

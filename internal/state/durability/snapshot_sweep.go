@@ -181,6 +181,9 @@ func (s *Sweeper) isKeptWithoutEntry(durableCopy *pb.DurableCopy) (bool, error) 
 		if err != nil {
 			return false, err
 		}
+		if durableCopy.SessionId == 0 { // a stage has linked it
+			endNanos = durableCopy.ProtectedNs
+		}
 		keepUntilNanos = max(keepUntilNanos, cmp.Or(endNanos, s.nowNanos)+int64(ResumptionPeriod))
 	}
 	if keepUntilNanos > s.nowNanos {

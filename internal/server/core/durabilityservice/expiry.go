@@ -67,8 +67,12 @@ func listExpiredCopies(reader kv.Reader, nowNanos int64) (files []*pb.FileVersio
 			return kv.ErrStopScan
 		}
 		durableCopy, err := durability.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
-		for _, extent := range durableCopy.GetExtents() {
-			stripeIDs[extent.StripeId] = true
+		if err != nil {
+			return err
+		}
+		copyStripeIDs, err := durability.ListCopyStripeIDs(reader, durableCopy)
+		for _, stripeID := range copyStripeIDs {
+			stripeIDs[stripeID] = true
 		}
 		files = append(files, file)
 		return err

@@ -32,6 +32,7 @@ import (
 const maxPlanAttempts = 8
 
 type service struct {
+	pb.UnimplementedBlobsServer
 	pb.UnimplementedDurabilityServer
 	pb.UnimplementedRegionsServer
 	pb.UnimplementedRepairServer
@@ -87,6 +88,7 @@ func registerService(runtime *node.Runtime, replica *consensus.Node, keyMonitor 
 	runtime.AddWarnings(s.listExpulsionWarnings)
 	runtime.AddWarnings(s.prober.listWarnings)
 	pb.RegisterStoreProbesServer(runtime.Server, &s.prober)
+	pb.RegisterBlobsServer(runtime.Server, s)
 	pb.RegisterDurabilityServer(runtime.Server, s)
 	pb.RegisterRegionsServer(runtime.Server, s)
 	pb.RegisterRepairServer(runtime.Server, s)

@@ -150,7 +150,7 @@ func (s *service) stageMissingEntries(
 			return true, err
 		})
 		if err = errors.Join(err, tree.Close()); err == nil && batch.Count > 0 {
-			_, _, err = s.proposeEntries(ctx, request.CollectionId, request.StageId, batch.Packed)
+			_, _, err = s.proposeEntries(ctx, &pb.Collection{Id: request.CollectionId}, request.StageId, batch.Packed)
 		}
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -136,6 +137,7 @@ func (d *scanDiff) stageScopes(ctx context.Context, scopes []*diffScope) error {
 				scopes = scopes[1:]
 			}
 		}
+		page.blobs.Close()
 		if err := errors.Join(err, page.entries.Close(), page.tree.Close()); err != nil {
 			return err
 		}
@@ -158,16 +160,18 @@ func (d *scanDiff) sendProgress(progress *pb.StageScanProgress, logIndex uint64)
 	return d.stream.Send(progress)
 }
 
-func (s *service) proposeEntries(ctx context.Context, collectionID, stageID uint64, packed []byte) (*pb.SnapshotResult, uint64, error) {
-	entries := &pb.StageEntriesCommand{StageId: stageID, PackedEntries: packed}
+func (s *service) proposeEntries(ctx context.Context,
+	collection *pb.Collection, stageID uint64, packed []byte,
+) (*pb.SnapshotResult, uint64, error) {
+	entries := &pb.StageEntriesCommand{StageId: stageID, PackedEntries: packed, CollectionRegion: collection.Region}
 	return s.proposeSnapshotCommand(ctx, &pb.SnapshotCommand{
-		CollectionId: collectionID, Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries},
+		CollectionId: collection.Id, Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries},
 	})
 }
 
 // proposePage also asks the agent for the files whose copies have gone since they were read.
 func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) error {
-	result, logIndex, err := d.proposeEntries(ctx, d.collection.Id, d.request.StageId, page.batch.Packed)
+	result, logIndex, err := d.proposeEntries(ctx, d.collection, d.request.StageId, page.batch.Packed)
 	if err != nil {
 		return err
 	}
@@ -179,6 +183,13 @@ func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) error {
 		if file := page.savedFiles[entryIndex]; file != nil {
 			progress.UnsavedFiles = append(progress.UnsavedFiles, file)
 		}
+		delete(page.linkedPaths, entryIndex)
+	}
+	if len(page.linkedPaths) > 0 && !result.IsAborted {
+		paths := slices.SortedFunc(maps.Values(page.linkedPaths), bytes.Compare)
+		if err := d.recordChange(d.collection.Owner, "protect", d.collection, paths); err != nil {
+			return err
+		}
 	}
 	return d.sendProgress(progress, logIndex)
 }
@@ -188,6 +199,7 @@ type diffPage struct {
 	*scanDiff
 	entries *index.EntryCursor
 	tree    *durability.TreeReader
+	blobs   *durability.BlobCursor
 	// losses is nil if every copy is readable.
 	losses *durability.LossDetector
 	// checksCopies is false if an unchanged entry is known to need nothing.
@@ -195,8 +207,9 @@ type diffPage struct {
 
 	batch    durability.EntryBatch
 	progress *pb.StageScanProgress
-	// savedFiles are the entries of batch that had a copy, by index.
-	savedFiles map[uint32]*pb.FileVersion
+	// savedFiles are the entries of batch that had a copy or a blob, by index, and linkedPaths the latter.
+	savedFiles  map[uint32]*pb.FileVersion
+	linkedPaths map[uint32][]byte
 	// visitedCount and unsavedPathBytes bound the page.
 	visitedCount, unsavedPathBytes int
 	path                           []byte
@@ -206,6 +219,7 @@ type diffPage struct {
 func (d *scanDiff) openPage() (_ *diffPage, err error) {
 	p := &diffPage{scanDiff: d, progress: &pb.StageScanProgress{}, savedFiles: map[uint32]*pb.FileVersion{}}
 	reader := d.replica.GetReader(raftgroup.Durability)
+	p.blobs, p.linkedPaths = durability.NewBlobCursor(reader), map[uint32][]byte{}
 	table, err := d.loadSiteTable()
 	if err != nil {
 		return nil, err
@@ -357,6 +371,14 @@ func (p *diffPage) checkCopy(path []byte, isChanged bool) (needsClaim bool, _ er
 		return false, err
 	}
 	durableCopy, err := p.tree.FindCopy(file)
+	if err == nil && durableCopy == nil {
+		// Apply links the entry if the blob is usable, and otherwise reports it as pending.
+		var blob *durability.Blob
+		if blob, err = p.blobs.GetBlob(file.CollectionId, file.Hash); blob != nil {
+			p.savedFiles[uint32(p.batch.Count)], p.linkedPaths[uint32(p.batch.Count)] = file, file.Path
+			return true, nil
+		}
+	}
 	health := durability.CopyReadable
 	if durableCopy != nil && p.losses != nil {
 		health, err = p.losses.GetHealth(durableCopy)

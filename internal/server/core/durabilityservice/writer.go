@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/transport"
@@ -61,6 +62,10 @@ func (s *service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 	}
 	if count := len(request.PayloadSizes); count == 0 || count > durability.MaxStripesPerReservation {
 		return nil, errcode.New(errcode.Invalid, "payload_sizes has %d elements; expected 1 to %d", count, durability.MaxStripesPerReservation)
+	}
+	if request.FormatVersion == blob.FormatVersion && s.replica.GetVersion(raftgroup.Durability) < version.Hashed {
+		return nil, errcode.New(errcode.Unavailable, "stripes of format %d need federation version %d",
+			blob.FormatVersion, version.Hashed)
 	}
 	paths := request.Paths
 	if err := cmp.Or(names.ValidatePrefix(paths.GetFirstPath()), names.ValidatePrefix(paths.GetLastPath())); err != nil {
@@ -115,7 +120,8 @@ func planReservation(state snapshot, publisher *pb.Publisher, collection *pb.Col
 	planner := placement.Planner{Table: state.table, Random: newRandom(), OwnerSite: publisher.Site, AvoidSites: request.AvoidSites}
 	for _, payloadSize := range request.PayloadSizes {
 		stripe := &pb.Stripe{
-			FormatVersion: erasure.FormatVersion, CollectionId: collection.Id, Region: cmp.Or(request.Region, collectionRegion), PayloadSize: payloadSize,
+			FormatVersion: cmp.Or(request.FormatVersion, erasure.FormatVersion),
+			CollectionId:  collection.Id, Region: cmp.Or(request.Region, collectionRegion), PayloadSize: payloadSize,
 		}
 		if stripe.Region != collectionRegion {
 			stripe.CollectionRegion = collectionRegion
@@ -220,20 +226,23 @@ func (s *service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 			FragmentHashes: request.FragmentHashes, Acknowledgements: request.Acknowledgements,
 		}},
 	})
-	if err == nil && len(result.StaleGroupIndexes) == 0 {
+	if err == nil && len(result.StaleGroupIndexes)+len(result.RefusedIndexes) == 0 {
 		err = errors.Join(s.recordProtect(ctx, publisher, stripe, request.Items), s.confirmCommit(ctx, stripe.Id, logIndex))
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &pb.CommitStripeResponse{LogIndex: logIndex, StaleGroupIndexes: result.StaleGroupIndexes}, nil
+	return &pb.CommitStripeResponse{
+		LogIndex: logIndex, StaleGroupIndexes: result.StaleGroupIndexes, RefusedItemIndexes: result.RefusedIndexes,
+	}, nil
 }
 
-// recordProtect names each file once, with the stripe that holds its beginning.
+// recordProtect names each file once, with the stripe that holds its root or, in format 1, its beginning.
 func (s *service) recordProtect(ctx context.Context, publisher *pb.Publisher, stripe *pb.Stripe, items []*pb.PackItem) error {
 	var paths [][]byte
 	for _, item := range items {
-		if item.GetExtent().GetFirstBlock() == 0 && !item.Abandoned {
+		isNamed := item.GetRecord().GetRootSize() > 0 || item.GetRecord() == nil && item.GetExtent().GetFirstBlock() == 0
+		if isNamed && !item.Abandoned {
 			paths = append(paths, item.GetFile().GetPath())
 		}
 	}

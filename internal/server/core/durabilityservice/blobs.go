@@ -1,0 +1,122 @@
+package durabilityservice
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/pack"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// maxPlanBytes keeps a reply to PlanBlobs, whose parts can be many, within the limit of a message.
+const maxPlanBytes = transport.MaxMessageSize / 2
+
+func checkFiles(files []*pb.FileVersion, maxCount int) error {
+	if len(files) > maxCount {
+		return errcode.New(errcode.Invalid, "the request has %d files; the maximum is %d", len(files), maxCount)
+	}
+	for _, file := range files {
+		if err := names.ValidatePath(file.GetPath()); err != nil {
+			return err
+		}
+		if len(file.Hash) != content.HashSize {
+			return errcode.New(errcode.Invalid, "hash of %q has %d bytes; expected %d",
+				file.Path, len(file.Hash), content.HashSize)
+		}
+	}
+	return nil
+}
+
+// PlanBlobs implements pb.BlobsServer.
+func (s *service) PlanBlobs(ctx context.Context, request *pb.PlanBlobsRequest) (_ *pb.PlanBlobsResponse, err error) {
+	collection, err := s.requireAgentCollection(ctx, request.CollectionId)
+	if err := cmp.Or(err, checkFiles(request.Files, pack.MaxItemCount)); err != nil {
+		return nil, err
+	}
+	if err := s.replica.WaitApplied(ctx, raftgroup.Durability, request.MinLogIndex); err != nil {
+		return nil, err
+	}
+	state, err := s.openSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer state.Close()
+	judge, err := durability.NewReuseJudge(state, state.table, collection.Id)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := durability.NewTreeReader(state, collection.Id)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, tree.Close()) }()
+	blobs := durability.NewBlobCursor(state)
+	defer blobs.Close()
+	response, planBytes := &pb.PlanBlobsResponse{Plans: map[uint32]*pb.BlobPlan{}}, 0
+	for i, file := range request.Files {
+		plan, err := judge.PlanBlob(tree, blobs, file, cmp.Or(request.Region, collection.Region))
+		if err != nil {
+			return nil, err
+		}
+		if plan == nil {
+			continue
+		}
+		// A part that is left out is sent again.
+		plan.Parts = slices.DeleteFunc(plan.Parts, func(part *pb.BlobPart) bool {
+			planBytes += proto.Size(part)
+			return planBytes > maxPlanBytes
+		})
+		response.Plans[uint32(i)] = plan
+	}
+	return response, nil
+}
+
+// LinkCopies implements pb.BlobsServer.
+func (s *service) LinkCopies(ctx context.Context, request *pb.LinkCopiesRequest) (*pb.LinkCopiesResponse, error) {
+	if _, err := s.requirePublisher(ctx); err != nil || len(request.Files) == 0 {
+		return &pb.LinkCopiesResponse{}, err
+	}
+	collection, err := s.requireAgentCollection(ctx, request.Files[0].GetCollectionId())
+	if err := cmp.Or(err, checkFiles(request.Files, durability.MaxCopyBatchSize)); err != nil {
+		return nil, err
+	}
+	for _, file := range request.Files {
+		if file.CollectionId != collection.Id {
+			return nil, errcode.New(errcode.Invalid, "files belong to collections %d and %d; expected one",
+				collection.Id, file.CollectionId)
+		}
+	}
+	if err := s.checkMismatches(s.replica.GetMismatches()); err != nil {
+		return nil, err
+	}
+	result, logIndex, err := s.proposeCommand(ctx, durability.NewLinkCommand(collection.Id, collection.Region, request))
+	if err != nil {
+		return nil, err
+	}
+	var paths [][]byte
+	for i, file := range request.Files {
+		if _, isRefused := slices.BinarySearch(result.RefusedIndexes, uint32(i)); !isRefused {
+			paths = append(paths, file.Path)
+		}
+	}
+	if len(paths) > 0 {
+		err = s.recordChange(collection.Owner, "protect", collection, paths)
+	}
+	if err == nil {
+		err = s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
+	}
+	if err == nil {
+		err = s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, logIndex)
+	}
+	return &pb.LinkCopiesResponse{LogIndex: logIndex, RefusedIndexes: result.RefusedIndexes}, err
+}

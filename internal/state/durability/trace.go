@@ -1,0 +1,52 @@
+package durability
+
+import (
+	"bytes"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+)
+
+// The items of a stripe name only the paths from which its records were read. A trace records that a
+// stripe still holds data that nothing leads to any more: of a hash whose blob, part or record has left the
+// stripe, or of a path whose copy has been deleted. A narrowing reads the traces, and a sweep deletes those
+// whose stripe is gone.
+
+func encodeHashTracePrefix(collectionID uint64, hash []byte) []byte {
+	return append(append(encodeKey(prefixTrace, collectionID), '#'), hash...)
+}
+
+func encodePathTracePrefix(collectionID uint64, path []byte) []byte {
+	return append(append(encodeKey(prefixTrace, collectionID), '/'), path...)
+}
+
+func (t *transaction) saveHashTrace(collectionID uint64, hash []byte, stripeID uint64) error {
+	return t.setValue(appendNumbers(encodeHashTracePrefix(collectionID, hash), stripeID), nil)
+}
+
+// listTracedStripeIDs returns the stripes that may hold the content with hash, and that its blob need not use.
+func listTracedStripeIDs(reader kv.Reader, collectionID uint64, hash []byte) (stripeIDs []uint64, _ error) {
+	err := kv.ScanPrefix(reader, encodeHashTracePrefix(collectionID, hash), func(key, _ []byte) error {
+		stripeIDs = append(stripeIDs, decodeFinalNumber(key))
+		return nil
+	})
+	return stripeIDs, err
+}
+
+// savePathTraces records the stripes of blob for a path that loses its copy. An empty file has no data.
+func (t *transaction) savePathTraces(blob *Blob, path []byte) error {
+	if blob.Size == 0 {
+		return nil
+	}
+	stripeIDs, err := blob.ListStripeIDs(t.tx)
+	if err != nil {
+		return err
+	}
+	tracedIDs, err := listTracedStripeIDs(t.tx, blob.CollectionID, blob.Hash)
+	prefix := append(encodePathTracePrefix(blob.CollectionID, path), 0)
+	for _, stripeID := range append(stripeIDs, tracedIDs...) {
+		if err == nil {
+			err = t.setValue(appendNumbers(bytes.Clone(prefix), stripeID), nil)
+		}
+	}
+	return err
+}
