@@ -126,6 +126,7 @@ func TestSnapshots(t *testing.T) {
 	for name, run := range map[string]func(*collection){
 		"changing": testChangingTree, "subtree": testSubtree, "missing": testMissingEntries, "links": testLinkTargets,
 		"pruned": testPrune, "released": testUnprotect, "concurrent": testConcurrentProtects, "retained": testRetentionRace,
+		"large": testLargeTree,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -340,4 +341,23 @@ func testRetentionRace(c *collection) {
 			require.Equal(t, protectErr == nil || entry.Path == path+"/new", isRetained, "%+v after %v", entry, protectErr)
 		}
 	}
+}
+
+// A large tree is compared during its scan. Changes that were indexed before it and by it both count.
+func testLargeTree(c *collection) {
+	t := c.t
+	c.publishFiles("indexed", "removed", "scanned")
+	require.NoError(t, os.Mkdir(c.getPath("bulk"), 0o755))
+	for i := range 30_000 {
+		require.NoError(t, os.WriteFile(c.getPath(fmt.Sprint("bulk/", i)), nil, 0o644))
+	}
+	c.protectPath(0, "")
+	c.writeFiles(" again", "indexed")
+	c.publishFiles()
+	c.writeFiles(" again", "scanned", "bulk/added")
+	require.NoError(t, os.Remove(c.getPath("removed")))
+	require.Equal(t, protectResult{FileCount: 3, SnapshotID: 2}, c.protectPath(0, ""))
+	require.Equal(t, strings.Fields("added bulk/added changed indexed removed removed changed scanned"),
+		strings.Fields(string(c.runCommand(0, "snapshot", "diff", c.name, "1", "2").Stdout)))
+	require.Equal(t, protectResult{SnapshotID: 2}, c.protectPath(0, ""))
 }

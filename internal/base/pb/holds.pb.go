@@ -427,9 +427,11 @@ type HoldRemoval struct {
 	// Only collection_id, path and hash.
 	Files []*FileVersion `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
 	// Set in the last command of a comparison that covered the whole project.
-	HoldVersion   *uint64 `protobuf:"varint,3,opt,name=hold_version,json=holdVersion,proto3,oneof" json:"hold_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HoldVersion *uint64 `protobuf:"varint,3,opt,name=hold_version,json=holdVersion,proto3,oneof" json:"hold_version,omitempty"`
+	// For which a copy stays recoverable if its hold was its last reference.
+	RetentionPeriodNs int64 `protobuf:"varint,50,opt,name=retention_period_ns,json=retentionPeriodNs,proto3" json:"retention_period_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HoldRemoval) Reset() {
@@ -483,6 +485,13 @@ func (x *HoldRemoval) GetHoldVersion() uint64 {
 	return 0
 }
 
+func (x *HoldRemoval) GetRetentionPeriodNs() int64 {
+	if x != nil {
+		return x.RetentionPeriodNs
+	}
+	return 0
+}
+
 var File_fedstore_v1_holds_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_holds_proto_rawDesc = "" +
@@ -520,13 +529,14 @@ const file_fedstore_v1_holds_proto_rawDesc = "" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\x04R\tattemptId\x12\x1f\n" +
 	"\vis_accepted\x18\x02 \x01(\bR\n" +
-	"isAccepted\"\x96\x01\n" +
+	"isAccepted\"\xc6\x01\n" +
 	"\vHoldRemoval\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12&\n" +
-	"\fhold_version\x18\x03 \x01(\x04H\x00R\vholdVersion\x88\x01\x01B\x0f\n" +
+	"\fhold_version\x18\x03 \x01(\x04H\x00R\vholdVersion\x88\x01\x01\x12.\n" +
+	"\x13retention_period_ns\x182 \x01(\x03R\x11retentionPeriodNsB\x0f\n" +
 	"\r_hold_versionB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (

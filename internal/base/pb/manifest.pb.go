@@ -1203,6 +1203,8 @@ type DurableCopy struct {
 	WasInSnapshot bool   `protobuf:"varint,53,opt,name=was_in_snapshot,json=wasInSnapshot,proto3" json:"was_in_snapshot,omitempty"`
 	// The session that saved it for a snapshot.
 	SessionId uint64 `protobuf:"fixed64,54,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// No sweep releases it before this time, which follows the end of a hold by the retention period.
+	KeepUntilNs int64 `protobuf:"varint,55,opt,name=keep_until_ns,json=keepUntilNs,proto3" json:"keep_until_ns,omitempty"`
 	// Its content is the blob of its hash, and it has no extents.
 	IsBlob        bool `protobuf:"varint,130,opt,name=is_blob,json=isBlob,proto3" json:"is_blob,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1319,6 +1321,13 @@ func (x *DurableCopy) GetWasInSnapshot() bool {
 func (x *DurableCopy) GetSessionId() uint64 {
 	if x != nil {
 		return x.SessionId
+	}
+	return 0
+}
+
+func (x *DurableCopy) GetKeepUntilNs() int64 {
+	if x != nil {
+		return x.KeepUntilNs
 	}
 	return 0
 }
@@ -1506,7 +1515,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x06key_id\x18\x03 \x01(\x04R\x05keyId\x12*\n" +
 	"\x11masked_record_key\x18\x04 \x01(\fR\x0fmaskedRecordKey\x12.\n" +
 	"\x06ranges\x18\x05 \x03(\v2\x16.fedstore.v1.BlobRangeR\x06ranges\x12&\n" +
-	"\x0fhas_more_ranges\x18\x06 \x01(\bR\rhasMoreRanges\"\xd9\x03\n" +
+	"\x0fhas_more_ranges\x18\x06 \x01(\bR\rhasMoreRanges\"\xfd\x03\n" +
 	"\vDurableCopy\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12-\n" +
 	"\aextents\x18\x02 \x03(\v2\x13.fedstore.v1.ExtentR\aextents\x12!\n" +
@@ -1520,7 +1529,8 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\bstage_id\x184 \x01(\x04R\astageId\x12&\n" +
 	"\x0fwas_in_snapshot\x185 \x01(\bR\rwasInSnapshot\x12\x1d\n" +
 	"\n" +
-	"session_id\x186 \x01(\x06R\tsessionId\x12\x18\n" +
+	"session_id\x186 \x01(\x06R\tsessionId\x12\"\n" +
+	"\rkeep_until_ns\x187 \x01(\x03R\vkeepUntilNs\x12\x18\n" +
 	"\ais_blob\x18\x82\x01 \x01(\bR\x06isBlob\"\xc7\x01\n" +
 	"\x14GroupAcknowledgement\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +

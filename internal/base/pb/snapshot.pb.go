@@ -1264,7 +1264,11 @@ type StageScanRequest struct {
 	IndexPosition *Position `protobuf:"bytes,6,opt,name=index_position,json=indexPosition,proto3" json:"index_position,omitempty"`
 	RetainUntilNs int64     `protobuf:"varint,7,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	// Lists the unsaved files of an interrupted call again.
-	IsRetry       bool `protobuf:"varint,8,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	IsRetry bool `protobuf:"varint,8,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	// Stages nothing, and lists differing_paths instead of unsaved_files. The index may change meanwhile.
+	IsPreview bool `protobuf:"varint,9,opt,name=is_preview,json=isPreview,proto3" json:"is_preview,omitempty"`
+	// If set, only these paths within the one element of paths can differ.
+	Candidates    *PathList `protobuf:"bytes,10,opt,name=candidates,proto3" json:"candidates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1355,6 +1359,65 @@ func (x *StageScanRequest) GetIsRetry() bool {
 	return false
 }
 
+func (x *StageScanRequest) GetIsPreview() bool {
+	if x != nil {
+		return x.IsPreview
+	}
+	return false
+}
+
+func (x *StageScanRequest) GetCandidates() *PathList {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
+type PathList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ascending order.
+	Paths         [][]byte `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathList) Reset() {
+	*x = PathList{}
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathList) ProtoMessage() {}
+
+func (x *PathList) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathList.ProtoReflect.Descriptor instead.
+func (*PathList) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PathList) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
 type StageScanProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Versions that the agent must save, also if the stage has been aborted.
@@ -1362,14 +1425,15 @@ type StageScanProgress struct {
 	// The paths compared so far.
 	PathCount uint64 `protobuf:"varint,2,opt,name=path_count,json=pathCount,proto3" json:"path_count,omitempty"`
 	// A copy that the tree needs and that cannot be read now.
-	OfflinePath   []byte `protobuf:"bytes,3,opt,name=offline_path,json=offlinePath,proto3" json:"offline_path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OfflinePath    []byte   `protobuf:"bytes,3,opt,name=offline_path,json=offlinePath,proto3" json:"offline_path,omitempty"`
+	DifferingPaths [][]byte `protobuf:"bytes,4,rep,name=differing_paths,json=differingPaths,proto3" json:"differing_paths,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StageScanProgress) Reset() {
 	*x = StageScanProgress{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[16]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1445,7 @@ func (x *StageScanProgress) String() string {
 func (*StageScanProgress) ProtoMessage() {}
 
 func (x *StageScanProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[16]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1458,7 @@ func (x *StageScanProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageScanProgress.ProtoReflect.Descriptor instead.
 func (*StageScanProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StageScanProgress) GetUnsavedFiles() []*FileVersion {
@@ -1418,6 +1482,13 @@ func (x *StageScanProgress) GetOfflinePath() []byte {
 	return nil
 }
 
+func (x *StageScanProgress) GetDifferingPaths() [][]byte {
+	if x != nil {
+		return x.DifferingPaths
+	}
+	return nil
+}
+
 type CommitSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -1428,7 +1499,7 @@ type CommitSnapshotRequest struct {
 
 func (x *CommitSnapshotRequest) Reset() {
 	*x = CommitSnapshotRequest{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[17]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1511,7 @@ func (x *CommitSnapshotRequest) String() string {
 func (*CommitSnapshotRequest) ProtoMessage() {}
 
 func (x *CommitSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[17]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1524,7 @@ func (x *CommitSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CommitSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommitSnapshotRequest) GetCollectionId() uint64 {
@@ -1484,7 +1555,7 @@ type CommitSnapshotProgress struct {
 
 func (x *CommitSnapshotProgress) Reset() {
 	*x = CommitSnapshotProgress{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[18]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1567,7 @@ func (x *CommitSnapshotProgress) String() string {
 func (*CommitSnapshotProgress) ProtoMessage() {}
 
 func (x *CommitSnapshotProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[18]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1580,7 @@ func (x *CommitSnapshotProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitSnapshotProgress.ProtoReflect.Descriptor instead.
 func (*CommitSnapshotProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommitSnapshotProgress) GetSnapshot() *Snapshot {
@@ -1549,7 +1620,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[19]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1632,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[19]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1645,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListSnapshotsRequest) GetCollection() string {
@@ -1595,7 +1666,7 @@ type PruneSnapshotsRequest struct {
 
 func (x *PruneSnapshotsRequest) Reset() {
 	*x = PruneSnapshotsRequest{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[20]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1678,7 @@ func (x *PruneSnapshotsRequest) String() string {
 func (*PruneSnapshotsRequest) ProtoMessage() {}
 
 func (x *PruneSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[20]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1691,7 @@ func (x *PruneSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*PruneSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PruneSnapshotsRequest) GetCollection() string {
@@ -1653,7 +1724,7 @@ type SnapshotPage struct {
 
 func (x *SnapshotPage) Reset() {
 	*x = SnapshotPage{}
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[21]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1736,7 @@ func (x *SnapshotPage) String() string {
 func (*SnapshotPage) ProtoMessage() {}
 
 func (x *SnapshotPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_snapshot_proto_msgTypes[21]
+	mi := &file_fedstore_v1_snapshot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1749,7 @@ func (x *SnapshotPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPage.ProtoReflect.Descriptor instead.
 func (*SnapshotPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_snapshot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotPage) GetSnapshots() []*Snapshot {
@@ -1788,7 +1859,7 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"is_aborted\x18\x02 \x01(\bR\tisAborted\x12'\n" +
 	"\x0fpending_indexes\x18\x03 \x03(\rR\x0ependingIndexes\x123\n" +
 	"\tsnapshots\x18\x04 \x03(\v2\x15.fedstore.v1.SnapshotR\tsnapshots\x12\x17\n" +
-	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\"\xb1\x02\n" +
+	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\"\x87\x03\n" +
 	"\x10StageScanRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\x04R\astageId\x12\x14\n" +
@@ -1797,12 +1868,21 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\romitted_paths\x18\x05 \x03(\fR\fomittedPaths\x12<\n" +
 	"\x0eindex_position\x18\x06 \x01(\v2\x15.fedstore.v1.PositionR\rindexPosition\x12&\n" +
 	"\x0fretain_until_ns\x18\a \x01(\x03R\rretainUntilNs\x12\x19\n" +
-	"\bis_retry\x18\b \x01(\bR\aisRetry\"\x94\x01\n" +
+	"\bis_retry\x18\b \x01(\bR\aisRetry\x12\x1d\n" +
+	"\n" +
+	"is_preview\x18\t \x01(\bR\tisPreview\x125\n" +
+	"\n" +
+	"candidates\x18\n" +
+	" \x01(\v2\x15.fedstore.v1.PathListR\n" +
+	"candidates\" \n" +
+	"\bPathList\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\fR\x05paths\"\xbd\x01\n" +
 	"\x11StageScanProgress\x12=\n" +
 	"\runsaved_files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\funsavedFiles\x12\x1d\n" +
 	"\n" +
 	"path_count\x18\x02 \x01(\x04R\tpathCount\x12!\n" +
-	"\foffline_path\x18\x03 \x01(\fR\vofflinePath\"W\n" +
+	"\foffline_path\x18\x03 \x01(\fR\vofflinePath\x12'\n" +
+	"\x0fdiffering_paths\x18\x04 \x03(\fR\x0edifferingPaths\"W\n" +
 	"\x15CommitSnapshotRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\x04R\astageId\"\xc2\x01\n" +
@@ -1849,7 +1929,7 @@ func file_fedstore_v1_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_fedstore_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_fedstore_v1_snapshot_proto_goTypes = []any{
 	(SessionPurpose)(0),            // 0: fedstore.v1.SessionPurpose
 	(*TreeCounts)(nil),             // 1: fedstore.v1.TreeCounts
@@ -1868,15 +1948,16 @@ var file_fedstore_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotCommand)(nil),        // 14: fedstore.v1.SnapshotCommand
 	(*SnapshotResult)(nil),         // 15: fedstore.v1.SnapshotResult
 	(*StageScanRequest)(nil),       // 16: fedstore.v1.StageScanRequest
-	(*StageScanProgress)(nil),      // 17: fedstore.v1.StageScanProgress
-	(*CommitSnapshotRequest)(nil),  // 18: fedstore.v1.CommitSnapshotRequest
-	(*CommitSnapshotProgress)(nil), // 19: fedstore.v1.CommitSnapshotProgress
-	(*ListSnapshotsRequest)(nil),   // 20: fedstore.v1.ListSnapshotsRequest
-	(*PruneSnapshotsRequest)(nil),  // 21: fedstore.v1.PruneSnapshotsRequest
-	(*SnapshotPage)(nil),           // 22: fedstore.v1.SnapshotPage
-	(*Empty)(nil),                  // 23: fedstore.v1.Empty
-	(*Position)(nil),               // 24: fedstore.v1.Position
-	(*FileVersion)(nil),            // 25: fedstore.v1.FileVersion
+	(*PathList)(nil),               // 17: fedstore.v1.PathList
+	(*StageScanProgress)(nil),      // 18: fedstore.v1.StageScanProgress
+	(*CommitSnapshotRequest)(nil),  // 19: fedstore.v1.CommitSnapshotRequest
+	(*CommitSnapshotProgress)(nil), // 20: fedstore.v1.CommitSnapshotProgress
+	(*ListSnapshotsRequest)(nil),   // 21: fedstore.v1.ListSnapshotsRequest
+	(*PruneSnapshotsRequest)(nil),  // 22: fedstore.v1.PruneSnapshotsRequest
+	(*SnapshotPage)(nil),           // 23: fedstore.v1.SnapshotPage
+	(*Empty)(nil),                  // 24: fedstore.v1.Empty
+	(*Position)(nil),               // 25: fedstore.v1.Position
+	(*FileVersion)(nil),            // 26: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: fedstore.v1.Snapshot.counts:type_name -> fedstore.v1.TreeCounts
@@ -1886,33 +1967,34 @@ var file_fedstore_v1_snapshot_proto_depIdxs = []int32{
 	6,  // 4: fedstore.v1.SnapshotCommand.open_stage:type_name -> fedstore.v1.OpenStageRequest
 	8,  // 5: fedstore.v1.SnapshotCommand.stage_entries:type_name -> fedstore.v1.StageEntriesCommand
 	10, // 6: fedstore.v1.SnapshotCommand.prune_snapshots:type_name -> fedstore.v1.PruneSnapshotsCommand
-	23, // 7: fedstore.v1.SnapshotCommand.begin_sweep:type_name -> fedstore.v1.Empty
+	24, // 7: fedstore.v1.SnapshotCommand.begin_sweep:type_name -> fedstore.v1.Empty
 	11, // 8: fedstore.v1.SnapshotCommand.sweep_paths:type_name -> fedstore.v1.SweepPathsCommand
 	13, // 9: fedstore.v1.SnapshotCommand.finish_sweep:type_name -> fedstore.v1.FinishSweepCommand
 	12, // 10: fedstore.v1.SnapshotCommand.sweep_blobs:type_name -> fedstore.v1.SweepBlobsCommand
 	7,  // 11: fedstore.v1.SnapshotResult.opened:type_name -> fedstore.v1.OpenStageResponse
 	2,  // 12: fedstore.v1.SnapshotResult.snapshots:type_name -> fedstore.v1.Snapshot
-	24, // 13: fedstore.v1.StageScanRequest.index_position:type_name -> fedstore.v1.Position
-	25, // 14: fedstore.v1.StageScanProgress.unsaved_files:type_name -> fedstore.v1.FileVersion
-	2,  // 15: fedstore.v1.CommitSnapshotProgress.snapshot:type_name -> fedstore.v1.Snapshot
-	24, // 16: fedstore.v1.CommitSnapshotProgress.position:type_name -> fedstore.v1.Position
-	9,  // 17: fedstore.v1.PruneSnapshotsRequest.rules:type_name -> fedstore.v1.PruneRules
-	2,  // 18: fedstore.v1.SnapshotPage.snapshots:type_name -> fedstore.v1.Snapshot
-	6,  // 19: fedstore.v1.Snapshots.OpenStage:input_type -> fedstore.v1.OpenStageRequest
-	16, // 20: fedstore.v1.Snapshots.StageScan:input_type -> fedstore.v1.StageScanRequest
-	18, // 21: fedstore.v1.Snapshots.CommitSnapshot:input_type -> fedstore.v1.CommitSnapshotRequest
-	20, // 22: fedstore.v1.Snapshots.ListSnapshots:input_type -> fedstore.v1.ListSnapshotsRequest
-	21, // 23: fedstore.v1.Snapshots.PruneSnapshots:input_type -> fedstore.v1.PruneSnapshotsRequest
-	7,  // 24: fedstore.v1.Snapshots.OpenStage:output_type -> fedstore.v1.OpenStageResponse
-	17, // 25: fedstore.v1.Snapshots.StageScan:output_type -> fedstore.v1.StageScanProgress
-	19, // 26: fedstore.v1.Snapshots.CommitSnapshot:output_type -> fedstore.v1.CommitSnapshotProgress
-	22, // 27: fedstore.v1.Snapshots.ListSnapshots:output_type -> fedstore.v1.SnapshotPage
-	22, // 28: fedstore.v1.Snapshots.PruneSnapshots:output_type -> fedstore.v1.SnapshotPage
-	24, // [24:29] is the sub-list for method output_type
-	19, // [19:24] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	25, // 13: fedstore.v1.StageScanRequest.index_position:type_name -> fedstore.v1.Position
+	17, // 14: fedstore.v1.StageScanRequest.candidates:type_name -> fedstore.v1.PathList
+	26, // 15: fedstore.v1.StageScanProgress.unsaved_files:type_name -> fedstore.v1.FileVersion
+	2,  // 16: fedstore.v1.CommitSnapshotProgress.snapshot:type_name -> fedstore.v1.Snapshot
+	25, // 17: fedstore.v1.CommitSnapshotProgress.position:type_name -> fedstore.v1.Position
+	9,  // 18: fedstore.v1.PruneSnapshotsRequest.rules:type_name -> fedstore.v1.PruneRules
+	2,  // 19: fedstore.v1.SnapshotPage.snapshots:type_name -> fedstore.v1.Snapshot
+	6,  // 20: fedstore.v1.Snapshots.OpenStage:input_type -> fedstore.v1.OpenStageRequest
+	16, // 21: fedstore.v1.Snapshots.StageScan:input_type -> fedstore.v1.StageScanRequest
+	19, // 22: fedstore.v1.Snapshots.CommitSnapshot:input_type -> fedstore.v1.CommitSnapshotRequest
+	21, // 23: fedstore.v1.Snapshots.ListSnapshots:input_type -> fedstore.v1.ListSnapshotsRequest
+	22, // 24: fedstore.v1.Snapshots.PruneSnapshots:input_type -> fedstore.v1.PruneSnapshotsRequest
+	7,  // 25: fedstore.v1.Snapshots.OpenStage:output_type -> fedstore.v1.OpenStageResponse
+	18, // 26: fedstore.v1.Snapshots.StageScan:output_type -> fedstore.v1.StageScanProgress
+	20, // 27: fedstore.v1.Snapshots.CommitSnapshot:output_type -> fedstore.v1.CommitSnapshotProgress
+	23, // 28: fedstore.v1.Snapshots.ListSnapshots:output_type -> fedstore.v1.SnapshotPage
+	23, // 29: fedstore.v1.Snapshots.PruneSnapshots:output_type -> fedstore.v1.SnapshotPage
+	25, // [25:30] is the sub-list for method output_type
+	20, // [20:25] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_snapshot_proto_init() }
@@ -1937,7 +2019,7 @@ func file_fedstore_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_snapshot_proto_rawDesc), len(file_fedstore_v1_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

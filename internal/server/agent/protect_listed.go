@@ -18,7 +18,7 @@ func (j *protectJob) saveWithoutSnapshot(ctx context.Context, target *protectTar
 	for range maxUpdateAttemptCount {
 		paths := [][]byte{target.path}
 		var confirmScan func(context.Context) error
-		confirmScan, err = j.scanTarget(ctx, target, func(scanned *pb.StageScanRequest) error {
+		confirmScan, err = j.scanTarget(ctx, target, nil, func(scanned *pb.StageScanRequest) error {
 			if !bytes.Equal(scanned.Paths[0], target.path) {
 				paths = append(paths, scanned.Paths...)
 			}

@@ -44,9 +44,9 @@ func (f *failedPaths) addPath(path string) {
 
 // scanTarget makes the index current for target and for what its symbolic links need. It passes the
 // scanned paths to visit in batches, and nothing changes the index until the last call has returned. A
-// nil result of confirmScan proves that no other process did either.
+// nil result of confirmScan proves that no other process did either. compare may be nil.
 func (j *protectJob) scanTarget(
-	ctx context.Context, target *protectTarget, visit func(*pb.StageScanRequest) error,
+	ctx context.Context, target *protectTarget, compare previewFunc, visit func(*pb.StageScanRequest) error,
 ) (confirmScan func(context.Context) error, _ error) {
 	name := target.collection.Name
 	u := j.getUpdater(name)
@@ -62,7 +62,8 @@ func (j *protectJob) scanTarget(
 			return errcode.New(errcode.NotFound, "collection %q is unpublished, so it has nothing to protect", name)
 		}
 		j.reporter.discardFindings()
-		if err := j.scanInEpoch(ctx, indexUpdate{epoch: current, collection: collection}, string(target.path), visit); err != nil {
+		update := indexUpdate{epoch: current, collection: collection}
+		if err := j.scanInEpoch(ctx, update, string(target.path), compare, visit); err != nil {
 			return err
 		}
 		// The core refuses this empty batch after a restore, an unpublish or another process's epoch.
@@ -79,7 +80,9 @@ func (j *protectJob) scanTarget(
 	return confirmScan, err
 }
 
-func (j *protectJob) scanInEpoch(ctx context.Context, update indexUpdate, path string, visit func(*pb.StageScanRequest) error) error {
+func (j *protectJob) scanInEpoch(
+	ctx context.Context, update indexUpdate, path string, compare previewFunc, visit func(*pb.StageScanRequest) error,
+) error {
 	u, failed := j.getUpdater(update.collection.Name), &failedPaths{}
 	reportFailure := func(path string, err error) {
 		failed.addPath(path)
@@ -90,6 +93,7 @@ func (j *protectJob) scanInEpoch(ctx context.Context, update indexUpdate, path s
 		j.queueChange(u.name, path, 0)
 	}}
 	update.job.ReportOmission = j.reporter.addOmission
+	var candidates *pb.PathList
 	visitPaths := func(paths []string) error {
 		if failed.byteCount > maxFailedPathBytes {
 			return errcode.New(errcode.Other, "the scan could not read over %d paths, so no snapshot is recorded", len(failed.paths))
@@ -97,6 +101,7 @@ func (j *protectJob) scanInEpoch(ctx context.Context, update indexUpdate, path s
 		position, err := update.epoch.session.Flush(ctx)
 		for len(paths) > 0 && err == nil {
 			request := &pb.StageScanRequest{CollectionId: update.collection.Id, FailedPaths: failed.paths, IndexPosition: position}
+			request.Candidates, candidates = candidates, nil
 			for byteCount := 0; len(paths) > 0 && byteCount < maxScannedPathBytes; paths = paths[1:] {
 				request.Paths, byteCount = append(request.Paths, []byte(paths[0])), byteCount+len(paths[0])
 			}
@@ -109,13 +114,26 @@ func (j *protectJob) scanInEpoch(ctx context.Context, update indexUpdate, path s
 		update.targets[string(ancestor)] = 0
 	}
 	update.targets[path] = scan.ScopeSubtree
+	position, err := update.epoch.session.Flush(ctx)
+	if err != nil {
+		return err
+	}
+	var preview *scanPreview
+	if compare != nil {
+		preview = startPreview(ctx, compare, position, update.job.Counts)
+		defer preview.cancel()
+		update.observeChanges = preview.addChanges
+	}
 	if _, err := u.updateIndex(ctx, update); err != nil {
 		return err
+	}
+	if update.observeChanges = nil; preview != nil && len(failed.paths) == 0 {
+		candidates = preview.getCandidates()
 	}
 	if err := visitPaths([]string{path}); err != nil {
 		return err
 	}
 	update.targets = map[string]scan.Scope{path: scan.ScopeSubtree}
-	_, err := u.scanLinkTargets(ctx, update, visitPaths, j.reporter.addLinkWarning)
+	_, err = u.scanLinkTargets(ctx, update, visitPaths, j.reporter.addLinkWarning)
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -101,13 +102,25 @@ func (w *snapshotWriter) writeStage(ctx context.Context, stage *pb.OpenStageResp
 	uploads.Go(func() error {
 		return w.saveFiles(ctx, w.target, w.regions, pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, unsaved.listFiles)
 	})
-	var offlinePath []byte
-	confirmScan, scanErr := w.scanTarget(uploadContext, w.target, func(request *pb.StageScanRequest) error {
+	var offlinePath atomic.Pointer[[]byte]
+	checkProgress := func(progress *pb.StageScanProgress) {
+		if progress.OfflinePath != nil {
+			offlinePath.Store(&progress.OfflinePath)
+		}
+	}
+	compare := func(ctx context.Context, position *pb.Position, visit func([][]byte) error) error {
+		return w.callStageScan(ctx, &pb.StageScanRequest{
+			CollectionId: w.target.collection.Id, StageId: stage.StageId, Paths: [][]byte{w.target.path}, IsPreview: true,
+			OmittedPaths: stage.ReleasedPaths, RetainUntilNs: w.request.RetainUntilNs, IndexPosition: position,
+		}, func() {}, func(progress *pb.StageScanProgress) error {
+			checkProgress(progress)
+			return visit(progress.DifferingPaths)
+		})
+	}
+	confirmScan, scanErr := w.scanTarget(uploadContext, w.target, compare, func(request *pb.StageScanRequest) error {
 		request.StageId, request.OmittedPaths, request.RetainUntilNs = stage.StageId, stage.ReleasedPaths, w.request.RetainUntilNs
 		return w.stageScan(ctx, request, func(progress *pb.StageScanProgress) error {
-			if progress.OfflinePath != nil {
-				offlinePath = progress.OfflinePath
-			}
+			checkProgress(progress)
 			return unsaved.addFiles(progress.UnsavedFiles)
 		})
 	})
@@ -118,8 +131,8 @@ func (w *snapshotWriter) writeStage(ctx context.Context, stage *pb.OpenStageResp
 	if err := confirmScan(ctx); err != nil {
 		return err
 	}
-	if offlinePath != nil {
-		return newOfflineError(offlinePath)
+	if path := offlinePath.Load(); path != nil {
+		return newOfflineError(*path)
 	}
 	for _, path := range stage.ReleasedPaths {
 		if w.isScanned(path) {
@@ -150,16 +163,12 @@ func (w *snapshotWriter) stageScan(ctx context.Context, request *pb.StageScanReq
 	var pathCount uint64
 	// The files up to listedPath have been listed by an earlier call.
 	var listedPath, lastPath []byte
-	callCount := 0
-	open := func(ctx context.Context) (pb.Snapshots_StageScanClient, error) {
-		if callCount++; isTarget {
+	beginCall := func() {
+		if isTarget {
 			listedPath = lastPath
 		}
-		request.IsRetry = callCount > 1
-		return pb.NewSnapshotsClient(w.runtime.Core.WithLane(bulkLane)).StageScan(ctx, request)
 	}
-	err := watchdog.ReadStream(ctx, stageTimeout, open, func(progress *pb.StageScanProgress) error {
-		w.getUpdater(w.target.collection.Name).workCount.Add(1)
+	err := w.callStageScan(ctx, request, beginCall, func(progress *pb.StageScanProgress) error {
 		pathCount = max(pathCount, progress.PathCount)
 		progress.UnsavedFiles = slices.DeleteFunc(progress.UnsavedFiles, func(file *pb.FileVersion) bool {
 			if bytes.Compare(file.Path, lastPath) > 0 {
@@ -169,10 +178,26 @@ func (w *snapshotWriter) stageScan(ctx context.Context, request *pb.StageScanReq
 		})
 		return visit(progress)
 	})
-	if err == nil && isTarget && pathCount == 0 && len(w.target.path) > 0 {
+	if err == nil && isTarget && pathCount == 0 && request.Candidates == nil && len(w.target.path) > 0 {
 		return errcode.New(errcode.NotFound, "%q does not exist, or is excluded", w.request.Name+":"+string(w.target.path))
 	}
 	return err
+}
+
+// callStageScan repeats the call, after beginCall, while cores fail.
+func (w *snapshotWriter) callStageScan(
+	ctx context.Context, request *pb.StageScanRequest, beginCall func(), visit func(*pb.StageScanProgress) error,
+) error {
+	callCount := 0
+	open := func(ctx context.Context) (pb.Snapshots_StageScanClient, error) {
+		beginCall()
+		request.IsRetry, callCount = callCount > 0, callCount+1
+		return pb.NewSnapshotsClient(w.runtime.Core.WithLane(bulkLane)).StageScan(ctx, request)
+	}
+	return watchdog.ReadStream(ctx, stageTimeout, open, func(progress *pb.StageScanProgress) error {
+		w.getUpdater(w.target.collection.Name).workCount.Add(1)
+		return visit(progress)
+	})
 }
 
 // narrowLinkTargets gives the requested region, if there is one, to the targets of links.

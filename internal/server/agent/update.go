@@ -57,6 +57,8 @@ type indexUpdate struct {
 	// confirmsEpoch sends a batch even if nothing changed, to prove that no other process has written
 	// the index.
 	confirmsEpoch bool
+	// observeChanges, if set, is called concurrently with what goes to the index.
+	observeChanges func([]statcache.Change)
 	// job needs only its options, Counts and report functions.
 	job     scan.Job
 	targets map[string]scan.Scope
@@ -147,7 +149,12 @@ func (u *updater) updateIndex(ctx context.Context, update indexUpdate) (*pb.Posi
 	}
 	session := update.epoch.session
 	batches := &batcher{updater: u, session: session, collectionID: update.collection.Id}
-	job.Submit = batches.submitChanges
+	job.Submit = func(ctx context.Context, changes []statcache.Change) error {
+		if update.observeChanges != nil {
+			update.observeChanges(changes)
+		}
+		return batches.submitChanges(ctx, changes)
+	}
 	if update.confirmsEpoch {
 		if err := batches.sendBatch(ctx); err != nil {
 			return nil, err

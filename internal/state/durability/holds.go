@@ -1,6 +1,7 @@
 package durability
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -190,7 +191,12 @@ func (t *transaction) removeHolds(set *pb.HoldSet, removal *pb.HoldRemoval) erro
 		return err
 	}
 	for _, file := range removal.Files {
-		if err := t.deleteKey(encodeHoldKey(set.ProjectId, file.CollectionId, file.Path, file.Hash)); err != nil {
+		durableCopy, err := GetCopy(t.tx, file.CollectionId, file.Path, file.Hash)
+		if durableCopy.GetIsAfterBase() {
+			durableCopy.KeepUntilNs = t.getDeletionTime(removal.RetentionPeriodNs)
+			err = t.saveCopy(durableCopy)
+		}
+		if err := cmp.Or(err, t.deleteKey(encodeHoldKey(set.ProjectId, file.CollectionId, file.Path, file.Hash))); err != nil {
 			return err
 		}
 	}

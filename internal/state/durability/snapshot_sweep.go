@@ -175,7 +175,7 @@ func (s *Sweeper) sweepEntries(path []byte, hasBase bool) (deletedStageIDs []uin
 
 // isKeptWithoutEntry reports whether a hold, a retention or a session refers to durableCopy.
 func (s *Sweeper) isKeptWithoutEntry(durableCopy *pb.DurableCopy) (bool, error) {
-	keepUntilNanos := durableCopy.RetainUntilNs
+	keepUntilNanos := max(durableCopy.RetainUntilNs, durableCopy.KeepUntilNs)
 	if !IsReferenced(s.State, durableCopy) {
 		endNanos, err := getSessionEnd(s.reader, durableCopy.SessionId)
 		if err != nil {

@@ -333,6 +333,39 @@ func TestInterruptedProtectResumesForSevenDays(t *testing.T) {
 	require.Nil(t, m.getCopy("a", 1))
 }
 
+func TestCopyOutlivesItsLastHoldByTheRetentionPeriod(t *testing.T) {
+	m := newSnapshotModel(t, 1)
+	changeHolds := func(command *pb.HoldCommand) {
+		command.ProjectId = 2
+		_, err := m.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ChangeHolds{ChangeHolds: command}})
+		require.NoError(t, err)
+	}
+	waitForSweeps := func(delay time.Duration) {
+		for m.nowNanos += int64(delay); m.runMaintenance(); {
+		}
+	}
+	for _, tree := range []modelTree{{"a": 1}, {}} {
+		p := m.beginProtect(tree)
+		for _, path := range p.unsaved {
+			m.saveFile(p, path)
+		}
+		m.stageEntry(p, "a")
+		require.True(t, m.commitProtect(p))
+	}
+	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_OpenAttempt{OpenAttempt: "paper"}})
+	attemptID, files := m.logIndex, []*pb.FileVersion{newModelFile("a", 1)}
+	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_AddHolds{AddHolds: &pb.HoldAddition{AttemptId: attemptID, Files: files}}})
+	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_CloseAttempt{CloseAttempt: &pb.HoldAttemptEnd{AttemptId: attemptID}}})
+	m.pruneSnapshots(1)
+	waitForSweeps(2 * modelRetention)
+	removal := &pb.HoldRemoval{Generation: attemptID, Files: files, RetentionPeriodNs: int64(modelRetention)}
+	changeHolds(&pb.HoldCommand{Command: &pb.HoldCommand_RemoveHolds{RemoveHolds: removal}})
+	waitForSweeps(modelRetention / 2)
+	require.NotNil(t, m.getCopy("a", 1))
+	waitForSweeps(modelRetention)
+	require.Nil(t, m.getCopy("a", 1))
+}
+
 func TestUnprotectAndProtectAreOrdered(t *testing.T) {
 	m := newSnapshotModel(t, 1)
 	first := m.beginProtect(modelTree{"a": 1, "b": 1})

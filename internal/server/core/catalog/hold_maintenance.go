@@ -126,6 +126,7 @@ func (r *request) endHolds(ctx context.Context, projectID uint64, selectors []*s
 	var batch holdBatch
 	commitBatch := func(holdVersion *uint64) error {
 		removal := &pb.HoldRemoval{Generation: set.Generation, Files: batch.takeFiles(), HoldVersion: holdVersion}
+		removal.RetentionPeriodNs = r.runtime.Trust.GetDirectory().GetRetentionPeriodNs()
 		command := &pb.HoldCommand{ProjectId: projectID, Command: &pb.HoldCommand_RemoveHolds{RemoveHolds: removal}}
 		_, err := r.proposeHolds(ctx, command)
 		return err

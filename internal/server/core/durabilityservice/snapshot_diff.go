@@ -51,7 +51,7 @@ type scanDiff struct {
 func (s *service) StageScan(request *pb.StageScanRequest, stream grpc.ServerStreamingServer[pb.StageScanProgress]) error {
 	ctx := stream.Context()
 	collection, err := s.requireAgentCollection(ctx, request.CollectionId)
-	for _, path := range slices.Concat(request.Paths, request.FailedPaths, request.OmittedPaths) {
+	for _, path := range slices.Concat(request.Paths, request.FailedPaths, request.OmittedPaths, request.Candidates.GetPaths()) {
 		err = cmp.Or(err, names.ValidatePrefix(path))
 	}
 	if err != nil {
@@ -141,7 +141,10 @@ func (d *scanDiff) stageScopes(ctx context.Context, scopes []*diffScope) error {
 		if err := errors.Join(err, page.entries.Close(), page.tree.Close()); err != nil {
 			return err
 		}
-		if err := d.sendProgress(page.progress, 0); err != nil {
+		if d.request.IsPreview {
+			err = page.convertToPreview()
+		}
+		if err := cmp.Or(err, d.sendProgress(page.progress, 0)); err != nil {
 			return err
 		}
 		if page.batch.Count > 0 && !d.isAborted.Load() {
@@ -210,10 +213,10 @@ type diffPage struct {
 	// savedFiles are the entries of batch that had a copy or a blob, by index, and linkedPaths the latter.
 	savedFiles  map[uint32]*pb.FileVersion
 	linkedPaths map[uint32][]byte
-	// visitedCount and unsavedPathBytes bound the page.
-	visitedCount, unsavedPathBytes int
-	path                           []byte
-	entry                          durability.TreeEntry
+	// visitedCount and pathBytes bound the page.
+	visitedCount, pathBytes int
+	path                    []byte
+	entry                   durability.TreeEntry
 }
 
 func (d *scanDiff) openPage() (_ *diffPage, err error) {
@@ -238,8 +241,21 @@ func (d *scanDiff) openPage() (_ *diffPage, err error) {
 	return p, nil
 }
 
+// convertToPreview replaces the batch with its paths.
+func (p *diffPage) convertToPreview() error {
+	packed := p.batch.Packed
+	p.batch, p.progress.UnsavedFiles = durability.EntryBatch{}, nil
+	return index.ScanChanges(packed, nil, func(path, _ []byte) error {
+		p.progress.DifferingPaths = append(p.progress.DifferingPaths, bytes.Clone(path))
+		return nil
+	})
+}
+
 // Seek implements names.PathCursor.
 func (p *diffPage) Seek(target []byte) ([]byte, bool) {
+	if p.request.Candidates != nil {
+		return seekSortedPaths(p.request.Candidates.Paths, target)
+	}
 	path, found := p.entries.Seek(target)
 	selectLeast := func(other []byte, hasOther bool) {
 		if hasOther && (!found || bytes.Compare(other, path) < 0) {
@@ -247,15 +263,25 @@ func (p *diffPage) Seek(target []byte) ([]byte, bool) {
 		}
 	}
 	selectLeast(p.tree.SeekPath(target, p.tree.State.HasBase))
-	if i, _ := slices.BinarySearchFunc(p.failedPaths, target, bytes.Compare); i < len(p.failedPaths) {
-		selectLeast(p.failedPaths[i], true)
-	}
+	selectLeast(seekSortedPaths(p.failedPaths, target))
 	p.path = append(p.path[:0], path...)
 	return p.path, found
 }
 
+func seekSortedPaths(paths [][]byte, target []byte) ([]byte, bool) {
+	if i, _ := slices.BinarySearchFunc(paths, target, bytes.Compare); i < len(paths) {
+		return paths[i], true
+	}
+	return nil, false
+}
+
+func (p *diffPage) addEntry(path []byte, entry durability.TreeEntry) {
+	p.batch.AddEntry(path, entry)
+	p.pathBytes += len(path)
+}
+
 func (p *diffPage) hasRoom(path []byte) bool {
-	return p.batch.CanAdd(path) && p.visitedCount < maxPagePathCount && p.unsavedPathBytes < index.MaxBatchPathBytes
+	return p.batch.CanAdd(path) && p.visitedCount < maxPagePathCount && p.pathBytes < index.MaxBatchPathBytes
 }
 
 // compareScope reports false if the page ended before the scope did.
@@ -314,7 +340,7 @@ func (p *diffPage) compareAncestor(path []byte) error {
 	previous, _, err := p.findPreviousEntry(path)
 	// Only a scan of a missing directory itself can tell that it is complete again.
 	if err == nil && !previous.IsMissing() && !bytes.Equal(previous, entry) {
-		p.batch.AddEntry(path, entry)
+		p.addEntry(path, entry)
 	}
 	return err
 }
@@ -336,7 +362,7 @@ func (p *diffPage) comparePath(path []byte) error {
 	}
 	p.progress.PathCount++
 	if packed == nil {
-		p.batch.AddEntry(path, nil)
+		p.addEntry(path, nil)
 		return nil
 	}
 	p.entry = durability.AppendTreeEntry(p.entry[:0], packed, isFailed)
@@ -349,7 +375,7 @@ func (p *diffPage) comparePath(path []byte) error {
 	}
 	needsClaim, err := p.checkCopy(path, isChanged)
 	if isChanged || needsClaim {
-		p.batch.AddEntry(path, p.entry)
+		p.addEntry(path, p.entry)
 	}
 	return err
 }
@@ -360,7 +386,7 @@ func (p *diffPage) omitContent(path []byte, previous durability.TreeEntry) error
 	if err != nil || bytes.Equal(previous, p.entry) {
 		return err
 	}
-	p.batch.AddEntry(path, durability.AppendTreeEntry(nil, p.entry.GetPackedVersion(), needsCopy || p.entry.IsMissing()))
+	p.addEntry(path, durability.AppendTreeEntry(nil, p.entry.GetPackedVersion(), needsCopy || p.entry.IsMissing()))
 	return nil
 }
 
@@ -387,7 +413,7 @@ func (p *diffPage) checkCopy(path []byte, isChanged bool) (needsClaim bool, _ er
 		return false, err
 	}
 	if durableCopy == nil || health == durability.CopyLost {
-		p.progress.UnsavedFiles, p.unsavedPathBytes = append(p.progress.UnsavedFiles, file), p.unsavedPathBytes+len(path)
+		p.progress.UnsavedFiles = append(p.progress.UnsavedFiles, file)
 		return true, nil
 	}
 	if health == durability.CopyOffline {
