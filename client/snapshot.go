@@ -2,13 +2,14 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"iter"
 	"math"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
@@ -68,7 +69,7 @@ func (c *Client) readSnapshots(
 		}
 		return nil
 	})
-	if err != nil && strings.Contains(err.Error(), "unknown service "+pb.Snapshots_ServiceDesc.ServiceName) {
+	if errcode.IsUnimplemented(err) {
 		err = fetch.ErrNoSnapshots
 	}
 	return snapshots, err
@@ -97,8 +98,9 @@ func (c *Client) PruneSnapshots(ctx context.Context, collection string, options 
 	rules := &pb.PruneRules{
 		KeepLastCount: options.KeepLastCount, KeepDailyCount: options.KeepDailyCount, KeepMonthlyCount: options.KeepMonthlyCount,
 	}
+	request := &pb.PruneSnapshotsRequest{Collection: collection, Rules: rules, DryRun: options.DryRun, RequestId: []byte(rand.Text())}
 	return c.readSnapshots(ctx, collection, func(ctx context.Context, core pb.SnapshotsClient) (pb.Snapshots_PruneSnapshotsClient, error) {
-		return core.PruneSnapshots(ctx, &pb.PruneSnapshotsRequest{Collection: collection, Rules: rules, DryRun: options.DryRun})
+		return core.PruneSnapshots(ctx, request)
 	})
 }
 

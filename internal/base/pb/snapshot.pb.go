@@ -1656,10 +1656,12 @@ func (x *ListSnapshotsRequest) GetCollection() string {
 }
 
 type PruneSnapshotsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Collection    string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
-	Rules         *PruneRules            `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
-	DryRun        bool                   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	Rules      *PruneRules            `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
+	DryRun     bool                   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Random; equal in retries.
+	RequestId     []byte `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1713,6 +1715,13 @@ func (x *PruneSnapshotsRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *PruneSnapshotsRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
 }
 
 type SnapshotPage struct {
@@ -1895,13 +1904,15 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x14ListSnapshotsRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
-	"collection\"\x7f\n" +
+	"collection\"\x9e\x01\n" +
 	"\x15PruneSnapshotsRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12-\n" +
 	"\x05rules\x18\x02 \x01(\v2\x17.fedstore.v1.PruneRulesR\x05rules\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"C\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\fR\trequestId\"C\n" +
 	"\fSnapshotPage\x123\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x15.fedstore.v1.SnapshotR\tsnapshots*\x86\x01\n" +
 	"\x0eSessionPurpose\x12\x18\n" +

@@ -130,7 +130,7 @@ func (j *protectJob) scanInEpoch(
 	if update.observeChanges = nil; preview != nil && len(failed.paths) == 0 {
 		candidates = preview.getCandidates()
 	}
-	if err := visitPaths([]string{path}); err != nil {
+	if err := visitPaths([]string{path}); err != nil || update.job.Counts.LinkCount.Load() == 0 {
 		return err
 	}
 	update.targets = map[string]scan.Scope{path: scan.ScopeSubtree}

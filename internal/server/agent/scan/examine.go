@@ -139,6 +139,9 @@ func (e *examiner) addResult(path string, old, record *statcache.Record) {
 	if isCounted(record) {
 		e.fileCount++
 		e.totalBytes += record.Size
+		if record.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
+			e.Counts.LinkCount.Add(1)
+		}
 	}
 	if old == record {
 		return

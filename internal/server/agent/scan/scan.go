@@ -47,6 +47,8 @@ const (
 // Counts are the running totals of a scan. Directories are not counted as files or changes.
 type Counts struct {
 	FileCount, TotalBytes, ChangedCount, SkippedCount, HashedBytes atomic.Uint64
+	// LinkCount is the part of FileCount that is symbolic links.
+	LinkCount atomic.Uint64
 	// OmissionCounts is indexed like dataset.OmissionKinds.
 	OmissionCounts [dataset.OmissionCount]atomic.Uint64
 }

@@ -99,8 +99,13 @@ func registerService(runtime *node.Runtime, replica *consensus.Node, keyMonitor 
 
 // proposeCommand returns the result of command and its log index.
 func (s *service) proposeCommand(ctx context.Context, command *pb.DurabilityCommand) (*pb.DurabilityResult, uint64, error) {
+	return s.proposeRequest(ctx, nil, command)
+}
+
+// proposeRequest is proposeCommand, except that a repeated requestID gets the result of the first.
+func (s *service) proposeRequest(ctx context.Context, requestID []byte, command *pb.DurabilityCommand) (*pb.DurabilityResult, uint64, error) {
 	command.FormatVersion = durability.GetFormatVersion(s.replica.GetVersion(raftgroup.Durability))
-	outcome, err := s.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Message: command})
+	outcome, err := s.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Message: command, RequestID: requestID})
 	if err != nil {
 		return nil, 0, err
 	}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 
 	"google.golang.org/grpc"
@@ -239,8 +241,12 @@ func (s *service) PruneSnapshots(request *pb.PruneSnapshotsRequest, stream grpc.
 		return err
 	}
 	prune := &pb.PruneSnapshotsCommand{Rules: request.Rules, RetentionPeriodNs: s.trust.GetDirectory().GetRetentionPeriodNs()}
-	result, _, err := s.proposeSnapshotCommand(ctx, &pb.SnapshotCommand{
-		CollectionId: collection.Id, Command: &pb.SnapshotCommand_PruneSnapshots{PruneSnapshots: prune},
-	})
-	return sendSnapshots(stream, result.GetSnapshots(), err)
+	command := &pb.SnapshotCommand{CollectionId: collection.Id, Command: &pb.SnapshotCommand_PruneSnapshots{PruneSnapshots: prune}}
+	var requestID []byte
+	if len(request.RequestId) > 0 {
+		digest := sha256.Sum256(fmt.Appendf(nil, "prune %d %s", collection.Id, request.RequestId))
+		requestID = digest[:16]
+	}
+	result, _, err := s.proposeRequest(ctx, requestID, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_Snapshot{Snapshot: command}})
+	return sendSnapshots(stream, result.GetSnapshot().GetSnapshots(), err)
 }
