@@ -82,3 +82,6 @@ its mode, and its new entries are narrowed instead.
 With the filter only in the client, 50 of 100,000 files took 0.20 to 0.22 s against 0.07 to 0.09 s for a
 directory of 50. With the core seeking from one selected path to the next, six runs took 0.09 to 0.13 s against
 0.08 to 0.12 s.
+
+`--overwrite` first replaced a directory with all its contents where the source had a file. That let the owner of a
+project erase any directory of a reader's by naming a file after it. It now removes only directories without files.

@@ -291,6 +291,8 @@ func testTypeChanges(t *testing.T, s *session) {
 	s.WriteFiles(t, s.collection, map[string][]byte{"a/f": []byte("nested"), "b": []byte("file"), "link/f": nil})
 	s.runAsOwner("publish", s.directory, "--name", s.collection)
 	s.RequireExit(t, 1, s.owner, "fetch", s.collection+":", filepath.Join(output, s.collection))
+	s.RequireExit(t, 1, s.owner, "fetch", s.collection+":", filepath.Join(output, s.collection), "--overwrite")
+	require.NoError(t, os.RemoveAll(filepath.Join(output, s.collection, "b")))
 	s.runAsOwner("fetch", s.collection+":", filepath.Join(output, s.collection), "--overwrite")
 	s.requireFetched(output)
 }

@@ -131,7 +131,7 @@ func (f *File) renameToFinalName(parent *openDirectory, name string) error {
 	if err := parent.root.Rename(name, f.getName()); err == nil || !f.replacesDirectory {
 		return err
 	}
-	if err := parent.removeSubtree(f.path); err != nil {
+	if err := parent.removeEmptySubtree(f.path); err != nil {
 		return err
 	}
 	return parent.root.Rename(name, f.getName())

@@ -156,13 +156,24 @@ func (r *Root) removeOwnEntry(parent *openDirectory, entryPath string, reportKep
 	})
 }
 
-// removeSubtree removes the directory at entryPath with all its entries.
-func (d *openDirectory) removeSubtree(entryPath string) error {
+// removeEmptySubtree removes the directory at entryPath unless a file is beneath it. Such a file may be the
+// user's only copy, and the source, which may be another user's, must not be able to erase it.
+func (d *openDirectory) removeEmptySubtree(entryPath string) error {
+	keptPath := ""
 	_, err := d.removeEntry(entryPath, &removal{
-		isEntered: func(string) bool { return true },
-		// Another fetch may have replaced the directory already.
-		isRemoved: func(path string, info fs.FileInfo) bool { return path != entryPath || info.IsDir() },
+		isEntered: func(string) bool { return keptPath == "" },
+		isRemoved: func(path string, info fs.FileInfo) bool {
+			// Another fetch may have replaced the directory already.
+			if !info.IsDir() && path != entryPath {
+				keptPath = path
+			}
+			return info.IsDir() && keptPath == ""
+		},
 	})
+	if err == nil && keptPath != "" {
+		return errcode.New(errcode.Conflict, "a directory that holds %q is at this path of the output directory; "+
+			"move or remove it", keptPath)
+	}
 	return err
 }
 

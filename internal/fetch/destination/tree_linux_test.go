@@ -145,16 +145,20 @@ func TestExistingDirectoriesNeverWidenAccess(t *testing.T) {
 	require.Equal(t, fs.FileMode(0o640), getMode(t, directory, "f"))
 }
 
-func TestOverwriteReplacesASubtreeWithAFileAndBack(t *testing.T) {
+func TestOverwriteReplacesOnlyASubtreeWithoutFiles(t *testing.T) {
 	directory := t.TempDir()
 	subtree := []testEntry{newDirectoryEntry("x", 0o755), newDirectoryEntry("x/d", 0o555), newFileEntry("x/d/f", "1")}
-	for _, listing := range [][]testEntry{subtree, {newFileEntry("x", "2")}, subtree, {newFileEntry("x", "3")}} {
+	for _, listing := range [][]testEntry{subtree[:2], {newFileEntry("x", "2")}, subtree} {
 		_, err := fetchEntries(t, directory, Options{Overwrite: true}, listing...)
 		require.NoError(t, err)
 		for _, entry := range listing {
 			entry.requirePresent(t, directory)
 		}
 	}
+	_, err := fetchEntries(t, directory, Options{Overwrite: true}, newFileEntry("x", "3"))
+	require.ErrorContains(t, err, `holds "x/d/f"`)
+	subtree[2].requirePresent(t, directory)
+	require.NoError(t, os.Chmod(filepath.Join(directory, "x/d"), 0o755))
 }
 
 func TestStalePartialFilesAreRemoved(t *testing.T) {

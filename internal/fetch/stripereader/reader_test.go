@@ -290,7 +290,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		_, err := readRanges(New(), stripe, payload, ranges)
 		require.ErrorContains(t, err, "empty or outside")
 	}
-	stripe.Manifest.FormatVersion++
+	stripe.Manifest.FormatVersion = erasure.MaxStripeFormatVersion + 1
 	_, err := readRanges(New(), stripe, payload, []Range{{0, 1}})
 	require.ErrorContains(t, err, "version")
 }
