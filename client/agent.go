@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/fetch"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
@@ -88,7 +89,7 @@ func (a agentCall[Progress]) findBlockedRead(ctx context.Context, c *Client) err
 }
 
 func (a agentCall[Progress]) connectAgent(ctx context.Context, c *Client, failureCount int) (pb.AgentClient, error) {
-	target, err := getAgentTarget(ctx, c.profile, a.site, a.name, failureCount)
+	target, err := fetch.GetAgentTarget(ctx, c.profile.Trust, a.site, a.name, failureCount)
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/fetch"
-	"github.com/fedstore/fedstore/internal/network/keyclient"
 	"github.com/fedstore/fedstore/internal/network/profile"
 	"github.com/fedstore/fedstore/internal/network/statclient"
 )
@@ -75,8 +74,7 @@ func NewFromProfile(user *profile.Profile, options Options) *Client {
 		options.Timeout = DefaultTimeout
 	}
 	catalog := pb.NewCatalogClient(user.Core)
-	remote := &federation{Client: keyclient.New(user.Dialer, user.Trust), profile: user, catalog: catalog}
-	engine := fetch.NewEngine(remote, options.Timeout)
+	engine := fetch.NewEngine(fetch.NewRemote(user.Core, user.Dialer, user.Trust), options.Timeout)
 	if options.ReadAheadMemory != nil {
 		engine.SetReadAheadMemory(options.ReadAheadMemory)
 	}

@@ -158,12 +158,19 @@ func (t *stripeTask) newRequest(ranges []stripereader.Range, visit func(*striper
 	stripe := t.manifests[t.stripeID]
 	// A store authorizes the read through one file, which should be one that is still listed.
 	entitled := t.records[max(0, slices.IndexFunc(t.records, func(r *record) bool { return !r.file.isUnlisted }))].file.entry.GetFile()
+	request := t.newStripeRequest(t.query.GetName(), entitled, stripe)
+	request.Ranges, request.Visit = ranges, visit
+	request.ReportProgress, request.BypassesWindow = t.progress.ReportProgress, t.bypassesWindows
+	return request
+}
+
+// newStripeRequest returns a request, without ranges and visitor, that stores authorize through name and entitled.
+func (e *Engine) newStripeRequest(name string, entitled *pb.FileVersion, stripe *pb.Stripe) stripereader.Request {
 	return stripereader.Request{
-		Stripe: stripe, Ranges: ranges, Visit: visit, ReportProgress: t.progress.ReportProgress, IdleTimeout: t.getIdleTimeout(),
-		BypassesWindow: t.bypassesWindows,
+		Stripe: stripe, IdleTimeout: e.getIdleTimeout(),
 		Open: func(ctx context.Context, groupIndex int, ranges []*pb.ByteRange) (io.ReadCloser, error) {
-			return t.federation.OpenGroup(ctx, stripe.GetGroups()[groupIndex], &pb.ReadGroupRequest{
-				StripeId: t.stripeID, GroupIndex: uint32(groupIndex), Ranges: ranges, Name: t.query.GetName(), File: entitled,
+			return e.federation.OpenGroup(ctx, stripe.GetGroups()[groupIndex], &pb.ReadGroupRequest{
+				StripeId: stripe.GetId(), GroupIndex: uint32(groupIndex), Ranges: ranges, Name: name, File: entitled,
 			})
 		},
 	}

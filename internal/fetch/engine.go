@@ -38,6 +38,7 @@ type PageStream interface {
 // Federation is the set of calls that a fetch makes. Each is authorized by the node that serves it.
 type Federation interface {
 	ResolveFetch(ctx context.Context, request *pb.ResolveFetchRequest) (PageStream, error)
+	LocateRanges(ctx context.Context, request *pb.LocateRangesRequest) (*pb.LocateRangesResponse, error)
 	// GetName is linearizable.
 	GetName(ctx context.Context, name string) (*pb.NameInfo, error)
 	// OpenOrigin returns the response of the collection's agent. failureCount is the number of
@@ -48,7 +49,7 @@ type Federation interface {
 	OpenGroup(ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error)
 	GetPackSeeds(ctx context.Context, epoch *pb.KeyEpoch, name string, stripeIDs []uint64) (map[uint64]pack.Seed, error)
 	GetFileKeys(ctx context.Context, epoch *pb.KeyEpoch, name string, capsules []keyclient.FileCapsule) ([]keyclient.KeyResult, error)
-	GetAnnouncedFileKey(ctx context.Context, epoch *pb.KeyEpoch, name string, file *pb.FileVersion, extent *pb.Extent, capsule <-chan []byte) (keyclient.KeyResult, error)
+	GetAnnouncedFileKey(ctx context.Context, epoch *pb.KeyEpoch, name string, file keyclient.FileCapsule, capsule <-chan []byte) (keyclient.KeyResult, error)
 }
 
 // Source restricts where content is read.

@@ -195,6 +195,10 @@ func (f *fakeFederation) GetName(context.Context, string) (*pb.NameInfo, error) 
 	return &pb.NameInfo{Project: &pb.Project{Id: f.version.ProjectId, ItemVersion: f.version.ItemVersion}}, nil
 }
 
+func (*fakeFederation) LocateRanges(context.Context, *pb.LocateRangesRequest) (*pb.LocateRangesResponse, error) {
+	return nil, errRevoked
+}
+
 func (*fakeFederation) IsSiteDown(string) bool { return false }
 
 func (f *fakeFederation) OpenOrigin(ctx context.Context, collection *pb.Collection, _ int, request *pb.ReadOriginRequest) (io.ReadCloser, error) {
@@ -276,13 +280,13 @@ func (f *fakeFederation) GetFileKeys(_ context.Context, _ *pb.KeyEpoch, _ string
 	return results, nil
 }
 
-func (f *fakeFederation) GetAnnouncedFileKey(ctx context.Context, epoch *pb.KeyEpoch, name string, file *pb.FileVersion, extent *pb.Extent, capsule <-chan []byte) (keyclient.KeyResult, error) {
+func (f *fakeFederation) GetAnnouncedFileKey(ctx context.Context, epoch *pb.KeyEpoch, name string, file keyclient.FileCapsule, capsule <-chan []byte) (keyclient.KeyResult, error) {
 	err := f.beginCall("announcement", nil)
 	var results []keyclient.KeyResult
 	if err == nil {
 		select {
-		case received := <-capsule:
-			results, err = f.GetFileKeys(ctx, epoch, name, []keyclient.FileCapsule{{File: file, Extent: extent, Capsule: received}})
+		case file.Capsule = <-capsule:
+			results, err = f.GetFileKeys(ctx, epoch, name, []keyclient.FileCapsule{file})
 		case <-ctx.Done():
 			err = ctx.Err()
 		}

@@ -70,7 +70,7 @@ func (t *stripeTask) announceKeyRequest(ctx context.Context) {
 	}
 	capsule := make(chan []byte, 1)
 	getResult := sync.OnceValues(func() (keyclient.KeyResult, error) {
-		return t.federation.GetAnnouncedFileKey(ctx, epoch, name, only.file.entry.GetFile(), only.extent, capsule)
+		return t.federation.GetAnnouncedFileKey(ctx, epoch, name, keyclient.FileCapsule{File: only.file.entry.GetFile(), Extent: only.extent}, capsule)
 	})
 	t.announced.Store(&announcedKey{ctx: ctx, capsule: capsule, getResult: getResult})
 	go func() { _, _ = getResult() }()

@@ -1080,13 +1080,15 @@ func (x *StoredKeyShares) GetShares() []*StoredKeyShare {
 
 // FileCapsuleRequest is a file capsule with the fields of its label.
 type FileCapsuleRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
-	StripeId      uint64                 `protobuf:"varint,4,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
-	FirstBlock    uint64                 `protobuf:"varint,5,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
-	Capsule       []byte                 `protobuf:"bytes,6,opt,name=capsule,proto3" json:"capsule,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Path         []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Hash         []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	StripeId     uint64                 `protobuf:"varint,4,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
+	FirstBlock   uint64                 `protobuf:"varint,5,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
+	Capsule      []byte                 `protobuf:"bytes,6,opt,name=capsule,proto3" json:"capsule,omitempty"`
+	// Set for the capsule of a blob, whose record ID is stripe_id and this offset. path is then not in the label.
+	RecordOffset  *uint32 `protobuf:"varint,150,opt,name=record_offset,json=recordOffset,proto3,oneof" json:"record_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1161,6 +1163,13 @@ func (x *FileCapsuleRequest) GetCapsule() []byte {
 		return x.Capsule
 	}
 	return nil
+}
+
+func (x *FileCapsuleRequest) GetRecordOffset() uint32 {
+	if x != nil && x.RecordOffset != nil {
+		return *x.RecordOffset
+	}
+	return 0
 }
 
 // PartialsRequest has either files or stripe_ids.
@@ -1726,7 +1735,7 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\x06scalar\x18\x03 \x01(\fR\x06scalar\"m\n" +
 	"\x0fStoredKeyShares\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x123\n" +
-	"\x06shares\x18\x02 \x03(\v2\x1b.fedstore.v1.StoredKeyShareR\x06shares\"\xb9\x01\n" +
+	"\x06shares\x18\x02 \x03(\v2\x1b.fedstore.v1.StoredKeyShareR\x06shares\"\xf6\x01\n" +
 	"\x12FileCapsuleRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x12\n" +
@@ -1734,7 +1743,9 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\tstripe_id\x18\x04 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vfirst_block\x18\x05 \x01(\x04R\n" +
 	"firstBlock\x12\x18\n" +
-	"\acapsule\x18\x06 \x01(\fR\acapsule\"\xbe\x01\n" +
+	"\acapsule\x18\x06 \x01(\fR\acapsule\x12)\n" +
+	"\rrecord_offset\x18\x96\x01 \x01(\rH\x00R\frecordOffset\x88\x01\x01B\x10\n" +
+	"\x0e_record_offset\"\xbe\x01\n" +
 	"\x0fPartialsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x125\n" +
@@ -1885,6 +1896,7 @@ func file_fedstore_v1_keys_proto_init() {
 		(*KeyCommand_ReportMissingShare)(nil),
 		(*KeyCommand_Adopt)(nil),
 	}
+	file_fedstore_v1_keys_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -28,7 +28,8 @@ type ReadGroupRequest struct {
 	GroupIndex uint32                 `protobuf:"varint,2,opt,name=group_index,json=groupIndex,proto3" json:"group_index,omitempty"`
 	// Ascending and disjoint ranges of the group stream.
 	Ranges []*ByteRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	// The reader is entitled to file through name, and file has an extent in the stripe.
+	// The reader is entitled to file through name, and file has bytes in the stripe. The collection's agent
+	// reads any of its stripes with a file that has only collection_id.
 	Name string       `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	File *FileVersion `protobuf:"bytes,5,opt,name=file,proto3" json:"file,omitempty"`
 	// Set by a store instead of name and file: at this durability log index, it is the target of a

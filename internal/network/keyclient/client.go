@@ -15,6 +15,8 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/blob"
+	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/format/threshold"
 	"github.com/fedstore/fedstore/internal/network/identity"
@@ -46,10 +48,11 @@ func New(dialer *transport.Dialer, trust *identity.Trust) *Client {
 	return &Client{dialer: dialer, trust: trust}
 }
 
-// FileCapsule is the first pack.CapsuleSize bytes of the record of Extent.
+// FileCapsule is the first pack.CapsuleSize bytes of the record of Extent or, if Blob is set, of its root range.
 type FileCapsule struct {
 	File    *pb.FileVersion
 	Extent  *pb.Extent
+	Blob    *pb.Blob
 	Capsule []byte
 }
 
@@ -80,8 +83,8 @@ func (c *Client) GetFileKeys(ctx context.Context, epoch *pb.KeyEpoch, name strin
 
 // GetAnnouncedFileKey is GetFileKeys for one record whose capsule is still being read, and will be
 // received from capsule. The holders authorize the reader meanwhile, which saves a round trip.
-func (c *Client) GetAnnouncedFileKey(ctx context.Context, epoch *pb.KeyEpoch, name string, file *pb.FileVersion, extent *pb.Extent, capsule <-chan []byte) (KeyResult, error) {
-	announced := newFileItem(FileCapsule{File: file, Extent: extent})
+func (c *Client) GetAnnouncedFileKey(ctx context.Context, epoch *pb.KeyEpoch, name string, file FileCapsule, capsule <-chan []byte) (KeyResult, error) {
+	announced := newFileItem(file)
 	announced.pendingCapsule = capsule
 	if err := c.openItems(ctx, epoch, name, []*item{announced}, 1); err != nil {
 		return KeyResult{}, err
@@ -122,14 +125,32 @@ type item struct {
 }
 
 func newFileItem(capsule FileCapsule) *item {
-	return &item{label: pack.AppendFileLabel(nil, capsule.File, capsule.Extent), file: &pb.FileCapsuleRequest{
+	request := &pb.FileCapsuleRequest{
 		CollectionId: capsule.File.GetCollectionId(),
 		Path:         capsule.File.GetPath(),
 		Hash:         capsule.File.GetHash(),
 		StripeId:     capsule.Extent.GetStripeId(),
 		FirstBlock:   capsule.Extent.GetFirstBlock(),
 		Capsule:      capsule.Capsule,
-	}}
+	}
+	if capsule.Blob != nil {
+		recordID := blob.GetRootRecordID(capsule.Blob)
+		request.StripeId, request.RecordOffset = recordID.StripeID, &recordID.Offset
+	}
+	return &item{label: GetLabel(request), file: request}
+}
+
+// GetLabel returns the label that the capsule of request must have. It is nil for a blob with a malformed hash.
+func GetLabel(request *pb.FileCapsuleRequest) []byte {
+	if request.RecordOffset == nil {
+		file := &pb.FileVersion{CollectionId: request.CollectionId, Path: request.Path, Hash: request.Hash}
+		return pack.AppendFileLabel(nil, file, &pb.Extent{StripeId: request.StripeId, FirstBlock: request.FirstBlock})
+	}
+	if len(request.Hash) != content.HashSize {
+		return nil
+	}
+	recordID := blob.Address{StripeID: request.StripeId, Offset: *request.RecordOffset}
+	return blob.AppendLabel(nil, request.CollectionId, content.Hash(request.Hash), recordID)
 }
 
 func (i *item) getKeyResult() KeyResult {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -124,18 +125,25 @@ type evaluation struct {
 	unconfirmedGroups []raftgroup.ID
 }
 
-func (r *request) evaluateRead(ctx context.Context, resolved *resolution, message *pb.AuthorizeRequest) (_ *evaluation, err error) {
-	e := &evaluation{
-		request: r, resolved: resolved, purpose: message.Purpose, cursors: map[uint64]hashCursor{},
-		subject:  principal.FromSubject(message.Subject),
+// newEvaluation returns an evaluation whose cursors the caller must close.
+func (r *request) newEvaluation(resolved *resolution, subject principal.Principal, purpose pb.ReadPurpose) *evaluation {
+	return &evaluation{
+		request: r, resolved: resolved, subject: subject, purpose: purpose, cursors: map[uint64]hashCursor{},
 		response: &pb.AuthorizeResponse{RefusedFiles: map[uint32]*pb.Failure{}},
-		record:   &pb.AuditRecord{Action: purposes[message.Purpose].action},
+		record:   &pb.AuditRecord{Action: purposes[purpose].action},
 	}
-	defer func() {
-		for _, cursor := range e.cursors {
-			err = errors.Join(err, cursor.Close())
-		}
-	}()
+}
+
+func (e *evaluation) closeCursors() (err error) {
+	for _, cursor := range e.cursors {
+		err = errors.Join(err, cursor.Close())
+	}
+	return err
+}
+
+func (r *request) evaluateRead(ctx context.Context, resolved *resolution, message *pb.AuthorizeRequest) (_ *evaluation, err error) {
+	e := r.newEvaluation(resolved, principal.FromSubject(message.Subject), message.Purpose)
+	defer func() { err = errors.Join(err, e.closeCursors()) }()
 	var collection *pb.Collection
 	for i, file := range message.Files {
 		if collection.GetId() != file.CollectionId {
@@ -238,19 +246,37 @@ func (e *evaluation) getCommittedStripe(stripeID uint64) (*pb.Stripe, error) {
 	return stripe, err
 }
 
-// checkExtent permits a stripe if it holds a part of file.
-func (e *evaluation) checkExtent(file *pb.FileVersion, stripeID uint64) (*pb.Failure, error) {
-	durableCopy, err := durability.GetCopy(e.replica.GetReader(raftgroup.Durability), file.CollectionId, file.Path, file.Hash)
+// usesStripe reports whether the durable copy of file has bytes in stripeID now.
+func usesStripe(reader kv.Reader, file *pb.FileVersion, stripeID uint64) (bool, error) {
+	durableCopy, err := durability.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
 	if err != nil {
-		return nil, err
+		return false, err
+	}
+	if stored, err := durability.GetCopyBlob(reader, durableCopy); err != nil {
+		return false, err
+	} else if stored != nil {
+		return stored.UsesStripe(reader, stripeID)
+	}
+	isInStripe := func(extent *pb.Extent) bool { return extent.StripeId == stripeID }
+	return slices.ContainsFunc(durableCopy.GetExtents(), isInStripe), nil
+}
+
+// checkExtent permits a stripe if it holds a part of file. To regenerate or compact any stripe of its
+// collection, an agent names a file without a path.
+func (e *evaluation) checkExtent(file *pb.FileVersion, stripeID uint64) (_ *pb.Failure, err error) {
+	isPermitted := e.subject.Role == principal.RoleAgent && e.resolved.Project == nil && len(file.Path) == 0
+	if !isPermitted {
+		if isPermitted, err = usesStripe(e.replica.GetReader(raftgroup.Durability), file, stripeID); err != nil {
+			return nil, err
+		}
 	}
 	var stripe *pb.Stripe
-	if slices.ContainsFunc(durableCopy.GetExtents(), func(extent *pb.Extent) bool { return extent.StripeId == stripeID }) {
+	if isPermitted {
 		if stripe, err = e.getCommittedStripe(stripeID); err != nil {
 			return nil, err
 		}
 	}
-	if stripe == nil {
+	if stripe == nil || stripe.CollectionId != file.CollectionId {
 		e.markUnconfirmed(raftgroup.Durability)
 		return newRefusal(errcode.Denied, "stripe %d holds no part of version %.32x of %.200q", stripeID, file.Hash, file.Path), nil
 	}

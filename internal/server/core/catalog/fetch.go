@@ -63,9 +63,11 @@ func getFetchedPaths(resolved *resolution, message *pb.ResolveFetchRequest) (pat
 func (s *server) addKeyEpochs(page *pb.FetchPage, lowestKeyID uint64) error {
 	keys, evidence, err := s.keyMonitor.GetKeys()
 	for _, key := range keys {
+		isOfStripe := func(stripe *pb.Stripe) bool { return stripe.KeyId == key.KeyId }
+		isOfCapsule := func(entry *pb.Entry) bool { return entry.Blob != nil && entry.Blob.KeyId == key.KeyId }
 		if key.KeyId == lowestKeyID {
 			page.KeyEpoch = evidence.SelectEpoch(key)
-		} else if slices.ContainsFunc(page.Stripes, func(stripe *pb.Stripe) bool { return stripe.KeyId == key.KeyId }) {
+		} else if slices.ContainsFunc(page.Stripes, isOfStripe) || slices.ContainsFunc(page.Entries, isOfCapsule) {
 			page.OtherKeyEpochs = append(page.OtherKeyEpochs, evidence.SelectEpoch(key))
 		}
 	}
@@ -75,37 +77,43 @@ func (s *server) addKeyEpochs(page *pb.FetchPage, lowestKeyID uint64) error {
 // buildFetchPage adds the collections and stripes that entries need.
 func (s *server) buildFetchPage(resolved *resolution, entries []*pb.Entry) (*pb.FetchPage, error) {
 	fetchPage := &pb.FetchPage{Entries: entries}
-	reader := s.replica.GetReader(raftgroup.Durability)
-	hasStripe := map[uint64]bool{}
 	for i, entry := range entries {
 		if id := entry.File.CollectionId; i == 0 || id != entries[i-1].File.CollectionId {
 			fetchPage.Collections = append(fetchPage.Collections, redactCollection(resolved.findCollection(id), resolved.User))
 		}
-		for _, extent := range entry.Extents {
-			if hasStripe[extent.StripeId] {
-				continue
-			}
-			stripe, err := durability.GetStripeWithoutHashes(reader, extent.StripeId)
-			if err != nil {
-				return nil, err
-			}
-			if stripe == nil {
-				return nil, errcode.New(errcode.Unavailable, "stripe %d of %q was deleted during the request", extent.StripeId, entry.Path)
-			}
-			hasStripe[extent.StripeId], fetchPage.Stripes = true, append(fetchPage.Stripes, trimStripe(stripe))
-		}
 	}
-	if len(fetchPage.Stripes) == 0 {
-		return fetchPage, nil
+	return fetchPage, s.addStripes(fetchPage)
+}
+
+// addStripes adds the manifests that the entries of page name.
+func (s *server) addStripes(page *pb.FetchPage) error {
+	var stripeIDs []uint64
+	for _, entry := range page.Entries {
+		visitStripeIDs(entry, func(stripeID uint64) { stripeIDs = append(stripeIDs, stripeID) })
+	}
+	if len(stripeIDs) == 0 {
+		return nil
+	}
+	reader := s.replica.GetReader(raftgroup.Durability)
+	slices.Sort(stripeIDs)
+	for _, id := range slices.Compact(stripeIDs) {
+		stripe, err := durability.GetStripeWithoutHashes(reader, id)
+		if err != nil {
+			return err
+		}
+		if stripe == nil {
+			return errcode.New(errcode.Unavailable, "stripe %d was deleted during the request", id)
+		}
+		page.Stripes = append(page.Stripes, trimStripe(stripe))
 	}
 	table, err := durability.LoadSiteTable(reader)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for _, stripe := range fetchPage.Stripes {
+	for _, stripe := range page.Stripes {
 		table.Annotate(stripe)
 	}
-	return fetchPage, nil
+	return nil
 }
 
 // trimStripe clears the fields that only writers and repair use.

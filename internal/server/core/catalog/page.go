@@ -19,6 +19,7 @@ const (
 	maxPageBytes     = 1 << 20
 	// Estimates of encoded sizes, for maxPageBytes.
 	entryOverheadBytes = 128
+	locationBytes      = 24
 	stripeBytes        = 2048
 )
 
@@ -193,11 +194,12 @@ func (q *query) filterCursor(resolved *resolution, collection *pb.Collection, cu
 func (p *page) finishPath(query *query, resumeAfter []byte, added []*pb.Entry) {
 	for _, entry := range added {
 		p.estimatedBytes += 2*len(entry.Path) + entryOverheadBytes
-		for _, extent := range entry.Extents {
-			if extent.StripeId != p.lastStripeID {
-				p.lastStripeID, p.estimatedBytes = extent.StripeId, p.estimatedBytes+stripeBytes
+		visitStripeIDs(entry, func(stripeID uint64) {
+			p.estimatedBytes += locationBytes
+			if stripeID != p.lastStripeID {
+				p.lastStripeID, p.estimatedBytes = stripeID, p.estimatedBytes+stripeBytes
 			}
-		}
+		})
 	}
 	p.resumeAfter = resumeAfter
 	p.pathCount++

@@ -310,7 +310,7 @@ func TestAnnouncementCoversOnlyItsFileAndExpires(t *testing.T) {
 	for _, file := range []keyclient.FileCapsule{granted, private} {
 		capsule := make(chan []byte, 1)
 		capsule <- file.Capsule
-		result, err := f.newClient(reader).GetAnnouncedFileKey(t.Context(), epoch, projectName, file.File, file.Extent, capsule)
+		result, err := f.newClient(reader).GetAnnouncedFileKey(t.Context(), epoch, projectName, keyclient.FileCapsule{File: file.File, Extent: file.Extent}, capsule)
 		require.NoError(t, err)
 		if file.File == granted.File {
 			require.Equal(t, keyclient.KeyResult{Key: pack.DeriveKey(f.seed, file.File, file.Extent)}, result)

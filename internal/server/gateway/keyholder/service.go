@@ -183,8 +183,10 @@ func (s *service) decideFiles(
 	files, capsules := make([]*pb.FileVersion, len(requests)), make([]threshold.LabelledCapsule, len(requests))
 	for i, request := range requests {
 		files[i] = toFileVersion(request)
-		extent := &pb.Extent{StripeId: request.GetStripeId(), FirstBlock: request.GetFirstBlock()}
-		capsules[i] = threshold.LabelledCapsule{Capsule: request.GetCapsule(), Label: pack.AppendFileLabel(nil, files[i], extent)}
+		capsules[i] = threshold.LabelledCapsule{Capsule: request.GetCapsule(), Label: keyclient.GetLabel(request)}
+		if capsules[i].Label == nil {
+			return nil, errcode.New(errcode.Invalid, "the hash of %.200q has %d bytes", request.Path, len(request.Hash))
+		}
 	}
 	decisions := make([]decision, len(requests))
 	var checked []*decision // by index in check.Files

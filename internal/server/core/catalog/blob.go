@@ -1,0 +1,130 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/format/blob"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+const (
+	// maxInlineRangeCount bounds the ranges, and so the manifests, of a blob that an entry locates whole.
+	maxInlineRangeCount = 16
+	// maxLocatedStripeCount is the limit of pb.LocateRangesRequest.origin_stripe_ids.
+	maxLocatedStripeCount = 256
+)
+
+// setBlob makes entry locate the blob of its file. A large blob has only the ranges of the origin stripe of
+// its root, which also holds its upper pages.
+func setBlob(reader kv.Reader, entry *pb.Entry) error {
+	stored, err := durability.GetBlob(reader, entry.File.CollectionId, entry.File.Hash)
+	if stored == nil {
+		return errors.Join(err, newChangedBlobError(entry.File))
+	}
+	entry.Blob, entry.Extents = stored.Blob, []*pb.Extent{blob.NewRootExtent(stored.Blob, entry.File.Size)}
+	if !stored.Blob.HasMoreRanges {
+		return nil
+	}
+	if stored.RangeCount > maxInlineRangeCount {
+		return loadRanges(reader, entry.File, stored, []uint64{stored.Blob.Root.OriginStripeId})
+	}
+	if stored.Blob.Ranges, err = stored.ListRanges(reader); err != nil {
+		return err
+	}
+	stored.Blob.HasMoreRanges = false
+	return checkUnreplaced(reader, entry.File, stored)
+}
+
+// loadRanges sets the ranges of stored, the blob of file, to those of originStripeIDs, which ascend.
+func loadRanges(reader kv.Reader, file *pb.FileVersion, stored *durability.Blob, originStripeIDs []uint64) error {
+	if !stored.Blob.HasMoreRanges {
+		return nil
+	}
+	for _, id := range originStripeIDs {
+		ranges, err := stored.GetRanges(reader, id)
+		if err != nil {
+			return err
+		}
+		stored.Blob.Ranges = append(stored.Blob.Ranges, ranges...)
+	}
+	return checkUnreplaced(reader, file, stored)
+}
+
+// checkUnreplaced confirms that the ranges which were read after the header stored are of the same blob.
+func checkUnreplaced(reader kv.Reader, file *pb.FileVersion, stored *durability.Blob) error {
+	current, err := durability.GetBlob(reader, file.CollectionId, file.Hash)
+	if err == nil && (current == nil || blob.GetRootRecordID(current.Blob) != blob.GetRootRecordID(stored.Blob)) {
+		return newChangedBlobError(file)
+	}
+	return err
+}
+
+func newChangedBlobError(file *pb.FileVersion) error {
+	return errcode.New(errcode.Unavailable, "the durable copy of %q changed during the request", file.Path)
+}
+
+// visitStripeIDs visits each stripe that entry names, some of them repeatedly.
+func visitStripeIDs(entry *pb.Entry, visit func(stripeID uint64)) {
+	for _, extent := range entry.Extents {
+		visit(extent.StripeId)
+	}
+	for _, blobRange := range entry.Blob.GetRanges() {
+		visit(durability.GetRangeStripeID(blobRange))
+	}
+}
+
+func (s *server) LocateRanges(ctx context.Context, message *pb.LocateRangesRequest) (*pb.LocateRangesResponse, error) {
+	return serveUnary(ctx, s, message, (*request).locateRanges, pb.CatalogClient.LocateRanges, readerRoles...)
+}
+
+func (r *request) locateRanges(ctx context.Context, message *pb.LocateRangesRequest) (*pb.LocateRangesResponse, error) {
+	file := message.File
+	if count := len(message.OriginStripeIds); file == nil || count > maxLocatedStripeCount {
+		return nil, errcode.New(errcode.Invalid, "the request has no file or %d origin stripes, expected at most %d",
+			count, maxLocatedStripeCount)
+	}
+	if err := r.confirmGroups(ctx, raftgroup.Access, raftgroup.Durability); err != nil {
+		return nil, err
+	}
+	resolved, err := r.resolutions.resolveName(r.caller, message.Name)
+	if err != nil {
+		return nil, err
+	}
+	e := r.newEvaluation(resolved, r.caller, pb.ReadPurpose_READ_PURPOSE_FRAGMENTS)
+	refusal, err := e.checkFile(ctx, e.findCollection(file.CollectionId), file)
+	if err = errors.Join(err, e.closeCursors()); err != nil {
+		return nil, err
+	} else if refusal != nil {
+		return nil, errcode.FromFailure(refusal)
+	}
+
+	reader := r.replica.GetReader(raftgroup.Durability)
+	durableCopy, err := durability.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := durability.GetCopyBlob(reader, durableCopy)
+	if err != nil {
+		return nil, err
+	} else if stored == nil {
+		return nil, errcode.New(errcode.Denied, "version %.32x of %.200q has no blob", file.Hash, file.Path)
+	}
+	originStripeIDs := slices.Compact(slices.Sorted(slices.Values(message.OriginStripeIds)))
+	if err := loadRanges(reader, file, stored, originStripeIDs); err != nil {
+		return nil, err
+	}
+	entry := &pb.Entry{File: file, Blob: stored.Blob, Extents: []*pb.Extent{blob.NewRootExtent(stored.Blob, stored.Size)}}
+	page := &pb.FetchPage{Entries: []*pb.Entry{entry}}
+	if err := r.addStripes(page); err != nil {
+		return nil, err
+	}
+	err = r.addKeyEpochs(page, math.MaxUint64)
+	return &pb.LocateRangesResponse{Blob: stored.Blob, Stripes: page.Stripes, KeyEpochs: page.OtherKeyEpochs}, err
+}
