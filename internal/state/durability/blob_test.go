@@ -1,14 +1,21 @@
 package durability_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/format/blob"
+	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 const projectPurpose = pb.SessionPurpose_SESSION_PURPOSE_PROJECT
@@ -97,4 +104,202 @@ func TestBlobIsSharedAndIsDeletedWithItsLastCopy(t *testing.T) {
 	}
 	require.Nil(t, f.getStripe(stripeID))
 	require.Equal(t, []uint32{0}, f.linkFiles(linked))
+}
+
+const largeSize = 4 * blob.PageBlockCount * content.BlockSize
+
+func newPartItem(file *pb.FileVersion, pageIndex uint64) *pb.PackItem {
+	extent := &pb.Extent{FirstBlock: pageIndex * blob.PageBlockCount, BlockCount: blob.PageBlockCount}
+	return &pb.PackItem{File: file, Extent: extent, Record: &pb.BlobRecord{Size: 1000}}
+}
+
+func newRootItem(file *pb.FileVersion, parts ...*pb.PackItem) *pb.PackItem {
+	item := durabilitytest.NewBlobItem(file, 100)
+	for _, part := range parts {
+		item.Record.Parts = append(item.Record.Parts, part.Extent)
+	}
+	return item
+}
+
+func (f blobFixture) getBlob(file *pb.FileVersion) *durability.Blob {
+	header, err := durability.GetBlob(f.state, collectionID, file.Hash)
+	require.NoError(f.t, err)
+	return header
+}
+
+// newSuccessorItem returns the root of file, which reuses all of base but its root and dropped.
+func (f blobFixture) newSuccessorItem(file, base *pb.FileVersion, dropped ...*pb.BlobRange) *pb.PackItem {
+	item := newRootItem(file)
+	item.Record.BaseHash, item.Record.DroppedRanges = base.Hash, append(dropped, f.getBlob(base).Blob.Root)
+	return item
+}
+
+// saveRecord commits a stripe with item, and reports whether that was accepted. A refusal must change nothing.
+func (f blobFixture) saveRecord(session uint64, stripeRegion string, item *pb.PackItem) bool {
+	stripe := f.reserveRecords(session, stripeRegion, item)
+	before := f.listPairs()
+	if len(f.commitRecords(stripe, item)) == 0 {
+		return true
+	}
+	require.Equal(f.t, before, f.listPairs())
+	item.Abandoned = true
+	require.Empty(f.t, f.commitRecords(stripe, item))
+	item.Abandoned = false
+	return false
+}
+
+func (f blobFixture) listPairs() (pairs []string) {
+	require.NoError(f.t, kv.ScanRange(f.state, nil, nil, func(key, value []byte) error {
+		pairs = append(pairs, string(key)+string(value))
+		return nil
+	}))
+	return pairs
+}
+
+func (f blobFixture) countKeys(prefix byte) int {
+	return len(slices.DeleteFunc(f.listPairs(), func(pair string) bool { return pair[0] != prefix }))
+}
+
+func (f blobFixture) planBlob(file *pb.FileVersion, stripeRegion string) *pb.BlobPlan {
+	judge, err := durability.NewReuseJudge(f.state, f.loadTable(), collectionID)
+	require.NoError(f.t, err)
+	tree, err := durability.NewTreeReader(f.state, collectionID)
+	require.NoError(f.t, err)
+	plan, err := judge.PlanBlob(tree, durability.NewBlobCursor(f.state), file, stripeRegion)
+	require.NoError(f.t, err)
+	return plan
+}
+
+func (f blobFixture) damageGroups(stripeID uint64, groupCount int) {
+	for i, group := range f.getStripe(stripeID).Groups[:groupCount] {
+		f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReportDamage{ReportDamage: &pb.ReportDamageCommand{
+			Site: group.Site, Store: group.Store,
+			Groups: []*pb.DamagedGroup{{StripeId: stripeID, GroupIndex: uint32(i), Generation: group.Generation}},
+		}}})
+	}
+}
+
+func (f blobFixture) applySnapshotCommand(command *pb.SnapshotCommand) *pb.SnapshotResult {
+	command.CollectionId = collectionID
+	defer f.checkState()
+	return f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_Snapshot{Snapshot: command}}).Snapshot
+}
+
+// stageFiles opens a stage with files, which are sorted, and returns those that are pending.
+func (f blobFixture) stageFiles(files ...*pb.FileVersion) []uint32 {
+	request := &pb.OpenStageRequest{RequestId: fmt.Append(nil, f.entry.Index)}
+	opened := f.applySnapshotCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_OpenStage{OpenStage: request}}).Opened
+	var batch durability.EntryBatch
+	for _, file := range files {
+		batch.AddEntry(file.Path, durability.AppendTreeEntry(nil, index.AppendVersion(nil, file), false))
+	}
+	entries := &pb.StageEntriesCommand{StageId: opened.StageId, PackedEntries: batch.Packed}
+	return f.applySnapshotCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}}).PendingIndexes
+}
+
+// sweepBlobs lets delay pass, requires that a sweep is due, and sweeps the parts and traces.
+func (f blobFixture) sweepBlobs(delay time.Duration) {
+	f.entry.TimeNanos += int64(delay)
+	dueID, err := durability.FindDueSweep(f.state, f.entry.TimeNanos)
+	require.NoError(f.t, err)
+	require.EqualValues(f.t, collectionID, dueID)
+	sweeper, err := durability.NewSweeper(f.state.Clone(), collectionID, f.entry.TimeNanos)
+	require.NoError(f.t, err)
+	for start, isDone := []byte(nil), false; !isDone; isDone = start == nil {
+		var batch *pb.SweepBlobsCommand
+		batch, start, err = sweeper.PlanBlobSweep(start)
+		require.NoError(f.t, err)
+		f.applySnapshotCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_SweepBlobs{SweepBlobs: batch}})
+	}
+}
+
+func TestSuccessorKeepsOnlyTheStripesOfItsRanges(t *testing.T) {
+	f := newBlobFixture(t)
+	base, next := newFile("a", largeSize), newFile("a", largeSize+1)
+	kept, replaced := newPartItem(base, 0), newPartItem(base, 1)
+	baseRoot := newRootItem(base, kept, replaced)
+	for _, item := range []*pb.PackItem{kept, replaced, baseRoot} {
+		require.True(t, f.saveRecord(sessionID, wideRegion, item))
+	}
+	require.Equal(t, base.Hash, f.planBlob(next, wideRegion).Predecessor.Hash)
+	root := f.newSuccessorItem(next, base,
+		&pb.BlobRange{OriginStripeId: kept.Extent.StripeId, OriginOffset: 100, Size: 50},
+		&pb.BlobRange{OriginStripeId: replaced.Extent.StripeId, Size: 1000},
+		&pb.BlobRange{OriginStripeId: baseRoot.Extent.StripeId, Size: 100})
+	require.True(t, f.saveRecord(sessionID, wideRegion, root))
+	f.deleteCopies(base)
+
+	require.Equal(t, []uint64{kept.Extent.StripeId, root.Extent.StripeId}, f.listStripeIDs(next))
+	require.Nil(t, f.getStripe(replaced.Extent.StripeId))
+	ranges, err := f.getBlob(next).ListRangesInStripe(f.state, kept.Extent.StripeId)
+	require.NoError(t, err)
+	require.Equal(t, [4]uint32{0, 100, 150, 850}, [4]uint32{ranges[0].OriginOffset, ranges[0].Size, ranges[1].OriginOffset, ranges[1].Size})
+	f.deleteCopies(next)
+	require.Zero(t, f.countKeys('B')+f.countKeys('N')+f.countKeys('P')+f.countKeys('m'))
+}
+
+func TestReuseIsRefusedUnlessTheBaseIsLiveAndFullyRedundant(t *testing.T) {
+	base, next := newFile("a", largeSize), newFile("a", largeSize+1)
+	for name, change := range map[string]func(f blobFixture, stripeID uint64){
+		"deleted":  func(f blobFixture, _ uint64) { f.deleteCopies(base) },
+		"degraded": func(f blobFixture, stripeID uint64) { f.damageGroups(stripeID, 1) },
+		"saved again": func(f blobFixture, _ uint64) {
+			f.deleteCopies(base)
+			f.saveBlobs(wideRegion, base)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newBlobFixture(t)
+			stripeID := f.saveBlobs(wideRegion, base, newFile("neighbour", 1))
+			item := f.newSuccessorItem(next, base)
+			change(f, stripeID)
+			require.False(t, f.saveRecord(sessionID, wideRegion, item))
+			require.Nil(t, f.getCopy(next))
+		})
+	}
+}
+
+func TestDegradedBlobIsLinkedAndLostBlobIsReplacedForAllCopies(t *testing.T) {
+	f := newBlobFixture(t)
+	original := newFile("a", largeSize)
+	stripeID := f.saveBlobs(wideRegion, original)
+	f.damageGroups(stripeID, 2)
+	require.Empty(t, f.linkFiles(renameFile(original, "b")))
+	require.Equal(t, []uint64{stripeID}, f.planBlob(newFile("a", largeSize+1), wideRegion).DegradedOriginStripeIds)
+
+	f.damageGroups(stripeID, 3)
+	require.Equal(t, []uint32{0}, f.linkFiles(renameFile(original, "c")))
+	require.Equal(t, []uint32{0}, f.stageFiles(renameFile(original, "c")))
+	newID := f.saveBlobs(wideRegion, renameFile(original, "c"))
+	require.Equal(t, []uint64{newID}, f.listStripeIDs(original))
+	require.Nil(t, f.getStripe(stripeID))
+}
+
+func TestPartsLetAnUploadResumeForSevenDays(t *testing.T) {
+	f := newBlobFixture(t)
+	resumed, forgotten := newFile("a", largeSize), newFile("b", largeSize)
+	first, second, orphan := newPartItem(resumed, 0), newPartItem(resumed, 1), newPartItem(forgotten, 0)
+	require.True(t, f.saveRecord(sessionID, wideRegion, first))
+	require.True(t, f.saveRecord(sessionID, wideRegion, orphan))
+	require.NoError(t, f.EndSession(sessionID))
+	require.Equal(t, first.Extent.StripeId, f.planBlob(resumed, wideRegion).Parts[0].Extent.StripeId)
+	early := &pb.SweepBlobsCommand{PartHashes: [][]byte{forgotten.Hash}}
+	f.applySnapshotCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_SweepBlobs{SweepBlobs: early}})
+	require.NotNil(t, f.getStripe(orphan.Extent.StripeId))
+
+	require.True(t, f.saveRecord(sessionID+1, wideRegion, second))
+	f.sweepBlobs(durability.ResumptionPeriod)
+	require.Nil(t, f.getStripe(orphan.Extent.StripeId))
+	require.False(t, f.saveRecord(sessionID+1, wideRegion, newRootItem(forgotten, orphan)))
+	require.True(t, f.saveRecord(sessionID+1, wideRegion, newRootItem(resumed, first, second)))
+	require.Len(t, f.listStripeIDs(resumed), 3)
+	require.True(t, f.saveRecord(sessionID+2, wideRegion, newRootItem(resumed, first, second)), "a second writer succeeds")
+}
+
+func TestVersionOneRefusesBlobs(t *testing.T) {
+	f := blobFixture{newRegionFixture(t, version.Initial)}
+	command := f.planUpload(wideRegion, newFile("a", 1))
+	command.GetReserveStripes().Stripes[0].FormatVersion = blob.FormatVersion
+	_, err := f.Execute(command)
+	require.ErrorContains(t, err, "stripe format version is 2")
 }

@@ -67,9 +67,15 @@ func (r *RegionRules) PlanNarrowing(
 			Command: &pb.DurabilityCommand_AbortStripe{AbortStripe: &pb.AbortStripeCommand{StripeId: stripe.Id}},
 		})
 	}
+	commands = append(commands, r.newPartSweepCommands(wider.PartHashes, required)...)
 	// The uploads between the two steps may replace released copies, and so delete their stripes.
 	if len(commands) > 0 || request.Step == pb.NarrowingStep_NARROWING_STEP_BEGIN {
 		return commands, nil, nil
+	}
+	if !r.IsInside(collectionRegion, required) && wider.RemnantError == nil {
+		if err := addPreservingSites(r.reader, r.table, wider.UnconfirmedSites); err != nil {
+			return nil, nil, err
+		}
 	}
 	unconfirmedSites = slices.DeleteFunc(slices.Sorted(maps.Keys(wider.UnconfirmedSites)), isExpelled)
 	if wider.RemnantError != nil || len(unconfirmedSites) > 0 {
@@ -111,6 +117,20 @@ func (r *RegionRules) checkBeginning(paths [][]byte, required string) error {
 		return err
 	}
 	return cmp.Or(wider.CopyError, wider.PartialError, r.checkRulesBeneath(paths, required))
+}
+
+// newPartSweepCommands returns the commands that drop the parts of hashes outside required.
+func (r *RegionRules) newPartSweepCommands(hashes map[string]bool, required string) (commands []*pb.DurabilityCommand) {
+	for batch := range slices.Chunk(slices.Sorted(maps.Keys(hashes)), maxSweptPartCount) {
+		sweep := &pb.SweepBlobsCommand{Region: required}
+		for _, hash := range batch {
+			sweep.PartHashes = append(sweep.PartHashes, []byte(hash))
+		}
+		commands = append(commands, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_Snapshot{
+			Snapshot: &pb.SnapshotCommand{CollectionId: r.collectionID, Command: &pb.SnapshotCommand_SweepBlobs{SweepBlobs: sweep}},
+		}})
+	}
+	return commands
 }
 
 // newNarrowingCommands returns nothing if command has no paths.

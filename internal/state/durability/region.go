@@ -122,6 +122,21 @@ func (r *RegionRules) ResolveRegion(required string, path, hash []byte) (string,
 	return required, err
 }
 
+// ResolveUploadRegion is ResolveRegion, or else the narrower region of the blob of hash, which the upload
+// may have to replace.
+func (r *RegionRules) ResolveUploadRegion(required string, path, hash []byte) (string, error) {
+	required, err := r.ResolveRegion(required, path, hash)
+	isNarrower := func(other string) bool { return !r.IsInside(required, other) && r.IsInside(other, required) }
+	if err != nil || !slices.ContainsFunc(r.Regions, isNarrower) {
+		return required, err
+	}
+	blob, err := GetBlob(r.reader, r.collectionID, hash)
+	if blob != nil && isNarrower(blob.Region) {
+		required = blob.Region
+	}
+	return required, err
+}
+
 // checkRulesBeneath fails if a rule beneath one of paths has a region that is neither inside required
 // nor contains it, because no region could then take its files.
 func (r *RegionRules) checkRulesBeneath(paths [][]byte, required string) error {

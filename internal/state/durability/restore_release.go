@@ -50,6 +50,37 @@ func (t *transaction) approveRelease(command *pb.ApproveReleaseCommand) error {
 		for _, restore := range t.header.Restores {
 			restore.IsReleased = true
 		}
+		// Each store deletes what it has preserved in its next reconciliation, which it then confirms. No
+		// stripe loses its margin meanwhile, since UnconfirmedStripeId stays.
+		for _, site := range t.table.Sites {
+			for _, store := range t.editSite(site.Name).Stores {
+				for _, disk := range store.Disks {
+					disk.UnconfirmedLogIndex = t.entry.Index
+				}
+			}
+		}
 	}
 	return t.setMessage(encodeKey(prefixHeader), t.header)
+}
+
+// addPreservingSites adds the sites that may still have fragments which a restore has preserved. Nothing
+// records whose data those hold. It fails while the restore is not released.
+func addPreservingSites(reader kv.Reader, table *SiteTable, sites map[string]bool) error {
+	header, err := GetHeader(reader)
+	last := GetLastRestore(header.GetRestores())
+	if last == nil {
+		return err
+	}
+	if !last.IsReleased {
+		return errcode.New(errcode.Unavailable, "the stores keep fragments that are newer than the backup of restore %d, "+
+			"and may hold the data outside the region; the sites' administrators must release them first", last.LogIndex)
+	}
+	for _, site := range table.Sites {
+		for _, store := range site.Stores {
+			if slices.ContainsFunc(store.Disks, func(disk *pb.StorageDisk) bool { return disk.UnconfirmedLogIndex != 0 }) {
+				sites[site.Name] = true
+			}
+		}
+	}
+	return nil
 }

@@ -100,6 +100,8 @@ func (t *transaction) executeSnapshotCommand(command *pb.SnapshotCommand) error 
 		err = u.beginSweep()
 	case *pb.SnapshotCommand_SweepPaths:
 		err = u.sweepPaths(variant.SweepPaths.Paths)
+	case *pb.SnapshotCommand_SweepBlobs:
+		err = u.sweepBlobs(variant.SweepBlobs)
 	case *pb.SnapshotCommand_FinishSweep:
 		err = u.finishSweep(variant.FinishSweep)
 	default:

@@ -186,13 +186,20 @@ func (s *Sweeper) isKeptWithoutEntry(durableCopy *pb.DurableCopy) (bool, error) 
 		}
 		keepUntilNanos = max(keepUntilNanos, cmp.Or(endNanos, s.nowNanos)+int64(ResumptionPeriod))
 	}
-	if keepUntilNanos > s.nowNanos {
-		s.NextDueNanos = min(cmp.Or(s.NextDueNanos, keepUntilNanos), keepUntilNanos)
+	if s.isKeptUntil(keepUntilNanos) {
 		return true, nil
 	}
 	file := durableCopy.File
 	projectName, err := FindHold(s.reader, file.CollectionId, file.Path, file.Hash)
 	return projectName != "", err
+}
+
+// isKeptUntil reports whether timeNanos is still to come, and if so makes a sweep due by then.
+func (s *Sweeper) isKeptUntil(timeNanos int64) bool {
+	if timeNanos > s.nowNanos {
+		s.NextDueNanos = min(cmp.Or(s.NextDueNanos, timeNanos), timeNanos)
+	}
+	return timeNanos > s.nowNanos
 }
 
 func (u *collectionUpdate) sweepPaths(paths [][]byte) (err error) {

@@ -161,7 +161,7 @@ func (t *transaction) pruneDeletedStripe(deleted *pb.Stripe, site string) error 
 			return err
 		}
 	}
-	return nil
+	return t.scheduleTraceSweep(deleted.CollectionId)
 }
 
 // isDeletionQueued reports whether the store of group has yet to confirm the deletion of one of its fragments.

@@ -2,6 +2,7 @@ package durability
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 )
@@ -49,4 +50,15 @@ func (t *transaction) savePathTraces(blob *Blob, path []byte) error {
 		}
 	}
 	return err
+}
+
+// traceSweepInterval lets one sweep serve many stripes.
+const traceSweepInterval = int64(24 * time.Hour)
+
+// scheduleTraceSweep follows the last confirmation of the deletion of a stripe.
+func (t *transaction) scheduleTraceSweep(collectionID uint64) error {
+	if hasTraces, err := hasPrefix(t.tx, encodeKey(prefixTrace, collectionID)); !hasTraces {
+		return err
+	}
+	return t.scheduleSweep(collectionID, (t.entry.TimeNanos/traceSweepInterval+1)*traceSweepInterval)
 }

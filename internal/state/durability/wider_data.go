@@ -21,6 +21,10 @@ type WiderData struct {
 	// CopyError names a copy that has not been released, and PartialError a file of which an open
 	// session has committed a part. RemnantError names any other item of a committed stripe.
 	CopyError, PartialError, RemnantError error
+	// StripeIDs are the committed stripes behind CopyError and RemnantError.
+	StripeIDs map[uint64]bool
+	// PartHashes have parts whose session has ended.
+	PartHashes map[string]bool
 	// Reservations have a path range that overlaps the paths.
 	Reservations []*pb.Stripe
 	// UnconfirmedSites have yet to confirm the deletion of a fragment.
@@ -43,7 +47,11 @@ func (r *RegionRules) HasWiderStripes(required string) (bool, error) {
 // FindWiderData examines the stripes up to lastStripeID for paths and everything beneath them.
 func (r *RegionRules) FindWiderData(paths [][]byte, required string, lastStripeID uint64) (*WiderData, error) {
 	search := &widerSearch{RegionRules: r, required: required, scopes: map[string]bool{}}
-	search.found.UnconfirmedSites = map[string]bool{}
+	search.found = WiderData{StripeIDs: map[uint64]bool{}, PartHashes: map[string]bool{}, UnconfirmedSites: map[string]bool{}}
+	search.widerRegionByStripe = map[uint64]string{}
+	if err := search.examineBlobs(paths); err != nil {
+		return nil, err
+	}
 	for _, path := range paths {
 		search.scopes[string(path)] = true
 	}
@@ -88,6 +96,9 @@ type widerSearch struct {
 	required string
 	scopes   map[string]bool
 	found    WiderData
+	// hasTraces is false if the collection has none.
+	hasTraces           bool
+	widerRegionByStripe map[uint64]string
 }
 
 func (s *widerSearch) isSelected(item *pb.PackItem) bool {
@@ -117,6 +128,9 @@ func (s *widerSearch) examineStripe(stripeID uint64) error {
 		if !s.isSelected(item) {
 			return nil
 		}
+		if item.Record != nil {
+			return s.examineRecord(stripe, item)
+		}
 		return s.examineItem(stripe, item.File)
 	})
 }
@@ -129,18 +143,30 @@ func (s *widerSearch) examineItem(stripe *pb.Stripe, file *pb.FileVersion) error
 	partialKey := appendVersion(encodeKey(prefixPartialFile, stripe.SessionId), file.CollectionId, file.Path, file.Hash)
 	_, isPartial, err := s.reader.Get(partialKey)
 	isInStripe := slices.ContainsFunc(existing.GetExtents(), func(e *pb.Extent) bool { return e.StripeId == stripe.Id })
-	switch {
-	case isInStripe && existing.DeleteAfterNs == 0:
-		s.found.CopyError = region.NewWiderCopyError(file.Path, stripe.Region, s.required)
-	case isPartial:
-		s.found.PartialError = errcode.New(errcode.Placement, "another protect has saved a part of %q in region %q, "+
-			"which cannot move to region %q", file.Path, stripe.Region, s.required)
-	case s.found.RemnantError == nil:
-		s.found.RemnantError = errcode.New(errcode.Placement, "stripe %d in region %q still holds released or replaced "+
-			"data of %q, outside region %q; it is deleted when all its copies have been replaced or have expired",
-			stripe.Id, stripe.Region, file.Path, s.required)
+	if isSaved := isInStripe && existing.DeleteAfterNs == 0; isPartial && !isSaved {
+		s.addPartialFile(stripe.Region, file.Path)
+	} else {
+		s.addStripe(stripe.Id, stripe.Region, file.Path, isSaved)
 	}
 	return err
+}
+
+// addStripe reports a committed stripe with data of path. isSaved tells that a copy which has not been
+// released uses it.
+func (s *widerSearch) addStripe(stripeID uint64, stripeRegion string, path []byte, isSaved bool) {
+	s.found.StripeIDs[stripeID] = true
+	if isSaved {
+		s.found.CopyError = region.NewWiderCopyError(path, stripeRegion, s.required)
+	} else if s.found.RemnantError == nil {
+		s.found.RemnantError = errcode.New(errcode.Placement, "stripe %d in region %q still holds released or replaced "+
+			"data of %q, outside region %q; it is deleted when all its copies have been replaced or have expired",
+			stripeID, stripeRegion, path, s.required)
+	}
+}
+
+func (s *widerSearch) addPartialFile(stripeRegion string, path []byte) {
+	s.found.PartialError = errcode.New(errcode.Placement, "another protect has saved a part of %q in region %q, "+
+		"which cannot move to region %q", path, stripeRegion, s.required)
 }
 
 func (s *widerSearch) examineDeletedStripe(stripeID uint64) error {
@@ -159,6 +185,10 @@ func (s *widerSearch) examineDeletedStripe(stripeID uint64) error {
 			return err
 		}
 	}
+	return s.addUnconfirmedSites(stripeID)
+}
+
+func (s *widerSearch) addUnconfirmedSites(stripeID uint64) error {
 	deleted := &pb.Stripe{}
 	if _, err := kv.GetMessage(s.reader, encodeKey(prefixDeletedStripe, stripeID), deleted); err != nil {
 		return err

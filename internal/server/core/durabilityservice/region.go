@@ -110,7 +110,7 @@ func (s *service) ResolveRegions(
 		response.UniformRegion = required
 	}
 	for _, file := range request.Files {
-		fileRegion, err := rules.ResolveRegion(required, file.Path, file.Hash)
+		fileRegion, err := rules.ResolveUploadRegion(required, file.Path, file.Hash)
 		if err != nil {
 			return nil, err
 		}

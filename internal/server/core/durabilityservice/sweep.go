@@ -55,8 +55,25 @@ func (s *service) sweepCollection(ctx context.Context, collectionID uint64) erro
 	finish := &pb.FinishSweepCommand{BeginIndex: beginIndex, BeginTimeNs: begun.TimeNs, AbortedStageIds: state.AbortedStageIds}
 	for start, isDone := []byte(nil), false; !isDone; {
 		batch := &pb.SweepPathsCommand{}
-		if start, isDone, err = s.planSweepPage(collectionID, start, finish, batch); err == nil && len(batch.Paths) > 0 {
+		err = s.runSweeper(collectionID, finish, func(sweeper *durability.Sweeper) (err error) {
+			start, isDone, err = planSweepPage(sweeper, start, batch)
+			return err
+		})
+		if err == nil && len(batch.Paths) > 0 {
 			_, _, err = apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_SweepPaths{SweepPaths: batch}})
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	for start, isDone := []byte(nil), false; !isDone; isDone = start == nil {
+		var batch *pb.SweepBlobsCommand
+		err = s.runSweeper(collectionID, finish, func(sweeper *durability.Sweeper) (err error) {
+			batch, start, err = sweeper.PlanBlobSweep(start)
+			return err
+		})
+		if err == nil && len(batch.PartHashes)+len(batch.Traces) > 0 {
+			_, _, err = apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_SweepBlobs{SweepBlobs: batch}})
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
@@ -66,19 +83,24 @@ func (s *service) sweepCollection(ctx context.Context, collectionID uint64) erro
 	return err
 }
 
-// planSweepPage fills batch with paths from start on, and lowers finish.NextDueNs.
-func (s *service) planSweepPage(
-	collectionID uint64, start []byte, finish *pb.FinishSweepCommand, batch *pb.SweepPathsCommand,
-) (next []byte, isDone bool, err error) {
+// runSweeper calls plan with a sweeper of a new view, and lowers finish.NextDueNs.
+func (s *service) runSweeper(collectionID uint64, finish *pb.FinishSweepCommand, plan func(*durability.Sweeper) error) error {
 	view := s.replica.OpenView(raftgroup.Durability)
 	defer view.Close()
 	sweeper, err := durability.NewSweeper(view, collectionID, finish.BeginTimeNs)
 	if err != nil {
-		return nil, false, err
+		return err
 	}
 	sweeper.NextDueNanos = finish.NextDueNs
+	err = plan(sweeper)
+	finish.NextDueNs = sweeper.NextDueNanos
+	return errors.Join(err, sweeper.Close())
+}
+
+// planSweepPage fills batch with paths from start on.
+func planSweepPage(sweeper *durability.Sweeper, start []byte, batch *pb.SweepPathsCommand) ([]byte, bool, error) {
 	pathBytes := 0
-	next, isDone, err = scanTreePage(sweeper.TreeReader, start, true, func(path []byte) (bool, error) {
+	return scanTreePage(sweeper.TreeReader, start, true, func(path []byte) (bool, error) {
 		if len(batch.Paths) == durability.MaxCopyBatchSize || pathBytes >= maxSweepPathBytes {
 			return false, nil
 		}
@@ -88,6 +110,4 @@ func (s *service) planSweepPage(
 		}
 		return true, err
 	})
-	finish.NextDueNs = sweeper.NextDueNanos
-	return next, isDone, errors.Join(err, sweeper.Close())
 }

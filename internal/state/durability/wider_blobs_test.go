@@ -1,0 +1,138 @@
+package durability_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
+)
+
+func (f blobFixture) confirmAllDeletions() {
+	for _, site := range f.Directory.Sites {
+		_, err := f.ConfirmDeletions(site.Name)
+		require.NoError(f.t, err)
+	}
+}
+
+func (f blobFixture) requireRefusal(path, expectedText string) {
+	_, err := f.RunNarrowing(collectionID, path, confirmStep, "")
+	require.ErrorContains(f.t, err, expectedText)
+}
+
+// requireConfirmationAfterDeletions requires that only the stores' confirmations keep path from being narrowed.
+func (f blobFixture) requireConfirmationAfterDeletions(path string) {
+	require.NotEmpty(f.t, f.requireStep(path, confirmStep))
+	f.confirmAllDeletions()
+	require.Empty(f.t, f.requireStep(path, confirmStep))
+}
+
+func TestNarrowingFindsTheDataOfALinkedPath(t *testing.T) {
+	f := newBlobFixture(t)
+	original, neighbour := newFile("a", 10), newFile("z", 10)
+	linked := renameFile(original, "m/a")
+	f.saveBlobs(wideRegion, original, neighbour)
+	require.Empty(t, f.linkFiles(linked))
+	require.Empty(t, f.requireStep("m.other", confirmStep))
+	f.requireRefusal("m", "is already saved in region")
+	f.deleteCopies(original, linked)
+	f.requireRefusal("m", `still holds released or replaced data of "m/a"`)
+	f.deleteCopies(neighbour)
+	f.requireConfirmationAfterDeletions("m")
+
+	f.sweepBlobs(48 * time.Hour)
+	require.Zero(t, f.countKeys('C'))
+}
+
+func TestNarrowingOfARenamedPathReplacesTheBlob(t *testing.T) {
+	for _, isOriginalDeleted := range []bool{false, true} {
+		f := newBlobFixture(t)
+		original, neighbour := newFile("a", 10), newFile("z", 10)
+		renamed := renameFile(original, "m")
+		f.saveBlobs(wideRegion, original, neighbour)
+		if isOriginalDeleted {
+			f.deleteCopies(original)
+		}
+		f.requireStep("m", beginStep)
+		require.Equal(t, []uint32{0}, f.linkFiles(renamed))
+		stripeID := f.saveBlobs(narrowRegion, renamed)
+		if !isOriginalDeleted {
+			require.Equal(t, []uint64{stripeID}, f.listStripeIDs(original))
+		}
+		f.requireRefusal("m", "still holds")
+		f.deleteCopies(neighbour)
+		f.requireConfirmationAfterDeletions("m")
+	}
+}
+
+func TestStageLinksOnlyALegalBlob(t *testing.T) {
+	f := newBlobFixture(t)
+	original := newFile("a", 10)
+	stripeID := f.saveBlobs(wideRegion, original)
+	f.requireStep("m", beginStep)
+	legal, illegal := renameFile(original, "b"), renameFile(original, "m")
+	require.Equal(t, []uint32{1}, f.stageFiles(legal, illegal))
+	require.Equal(t, []uint64{stripeID}, f.listStripeIDs(legal))
+	require.Nil(t, f.getCopy(illegal))
+}
+
+func TestReplacementNeverWidensABlob(t *testing.T) {
+	f := newBlobFixture(t)
+	original := newFile("a", 10)
+	stripeID := f.saveBlobs(narrowRegion, original)
+	duplicate := renameFile(original, "b")
+	resolved, err := f.loadRules().ResolveUploadRegion(wideRegion, duplicate.Path, duplicate.Hash)
+	require.NoError(t, err)
+	require.Equal(t, narrowRegion, resolved)
+
+	item := durabilitytest.NewBlobItem(duplicate, 10)
+	stripe := f.reserveRecords(sessionID, wideRegion, item)
+	f.damageGroups(stripeID, 3)
+	require.Equal(t, []uint32{0}, f.commitRecords(stripe, item))
+}
+
+func TestReuseAndResumptionStayInsideTheRegion(t *testing.T) {
+	f := newBlobFixture(t)
+	base, next := newFile("a", largeSize), newFile("a", largeSize+1)
+	f.saveBlobs(wideRegion, base)
+	require.False(t, f.saveRecord(sessionID, narrowRegion, f.newSuccessorItem(next, base)))
+	require.Nil(t, f.planBlob(next, narrowRegion))
+
+	interrupted, part := newFile("m", largeSize), newPartItem(newFile("m", largeSize), 0)
+	require.True(t, f.saveRecord(sessionID+1, wideRegion, part))
+	require.False(t, f.saveRecord(sessionID+2, narrowRegion, newRootItem(interrupted, part)))
+	require.Nil(t, f.planBlob(interrupted, narrowRegion))
+	f.requireRefusal("m", "has saved a part")
+	require.NoError(t, f.EndSession(sessionID+1))
+	f.requireConfirmationAfterDeletions("m")
+	require.Zero(t, f.countKeys('P'))
+}
+
+func TestNarrowingWaitsForTheFragmentsThatARestorePreserves(t *testing.T) {
+	f := newBlobFixture(t)
+	backupIndex := f.entry.Index
+	f.entry.Index += 1000
+	require.NoError(t, durability.PrepareRestore(f.state, f.entry, backupIndex, 1))
+	approval := &pb.ApproveReleaseCommand{
+		RestoreLogIndex: f.entry.Index, Site: "site01",
+		Rule: &pb.ApprovalRule{EligibleSites: []string{"site01"}, LifetimeNs: int64(time.Hour)},
+	}
+	_, err := f.RunNarrowing(collectionID, "m", confirmStep, "")
+	require.Equal(t, errcode.Unavailable, errcode.Get(err), err)
+
+	f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ApproveRelease{ApproveRelease: approval}})
+	for i, site := range f.loadTable().Sites {
+		require.Len(t, f.requireStep("m", confirmStep), len(f.Directory.Sites)-i)
+		for _, disk := range site.Stores[0].Disks {
+			disk.AttachmentId = 1
+		}
+		for range 2 { // The first report only registers the attachment.
+			require.NoError(t, f.UpdateStore(site.Name, site.Stores[0]))
+		}
+	}
+	require.Empty(t, f.requireStep("m", confirmStep))
+}
