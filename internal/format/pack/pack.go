@@ -104,6 +104,9 @@ func NewSealer(publicKey []byte, stripeID uint64, seed Seed) (*Sealer, error) {
 	return &Sealer{publicKey: key, stripeID: stripeID, seed: seed}, nil
 }
 
+// GetPublicKey returns the federation key of the capsules.
+func (s *Sealer) GetPublicKey() *threshold.PublicKey { return s.publicKey }
+
 // GetPackCapsule returns the capsule of the seed, for the manifest.
 func (s *Sealer) GetPackCapsule() []byte {
 	return s.publicKey.AppendCapsule(nil, (*threshold.Secret)(&s.seed), AppendPackLabel(nil, s.stripeID))

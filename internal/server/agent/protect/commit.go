@@ -2,6 +2,7 @@ package protect
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -9,25 +10,59 @@ import (
 )
 
 // uploadAndCommit makes one write attempt of a stripe, under a new seed.
+//
+// A root is sealed with the keys that its parts have while they are still being sent, so that it needs no
+// stripe of its own. It commits after them, and is obsolete if one of them was written again.
 func (p *jobPipeline) uploadAndCommit(ctx context.Context, reserved *reservedStripe, signals *stripeSignals) error {
-	stripeID, publicKey := reserved.reservation.GetStripes()[0].GetId(), reserved.reservation.GetFederationPublicKey()
-	payload, err := newPayload(p.job.Source, reserved.plan, stripeID, publicKey, pack.NewSeed(), p.progress.addFailure)
+	plan, reservation := reserved.plan, reserved.reservation
+	if err := plan.waitForParts(ctx, func(part *planSignals) oneTimeSignal { return part.sealed }); err != nil {
+		return err
+	}
+	stripeID, publicKey := reservation.GetStripes()[0].GetId(), reservation.GetFederationPublicKey()
+	payload, err := newPayload(p.job.Source, plan, stripeID, publicKey, pack.NewSeed(), p.progress.addFailure)
 	if err != nil {
 		return err
 	}
 	defer payload.closeReaders()
+	if plan.signals != nil {
+		plan.signals.sealed.fire()
+	}
 	var items []*pb.PackItem
 	commit := func(request *pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
-		items = payload.getItems()
-		if !slices.ContainsFunc(items, func(item *pb.PackItem) bool { return !item.GetAbandoned() }) {
-			return nil, errStripeObsolete
+		if err := plan.waitForParts(ctx, func(part *planSignals) oneTimeSignal { return part.finished }); err != nil {
+			return nil, err
 		}
-		request.PackCapsule, request.Items = payload.sealer.GetPackCapsule(), items
-		return p.session.commitStripe(ctx, request)
+		request.PackCapsule = payload.sealer.GetPackCapsule()
+		response, err := p.commitItems(ctx, request, payload)
+		items = request.Items
+		return response, err
 	}
-	if err := p.sendStripe(ctx, reserved.reservation, payload, signals, commit); err != nil {
+	if err := p.sendStripe(ctx, reservation, payload, signals, commit); err != nil {
 		return err
 	}
-	p.progress.addRecords(reserved.plan, items)
+	p.progress.addRecords(plan, items)
 	return nil
+}
+
+// commitItems sets the items of request, and proposes it until none of them is refused.
+func (p *jobPipeline) commitItems(
+	ctx context.Context, request *pb.CommitStripeRequest, payload *payload,
+) (*pb.CommitStripeResponse, error) {
+	for {
+		request.Items = payload.getItems()
+		savesNothing := !slices.ContainsFunc(request.Items, func(item *pb.PackItem) bool { return !item.GetAbandoned() })
+		if savesNothing || !payload.hasCurrentParts() {
+			return nil, errStripeObsolete
+		}
+		response, err := p.session.commitStripe(ctx, request)
+		if len(response.GetRefusedItemIndexes()) == 0 {
+			return response, err
+		}
+		for _, index := range response.GetRefusedItemIndexes() {
+			if int(index) >= len(request.Items) || request.Items[index].GetAbandoned() || request.Items[index].Record == nil {
+				return nil, fmt.Errorf("the core refused item %d of %d, which reuses nothing", index, len(request.Items))
+			}
+			p.retryFile(payload.records[index].file)
+		}
+	}
 }

@@ -25,7 +25,8 @@ const (
 )
 
 // errStripeObsolete means that a file has failed and that the stripe must be planned again without
-// it: one of its blocks cannot be produced a second time, or failed files fill most of the stripe.
+// it: one of its blocks cannot be produced a second time, or failed files fill most of the stripe. A stripe
+// whose root has the keys of an aborted part is obsolete too.
 var errStripeObsolete = errors.New("stripe holds a file that has changed")
 
 // blockState records the first outcome of reading a block. Every later read must reproduce it,
@@ -38,11 +39,22 @@ const (
 	blockZeroed
 )
 
+// recordSealer produces the segments of one record. A capsule counts as part of the segment after it.
+type recordSealer interface {
+	// findSegment returns the index of the segment that has recordOffset.
+	findSegment(recordOffset uint64) int
+	getSegmentRange(index int) (recordOffset uint64, size int)
+	// sealSegment fills target with the segment. Its errors are those of reading the file.
+	sealSegment(ctx context.Context, encoder *recordEncoder, index int, target []byte) error
+}
+
 // record is a blockRun at its position in a payload.
 type record struct {
-	file        *sourceFile
-	extent      *pb.Extent
-	size        uint64
+	file   *sourceFile
+	extent *pb.Extent
+	size   uint64
+	sealer recordSealer
+	// blockStates is indexed by segment.
 	blockStates []atomic.Uint32
 	isAbandoned atomic.Bool
 
@@ -71,8 +83,14 @@ func newPayload(source content.Source, plan *stripePlan, stripeID uint64, public
 	p := &payload{source: source, seed: seed, sealer: sealer, records: make([]record, len(plan.runs)), reportFailure: reportFailure}
 	for index, run := range plan.runs {
 		added := &p.records[index]
-		added.file, added.size, added.blockStates = run.file, run.getRecordSize(), make([]atomic.Uint32, run.blockCount)
+		added.file, added.size = run.file, run.getRecordSize()
 		added.extent = &pb.Extent{StripeId: stripeID, Offset: p.size, FirstBlock: run.firstBlock, BlockCount: run.blockCount}
+		if run.record != nil {
+			added.sealer = newBlobSealer(run.record, added.extent, seed)
+		} else {
+			added.sealer = extentSealer{run.file.version, added.extent}
+		}
+		added.blockStates = make([]atomic.Uint32, added.sealer.findSegment(added.size-1)+1)
 		p.size += added.size
 	}
 	return p, nil
@@ -110,22 +128,19 @@ func (p *payload) fillRange(ctx context.Context, target []byte, offset uint64) e
 func (p *payload) fillRecord(ctx context.Context, r *record, target []byte, targetOffset uint64) error {
 	encoder := recordEncoder{payload: p, record: r}
 	defer encoder.closeReader()
-	fileSize, targetEnd := r.file.version.GetSize(), targetOffset+uint64(len(target))
-	for blockIndex := getBlockIndex(fileSize, r.extent, targetOffset); blockIndex < r.extent.FirstBlock+r.extent.BlockCount; blockIndex++ {
-		// The capsule is encoded with the first block, so that a record that fails at once is all zero.
-		offset, size := pack.GetSegmentRange(fileSize, r.extent, blockIndex)
-		if blockIndex == r.extent.FirstBlock {
-			offset, size = r.extent.Offset, size+pack.CapsuleSize
-		}
+	targetEnd := targetOffset + uint64(len(target))
+	for index := r.sealer.findSegment(max(targetOffset, r.extent.Offset) - r.extent.Offset); index < len(r.blockStates); index++ {
+		recordOffset, size := r.sealer.getSegmentRange(index)
+		offset := r.extent.Offset + recordOffset
 		if offset >= targetEnd {
 			break
 		}
 		var err error
 		if offset >= targetOffset && offset+uint64(size) <= targetEnd {
-			err = encoder.encodeBlock(ctx, blockIndex, target[offset-targetOffset:][:size:size])
+			err = encoder.encodeSegment(ctx, index, target[offset-targetOffset:][:size:size])
 		} else {
 			scratch := bufferpool.Get(size)
-			err = encoder.encodeBlock(ctx, blockIndex, scratch)
+			err = encoder.encodeSegment(ctx, index, scratch)
 			start := max(offset, targetOffset)
 			copy(target[start-targetOffset:], scratch[start-offset:])
 			bufferpool.Put(scratch)
@@ -135,12 +150,6 @@ func (p *payload) fillRecord(ctx context.Context, r *record, target []byte, targ
 		}
 	}
 	return nil
-}
-
-// getBlockIndex returns the block of extent whose segment has payloadOffset, or the first for an earlier offset.
-func getBlockIndex(fileSize uint64, extent *pb.Extent, payloadOffset uint64) uint64 {
-	segmentsOffset, segmentSize := pack.GetSegmentRange(fileSize, extent, extent.FirstBlock)
-	return extent.FirstBlock + (max(payloadOffset, segmentsOffset)-segmentsOffset)/uint64(segmentSize)
 }
 
 // abandonRecord accounts for a record with a zeroed block.
@@ -157,8 +166,22 @@ func (p *payload) getItems() []*pb.PackItem {
 	for index := range p.records {
 		r := &p.records[index]
 		items[index] = &pb.PackItem{File: r.file.version, Extent: r.extent, Abandoned: r.file.hasFailed.Load()}
+		if sealer, isBlob := r.sealer.(*blobSealer); isBlob {
+			items[index].Record = sealer.describeRecord()
+		}
 	}
 	return items
+}
+
+// hasCurrentParts reports whether each root that may still save its file has the keys of its committed parts.
+func (p *payload) hasCurrentParts() bool {
+	for index := range p.records {
+		r := &p.records[index]
+		if sealer, isBlob := r.sealer.(*blobSealer); isBlob && !r.file.hasFailed.Load() && !sealer.hasCurrentParts() {
+			return false
+		}
+	}
+	return true
 }
 
 // closeReaders releases the shared readers. No fill may be running.
@@ -170,7 +193,7 @@ func (p *payload) closeReaders() {
 	}
 }
 
-// recordEncoder holds the reader and the cipher of one record during one fill.
+// recordEncoder holds the reader of one record during one fill, and in format 1 its cipher.
 type recordEncoder struct {
 	payload *payload
 	record  *record
@@ -178,21 +201,17 @@ type recordEncoder struct {
 	cipher  *pack.Cipher
 }
 
-// encodeBlock fills target with the block's segment, preceded by the capsule for a record's first
-// block, or with zeros if the file has failed.
-func (e *recordEncoder) encodeBlock(ctx context.Context, blockIndex uint64, target []byte) error {
+// encodeSegment fills target with a segment, or with zeros if the file has failed.
+func (e *recordEncoder) encodeSegment(ctx context.Context, index int, target []byte) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	file, extent := e.record.file, e.record.extent
-	state := &e.record.blockStates[blockIndex-extent.FirstBlock]
-	frameOffset := len(target) - pack.TagSize - content.GetFrameSize(file.version.GetSize(), blockIndex)
-	frame := target[frameOffset : len(target)-pack.TagSize]
+	file, state := e.record.file, &e.record.blockStates[index]
 	if file.hasFailed.Load() {
 		state.CompareAndSwap(blockUnread, blockZeroed)
 	}
 	if state.Load() != blockZeroed {
-		switch err := e.readFrame(ctx, blockIndex, frame); {
+		switch err := e.record.sealer.sealSegment(ctx, e, index, target); {
 		case err == nil:
 			state.CompareAndSwap(blockUnread, blockSealed)
 		case ctx.Err() != nil || errors.Is(err, context.Canceled):
@@ -211,25 +230,18 @@ func (e *recordEncoder) encodeBlock(ctx context.Context, blockIndex uint64, targ
 		clear(target)
 		return e.payload.abandonRecord(e.record)
 	}
-	if frameOffset > 0 {
-		e.payload.sealer.AppendCapsule(target[:0], file.version, extent)
-	}
-	if e.cipher == nil {
-		e.cipher = pack.NewCipher(pack.DeriveKey(e.payload.seed, file.version, extent), extent)
-	}
-	e.cipher.SealFrame(frame[:0], frame, blockIndex)
 	return nil
 }
 
-func (e *recordEncoder) readFrame(ctx context.Context, blockIndex uint64, frame []byte) error {
+func (e *recordEncoder) getReader(ctx context.Context) (content.BlockReader, error) {
 	if e.reader == nil {
 		reader, err := e.openReader(ctx)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		e.reader = reader
 	}
-	return e.reader.ReadFrame(blockIndex, frame)
+	return e.reader, nil
 }
 
 func (e *recordEncoder) openReader(ctx context.Context) (content.BlockReader, error) {

@@ -1,6 +1,7 @@
 package protect
 
 import (
+	"context"
 	"iter"
 	"sync/atomic"
 
@@ -19,22 +20,27 @@ type stripeLimits struct {
 	// A record below minSplitSize moves whole to the next stripe, so that reading it takes one
 	// stripe and one key.
 	minSplitSize uint64
+	// maxRetainedBytes bounds the examined blocks that a stripe of format 2 keeps in memory.
+	maxRetainedBytes uint64
 }
 
 var defaultLimits = stripeLimits{
-	maxPayloadSize: erasure.MaxPayloadSize,
-	maxRecordCount: pack.MaxItemCount,
-	maxPathBytes:   2 << 20,
-	minSplitSize:   4 << 20,
+	maxPayloadSize:   erasure.MaxPayloadSize,
+	maxRecordCount:   pack.MaxItemCount,
+	maxPathBytes:     2 << 20,
+	minSplitSize:     4 << 20,
+	maxRetainedBytes: 112 << 20,
 }
 
 // sourceFile is the state of one file version, shared by all its stripes.
 type sourceFile struct {
 	version *pb.FileVersion
 	// hasFailed is set, and never cleared, before any block of the file is replaced with zeros. It is also
-	// set when the file moves to the job of another region.
+	// set when the file moves to the job of another region, or is planned again.
 	hasFailed       atomic.Bool
 	savedBlockCount atomic.Uint64
+	// retryCount counts the earlier plans of the version whose reuse was refused.
+	retryCount uint8
 }
 
 // blockRun is the part of a file that goes into one stripe.
@@ -42,9 +48,14 @@ type blockRun struct {
 	file       *sourceFile
 	firstBlock uint64
 	blockCount uint64
+	// record is nil in format 1.
+	record *blobRecord
 }
 
 func (r blockRun) getRecordSize() uint64 {
+	if r.record != nil {
+		return uint64(r.record.description.Size)
+	}
 	return pack.GetRecordSize(r.file.version.GetSize(), r.firstBlock, r.blockCount)
 }
 
@@ -55,6 +66,53 @@ type stripePlan struct {
 	pathBytes   int
 	// formatVersion is that of the records: blob.FormatVersion, or 0 for format 1.
 	formatVersion uint32
+	// signals and releaseRetained are nil in format 1. releaseRetained may be called repeatedly; later reads
+	// of the plan's blocks go to the source.
+	signals         *planSignals
+	releaseRetained func()
+}
+
+// planSignals marks the stages of a plan that the roots and links in later plans wait for.
+type planSignals struct {
+	// sealed fires once each record has an attempt or has failed, and finished once it has committed or failed.
+	sealed, finished oneTimeSignal
+}
+
+func newPlanSignals() *planSignals { return &planSignals{newSignal(), newSignal()} }
+
+// waitForParts waits for one signal of each plan that has a part of a root in p.
+func (p *stripePlan) waitForParts(ctx context.Context, getSignal func(*planSignals) oneTimeSignal) error {
+	for _, run := range p.runs {
+		if run.record == nil {
+			continue
+		}
+		for _, part := range run.record.parts {
+			if err := getSignal(part.signals).wait(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// finishPlan follows the last write attempt of a plan. If that returned err, no later record saves its files.
+func (p *stripePlan) finishPlan(err error) {
+	if p.signals == nil {
+		return
+	}
+	p.releaseRetained()
+	for _, run := range p.runs {
+		if err != nil {
+			run.file.hasFailed.Store(true)
+		}
+		// The root of a part needs only the addresses of its pages.
+		for _, s := range run.record.segments {
+			s.children = nil
+		}
+		run.record.segments = nil
+	}
+	p.signals.sealed.fire()
+	p.signals.finished.fire()
 }
 
 func (p *stripePlan) addRun(run blockRun) {
@@ -65,7 +123,7 @@ func (p *stripePlan) addRun(run blockRun) {
 
 // removeFailedFiles returns the plan without the files that have failed.
 func (p *stripePlan) removeFailedFiles() *stripePlan {
-	remaining := &stripePlan{formatVersion: p.formatVersion}
+	remaining := &stripePlan{formatVersion: p.formatVersion, signals: p.signals, releaseRetained: p.releaseRetained}
 	for _, run := range p.runs {
 		if !run.file.hasFailed.Load() {
 			remaining.addRun(run)
@@ -91,7 +149,17 @@ func (p *stripePlan) getFittingBlockCount(run blockRun, limits stripeLimits) uin
 	return (freeSize - pack.CapsuleSize) / segmentSize
 }
 
-// planStripes packs files into stripes in order. It stops planning a file that has failed. After an
+func iterateFiles(files []*pb.FileVersion) iter.Seq2[*pb.FileVersion, error] {
+	return func(yield func(*pb.FileVersion, error) bool) {
+		for _, file := range files {
+			if !yield(file, nil) {
+				return
+			}
+		}
+	}
+}
+
+// planStripes packs files into stripes of format 1 in order. It stops planning a file that has failed. After an
 // error from files, it yields the files before the error, and then the error.
 func planStripes(files iter.Seq2[*pb.FileVersion, error], limits stripeLimits) iter.Seq2[*stripePlan, error] {
 	return func(yield func(*stripePlan, error) bool) {
@@ -105,7 +173,7 @@ func planStripes(files iter.Seq2[*pb.FileVersion, error], limits stripeLimits) i
 			rest := blockRun{file: &sourceFile{version: version}, blockCount: content.GetBlockCount(version.GetSize())}
 			for rest.blockCount > 0 && !rest.file.hasFailed.Load() {
 				if blockCount := plan.getFittingBlockCount(rest, limits); blockCount > 0 {
-					plan.addRun(blockRun{rest.file, rest.firstBlock, blockCount})
+					plan.addRun(blockRun{file: rest.file, firstBlock: rest.firstBlock, blockCount: blockCount})
 					rest.firstBlock, rest.blockCount = rest.firstBlock+blockCount, rest.blockCount-blockCount
 				}
 				if rest.blockCount > 0 {

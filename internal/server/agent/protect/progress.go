@@ -58,20 +58,41 @@ func (p *progressTracker) advancePositionLocked(logIndex uint64) {
 	}
 }
 
-// addRecords counts the files whose last blocks a committed stripe has saved. items is parallel to plan.runs.
+func (p *progressTracker) getLogIndex() uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.logIndex
+}
+
+// addRecords counts the files that a committed stripe has completed. items is parallel to plan.runs.
 func (p *progressTracker) addRecords(plan *stripePlan, items []*pb.PackItem) {
 	p.updateCounts(func(current *pb.ProtectProgress) {
 		for index, run := range plan.runs {
-			version := run.file.version
-			if items[index].GetAbandoned() || run.file.savedBlockCount.Add(run.blockCount) != content.GetBlockCount(version.GetSize()) {
-				continue
-			}
-			current.TotalBytes += version.GetSize()
-			if version.GetType() != pb.EntryType_ENTRY_TYPE_DIRECTORY {
-				current.FileCount++
+			switch version := run.file.version; {
+			case items[index].GetAbandoned():
+			case run.record != nil && run.record.hasRoot(),
+				run.record == nil && run.file.savedBlockCount.Add(run.blockCount) == content.GetBlockCount(version.GetSize()):
+				countFile(current, version)
 			}
 		}
 	})
+}
+
+// addLinks counts files that the entry at logIndex has saved without an upload.
+func (p *progressTracker) addLinks(files []*pb.FileVersion, logIndex uint64) {
+	p.updateCounts(func(current *pb.ProtectProgress) {
+		p.advancePositionLocked(logIndex)
+		for _, file := range files {
+			countFile(current, file)
+		}
+	})
+}
+
+func countFile(counts *pb.ProtectProgress, saved *pb.FileVersion) {
+	counts.TotalBytes += saved.GetSize()
+	if saved.GetType() != pb.EntryType_ENTRY_TYPE_DIRECTORY {
+		counts.FileCount++
+	}
 }
 
 // takeReport returns the counts with the failures and positions that are new, or nil if nothing changed.

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 
@@ -20,6 +21,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/node"
@@ -61,7 +63,12 @@ type Job struct {
 // Run saves the job's files. A file that has changed or cannot be read is reported as a failure, and
 // the others are saved. An error means that the job stopped early; the counted files are saved.
 func Run(ctx context.Context, job Job) error {
-	return newPipeline(job, pb.NewDurabilityClient(job.Runtime.Core), defaultLimits).runJob(ctx)
+	p := newPipeline(job, pb.NewDurabilityClient(job.Runtime.Core), defaultLimits)
+	hasBlobs := version.Decode(job.Runtime.Trust.GetDirectory().GetFederationVersion()) >= version.Hashed
+	if hasBlobs && os.Getenv("FEDSTORE_WRITE_BLOBS") == "1" {
+		p.blobs, p.saved = pb.NewBlobsClient(job.Runtime.Core), newOwnerReader(job.Runtime, job.Collection.GetName())
+	}
+	return p.runJob(ctx)
 }
 
 // jobPipeline runs one job.
@@ -76,6 +83,11 @@ type jobPipeline struct {
 	// sendingStripeCount counts the stripes that most stores have yet to acknowledge. At zero, only
 	// slow groups use the uplink.
 	sendingStripeCount atomic.Int32
+
+	// blobs and saved are nil unless the job writes format 2.
+	blobs   pb.BlobsClient
+	saved   savedBlobs
+	retries retryQueue
 }
 
 func newPipeline(job Job, durability pb.DurabilityClient, limits stripeLimits) *jobPipeline {
@@ -96,6 +108,15 @@ type oneTimeSignal struct {
 func newSignal() oneTimeSignal {
 	done := make(chan struct{})
 	return oneTimeSignal{done, sync.OnceFunc(func() { close(done) })}
+}
+
+func (s oneTimeSignal) wait(ctx context.Context) error {
+	select {
+	case <-s.done:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // stripeSignals marks the stages of a stripe that its successors wait for, in order of occurrence.
@@ -215,9 +236,11 @@ func (l *laneGroup) runLane(ctx context.Context) {
 		}
 		if err != nil {
 			l.fail(err)
+			plan.finishPlan(err)
 			return
 		}
 		if stripe == nil {
+			plan.finishPlan(nil)
 			openStripes.Release(1)
 			continue
 		}
@@ -225,27 +248,46 @@ func (l *laneGroup) runLane(ctx context.Context) {
 		<-previous.encoded.done
 		<-beforePrevious.mostlySent.done
 		signals := newStripeSignals()
+		if plan.releaseRetained != nil {
+			l.running.Go(func() {
+				<-signals.mostlySent.done
+				plan.releaseRetained()
+			})
+		}
 		previous, beforePrevious = signals, previous
 		l.running.Go(func() {
 			defer openStripes.Release(1)
 			defer signals.markDone()
-			if err := l.pipeline.writeStripe(ctx, stripe, signals); err != nil {
+			err := l.pipeline.writeStripe(ctx, stripe, signals)
+			if err != nil {
 				l.fail(err)
 			}
+			plan.finishPlan(err)
 		})
 	}
 }
 
 func (p *jobPipeline) sendPlans(ctx context.Context, plans chan<- *stripePlan) error {
-	for plan, err := range planStripes(p.job.Files, p.limits) {
+	sendPlan := func(ctx context.Context, plan *stripePlan) error {
+		p.progress.updateCounts(func(current *pb.ProtectProgress) { current.PlannedBytes += plan.payloadSize })
+		return sendOrCancel(ctx, plans, plan)
+	}
+	if p.blobs != nil {
+		return p.planBlobs(ctx, sendPlan)
+	}
+	return p.planExtents(ctx, p.job.Files, sendPlan)
+}
+
+// planExtents passes plans of format 1 to sendPlan.
+func (p *jobPipeline) planExtents(
+	ctx context.Context, files iter.Seq2[*pb.FileVersion, error], sendPlan func(context.Context, *stripePlan) error,
+) error {
+	for plan, err := range planStripes(files, p.limits) {
+		if err == nil {
+			err = sendPlan(ctx, plan)
+		}
 		if err != nil {
 			return err
-		}
-		p.progress.updateCounts(func(current *pb.ProtectProgress) { current.PlannedBytes += plan.payloadSize })
-		select {
-		case plans <- plan:
-		case <-ctx.Done():
-			return context.Cause(ctx)
 		}
 	}
 	return nil

@@ -176,7 +176,7 @@ func newPlanFromItems(items []*pb.PackItem) *stripePlan {
 	for _, item := range items {
 		file := &sourceFile{version: item.GetFile()}
 		file.hasFailed.Store(item.GetAbandoned())
-		plan.addRun(blockRun{file, item.GetExtent().GetFirstBlock(), item.GetExtent().GetBlockCount()})
+		plan.addRun(blockRun{file: file, firstBlock: item.GetExtent().GetFirstBlock(), blockCount: item.GetExtent().GetBlockCount()})
 	}
 	return plan
 }

@@ -31,13 +31,7 @@ func RunByRegion(ctx context.Context, job Job) error {
 		files := router.movedFiles
 		router.movedFiles = nil
 		slices.SortFunc(files, func(a, b *pb.FileVersion) int { return bytes.Compare(a.Path, b.Path) })
-		err = router.routeFiles(ctx, func(yield func(*pb.FileVersion, error) bool) {
-			for _, file := range files {
-				if !yield(file, nil) {
-					return
-				}
-			}
-		})
+		err = router.routeFiles(ctx, iterateFiles(files))
 	}
 	return err
 }
