@@ -126,6 +126,15 @@ func openSegment(destination []byte, node Node, segment []byte) ([]byte, error) 
 // OpenPage returns the verified children of page, in a blob of size bytes. GCM does not commit to its key,
 // so an error other than ErrAuthentication means that the writer sealed the wrong content.
 func OpenPage(size uint64, page Node, segment []byte) ([]Node, error) {
+	children, err := OpenUnverifiedPage(size, page, segment)
+	if err != nil {
+		return nil, err
+	}
+	return verifyPage(size, page, children)
+}
+
+// OpenUnverifiedPage is OpenPage for the record's writer, which has the page's key without its chaining value.
+func OpenUnverifiedPage(size uint64, page Node, segment []byte) ([]Node, error) {
 	plaintext, err := openSegment(nil, page, segment)
 	if err != nil {
 		return nil, err
@@ -155,7 +164,10 @@ func OpenBlock(buffer []byte, size uint64, block Node, segment []byte) ([]byte, 
 	default:
 		return nil, newMismatchError(block, "has the unknown codec %d", codec)
 	}
-	return data, VerifyBlock(size, block, data)
+	if err := VerifyBlock(size, block, data); err != nil {
+		return nil, err
+	}
+	return data, nil
 }
 
 // AppendLabel appends the label of a blob's capsule, which precedes its root segment in the record with recordID.

@@ -123,7 +123,7 @@ func AppendPage(destination []byte, entries []Entry) []byte {
 	return destination
 }
 
-// parsePage returns the children of page, after it has verified them against the page's chaining value.
+// parsePage returns the children of page. It verifies their sizes, and not their chaining values.
 func parsePage(size uint64, page Node, plaintext []byte) ([]Node, error) {
 	if len(plaintext) != page.GetPlainSize(size) {
 		return nil, newMismatchError(page, "has %d bytes, expected %d", len(plaintext), page.GetPlainSize(size))
@@ -141,18 +141,19 @@ func parsePage(size uint64, page Node, plaintext []byte) ([]Node, error) {
 			return nil, newMismatchError(page, "gives entry %d a segment of %d bytes, expected at most %d", i, child.Size, maxSize)
 		}
 	}
-	return children, verifyPage(size, page, children)
+	return children, nil
 }
 
-func verifyPage(size uint64, page Node, children []Node) error {
+// verifyPage returns children if they have the chaining value of page.
+func verifyPage(size uint64, page Node, children []Node) ([]Node, error) {
 	values := make([]byte, 0, len(children)*content.HashSize)
 	for _, child := range children {
 		values = append(values, child.ChainingValue[:]...)
 	}
 	if content.HashPage(values, page.Position == GetRoot(size)) != page.ChainingValue {
-		return newMismatchError(page, "does not match its chaining value")
+		return nil, newMismatchError(page, "does not match its chaining value")
 	}
-	return nil
+	return children, nil
 }
 
 var zeroBlock [content.BlockSize]byte
@@ -171,7 +172,7 @@ func ExpandHole(size uint64, page Node) ([]Node, error) {
 		child.Position = page.GetChild(i)
 		child.ChainingValue = content.HashBlock(child.Index, zeroBlock[:child.GetPlainSize(size)])
 	}
-	return children, verifyPage(size, page, children)
+	return verifyPage(size, page, children)
 }
 
 // VerifyHole returns errcode.Corrupt unless a block of zeros has the chaining value of block.
