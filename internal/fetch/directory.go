@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/fetch/destination"
+	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/pack"
 )
@@ -88,6 +89,7 @@ func (e *Engine) FetchDirectory(ctx context.Context, request DirectoryRequest) (
 		d := &directoryFetch{
 			transfer: &transfer{
 				Engine: e, query: query, source: request.Source, counters: request.Counters, progress: progress,
+				tables: &tableCache{},
 			},
 			request: request, output: output, filter: request.Subset.NewFilter(),
 			active: semaphore.NewWeighted(maxActiveWeight),
@@ -204,6 +206,7 @@ func (d *directoryFetch) addPage(ctx context.Context, page *pb.FetchPage) error 
 		return err
 	}
 	collections, stripes := indexPage(page)
+	d.next.keyEpochs = d.next.keyEpochs.addPage(page)
 	for _, entry := range entries {
 		if !d.checkSnapshotEntry(entry) {
 			continue
@@ -212,6 +215,7 @@ func (d *directoryFetch) addPage(ctx context.Context, page *pb.FetchPage) error 
 			if err := d.startJob(ctx); err != nil {
 				return err
 			}
+			d.next.keyEpochs = d.next.keyEpochs.addPage(page)
 		}
 		version := entry.GetFile()
 		parent, err := d.tree.AddEntry(entry.GetPath(), version)
@@ -227,10 +231,10 @@ func (d *directoryFetch) addPage(ctx context.Context, page *pb.FetchPage) error 
 		f := newFile(entry, collections[version.GetCollectionId()], d.source, 0, content.GetBlockCount(version.GetSize()))
 		f.parent = parent
 		d.next.files = append(d.next.files, f)
-		d.nextWeight += int64(len(entry.GetExtents())/8 + len(f.received)/128)
-		for _, extent := range entry.GetExtents() {
-			if id := extent.GetStripeId(); d.next.manifests[id] == nil {
-				d.next.manifests[id], d.next.keyEpochs = stripes[id], d.next.keyEpochs.addPage(page)
+		d.nextWeight += int64((len(entry.GetExtents())+len(entry.GetBlob().GetRanges()))/8 + len(f.received)/128)
+		for id := range blob.GetStripeIDs(entry) {
+			if d.next.manifests[id] == nil {
+				d.next.manifests[id] = stripes[id]
 				d.nextWeight += 8
 			}
 		}

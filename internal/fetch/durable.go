@@ -3,15 +3,19 @@ package fetch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
+	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/fetch/stripereader"
+	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/pack"
 )
@@ -20,147 +24,252 @@ import (
 // the load over more sites, and hide the latency of small ones.
 const maxConcurrentStripeCount = 16
 
-// record is an extent of which blocks are missing.
+// record is ciphertext that starts with a capsule: an extent of format 1 of which blocks are missing, or the
+// root of a blob.
 type record struct {
 	file   *file
 	extent *pb.Extent
+	// root is nil in format 1.
+	root *nodeRead
 	// key is set once it has been unwrapped from the record's capsule.
 	key atomic.Pointer[pack.Key]
 	// unwrapped is set by the first batch that needs key, and closed when its attempt has ended.
 	unwrapped atomic.Pointer[chan struct{}]
 }
 
-// segment is one requested range of a stripe: the ciphertext of a block, a capsule, or both.
+// segment is one requested range of a stripe: the ciphertext of a block or a page, a capsule, or both.
 // Capsules are read before it is known whether the pack seed is refused, which saves two round trips
 // if it is.
 type segment struct {
-	*record
+	stripereader.Range
+	file *file
+	// record is nil if a page has given the key of node.
+	record *record
+	// node is set in format 2, and blockIndex in format 1.
+	node       *nodeRead
 	blockIndex uint64
 	// hasCapsule is set if the range starts with the record's capsule.
-	hasCapsule, hasBlock bool
+	hasCapsule, hasContent bool
+	// rangeIndex is the index in the request. Files that share content have segments with the same.
+	rangeIndex int
 }
 
-// stripeTask restores the records of one stripe.
+// stripeTask reads from one stripe.
 type stripeTask struct {
 	*job
 	stripeID uint64
-	records  []*record
+	// stripe is nil if the core has omitted the manifest.
+	stripe  *pb.Stripe
+	records []*record
+	// segments are those that need no record.
+	segments []segment
 	// getSeed waits for the pack seed, which is nil unless the reader is entitled to all records.
 	getSeed func() (*pack.Seed, error)
 	// announced is the request for the key of the only record, until it is used.
 	announced atomic.Pointer[announcedKey]
+	// bypassesWindow and reportAdmission are those of the stripereader.Request.
+	bypassesWindow  bool
+	reportAdmission func()
 }
 
-// readStripes is the fragment phase of a pass.
+// stripePlan groups reads by stripe, in the order in which they are added.
+type stripePlan struct {
+	*job
+	tasks         []*stripeTask
+	tasksByStripe map[uint64]*stripeTask
+}
+
+func (p *stripePlan) getTask(stripeID uint64, manifests map[uint64]*pb.Stripe) *stripeTask {
+	task := p.tasksByStripe[stripeID]
+	if task == nil {
+		if p.tasksByStripe == nil {
+			p.tasksByStripe = map[uint64]*stripeTask{}
+		}
+		task = &stripeTask{job: p.job, stripeID: stripeID, stripe: manifests[stripeID], bypassesWindow: p.bypassesWindows}
+		p.tasksByStripe[stripeID], p.tasks = task, append(p.tasks, task)
+	}
+	return task
+}
+
+func (p *stripePlan) addRecord(next *record) {
+	if next.isIncomplete() {
+		task := p.getTask(next.extent.GetStripeId(), p.manifests)
+		task.records = append(task.records, next)
+	}
+}
+
+func (p *stripePlan) addRoot(root *nodeRead) {
+	p.addRecord(&record{file: root.file, extent: root.file.entry.GetExtents()[0], root: root})
+}
+
+// readStripes is the fragment phase of a pass. It reads the pages of each plan while the blocks of the
+// previous ones arrive.
 func (j *job) readStripes() {
-	var running sync.WaitGroup
-	slots := make(chan struct{}, maxConcurrentStripeCount)
-	for _, task := range j.planStripes() {
-		slots <- struct{}{}
+	var stripeTasks, holeTasks errgroup.Group
+	stripeTasks.SetLimit(maxConcurrentStripeCount)
+	holeTasks.SetLimit(runtime.GOMAXPROCS(0))
+	for runs := range j.splitRuns() {
+		tasks, holes := j.planStripes(runs)
+		for i, task := range tasks {
+			if j.ctx.Err() != nil {
+				break
+			}
+			if j.reportAdmission != nil {
+				task.reportAdmission = func() {}
+				if i == len(tasks)-1 {
+					task.reportAdmission = j.reportAdmission
+				}
+			}
+			stripeTasks.Go(task.runTask)
+		}
+		if len(tasks) == 0 {
+			holes = j.confirmAccess(holes)
+		}
+		for _, hole := range holes {
+			holeTasks.Go(func() error {
+				j.restoreHole(hole)
+				return nil
+			})
+		}
 		if j.ctx.Err() != nil {
 			break
 		}
-		running.Go(func() {
-			defer func() { <-slots }()
-			if err := task.restoreBlocks(); err != nil && j.ctx.Err() == nil {
-				for _, next := range task.records {
-					if next.isIncomplete() {
-						next.file.recordError(&next.file.durableErr, err)
-					}
-				}
-			}
-		})
 	}
-	running.Wait()
+	_, _ = stripeTasks.Wait(), holeTasks.Wait()
 	j.suspendFiles()
 }
 
-func compareRecords(a, b *record) int { return cmp.Compare(a.extent.GetOffset(), b.extent.GetOffset()) }
+// planStripes groups the missing blocks of runs by stripe. Those of small and large files share their task, so a
+// whole stripe is read once and in order.
+func (j *job) planStripes(runs []blockRun) (tasks []*stripeTask, holes []*nodeRead) {
+	blocks, holes := j.walkTables(runs)
+	plan := &stripePlan{job: j}
+	for _, run := range runs {
+		if entry := run.file.entry; entry.GetBlob() == nil {
+			for _, extent := range entry.GetExtents() {
+				plan.addRecord(&record{file: run.file, extent: extent})
+			}
+		} else if !run.file.hasPages() {
+			plan.addRoot(run.newRootRead())
+		}
+	}
+	plan.addNodes(blocks)
+	j.planSeedRequests(plan.tasks)
+	return plan.tasks, holes
+}
 
 func (r *record) getEndBlock() uint64 { return r.extent.GetFirstBlock() + r.extent.GetBlockCount() }
 
-func (r *record) getCapsuleRange() stripereader.Range {
-	return stripereader.Range{Offset: r.extent.GetOffset(), Size: pack.CapsuleSize}
+func (r *record) getCapsuleSegment() segment {
+	capsule := stripereader.Range{Offset: r.extent.GetOffset(), Size: pack.CapsuleSize}
+	return segment{Range: capsule, file: r.file, record: r, hasCapsule: true}
 }
 
 func (r *record) isIncomplete() bool {
+	if r.root != nil {
+		return r.root.isIncomplete()
+	}
 	_, blockCount := r.file.findMissingRun(r.extent.GetFirstBlock(), r.getEndBlock())
 	return blockCount > 0
 }
 
-// planStripes groups the incomplete records by stripe, in the order of the files.
-func (j *job) planStripes() []*stripeTask {
-	var tasks []*stripeTask
-	tasksByStripe := map[uint64]*stripeTask{}
-	for _, f := range j.files {
-		if !f.canUse(&f.durableErr) {
-			continue
+// appendSegments appends the segments of r that are missing. Unless hasKey is set, they include its capsule.
+func (r *record) appendSegments(segments []segment, hasKey bool) []segment {
+	if r.root != nil {
+		whole := r.getCapsuleSegment()
+		whole.Size, whole.node, whole.hasContent = whole.Size+int(r.root.Size), r.root, true
+		return append(segments, whole)
+	}
+	for nextBlock := r.extent.GetFirstBlock(); ; {
+		firstBlock, blockCount := r.file.findMissingRun(nextBlock, r.getEndBlock())
+		if blockCount == 0 {
+			return segments
 		}
-		for _, extent := range f.entry.GetExtents() {
-			next := &record{file: f, extent: extent}
-			if !next.isIncomplete() {
-				continue
+		if nextBlock == r.extent.GetFirstBlock() && firstBlock > nextBlock && !hasKey {
+			segments = append(segments, r.getCapsuleSegment())
+		}
+		for nextBlock = firstBlock; nextBlock < firstBlock+blockCount; nextBlock++ {
+			current := segment{file: r.file, record: r, blockIndex: nextBlock, hasContent: true}
+			current.Offset, current.Size = pack.GetSegmentRange(r.file.getSize(), r.extent, nextBlock)
+			if nextBlock == r.extent.GetFirstBlock() {
+				current.hasCapsule, current.Offset, current.Size = true, r.extent.GetOffset(), current.Size+pack.CapsuleSize
 			}
-			task := tasksByStripe[extent.GetStripeId()]
-			if task == nil {
-				task = &stripeTask{job: j, stripeID: extent.GetStripeId()}
-				tasksByStripe[task.stripeID], tasks = task, append(tasks, task)
-			}
-			task.records = append(task.records, next)
+			segments = append(segments, current)
 		}
 	}
-	j.planSeedRequests(tasks)
-	return tasks
 }
 
-// restoreBlocks reads, decrypts and delivers the missing blocks.
-func (t *stripeTask) restoreBlocks() error {
-	if t.manifests[t.stripeID] == nil {
+// runTask records a failure in each file that it concerns, and returns nil.
+func (t *stripeTask) runTask() error {
+	err := t.restoreSegments()
+	if err == nil || t.ctx.Err() != nil {
+		return nil
+	}
+	for _, next := range t.records {
+		if next.isIncomplete() {
+			next.file.recordError(&next.file.durableErr, err)
+		}
+	}
+	for _, next := range t.segments {
+		if next.node.isIncomplete() {
+			next.file.recordError(&next.file.durableErr, err)
+		}
+	}
+	return nil
+}
+
+// restoreSegments reads, decrypts and delivers the missing blocks and pages.
+func (t *stripeTask) restoreSegments() error {
+	if t.stripe == nil {
 		return errcode.New(errcode.Unavailable, "the listing omits the manifest of stripe %d", t.stripeID)
 	}
 	// The seed is requested in parallel with the fragments. Each batch handles its error.
 	go func() { _, _ = t.getSeed() }()
 
-	slices.SortFunc(t.records, compareRecords)
-	var segments []segment
-	var ranges []stripereader.Range
+	segments := slices.DeleteFunc(slices.Clone(t.segments), func(s segment) bool { return !s.file.canUse(&s.file.durableErr) })
 	hasKeys := t.seeds.getSeed(t.stripeID) != nil || t.loadFileKey()
 	for _, next := range t.records {
-		for nextBlock := next.extent.GetFirstBlock(); next.file.canUse(&next.file.durableErr); {
-			firstBlock, blockCount := next.file.findMissingRun(nextBlock, next.getEndBlock())
-			if blockCount == 0 {
-				break
-			}
-			if nextBlock == next.extent.GetFirstBlock() && firstBlock > nextBlock && !hasKeys {
-				segments, ranges = append(segments, segment{record: next, hasCapsule: true}), append(ranges, next.getCapsuleRange())
-			}
-			for nextBlock = firstBlock; nextBlock < firstBlock+blockCount; nextBlock++ {
-				current := segment{record: next, blockIndex: nextBlock, hasCapsule: nextBlock == next.extent.GetFirstBlock(), hasBlock: true}
-				offset, size := pack.GetSegmentRange(next.file.entry.GetFile().GetSize(), next.extent, nextBlock)
-				if current.hasCapsule {
-					offset, size = offset-pack.CapsuleSize, size+pack.CapsuleSize
-				}
-				segments, ranges = append(segments, current), append(ranges, stripereader.Range{Offset: offset, Size: size})
-			}
+		if next.file.canUse(&next.file.durableErr) {
+			segments = next.appendSegments(segments, hasKeys)
 		}
 	}
-	if !hasKeys && len(t.files) == 1 && len(t.records) == 1 && len(ranges) <= maxAnnouncedRangeCount {
+	if len(segments) == 0 {
+		return nil
+	}
+	if !hasKeys && len(t.files) == 1 && len(t.records) == 1 && len(segments) <= maxAnnouncedRangeCount {
 		ctx, cancel := context.WithTimeout(t.ctx, keyRequestTimeout)
 		defer cancel()
 		t.announceKeyRequest(ctx)
 	}
-	request := t.newRequest(ranges, func(batch *stripereader.Batch) error { return t.decryptBatch(batch, segments) })
+	request := t.newRequest(segments, t.decryptBatch)
 	request.ReportAdmission = t.reportAdmission
 	return t.stripes.Read(t.ctx, request)
 }
 
-func (t *stripeTask) newRequest(ranges []stripereader.Range, visit func(*stripereader.Batch) error) stripereader.Request {
-	stripe := t.manifests[t.stripeID]
+// newRequest returns the request for segments, which it sorts. visit receives those that are in its batch.
+func (t *stripeTask) newRequest(segments []segment, visit func(*stripereader.Batch, []segment) error) stripereader.Request {
 	// A store authorizes the read through one file, which should be one that is still listed.
-	entitled := t.records[max(0, slices.IndexFunc(t.records, func(r *record) bool { return !r.file.isUnlisted }))].file.entry.GetFile()
-	request := t.newStripeRequest(t.query.GetName(), entitled, stripe)
-	request.Ranges, request.Visit = ranges, visit
-	request.ReportProgress, request.BypassesWindow = t.progress.ReportProgress, t.bypassesWindows
+	entitled := segments[max(0, slices.IndexFunc(segments, func(s segment) bool { return !s.file.isUnlisted }))].file
+	request := t.newStripeRequest(t.query.GetName(), entitled.entry.GetFile(), t.stripe)
+	request.ReportProgress, request.BypassesWindow = t.progress.ReportProgress, t.bypassesWindow
+
+	slices.SortFunc(segments, func(a, b segment) int { return cmp.Compare(a.Offset, b.Offset) })
+	// The segments of range i start at startIndexes[i].
+	startIndexes := make([]int, 0, len(segments)+1)
+	for i := range segments {
+		if i == 0 || segments[i].Range != segments[i-1].Range {
+			request.Ranges, startIndexes = append(request.Ranges, segments[i].Range), append(startIndexes, i)
+		}
+		segments[i].rangeIndex = len(request.Ranges) - 1
+	}
+	startIndexes = append(startIndexes, len(segments))
+	request.Visit = func(batch *stripereader.Batch) error {
+		inBatch := make([]segment, 0, len(batch.Indexes))
+		for _, i := range batch.Indexes {
+			inBatch = append(inBatch, segments[startIndexes[i]:startIndexes[i+1]]...)
+		}
+		return visit(batch, inBatch)
+	}
 	return request
 }
 
@@ -176,7 +285,23 @@ func (e *Engine) newStripeRequest(name string, entitled *pb.FileVersion, stripe 
 	}
 }
 
-// decryptBatch delivers the blocks of batch, and rejects those that fail authentication.
+// getKey returns false if the key of s has been refused, or its capsule is damaged.
+func (s *segment) getKey(seed *pack.Seed) (key pack.Key, isKnown bool) {
+	switch {
+	case s.record == nil:
+		return s.node.Key, true
+	case seed != nil && s.record.root != nil:
+		return s.record.getRootKey(*seed), true
+	case seed != nil:
+		return pack.DeriveKey(*seed, s.file.entry.GetFile(), s.record.extent), true
+	}
+	if unwrapped := s.record.key.Load(); unwrapped != nil {
+		return *unwrapped, true
+	}
+	return key, false
+}
+
+// decryptBatch delivers segments, and rejects those that fail authentication.
 func (t *stripeTask) decryptBatch(batch *stripereader.Batch, segments []segment) error {
 	seed, err := t.getSeed()
 	if err == nil && seed == nil {
@@ -185,41 +310,46 @@ func (t *stripeTask) decryptBatch(batch *stripereader.Batch, segments []segment)
 	if err != nil {
 		return err
 	}
-	buffer := bufferpool.Get(content.MaxFrameSize)
+	buffer := bufferpool.Get(max(content.MaxFrameSize, blob.BlockBufferSize))
 	defer bufferpool.Put(buffer)
-	var cipher *pack.Cipher
-	var cipherRecord *record
-	for _, rangeIndex := range batch.Indexes {
-		current := segments[rangeIndex]
-		f, version := current.file, current.file.entry.GetFile()
-		if !current.hasBlock || t.ctx.Err() != nil || !f.canUse(&f.durableErr) {
+	for i := range segments {
+		current := &segments[i]
+		f := current.file
+		if !current.hasContent || t.ctx.Err() != nil || !f.canUse(&f.durableErr) {
 			continue
 		}
-		if current.record != cipherRecord {
-			if seed != nil {
-				cipher = pack.NewCipher(pack.DeriveKey(*seed, version, current.extent), current.extent)
-			} else if key := current.key.Load(); key != nil {
-				cipher = pack.NewCipher(*key, current.extent)
-			} else {
-				continue
-			}
-			cipherRecord = current.record
+		key, isKnown := current.getKey(seed)
+		if !isKnown {
+			continue
 		}
-		ciphertext := batch.GetData(rangeIndex)
+		ciphertext := batch.GetData(current.rangeIndex)
 		if current.hasCapsule {
 			ciphertext = ciphertext[pack.CapsuleSize:]
 		}
-		frame, err := cipher.OpenFrame(buffer[:0], ciphertext, current.blockIndex)
-		if err != nil {
-			batch.Reject(rangeIndex)
-			continue
-		}
-		// The tag proves only that the owner's agent wrote the frame.
-		if data, err := content.VerifyFrame(version, current.blockIndex, frame); err != nil {
-			f.recordError(&f.durableErr, errcode.New(errcode.Corrupt, "durable copy in stripe %d: %w", t.stripeID, err))
+		if current.node != nil {
+			err = t.openNode(current.node, key, ciphertext, buffer)
 		} else {
-			t.deliverBlock(f, current.blockIndex, data, &t.counters.DurableBytes)
+			err = t.openFrame(current, key, ciphertext, buffer)
+		}
+		if errors.Is(err, blob.ErrAuthentication) {
+			batch.Reject(current.rangeIndex)
+		} else if err != nil {
+			// The tag proves only that the owner's agent wrote the segment.
+			f.recordError(&f.durableErr, errcode.New(errcode.Corrupt, "durable copy in stripe %d: %w", t.stripeID, err))
 		}
 	}
 	return nil
+}
+
+// openFrame is openNode for a block of format 1.
+func (j *job) openFrame(block *segment, key pack.Key, ciphertext, buffer []byte) error {
+	frame, err := pack.NewCipher(key, block.record.extent).OpenFrame(buffer[:0], ciphertext, block.blockIndex)
+	if err != nil {
+		return blob.ErrAuthentication
+	}
+	data, err := content.VerifyFrame(block.file.entry.GetFile(), block.blockIndex, frame)
+	if err == nil {
+		j.deliverBlock(block.file, block.blockIndex, data, &j.counters.DurableBytes)
+	}
+	return err
 }

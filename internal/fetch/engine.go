@@ -140,6 +140,9 @@ type transfer struct {
 	// fileKeys, if set, maps each *pb.Extent to its *pack.Key, for jobs that share the records of one
 	// file. Like seeds, it bypasses no revocation.
 	fileKeys *sync.Map
+	tables   *tableCache
+	// rangeEndBlock is the end of a range read, whose jobs are its parts. It is 0 in any other transfer.
+	rangeEndBlock uint64
 }
 
 // SetReadAheadMemory makes range reads take their buffers, in bytes, from memory, which engines can

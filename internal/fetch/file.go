@@ -24,6 +24,7 @@ type sink interface {
 
 // file is the transfer state of a run of one entry's blocks.
 type file struct {
+	// entry is replaced between passes if its durable copy has changed.
 	entry      *pb.Entry
 	collection *pb.Collection
 	sink       sink
@@ -94,7 +95,7 @@ func validateExtents(entry *pb.Entry) error {
 	if nextBlock != blockCount {
 		return errcode.New(errcode.Corrupt, "the extents of the durable copy cover %d of %d blocks", nextBlock, blockCount)
 	}
-	return nil
+	return validateBlob(entry.GetBlob())
 }
 
 func (f *file) clearBlocks() {

@@ -18,8 +18,9 @@ import (
 	"github.com/fedstore/fedstore/internal/fetch/destination"
 )
 
-// maxDenialRetryCount bounds the passes that repeat a denied fragment read. A store checks one file
-// of a stripe, so the removal of that file from a project also denies the others.
+// maxDenialRetryCount bounds the passes without progress that repeat a denied fragment read. A store
+// checks one file of a stripe, so the removal of that file from a project also denies the others. It also denies
+// a stripe from which the file has moved.
 const maxDenialRetryCount = 3
 
 // job transfers a run of files.
@@ -54,7 +55,7 @@ func (j *job) fetchFiles(ctx context.Context) {
 		j.readOrigins(passIndex)
 		j.readStripes()
 		if j.hasAdvanced.Swap(false) || passIndex == 0 {
-			advanceTime = time.Now()
+			advanceTime, j.denialRetryCount = time.Now(), 0
 		}
 		if slices.ContainsFunc(j.files, (*file).needsRefresh) && j.ctx.Err() == nil {
 			j.refreshListing()
@@ -132,10 +133,11 @@ func (f *file) needsRefresh() bool {
 
 var errEndOfRange = errors.New("end of the requested part of the listing")
 
-// refreshListing resolves the job's paths again. It takes the current manifests and key epoch, which
-// repair and resharing change, and ends the transfer if the reader has lost access altogether or the
+// refreshListing resolves the job's paths again. It takes the current copies, manifests and key epochs, which
+// compaction, repair and resharing change, and ends the transfer if the reader has lost access altogether or the
 // project has changed. The versions that the job transfers never change.
 func (j *job) refreshListing() {
+	j.tables.clearLocations()
 	listed, manifests, remaining := map[*file]bool{}, maps.Clone(j.manifests), j.files
 	request := &pb.ResolveFetchRequest{StartAfter: j.startAfter}
 	err := j.listPages(j.ctx, j.getIdleTimeout(), request, func(page *pb.FetchPage) error {
@@ -148,6 +150,9 @@ func (j *job) refreshListing() {
 			for ; len(remaining) > 0 && bytes.Compare(remaining[0].entry.GetPath(), entry.GetPath()) <= 0; remaining = remaining[1:] {
 				known := remaining[0].entry
 				listed[remaining[0]] = bytes.Equal(known.GetPath(), entry.GetPath()) && bytes.Equal(known.GetFile().GetHash(), entry.GetFile().GetHash())
+				if listed[remaining[0]] && validateExtents(entry) == nil {
+					remaining[0].entry = entry
+				}
 			}
 		}
 		if len(remaining) == 0 {
@@ -160,6 +165,13 @@ func (j *job) refreshListing() {
 	}
 	if err != nil && !errors.Is(err, errEndOfRange) {
 		return
+	}
+	// The owner still reads a version whose path has changed.
+	unlistedBlobs := slices.DeleteFunc(slices.Clone(j.files), func(f *file) bool {
+		return listed[f] || f.entry.GetBlob() == nil || !f.needsRefresh()
+	})
+	for i, err := range j.relocateBlobs(unlistedBlobs) {
+		listed[unlistedBlobs[i]] = err == nil
 	}
 	hasRetried := false
 	for _, f := range j.files {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -38,8 +37,19 @@ func (k keyEpochs) addPage(page *pb.FetchPage) keyEpochs {
 	return merged
 }
 
-func (t *stripeTask) getKeyEpoch() *pb.KeyEpoch {
-	return t.keyEpochs[t.manifests[t.stripeID].GetKeyId()]
+func (t *stripeTask) getSeedEpoch() *pb.KeyEpoch { return t.keyEpochs[t.stripe.GetKeyId()] }
+
+// getCapsuleEpoch differs from getSeedEpoch for a root that a compaction has moved to a stripe of another key.
+func (t *stripeTask) getCapsuleEpoch(r *record) *pb.KeyEpoch {
+	if header := r.file.entry.GetBlob(); header != nil {
+		return t.keyEpochs[header.GetKeyId()]
+	}
+	return t.getSeedEpoch()
+}
+
+// describeCapsule returns the fields of the label of r's capsule.
+func (r *record) describeCapsule() keyclient.FileCapsule {
+	return keyclient.FileCapsule{File: r.file.entry.GetFile(), Extent: r.extent, Blob: r.file.entry.GetBlob()}
 }
 
 // loadFileKey reports whether an earlier job has obtained the key of t's only record, and sets it.
@@ -64,20 +74,20 @@ type announcedKey struct {
 // announceKeyRequest has the holders authorize the key of t's only record while its capsule is read,
 // unless the pack seed is likely to be granted. The request is abandoned when ctx ends.
 func (t *stripeTask) announceKeyRequest(ctx context.Context) {
-	name, epoch, only := t.query.GetName(), t.getKeyEpoch(), t.records[0]
+	name, epoch, only := t.query.GetName(), t.getCapsuleEpoch(t.records[0]), t.records[0].describeCapsule()
 	if granted := t.seedGrantedName.Load(); granted != nil && *granted == name {
 		return
 	}
 	capsule := make(chan []byte, 1)
 	getResult := sync.OnceValues(func() (keyclient.KeyResult, error) {
-		return t.federation.GetAnnouncedFileKey(ctx, epoch, name, keyclient.FileCapsule{File: only.file.entry.GetFile(), Extent: only.extent}, capsule)
+		return t.federation.GetAnnouncedFileKey(ctx, epoch, name, only, capsule)
 	})
 	t.announced.Store(&announcedKey{ctx: ctx, capsule: capsule, getResult: getResult})
 	go func() { _, _ = getResult() }()
 }
 
 // getFileKeys completes the announced request if there is one, and otherwise makes a request.
-func (t *stripeTask) getFileKeys(capsules []keyclient.FileCapsule) ([]keyclient.KeyResult, error) {
+func (t *stripeTask) getFileKeys(epoch *pb.KeyEpoch, capsules []keyclient.FileCapsule) ([]keyclient.KeyResult, error) {
 	if announced := t.announced.Swap(nil); announced != nil && announced.ctx.Err() == nil {
 		announced.capsule <- capsules[0].Capsule
 		result, err := announced.getResult()
@@ -85,35 +95,34 @@ func (t *stripeTask) getFileKeys(capsules []keyclient.FileCapsule) ([]keyclient.
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, keyRequestTimeout)
 	defer cancel()
-	return t.federation.GetFileKeys(ctx, t.getKeyEpoch(), t.query.GetName(), capsules)
+	return t.federation.GetFileKeys(ctx, epoch, t.query.GetName(), capsules)
 }
 
 // unwrapKeys obtains the key of each record in batch. A record whose key is refused fails. A capsule
 // that is damaged or outside the batch is read separately, unless another batch obtains its key.
 func (t *stripeTask) unwrapKeys(batch *stripereader.Batch, segments []segment) error {
-	var inBatch []int
+	var inBatch []segment
 	var elsewhere, shared []*record
 	var previous *record
 	unwrapped := make(chan struct{})
-	for _, rangeIndex := range batch.Indexes {
-		current := segments[rangeIndex]
-		if current.record == previous || !current.needsKey() {
+	for _, current := range segments {
+		if current.record == nil || current.record == previous || !current.record.needsKey() {
 			continue
 		}
 		previous = current.record
-		switch isFirst := current.unwrapped.CompareAndSwap(nil, &unwrapped); {
+		switch isFirst := current.record.unwrapped.CompareAndSwap(nil, &unwrapped); {
 		case current.hasCapsule:
-			inBatch = append(inBatch, rangeIndex)
+			inBatch = append(inBatch, current)
 		case isFirst:
 			elsewhere = append(elsewhere, current.record)
 		default:
 			shared = append(shared, current.record)
 		}
 	}
-	damaged, err := t.unwrapCapsules(batch, inBatch, func(rangeIndex int) *record { return segments[rangeIndex].record })
+	damaged, err := t.unwrapCapsules(batch, inBatch)
 	if err == nil {
-		for _, rangeIndex := range damaged {
-			elsewhere = append(elsewhere, segments[rangeIndex].record)
+		for _, next := range damaged {
+			elsewhere = append(elsewhere, next.record)
 		}
 		t.readCapsules(elsewhere)
 	}
@@ -135,15 +144,14 @@ func (t *stripeTask) readCapsules(records []*record) {
 	if len(records) == 0 {
 		return
 	}
-	slices.SortFunc(records, compareRecords)
-	ranges := make([]stripereader.Range, len(records))
+	segments := make([]segment, len(records))
 	for i, next := range records {
-		ranges[i] = next.getCapsuleRange()
+		segments[i] = next.getCapsuleSegment()
 	}
-	request := t.newRequest(ranges, func(batch *stripereader.Batch) error {
-		damaged, err := t.unwrapCapsules(batch, batch.Indexes, func(rangeIndex int) *record { return records[rangeIndex] })
-		for _, rangeIndex := range damaged {
-			batch.Reject(rangeIndex)
+	request := t.newRequest(segments, func(batch *stripereader.Batch, inBatch []segment) error {
+		damaged, err := t.unwrapCapsules(batch, inBatch)
+		for _, next := range damaged {
+			batch.Reject(next.rangeIndex)
 		}
 		return err
 	})
@@ -156,32 +164,36 @@ func (t *stripeTask) readCapsules(records []*record) {
 	}
 }
 
-// unwrapCapsules asks the key holders to open the capsules that start the ranges rangeIndexes of
-// batch. It returns the ranges whose capsule is damaged.
-func (t *stripeTask) unwrapCapsules(batch *stripereader.Batch, rangeIndexes []int, getRecord func(rangeIndex int) *record) (damaged []int, err error) {
-	if len(rangeIndexes) == 0 {
-		return nil, nil
+// unwrapCapsules asks the key holders to open the capsules that start segments, which are in batch. It
+// returns the segments whose capsule is damaged.
+func (t *stripeTask) unwrapCapsules(batch *stripereader.Batch, segments []segment) (damaged []segment, _ error) {
+	segmentsByEpoch := map[*pb.KeyEpoch][]segment{}
+	for _, next := range segments {
+		epoch := t.getCapsuleEpoch(next.record)
+		segmentsByEpoch[epoch] = append(segmentsByEpoch[epoch], next)
 	}
-	capsules := make([]keyclient.FileCapsule, len(rangeIndexes))
-	for i, rangeIndex := range rangeIndexes {
-		current := getRecord(rangeIndex)
-		capsules[i] = keyclient.FileCapsule{File: current.file.entry.GetFile(), Extent: current.extent, Capsule: bytes.Clone(batch.GetData(rangeIndex)[:pack.CapsuleSize])}
-	}
-	results, err := t.getFileKeys(capsules)
-	if err != nil {
-		return nil, err
-	}
-	for i, result := range results {
-		switch current := getRecord(rangeIndexes[i]); errcode.Get(result.Err) {
-		case errcode.OK:
-			current.key.Store(&result.Key)
-			if t.fileKeys != nil {
-				t.fileKeys.Store(current.extent, &result.Key)
+	for epoch, segments := range segmentsByEpoch {
+		capsules := make([]keyclient.FileCapsule, len(segments))
+		for i, next := range segments {
+			capsules[i] = next.record.describeCapsule()
+			capsules[i].Capsule = bytes.Clone(batch.GetData(next.rangeIndex)[:pack.CapsuleSize])
+		}
+		results, err := t.getFileKeys(epoch, capsules)
+		if err != nil {
+			return nil, err
+		}
+		for i, result := range results {
+			switch current := segments[i].record; errcode.Get(result.Err) {
+			case errcode.OK:
+				current.key.Store(&result.Key)
+				if t.fileKeys != nil {
+					t.fileKeys.Store(current.extent, &result.Key)
+				}
+			case errcode.Corrupt:
+				damaged = append(damaged, segments[i])
+			default:
+				current.file.recordError(&current.file.durableErr, result.Err)
 			}
-		case errcode.Corrupt:
-			damaged = append(damaged, rangeIndexes[i])
-		default:
-			current.file.recordError(&current.file.durableErr, result.Err)
 		}
 	}
 	return damaged, nil

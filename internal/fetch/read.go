@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
@@ -29,8 +30,16 @@ type Version struct {
 	Entry      *pb.Entry
 	query      *pb.ResolveFetchRequest
 	collection *pb.Collection
-	manifests  map[uint64]*pb.Stripe
-	keyEpochs  keyEpochs
+	// latest is replaced when a read finds that the durable copy has changed.
+	latest atomic.Pointer[resolvedCopy]
+	tables tableCache
+}
+
+// resolvedCopy is an entry with what its durable copy needs. It is immutable.
+type resolvedCopy struct {
+	entry     *pb.Entry
+	manifests map[uint64]*pb.Stripe
+	keyEpochs keyEpochs
 }
 
 // Resolve returns the version of the one regular file that query names.
@@ -42,7 +51,8 @@ func (e *Engine) Resolve(ctx context.Context, query *pb.ResolveFetchRequest) (*V
 			return nil
 		}
 		collections, stripes := indexPage(page)
-		version.Entry, version.manifests, version.keyEpochs = page.GetEntries()[0], stripes, keyEpochs{}.addPage(page)
+		version.Entry = page.GetEntries()[0]
+		version.latest.Store(&resolvedCopy{entry: version.Entry, manifests: stripes, keyEpochs: keyEpochs{}.addPage(page)})
 		version.collection = collections[version.Entry.GetFile().GetCollectionId()]
 		return errEndOfRange
 	})
@@ -78,7 +88,7 @@ func (e *Engine) ReadRange(ctx context.Context, version *Version, source Source,
 	blocks := &readAhead{
 		transfer: &transfer{
 			Engine: e, query: version.query, source: source, counters: &Counters{}, progress: &watchdog.Clock{},
-			abort: abort, fileKeys: &sync.Map{},
+			abort: abort, fileKeys: &sync.Map{}, tables: &version.tables, rangeEndBlock: endBlock,
 		},
 		version: version, template: newFile(version.Entry, version.collection, source, 0, 0),
 		nextBlock: firstBlock, plannedBlock: firstBlock, endBlock: endBlock,

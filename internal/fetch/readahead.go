@@ -176,14 +176,15 @@ func (r *readAhead) planPartEnd() uint64 {
 	if r.expectsOrigin() {
 		return min(r.plannedBlock+min(r.originPartBlockCount, r.originPartLimit), r.endBlock)
 	}
-	extents := r.version.Entry.GetExtents()
+	resolved := r.version.latest.Load()
+	extents := resolved.entry.GetExtents()
 	extent := extents[sort.Search(len(extents), func(i int) bool { return extents[i].GetFirstBlock() > r.plannedBlock })-1]
 	freeCount := maxPendingBlockCount - (r.plannedBlock - r.nextBlock)
 	endBlock := r.plannedBlock + min(max(freeCount, minFragmentPartBlockCount), maxFragmentPartBlockCount)
 	if limit := min(extent.GetFirstBlock()+extent.GetBlockCount(), r.endBlock); endBlock >= limit {
 		return limit
 	}
-	if rowStart := r.version.getRowStart(extent, endBlock); rowStart > r.plannedBlock {
+	if rowStart := resolved.getRowStart(extent, endBlock); rowStart > r.plannedBlock {
 		return rowStart
 	}
 	return endBlock
@@ -197,13 +198,16 @@ func (r *readAhead) expectsOrigin() bool {
 
 // getRowStart returns the first block of extent that starts in the same row of the stripe as blockIndex.
 // Parts that end there do not both have to read a whole row to decode their shares of it.
-func (v *Version) getRowStart(extent *pb.Extent, blockIndex uint64) uint64 {
+func (v *resolvedCopy) getRowStart(extent *pb.Extent, blockIndex uint64) uint64 {
+	if v.entry.GetBlob() != nil {
+		return blockIndex // Only its pages tell where the blocks of a blob are.
+	}
 	geometry, err := erasure.GetStripeGeometry(v.manifests[extent.GetStripeId()])
-	offset, _ := pack.GetSegmentRange(v.Entry.GetFile().GetSize(), extent, blockIndex)
+	offset, _ := pack.GetSegmentRange(v.entry.GetFile().GetSize(), extent, blockIndex)
 	if err != nil || offset >= geometry.GetPayloadSize() {
 		return blockIndex // The read of the part reports an invalid manifest.
 	}
-	_, segmentSize := pack.GetSegmentRange(v.Entry.GetFile().GetSize(), extent, extent.GetFirstBlock())
+	_, segmentSize := pack.GetSegmentRange(v.entry.GetFile().GetSize(), extent, extent.GetFirstBlock())
 	precedingCount := (offset - geometry.GetRow(geometry.GetRowIndex(offset)).PayloadOffset) / uint64(segmentSize)
 	return blockIndex - min(precedingCount, blockIndex-extent.GetFirstBlock())
 }
@@ -216,15 +220,19 @@ func (r *readAhead) startPart(ctx context.Context, endBlock uint64, reservedSize
 	for i := range next.blocks {
 		next.blocks[i] = make(chan []byte, 1)
 	}
-	f := newFile(r.version.Entry, r.version.collection, r.source, next.firstBlock, endBlock)
+	resolved := r.version.latest.Load()
+	f := newFile(resolved.entry, r.version.collection, r.source, next.firstBlock, endBlock)
 	f.sink = next
 	partJob := &job{
-		transfer: r.transfer, files: []*file{f}, manifests: r.version.manifests, keyEpochs: r.version.keyEpochs,
+		transfer: r.transfer, files: []*file{f}, manifests: resolved.manifests, keyEpochs: resolved.keyEpochs,
 		reportFailure:   func(_ *file, err error) { next.failure <- err },
 		reportAdmission: sync.OnceFunc(func() { close(next.admitted) }),
 	}
 	r.running.Go(func() {
 		partJob.fetchFiles(ctx)
+		if f.entry != resolved.entry {
+			r.version.latest.CompareAndSwap(resolved, &resolvedCopy{f.entry, partJob.manifests, partJob.keyEpochs})
+		}
 		next.duration.Store(int64(max(time.Since(next.startTime), 1)))
 		partJob.reportAdmission()
 	})

@@ -43,17 +43,17 @@ func (c *seedCache) putSeed(stripeID uint64, seed *pack.Seed) {
 func (j *job) planSeedRequests(tasks []*stripeTask) {
 	var unknown []*stripeTask
 	for _, task := range tasks {
-		if seed := j.seeds.getSeed(task.stripeID); seed != nil || task.loadFileKey() {
+		if seed := j.seeds.getSeed(task.stripeID); seed != nil || len(task.records) == 0 || task.loadFileKey() {
 			task.getSeed = func() (*pack.Seed, error) { return seed, nil }
 		} else {
 			unknown = append(unknown, task)
 		}
 	}
 	slices.SortStableFunc(unknown, func(a, b *stripeTask) int {
-		return cmp.Compare(a.getKeyEpoch().GetKeyId(), b.getKeyEpoch().GetKeyId())
+		return cmp.Compare(a.getSeedEpoch().GetKeyId(), b.getSeedEpoch().GetKeyId())
 	})
 	for len(unknown) > 0 {
-		epoch := unknown[0].getKeyEpoch()
+		epoch := unknown[0].getSeedEpoch()
 		var stripeIDs []uint64
 		getSeeds := sync.OnceValues(func() (map[uint64]pack.Seed, error) {
 			ctx, cancel := context.WithTimeout(j.ctx, keyRequestTimeout)
@@ -62,7 +62,7 @@ func (j *job) planSeedRequests(tasks []*stripeTask) {
 		})
 		for recordCount := 0; len(unknown) > 0 && len(stripeIDs) < maxConcurrentStripeCount && recordCount < pack.MaxItemCount/2; unknown = unknown[1:] {
 			task := unknown[0]
-			if task.getKeyEpoch() != epoch {
+			if task.getSeedEpoch() != epoch {
 				break
 			}
 			stripeIDs, recordCount = append(stripeIDs, task.stripeID), recordCount+len(task.records)

@@ -20,6 +20,7 @@ const copyStepSize = 64 << 20
 // sourceParent. It verifies the copy. After an error, the caller must call Discard before it writes blocks.
 func (f *File) CopyFrom(ctx context.Context, sourceParent *Directory, sourcePath []byte) error {
 	var source *os.File
+	copyStep := f.copyRange
 	err := sourceParent.withOpen(openReadOnly, func(parent *openDirectory) error {
 		info, err := parent.root.Lstat(path.Base(string(sourcePath)))
 		if err != nil {
@@ -27,6 +28,9 @@ func (f *File) CopyFrom(ctx context.Context, sourceParent *Directory, sourcePath
 		}
 		if !info.Mode().IsRegular() || uint64(info.Size()) != f.version.GetSize() {
 			return errcode.New(errcode.Corrupt, "%q is not a file of %d bytes", sourcePath, f.version.GetSize())
+		}
+		if isSparse(info) {
+			copyStep = f.copySparseRange
 		}
 		source, err = parent.openRegular(info, os.O_RDONLY)
 		return err
@@ -36,7 +40,7 @@ func (f *File) CopyFrom(ctx context.Context, sourceParent *Directory, sourcePath
 	}
 	defer source.Close()
 	if f.hasManyBlocks() {
-		err = f.copyToPartial(ctx, source)
+		err = f.copyToPartial(ctx, source, copyStep)
 	} else {
 		err = f.copyBlock(source)
 	}
@@ -59,14 +63,37 @@ func (f *File) copyBlock(source *os.File) error {
 	return f.WriteBlock(0, data)
 }
 
-// copyToPartial lets the kernel copy, which shares the extents where the file system can. The bytes
-// are not verified yet, so they go to a private file.
-func (f *File) copyToPartial(ctx context.Context, source *os.File) error {
+// copyRange lets the kernel copy the next size bytes, which shares the extents where the file system can.
+func (f *File) copyRange(source *os.File, _, size int64) error {
+	_, err := io.CopyN(f.partial, source, size)
+	return err
+}
+
+// copySparseRange keeps the holes, which the kernel's copy may fill.
+func (f *File) copySparseRange(source *os.File, offset, size int64) error {
+	buffer := bufferpool.Get(content.BlockSize)
+	defer bufferpool.Put(buffer)
+	for end := offset + size; offset < end; offset += content.BlockSize {
+		block := buffer[:min(end-offset, content.BlockSize)]
+		if _, err := io.ReadFull(source, block); err != nil {
+			return err
+		}
+		if err := f.WriteBlock(uint64(offset/content.BlockSize), block); err != nil {
+			return err
+		}
+	}
+	return f.extendPartial()
+}
+
+// copyToPartial writes to a private file, because the bytes are not verified yet.
+func (f *File) copyToPartial(
+	ctx context.Context, source *os.File, copyStep func(source *os.File, offset, size int64) error,
+) error {
 	f.Discard()
 	f.isPrivate = true
 	err := f.openPartial()
-	for remaining := int64(f.version.GetSize()); remaining > 0 && err == nil; remaining -= copyStepSize {
-		if _, err = io.CopyN(f.partial, source, min(remaining, copyStepSize)); err == nil {
+	for offset, size := int64(0), int64(f.version.GetSize()); offset < size && err == nil; offset += copyStepSize {
+		if err = copyStep(source, offset, min(size-offset, copyStepSize)); err == nil {
 			startWriteback(f.partial)
 			f.tree.options.Progress.ReportProgress()
 			err = context.Cause(ctx)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
@@ -55,8 +56,10 @@ type File struct {
 	// isResumed is set if the partial file may hold bytes that were not written through partial.
 	isResumed         bool
 	writtenBlockCount int
-	// preallocatedRegions holds the indexes of the regions that have been written to.
+	// preallocatedRegions has the index of each region with a written block. It is false if the first was a hole.
 	preallocatedRegions map[uint64]bool
+	// hasHoles is set if the partial file may be shorter than its content.
+	hasHoles bool
 }
 
 func (f *File) getName() string                { return path.Base(f.path) }
@@ -80,13 +83,16 @@ func (f *File) classifyError(err error) error {
 	return err
 }
 
-// WriteBlock writes one verified block.
+// WriteBlock writes one verified block. In a file of several blocks, one of zeros becomes a hole.
 func (f *File) WriteBlock(blockIndex uint64, data []byte) error {
 	switch entryType := f.version.GetType(); {
 	case entryType == pb.EntryType_ENTRY_TYPE_SYMLINK && !f.hasManyBlocks():
 		return f.withParent(func(parent *openDirectory) error { return f.createSymlink(parent, string(data)) })
 	case entryType != pb.EntryType_ENTRY_TYPE_FILE:
 		return errcode.New(errcode.Other, "entry type %d is unknown to this program; upgrade fedstore", entryType)
+	}
+	if f.hasManyBlocks() && blob.IsZero(data) {
+		return f.classifyError(f.writeHole(blockIndex))
 	}
 	partial, err := f.writeToPartial(blockIndex, data)
 	if partial != nil {
@@ -112,18 +118,54 @@ func (f *File) writeToPartial(blockIndex uint64, data []byte) (*os.File, error) 
 	return f.partial, nil
 }
 
-// preallocateRegion reserves disk space for the region of blockIndex at its first write.
-func (f *File) preallocateRegion(blockIndex uint64) {
-	regionIndex := blockIndex * content.BlockSize / regionSize
-	if !f.hasManyBlocks() || f.preallocatedRegions[regionIndex] {
-		return
+func getRegionIndex(blockIndex uint64) uint64 { return blockIndex * content.BlockSize / regionSize }
+
+// startRegion records whether the region of blockIndex is preallocated, unless it has had a block before.
+func (f *File) startRegion(blockIndex uint64, isPreallocated bool) (isFirstBlock bool) {
+	if _, isStarted := f.preallocatedRegions[getRegionIndex(blockIndex)]; isStarted {
+		return false
 	}
 	if f.preallocatedRegions == nil {
 		f.preallocatedRegions = map[uint64]bool{}
 	}
-	f.preallocatedRegions[regionIndex] = true
-	offset := regionIndex * regionSize
-	preallocateSpace(f.partial, int64(offset), int64(min(regionSize, f.version.GetSize()-offset)))
+	f.preallocatedRegions[getRegionIndex(blockIndex)] = isPreallocated
+	return true
+}
+
+// preallocateRegion reserves disk space for the region of blockIndex at its first write.
+func (f *File) preallocateRegion(blockIndex uint64) {
+	if f.hasManyBlocks() && f.startRegion(blockIndex, true) {
+		offset := getRegionIndex(blockIndex) * regionSize
+		preallocateSpace(f.partial, int64(offset), int64(min(regionSize, f.version.GetSize()-offset)))
+	}
+}
+
+// writeHole leaves a block unwritten, and frees the space that may have been reserved for it.
+func (f *File) writeHole(blockIndex uint64) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.hasHoles = true
+	f.startRegion(blockIndex, false)
+	if !f.preallocatedRegions[getRegionIndex(blockIndex)] && !f.isResumed {
+		return nil
+	}
+	// ext4 punches no hole beyond the end of a file.
+	if err := f.extendPartial(); err != nil {
+		return err
+	}
+	punchHole(f.partial, int64(blockIndex)*content.BlockSize, content.BlockSize)
+	return nil
+}
+
+// extendPartial gives the partial file its final size, if its last blocks may be holes.
+func (f *File) extendPartial() error {
+	if !f.hasHoles {
+		return nil
+	}
+	if err := f.openPartial(); err != nil {
+		return err
+	}
+	return f.partial.Truncate(int64(f.version.GetSize()))
 }
 
 func (f *File) createSymlink(parent *openDirectory, target string) error {
@@ -152,6 +194,9 @@ func (f *File) Commit(ctx context.Context) error {
 	if f.version.GetType() == pb.EntryType_ENTRY_TYPE_SYMLINK {
 		f.finishFile(nil)
 		return nil
+	}
+	if err := f.extendPartial(); err != nil {
+		return f.classifyError(err)
 	}
 	if f.isResumed {
 		isCorrect, err := f.matchesStoredHash(ctx, f.partial)

@@ -149,7 +149,7 @@ func (f *File) Suspend() {
 func (f *File) Discard() {
 	f.Suspend()
 	f.removePartial(f.partialName)
-	f.partialName, f.isResumed, f.preallocatedRegions = "", false, nil
+	f.partialName, f.isResumed, f.preallocatedRegions, f.hasHoles = "", false, nil, false
 }
 
 // Abandon ends a file that is not complete. It keeps a partial file that a later fetch can resume.

@@ -149,6 +149,12 @@ func preallocateSpace(file *os.File, offset, size int64) {
 	}
 }
 
+// punchHole frees a range of file that is to read as zeros. Where it cannot, the range is unwritten, or is in a
+// resumed file, which is hashed.
+func punchHole(file *os.File, offset, size int64) {
+	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size)
+}
+
 // startWriteback leaves errors to the sync that follows.
 func startWriteback(file *os.File) {
 	if connection, err := file.SyscallConn(); err == nil {

@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fedstore/fedstore/internal/format/content"
 )
 
 func tryLock(file *os.File, mode lockMode) lockState {
@@ -30,6 +32,11 @@ func tryLock(file *os.File, mode lockMode) lockState {
 
 // isHardLinked reports whether a file has another name, which may be outside the output directory.
 func isHardLinked(info fs.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink > 1 }
+
+// isSparse reports whether at least half a block of the file is not allocated.
+func isSparse(info fs.FileInfo) bool {
+	return info.Sys().(*syscall.Stat_t).Blocks*512 < info.Size()-content.BlockSize/2
+}
 
 func getDevice(info fs.FileInfo) uint64 {
 	return uint64(info.Sys().(*syscall.Stat_t).Dev) //nolint:unconvert // Its type differs between systems.

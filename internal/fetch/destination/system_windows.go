@@ -10,6 +10,7 @@ import (
 
 func tryLock(*os.File, lockMode) lockState { return lockUnsupported }
 func isHardLinked(fs.FileInfo) bool        { return false }
+func isSparse(fs.FileInfo) bool            { return false }
 func getDevice(fs.FileInfo) uint64         { return 0 }
 func getDescriptorLimit() int              { return 8 << 10 }
 func getUmask() fs.FileMode                { return 0 }

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"cmp"
+	"iter"
 	"sort"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -47,4 +48,20 @@ func LocateSegment(ranges []*pb.BlobRange, entry Entry) (location Address, isFou
 	location, skippedSize := GetRangeLocation(ranges[i]), entry.Offset-ranges[i].GetOriginOffset()
 	location.Offset += skippedSize
 	return location, uint64(skippedSize)+uint64(entry.Size) <= uint64(ranges[i].GetSize())
+}
+
+// GetStripeIDs returns each stripe that an entry of a fetch names, some of them repeatedly.
+func GetStripeIDs(entry *pb.Entry) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for _, extent := range entry.GetExtents() {
+			if !yield(extent.GetStripeId()) {
+				return
+			}
+		}
+		for _, blobRange := range entry.GetBlob().GetRanges() {
+			if !yield(GetRangeLocation(blobRange).StripeID) {
+				return
+			}
+		}
+	}
 }

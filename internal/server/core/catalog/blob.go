@@ -70,16 +70,6 @@ func newChangedBlobError(file *pb.FileVersion) error {
 	return errcode.New(errcode.Unavailable, "the durable copy of %q changed during the request", file.Path)
 }
 
-// visitStripeIDs visits each stripe that entry names, some of them repeatedly.
-func visitStripeIDs(entry *pb.Entry, visit func(stripeID uint64)) {
-	for _, extent := range entry.Extents {
-		visit(extent.StripeId)
-	}
-	for _, blobRange := range entry.Blob.GetRanges() {
-		visit(durability.GetRangeStripeID(blobRange))
-	}
-}
-
 func (s *server) LocateRanges(ctx context.Context, message *pb.LocateRangesRequest) (*pb.LocateRangesResponse, error) {
 	return serveUnary(ctx, s, message, (*request).locateRanges, pb.CatalogClient.LocateRanges, readerRoles...)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
@@ -89,7 +90,7 @@ func (s *server) buildFetchPage(resolved *resolution, entries []*pb.Entry) (*pb.
 func (s *server) addStripes(page *pb.FetchPage) error {
 	var stripeIDs []uint64
 	for _, entry := range page.Entries {
-		visitStripeIDs(entry, func(stripeID uint64) { stripeIDs = append(stripeIDs, stripeID) })
+		stripeIDs = slices.AppendSeq(stripeIDs, blob.GetStripeIDs(entry))
 	}
 	if len(stripeIDs) == 0 {
 		return nil

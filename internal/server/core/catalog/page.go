@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/format/blob"
 )
 
 const (
@@ -194,12 +195,12 @@ func (q *query) filterCursor(resolved *resolution, collection *pb.Collection, cu
 func (p *page) finishPath(query *query, resumeAfter []byte, added []*pb.Entry) {
 	for _, entry := range added {
 		p.estimatedBytes += 2*len(entry.Path) + entryOverheadBytes
-		visitStripeIDs(entry, func(stripeID uint64) {
+		for stripeID := range blob.GetStripeIDs(entry) {
 			p.estimatedBytes += locationBytes
 			if stripeID != p.lastStripeID {
 				p.lastStripeID, p.estimatedBytes = stripeID, p.estimatedBytes+stripeBytes
 			}
-		})
+		}
 	}
 	p.resumeAfter = resumeAfter
 	p.pathCount++
