@@ -199,12 +199,16 @@ func (r *record) appendSegments(segments []segment, hasKey bool) []segment {
 	}
 }
 
-// runTask records a failure in each file that it concerns, and returns nil.
+// runTask is for an errgroup.Group. It returns nil, because a failure concerns only the files of t.
 func (t *stripeTask) runTask() error {
-	err := t.restoreSegments()
-	if err == nil || t.ctx.Err() != nil {
-		return nil
+	if err := t.restoreSegments(); err != nil && t.ctx.Err() == nil {
+		t.recordFailure(err)
 	}
+	return nil
+}
+
+// recordFailure records err in each file that lacks something of t.
+func (t *stripeTask) recordFailure(err error) {
 	for _, next := range t.records {
 		if next.isIncomplete() {
 			next.file.recordError(&next.file.durableErr, err)
@@ -215,7 +219,6 @@ func (t *stripeTask) runTask() error {
 			next.file.recordError(&next.file.durableErr, err)
 		}
 	}
-	return nil
 }
 
 // restoreSegments reads, decrypts and delivers the missing blocks and pages.
@@ -248,12 +251,12 @@ func (t *stripeTask) restoreSegments() error {
 
 // newRequest returns the request for segments, which it sorts. visit receives those that are in its batch.
 func (t *stripeTask) newRequest(segments []segment, visit func(*stripereader.Batch, []segment) error) stripereader.Request {
+	slices.SortStableFunc(segments, func(a, b segment) int { return cmp.Compare(a.Offset, b.Offset) })
 	// A store authorizes the read through one file, which should be one that is still listed.
 	entitled := segments[max(0, slices.IndexFunc(segments, func(s segment) bool { return !s.file.isUnlisted }))].file
 	request := t.newStripeRequest(t.query.GetName(), entitled.entry.GetFile(), t.stripe)
 	request.ReportProgress, request.BypassesWindow = t.progress.ReportProgress, t.bypassesWindow
 
-	slices.SortFunc(segments, func(a, b segment) int { return cmp.Compare(a.Offset, b.Offset) })
 	// The segments of range i start at startIndexes[i].
 	startIndexes := make([]int, 0, len(segments)+1)
 	for i := range segments {

@@ -16,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/fetch/stripereader/stripetest"
+	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/content/contenttest"
 	"github.com/fedstore/fedstore/internal/format/pack"
@@ -40,6 +41,13 @@ type fakeFederation struct {
 	// data holds the indexed content by path, and served what the agent reads.
 	data, served map[string][]byte
 	stripes      map[uint64]*stripetest.Stripe
+	// blobs has all ranges, by hash, and payloads those of their stripes.
+	blobs    map[string]*pb.Blob
+	payloads map[uint64][]byte
+	// compressesBlocks must be unset in a synctest bubble, because the pooled codecs have channels.
+	compressesBlocks bool
+	// hidesEntries empties the listing.
+	hidesEntries bool
 	layout       *pb.Layout
 	seed         pack.Seed
 	refusesSeeds bool
@@ -54,11 +62,14 @@ type fakeFederation struct {
 
 	mutex      sync.Mutex
 	callCounts map[string]int
+	// manifestCount counts the manifests that replies have named.
+	manifestCount int
 }
 
 func newFakeFederation() *fakeFederation {
 	return &fakeFederation{
 		data: map[string][]byte{}, served: map[string][]byte{}, stripes: map[uint64]*stripetest.Stripe{},
+		blobs: map[string]*pb.Blob{}, payloads: map[uint64][]byte{},
 		version: &pb.ListingVersion{}, seed: pack.NewSeed(), callCounts: map[string]int{},
 		layout: &pb.Layout{DataGroupCount: 4, DataFragmentCount: 2},
 	}
@@ -86,6 +97,10 @@ func newCapsule(file *pb.FileVersion, extent *pb.Extent) []byte {
 
 // protectEntries packs all entries so far into stripes of about stripeSize bytes.
 func (f *fakeFederation) protectEntries(t *testing.T, stripeSize int) {
+	if usesBlobs(t) {
+		f.protectBlobs(stripeSize)
+		return
+	}
 	var payload []byte
 	stripeID := uint64(1)
 	flush := func() {
@@ -104,7 +119,7 @@ func (f *fakeFederation) protectEntries(t *testing.T, stripeSize int) {
 				BlockCount: min(blockCount-nextBlock, uint64((stripeSize-len(payload))/content.BlockSize+1)),
 			}
 			entry.Extents, payload = append(entry.Extents, extent), append(payload, newCapsule(version, extent)...)
-			cipher := pack.NewCipher(pack.DeriveKey(f.seed, version, extent), extent)
+			cipher := pack.NewCipher(pack.DeriveKey(f.getSeed(stripeID), version, extent), extent)
 			for range extent.GetBlockCount() {
 				frame := make([]byte, content.GetFrameSize(version.GetSize(), nextBlock))
 				require.NoError(t, reader.ReadFrame(nextBlock, frame))
@@ -176,12 +191,10 @@ func (s *fakePageStream) Recv() (*pb.FetchPage, error) {
 			page.Entries, request.StartAfter = append(page.Entries, entry), entry.Path
 		}
 	}
-	if len(page.Entries) == 0 {
+	if len(page.Entries) == 0 || f.hidesEntries {
 		return nil, io.EOF
 	}
-	for _, stripe := range f.stripes {
-		page.Stripes = append(page.Stripes, stripe.Manifest)
-	}
+	page.Stripes, page.OtherKeyEpochs = f.listManifests(page.Entries...), fakeKeyEpochs
 	return page, nil
 }
 
@@ -193,10 +206,6 @@ func (f *fakeFederation) GetName(context.Context, string) (*pb.NameInfo, error) 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return &pb.NameInfo{Project: &pb.Project{Id: f.version.ProjectId, ItemVersion: f.version.ItemVersion}}, nil
-}
-
-func (*fakeFederation) LocateRanges(context.Context, *pb.LocateRangesRequest) (*pb.LocateRangesResponse, error) {
-	return nil, errRevoked
 }
 
 func (*fakeFederation) IsSiteDown(string) bool { return false }
@@ -248,7 +257,13 @@ func (f *fakeFederation) OpenGroup(ctx context.Context, _ *pb.Group, request *pb
 	if err := f.beginCall("group", request.GetFile()); err != nil {
 		return nil, err
 	}
-	return f.stripes[request.GetStripeId()].Open(ctx, int(request.GetGroupIndex()), request.GetRanges())
+	f.mutex.Lock()
+	stripe, err := f.stripes[request.GetStripeId()], f.checkStripe(request.GetFile(), request.GetStripeId())
+	f.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	return stripe.Open(ctx, int(request.GetGroupIndex()), request.GetRanges())
 }
 
 func (f *fakeFederation) GetPackSeeds(_ context.Context, _ *pb.KeyEpoch, _ string, stripeIDs []uint64) (map[uint64]pack.Seed, error) {
@@ -260,19 +275,27 @@ func (f *fakeFederation) GetPackSeeds(_ context.Context, _ *pb.KeyEpoch, _ strin
 	}
 	seeds := map[uint64]pack.Seed{}
 	for _, stripeID := range stripeIDs {
-		seeds[stripeID] = f.seed
+		seeds[stripeID] = f.getSeed(stripeID)
 	}
 	return seeds, nil
 }
 
-func (f *fakeFederation) GetFileKeys(_ context.Context, _ *pb.KeyEpoch, _ string, capsules []keyclient.FileCapsule) ([]keyclient.KeyResult, error) {
+func (f *fakeFederation) GetFileKeys(_ context.Context, epoch *pb.KeyEpoch, _ string, capsules []keyclient.FileCapsule) ([]keyclient.KeyResult, error) {
 	if err := f.beginCall("keys", nil); err != nil {
 		return nil, err
 	}
 	results := make([]keyclient.KeyResult, len(capsules))
 	for i, capsule := range capsules {
-		if bytes.Equal(capsule.Capsule, newCapsule(capsule.File, capsule.Extent)) {
-			results[i].Key = pack.DeriveKey(f.seed, capsule.File, capsule.Extent)
+		expected := newCapsule(capsule.File, capsule.Extent)
+		key := pack.DeriveKey(f.getSeed(capsule.Extent.GetStripeId()), capsule.File, capsule.Extent)
+		if capsule.Blob != nil {
+			recordID := blob.GetRootRecordID(capsule.Blob)
+			expected = newBlobCapsule(capsule.File, recordID)
+			key = blob.DeriveRecordKey(f.getSeed(recordID.StripeID), recordID).DeriveKey(blob.GetRoot(capsule.File.Size))
+		}
+		// Every capsule is under the first key.
+		if bytes.Equal(capsule.Capsule, expected) && epoch.GetKeyId() == 0 {
+			results[i].Key = key
 		} else {
 			results[i].Err = errcode.New(errcode.Corrupt, "damaged capsule")
 		}

@@ -167,11 +167,11 @@ func (j *job) refreshListing() {
 		return
 	}
 	// The owner still reads a version whose path has changed.
-	unlistedBlobs := slices.DeleteFunc(slices.Clone(j.files), func(f *file) bool {
-		return listed[f] || f.entry.GetBlob() == nil || !f.needsRefresh()
+	unlisted := slices.DeleteFunc(slices.Clone(j.files), func(f *file) bool {
+		return listed[f] || len(f.entry.GetExtents()) == 0 || !f.needsRefresh()
 	})
-	for i, err := range j.relocateBlobs(unlistedBlobs) {
-		listed[unlistedBlobs[i]] = err == nil
+	for i, err := range j.relocateCopies(unlisted) {
+		listed[unlisted[i]] = err == nil
 	}
 	hasRetried := false
 	for _, f := range j.files {

@@ -131,9 +131,9 @@ func (j *job) locateRanges(f *file, originStripeIDs []uint64) (*pb.LocateRangesR
 	})
 }
 
-// relocateBlobs takes the current blobs of files, whatever version their paths have now. It returns the
+// relocateCopies takes the current copies of files, whatever version their paths have now. It returns the
 // result for each file.
-func (j *job) relocateBlobs(files []*file) []error {
+func (j *job) relocateCopies(files []*file) []error {
 	responses, errs := make([]*pb.LocateRangesResponse, len(files)), make([]error, len(files))
 	var running errgroup.Group
 	running.SetLimit(maxConcurrentLocateCount)
@@ -147,15 +147,15 @@ func (j *job) relocateBlobs(files []*file) []error {
 	manifests := map[uint64]*pb.Stripe{}
 	maps.Copy(manifests, j.manifests)
 	for i, f := range files {
-		if errs[i] == nil {
-			errs[i] = validateBlob(responses[i].GetBlob())
-		}
 		if errs[i] != nil {
 			continue
 		}
-		header := responses[i].GetBlob()
-		f.entry = proto.CloneOf(f.entry)
-		f.entry.Blob, f.entry.Extents = header, []*pb.Extent{blob.NewRootExtent(header, f.getSize())}
+		entry := proto.CloneOf(f.entry)
+		entry.Blob, entry.Extents = responses[i].GetBlob(), responses[i].GetExtents()
+		if errs[i] = validateExtents(entry); errs[i] != nil {
+			continue
+		}
+		f.entry = entry
 		for _, stripe := range responses[i].GetStripes() {
 			manifests[stripe.GetId()] = stripe
 		}

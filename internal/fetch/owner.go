@@ -87,7 +87,10 @@ func (t *Table) loadPages(ctx context.Context, listPages func(blockRun) []*nodeR
 		j.files = []*file{f}
 		if attemptIndex > 0 || t.Blob == nil {
 			j.tables.clearLocations()
-			f.durableErr = j.relocateBlobs(j.files)[0]
+			f.durableErr = j.relocateCopies(j.files)[0]
+		}
+		if f.durableErr == nil && f.entry.GetBlob() == nil {
+			f.durableErr = errcode.New(errcode.Conflict, "its durable copy is of format 1")
 		}
 		if f.durableErr == nil {
 			pages := listPages(blockRun{file: f})

@@ -107,6 +107,6 @@ func TestFailureOfASeedRequestIsNotShared(t *testing.T) {
 		d.authorize = nil
 		seeds, err := d.engine.requestSeeds(t.Context(), nil, "study", []uint64{1})
 		require.NoError(t, err)
-		require.Equal(t, d.seed, seeds[1])
+		require.Equal(t, d.getSeed(1), seeds[1])
 	})
 }

@@ -641,8 +641,9 @@ func (x *LocateRangesRequest) GetOriginStripeIds() []uint64 {
 
 type LocateRangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in an Entry, with the ranges of the requested origin stripes.
-	Blob *Blob `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
+	// As in an Entry, with the ranges of the requested origin stripes. A copy of format 1 has only extents.
+	Blob    *Blob     `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
+	Extents []*Extent `protobuf:"bytes,150,rep,name=extents,proto3" json:"extents,omitempty"`
 	// Those that hold the root or the ranges, without fragment hashes.
 	Stripes       []*Stripe   `protobuf:"bytes,2,rep,name=stripes,proto3" json:"stripes,omitempty"`
 	KeyEpochs     []*KeyEpoch `protobuf:"bytes,3,rep,name=key_epochs,json=keyEpochs,proto3" json:"key_epochs,omitempty"`
@@ -683,6 +684,13 @@ func (*LocateRangesResponse) Descriptor() ([]byte, []int) {
 func (x *LocateRangesResponse) GetBlob() *Blob {
 	if x != nil {
 		return x.Blob
+	}
+	return nil
+}
+
+func (x *LocateRangesResponse) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
 	}
 	return nil
 }
@@ -756,9 +764,10 @@ const file_fedstore_v1_blob_proto_rawDesc = "" +
 	"\x13LocateRangesRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x04file\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12*\n" +
-	"\x11origin_stripe_ids\x18\x03 \x03(\x04R\x0foriginStripeIds\"\xa2\x01\n" +
+	"\x11origin_stripe_ids\x18\x03 \x03(\x04R\x0foriginStripeIds\"\xd2\x01\n" +
 	"\x14LocateRangesResponse\x12%\n" +
-	"\x04blob\x18\x01 \x01(\v2\x11.fedstore.v1.BlobR\x04blob\x12-\n" +
+	"\x04blob\x18\x01 \x01(\v2\x11.fedstore.v1.BlobR\x04blob\x12.\n" +
+	"\aextents\x18\x96\x01 \x03(\v2\x13.fedstore.v1.ExtentR\aextents\x12-\n" +
 	"\astripes\x18\x02 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x124\n" +
 	"\n" +
 	"key_epochs\x18\x03 \x03(\v2\x15.fedstore.v1.KeyEpochR\tkeyEpochs2\xa2\x01\n" +
@@ -813,18 +822,19 @@ var file_fedstore_v1_blob_proto_depIdxs = []int32{
 	14, // 9: fedstore.v1.LinkCopiesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
 	15, // 10: fedstore.v1.LocateRangesRequest.file:type_name -> fedstore.v1.FileVersion
 	13, // 11: fedstore.v1.LocateRangesResponse.blob:type_name -> fedstore.v1.Blob
-	16, // 12: fedstore.v1.LocateRangesResponse.stripes:type_name -> fedstore.v1.Stripe
-	17, // 13: fedstore.v1.LocateRangesResponse.key_epochs:type_name -> fedstore.v1.KeyEpoch
-	4,  // 14: fedstore.v1.PlanBlobsResponse.PlansEntry.value:type_name -> fedstore.v1.BlobPlan
-	3,  // 15: fedstore.v1.Blobs.PlanBlobs:input_type -> fedstore.v1.PlanBlobsRequest
-	6,  // 16: fedstore.v1.Blobs.LinkCopies:input_type -> fedstore.v1.LinkCopiesRequest
-	5,  // 17: fedstore.v1.Blobs.PlanBlobs:output_type -> fedstore.v1.PlanBlobsResponse
-	7,  // 18: fedstore.v1.Blobs.LinkCopies:output_type -> fedstore.v1.LinkCopiesResponse
-	17, // [17:19] is the sub-list for method output_type
-	15, // [15:17] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	11, // 12: fedstore.v1.LocateRangesResponse.extents:type_name -> fedstore.v1.Extent
+	16, // 13: fedstore.v1.LocateRangesResponse.stripes:type_name -> fedstore.v1.Stripe
+	17, // 14: fedstore.v1.LocateRangesResponse.key_epochs:type_name -> fedstore.v1.KeyEpoch
+	4,  // 15: fedstore.v1.PlanBlobsResponse.PlansEntry.value:type_name -> fedstore.v1.BlobPlan
+	3,  // 16: fedstore.v1.Blobs.PlanBlobs:input_type -> fedstore.v1.PlanBlobsRequest
+	6,  // 17: fedstore.v1.Blobs.LinkCopies:input_type -> fedstore.v1.LinkCopiesRequest
+	5,  // 18: fedstore.v1.Blobs.PlanBlobs:output_type -> fedstore.v1.PlanBlobsResponse
+	7,  // 19: fedstore.v1.Blobs.LinkCopies:output_type -> fedstore.v1.LinkCopiesResponse
+	18, // [18:20] is the sub-list for method output_type
+	16, // [16:18] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_blob_proto_init() }

@@ -58,8 +58,8 @@ type File struct {
 	writtenBlockCount int
 	// preallocatedRegions has the index of each region with a written block. It is false if the first was a hole.
 	preallocatedRegions map[uint64]bool
-	// hasHoles is set if the partial file may be shorter than its content.
-	hasHoles bool
+	// hasHoles is set once a block has been left unwritten, and isExtended once partial has its final size.
+	hasHoles, isExtended bool
 }
 
 func (f *File) getName() string                { return path.Base(f.path) }
@@ -159,13 +159,15 @@ func (f *File) writeHole(blockIndex uint64) error {
 
 // extendPartial gives the partial file its final size, if its last blocks may be holes.
 func (f *File) extendPartial() error {
-	if !f.hasHoles {
+	if !f.hasHoles || f.isExtended {
 		return nil
 	}
 	if err := f.openPartial(); err != nil {
 		return err
 	}
-	return f.partial.Truncate(int64(f.version.GetSize()))
+	err := f.partial.Truncate(int64(f.version.GetSize()))
+	f.isExtended = err == nil
+	return err
 }
 
 func (f *File) createSymlink(parent *openDirectory, target string) error {

@@ -141,7 +141,7 @@ func (f *File) renameToFinalName(parent *openDirectory, name string) error {
 func (f *File) Suspend() {
 	if f.partial != nil {
 		_ = f.partial.Close() // Commit hashes what the disk has of a resumed file, which detects a lost write.
-		f.partial, f.isResumed = nil, f.partialName != ""
+		f.partial, f.isResumed, f.isExtended = nil, f.partialName != "", false
 	}
 }
 

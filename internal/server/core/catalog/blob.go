@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -21,16 +22,22 @@ const (
 	maxLocatedStripeCount = 256
 )
 
+// setHeader makes entry locate the root of the blob of its file.
+func setHeader(reader kv.Reader, entry *pb.Entry) (*durability.Blob, error) {
+	stored, err := durability.GetBlob(reader, entry.File.CollectionId, entry.File.Hash)
+	if stored == nil {
+		return nil, cmp.Or(err, newChangedBlobError(entry.File))
+	}
+	entry.Blob, entry.Extents = stored.Blob, []*pb.Extent{blob.NewRootExtent(stored.Blob, entry.File.Size)}
+	return stored, nil
+}
+
 // setBlob makes entry locate the blob of its file. A large blob has only the ranges of the origin stripe of
 // its root, which also holds its upper pages.
 func setBlob(reader kv.Reader, entry *pb.Entry) error {
-	stored, err := durability.GetBlob(reader, entry.File.CollectionId, entry.File.Hash)
-	if stored == nil {
-		return errors.Join(err, newChangedBlobError(entry.File))
-	}
-	entry.Blob, entry.Extents = stored.Blob, []*pb.Extent{blob.NewRootExtent(stored.Blob, entry.File.Size)}
-	if !stored.Blob.HasMoreRanges {
-		return nil
+	stored, err := setHeader(reader, entry)
+	if err != nil || !stored.Blob.HasMoreRanges {
+		return err
 	}
 	if stored.RangeCount > maxInlineRangeCount {
 		return loadRanges(reader, entry.File, stored, []uint64{stored.Blob.Root.OriginStripeId})
@@ -100,21 +107,25 @@ func (r *request) locateRanges(ctx context.Context, message *pb.LocateRangesRequ
 	if err != nil {
 		return nil, err
 	}
-	stored, err := durability.GetCopyBlob(reader, durableCopy)
-	if err != nil {
-		return nil, err
-	} else if stored == nil {
-		return nil, errcode.New(errcode.Denied, "version %.32x of %.200q has no blob", file.Hash, file.Path)
+	if durableCopy == nil {
+		return nil, errcode.New(errcode.Denied, "version %.32x of %.200q has no durable copy", file.Hash, file.Path)
 	}
-	originStripeIDs := slices.Compact(slices.Sorted(slices.Values(message.OriginStripeIds)))
-	if err := loadRanges(reader, file, stored, originStripeIDs); err != nil {
-		return nil, err
+	entry := &pb.Entry{File: durableCopy.File, Extents: durableCopy.Extents}
+	if durableCopy.IsBlob {
+		stored, err := setHeader(reader, entry)
+		if err == nil {
+			err = loadRanges(reader, entry.File, stored, slices.Compact(slices.Sorted(slices.Values(message.OriginStripeIds))))
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	entry := &pb.Entry{File: file, Blob: stored.Blob, Extents: []*pb.Extent{blob.NewRootExtent(stored.Blob, stored.Size)}}
 	page := &pb.FetchPage{Entries: []*pb.Entry{entry}}
 	if err := r.addStripes(page); err != nil {
 		return nil, err
 	}
 	err = r.addKeyEpochs(page, math.MaxUint64)
-	return &pb.LocateRangesResponse{Blob: stored.Blob, Stripes: page.Stripes, KeyEpochs: page.OtherKeyEpochs}, err
+	return &pb.LocateRangesResponse{
+		Blob: entry.Blob, Extents: entry.Extents, Stripes: page.Stripes, KeyEpochs: page.OtherKeyEpochs,
+	}, err
 }
