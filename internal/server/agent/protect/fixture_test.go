@@ -94,6 +94,12 @@ func (f *fixture) addFiles(sizes ...int) {
 
 // runJob protects the files, and returns the final counts with all failures.
 func (f *fixture) runJob(ctx context.Context) (*pb.ProtectProgress, error) {
+	return f.runPipeline(ctx, pb.NewDurabilityClient(f.runtime.Core), func(*jobPipeline) {})
+}
+
+func (f *fixture) runPipeline(
+	ctx context.Context, durability pb.DurabilityClient, configure func(*jobPipeline),
+) (*pb.ProtectProgress, error) {
 	final := &pb.ProtectProgress{}
 	job := Job{
 		Runtime: f.runtime, Source: f.source, Collection: &pb.Collection{Id: 1}, Files: listFiles(f.files, nil),
@@ -102,7 +108,9 @@ func (f *fixture) runJob(ctx context.Context) (*pb.ProtectProgress, error) {
 			final = report
 		},
 	}
-	err := newPipeline(job, pb.NewDurabilityClient(f.runtime.Core), f.limits).runJob(ctx)
+	pipeline := newPipeline(job, durability, f.limits)
+	configure(pipeline)
+	err := pipeline.runJob(ctx)
 	require.Zero(f, f.memory.GetOpenCount(), "open readers")
 	return final, err
 }
