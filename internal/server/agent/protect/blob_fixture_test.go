@@ -44,8 +44,8 @@ func newBlobFixture(t testing.TB) *blobFixture {
 	f := newFixture(t, 4, 2, 1)
 	return &blobFixture{
 		fixture: f, DurabilityClient: pb.NewDurabilityClient(f.runtime.Core),
-		rootItems: map[string]*pb.PackItem{}, partItems: map[string][]*pb.PackItem{}, versions: map[string]*pb.FileVersion{},
-		payloads: map[uint64][]byte{}, seeds: map[uint64]pack.Seed{},
+		rootItems: map[string]*pb.PackItem{}, partItems: map[string][]*pb.PackItem{},
+		versions: map[string]*pb.FileVersion{}, payloads: map[uint64][]byte{}, seeds: map[uint64]pack.Seed{},
 	}
 }
 
@@ -106,7 +106,7 @@ func (f *blobFixture) requireBlobContent(file *pb.FileVersion, expected []byte) 
 		}
 	}
 	actual := f.listRanges(file.Hash)
-	require.True(f, slices.EqualFunc(mergeRanges(used), actual, func(a, b *pb.BlobRange) bool { return proto.Equal(a, b) }),
+	require.True(f, proto.Equal(&pb.Blob{Ranges: mergeRanges(used)}, &pb.Blob{Ranges: actual}),
 		"the blob has the ranges %v, and uses %v", actual, used)
 }
 
@@ -129,7 +129,8 @@ func (f *blobFixture) listRanges(hash []byte) (ranges []*pb.BlobRange) {
 		for _, dropped := range item.Record.DroppedRanges {
 			ranges = subtractRange(ranges, dropped)
 		}
-		ranges = append(ranges, newRange(item.Extent.StripeId, uint32(item.Extent.Offset), uint32(item.Extent.Offset)+item.Record.Size))
+		start := uint32(item.Extent.Offset)
+		ranges = append(ranges, newRange(item.Extent.StripeId, start, start+item.Record.Size))
 	}
 	return mergeRanges(ranges)
 }
@@ -175,7 +176,8 @@ func (f *blobFixture) openRoot(file *pb.FileVersion) (blob.Node, *pb.BlobRange) 
 	id := blob.Address{StripeID: item.Extent.StripeId, Offset: uint32(item.Extent.Offset)}
 	end := id.Offset + item.Record.Size
 	start := end - item.Record.RootSize
-	key := f.keys.Open(f, f.payloads[id.StripeID][start:][:pack.CapsuleSize], blob.AppendLabel(nil, 1, content.Hash(file.Hash), id))
+	label := blob.AppendLabel(nil, 1, content.Hash(file.Hash), id)
+	key := f.keys.Open(f, f.payloads[id.StripeID][start:][:pack.CapsuleSize], label)
 	address := blob.Address{StripeID: id.StripeID, Offset: start + pack.CapsuleSize}
 	return blob.NewRootNode(file, pack.Key(*key), address, end-address.Offset), newRange(id.StripeID, start, end)
 }
@@ -192,7 +194,9 @@ func (f *blobFixture) CommitStripe(
 	if err != nil || len(response.StaleGroupIndexes) > 0 {
 		return response, err
 	}
-	stripe := storetest.Query(f.core, func(state *storetest.State) *pb.Stripe { return proto.CloneOf(state.Stripes[request.StripeId]) })
+	stripe := storetest.Query(f.core, func(state *storetest.State) *pb.Stripe {
+		return proto.CloneOf(state.Stripes[request.StripeId])
+	})
 	payload := f.readPayload(stripe)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -210,7 +214,9 @@ func (f *blobFixture) CommitStripe(
 	return response, nil
 }
 
-func (f *blobFixture) PlanBlobs(_ context.Context, request *pb.PlanBlobsRequest, _ ...grpc.CallOption) (*pb.PlanBlobsResponse, error) {
+func (f *blobFixture) PlanBlobs(
+	_ context.Context, request *pb.PlanBlobsRequest, _ ...grpc.CallOption,
+) (*pb.PlanBlobsResponse, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	response := &pb.PlanBlobsResponse{Plans: map[uint32]*pb.BlobPlan{}}
@@ -227,7 +233,9 @@ func (f *blobFixture) PlanBlobs(_ context.Context, request *pb.PlanBlobsRequest,
 	return response, nil
 }
 
-func (f *blobFixture) LinkCopies(_ context.Context, request *pb.LinkCopiesRequest, _ ...grpc.CallOption) (*pb.LinkCopiesResponse, error) {
+func (f *blobFixture) LinkCopies(
+	_ context.Context, request *pb.LinkCopiesRequest, _ ...grpc.CallOption,
+) (*pb.LinkCopiesResponse, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.linkCallCount++

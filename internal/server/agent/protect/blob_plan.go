@@ -101,7 +101,7 @@ func (p *jobPipeline) planBlobs(ctx context.Context, sendPlan func(context.Conte
 		err = planner.planRound(ctx, iterateFiles(nil))
 	}
 	if err == nil {
-		err = p.planExtents(ctx, iterateFiles(planner.lookup.takeExtentFiles()), sendPlan)
+		err = p.planExtents(ctx, iterateFiles(planner.lookup.listExtentFiles()), sendPlan)
 	}
 	return cmp.Or(err, planner.lookup.listError)
 }
@@ -198,8 +198,7 @@ func (b *blobPlanner) packWindow(ctx context.Context) error {
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
-	// Holes and reused pages change no count, but the client must see that the job is alive.
-	b.pipeline.progress.updateCounts(func(*pb.ProtectProgress) {})
+	b.pipeline.progress.reportActivity()
 	for _, unit := range units {
 		if err := b.packUnit(ctx, unit); err != nil {
 			return err

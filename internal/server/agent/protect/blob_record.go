@@ -52,8 +52,6 @@ type recordAttempt struct {
 	key blob.RecordKey
 }
 
-func (r *blobRecord) hasRoot() bool { return r.description.RootSize > 0 }
-
 // layOut orders the segments, completes the description, and returns the blocks that the pages of tier 1 cover.
 func (r *blobRecord) layOut(fileSize uint64) (firstBlock, blockCount uint64) {
 	slices.SortStableFunc(r.segments, func(a, b *segment) int { return int(a.Tier) - int(b.Tier) })
@@ -182,7 +180,9 @@ func (s *blobSealer) listEntries(page *segment) []blob.Entry {
 
 // sealBlock reads and verifies block, whose chaining value is that of the tree of file, and fills target with
 // its segment. It returns errCompressionDiffers if that would not have the size and checksum of block.
-func sealBlock(reader content.BlockReader, file *pb.FileVersion, key blob.RecordKey, block blob.Node, target []byte) error {
+func sealBlock(
+	reader content.BlockReader, file *pb.FileVersion, key blob.RecordKey, block blob.Node, target []byte,
+) error {
 	return visitBlock(reader, file, block.Index, func(data []byte) error {
 		if block.IsCompressed(file.GetSize()) {
 			buffer := bufferpool.Get(blob.BlockBufferSize)

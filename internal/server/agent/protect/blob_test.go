@@ -170,12 +170,15 @@ func TestRandomEditsKeepExactRanges(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	data := generateSparse(1, 2)
 	for version := range 16 {
-		sizes := []int{len(data), len(data), 3*blockSize + version, pageBytes, pageBytes + 5*blockSize, 2*pageBytes + version}
+		sizes := []int{
+			len(data), len(data), 3*blockSize + version, pageBytes, pageBytes + 5*blockSize, 2*pageBytes + version,
+		}
 		next := make([]byte, sizes[random.IntN(len(sizes))])
 		copy(next, data)
 		for range 3 {
 			offset := min(random.IntN(3)*pageBytes+random.IntN(4*blockSize), len(next)-1)
-			copy(next[offset:], [][]byte{generateBytes(version, 9000), generateText(blockSize), make([]byte, 2*blockSize)}[random.IntN(3)])
+			patches := [][]byte{generateBytes(version, 9000), generateText(blockSize), make([]byte, 2*blockSize)}
+			copy(next[offset:], patches[random.IntN(len(patches))])
 		}
 		data, next[0] = next, byte(version)
 		f.setFile("file", data)

@@ -66,10 +66,11 @@ func (f *blobFile) walkUpperPage(
 		}
 		return isResumed
 	})
-	// A resumed part may have replaced a descendant of an unchanged page.
 	if f.base != nil {
+		// A resumed part may have replaced a descendant of an unchanged upper page.
+		mayReuse := page.Tier == 2 || f.resumedPages == nil
 		var err error
-		if changed, err = f.base.reusePages(ctx, changed, page.Tier == 2 || f.resumedPages == nil); err != nil {
+		if changed, err = f.base.reusePages(ctx, changed, mayReuse); err != nil {
 			return err
 		}
 	}

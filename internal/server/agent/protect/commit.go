@@ -59,7 +59,7 @@ func (p *jobPipeline) commitItems(
 			return response, err
 		}
 		for _, index := range response.GetRefusedItemIndexes() {
-			if int(index) >= len(request.Items) || request.Items[index].GetAbandoned() || request.Items[index].Record == nil {
+			if int(index) >= len(request.Items) || request.Items[index].GetAbandoned() || p.blobs == nil {
 				return nil, fmt.Errorf("the core refused item %d of %d, which reuses nothing", index, len(request.Items))
 			}
 			p.retryFile(payload.records[index].file)

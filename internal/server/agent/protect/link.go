@@ -69,7 +69,8 @@ func (p *jobPipeline) retryFile(file *sourceFile) {
 	switch {
 	case !file.hasFailed.CompareAndSwap(false, true):
 	case file.retryCount == maxRetryCount:
-		err := errcode.New(errcode.Unavailable, "the core refused its records %d times; run protect again", maxRetryCount+1)
+		err := errcode.New(errcode.Unavailable, "the core refused its records %d times; run protect again",
+			maxRetryCount+1)
 		p.progress.addFailure(file.version, err)
 	default:
 		p.retries.addFile(&sourceFile{version: file.version, retryCount: file.retryCount + 1})

@@ -59,7 +59,8 @@ func (l *blobLookup) sendBatches(
 		for batchFiles := range slices.Chunk(append(pending, l.pipeline.retries.takeFiles()...), maxBatchFileCount) {
 			batch := l.newBatch(batchFiles)
 			// The stage of a snapshot has already linked the files whose blobs existed.
-			areSmallFilesNew := l.pipeline.job.Purpose == pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT && !l.hasForgottenHashes
+			isStaged := l.pipeline.job.Purpose == pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT
+			areSmallFilesNew := isStaged && !l.hasForgottenHashes
 			tasks.Go(func() error { return l.lookUpBatch(ctx, batch, areSmallFilesNew) })
 			if err := sendOrCancel(ctx, batches, batch); err != nil {
 				return err
@@ -140,6 +141,7 @@ func (l *blobLookup) lookUpBatch(ctx context.Context, batch *fileBatch, areSmall
 		default:
 			openings.Go(func() error {
 				p.prepareReuse(ctx, file, plan)
+				p.progress.reportActivity()
 				return nil
 			})
 		}
@@ -150,7 +152,7 @@ func (l *blobLookup) lookUpBatch(ctx context.Context, batch *fileBatch, areSmall
 	return nil
 }
 
-func (l *blobLookup) takeExtentFiles() []*pb.FileVersion {
+func (l *blobLookup) listExtentFiles() []*pb.FileVersion {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.extentFiles

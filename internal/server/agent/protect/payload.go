@@ -129,7 +129,8 @@ func (p *payload) fillRecord(ctx context.Context, r *record, target []byte, targ
 	encoder := recordEncoder{payload: p, record: r}
 	defer encoder.closeReader()
 	targetEnd := targetOffset + uint64(len(target))
-	for index := r.sealer.findSegment(max(targetOffset, r.extent.Offset) - r.extent.Offset); index < len(r.blockStates); index++ {
+	firstIndex := r.sealer.findSegment(max(targetOffset, r.extent.Offset) - r.extent.Offset)
+	for index := firstIndex; index < len(r.blockStates); index++ {
 		recordOffset, size := r.sealer.getSegmentRange(index)
 		offset := r.extent.Offset + recordOffset
 		if offset >= targetEnd {

@@ -59,6 +59,14 @@ func (r blockRun) getRecordSize() uint64 {
 	return pack.GetRecordSize(r.file.version.GetSize(), r.firstBlock, r.blockCount)
 }
 
+// markCommitted reports whether the commit of the run completes its file.
+func (r blockRun) markCommitted() (isLast bool) {
+	if r.record != nil {
+		return r.record.description.RootSize > 0
+	}
+	return r.file.savedBlockCount.Add(r.blockCount) == content.GetBlockCount(r.file.version.GetSize())
+}
+
 // stripePlan lists a stripe's records in payload order.
 type stripePlan struct {
 	runs        []blockRun

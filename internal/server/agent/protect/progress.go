@@ -11,7 +11,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
-	"github.com/fedstore/fedstore/internal/format/content"
 )
 
 const (
@@ -36,6 +35,9 @@ func (p *progressTracker) updateCounts(change func(*pb.ProtectProgress)) {
 	change(p.current)
 	p.hasChanged = true
 }
+
+// reportActivity keeps a client from timing out during work that changes no count.
+func (p *progressTracker) reportActivity() { p.updateCounts(func(*pb.ProtectProgress) {}) }
 
 func (p *progressTracker) addFailure(file *pb.FileVersion, err error) {
 	p.updateCounts(func(current *pb.ProtectProgress) {
@@ -68,11 +70,8 @@ func (p *progressTracker) getLogIndex() uint64 {
 func (p *progressTracker) addRecords(plan *stripePlan, items []*pb.PackItem) {
 	p.updateCounts(func(current *pb.ProtectProgress) {
 		for index, run := range plan.runs {
-			switch version := run.file.version; {
-			case items[index].GetAbandoned():
-			case run.record != nil && run.record.hasRoot(),
-				run.record == nil && run.file.savedBlockCount.Add(run.blockCount) == content.GetBlockCount(version.GetSize()):
-				countFile(current, version)
+			if !items[index].GetAbandoned() && run.markCommitted() {
+				countFile(current, run.file.version)
 			}
 		}
 	})

@@ -3,6 +3,7 @@ package protect
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -59,7 +60,7 @@ func (p *jobPipeline) resumeParts(ctx context.Context, file *blobFile, parts []*
 		baseHash = file.base.version.GetHash()
 	}
 	parts = slices.DeleteFunc(slices.Clone(parts), func(part *pb.BlobPart) bool {
-		return !bytes.Equal(part.GetRecord().GetBaseHash(), baseHash)
+		return !bytes.Equal(part.GetRecord().GetBaseHash(), baseHash) || part.GetRecord().GetMoved() != nil
 	})
 	stripeIDsByKey := map[uint64][]uint64{}
 	for _, part := range parts {
@@ -99,8 +100,6 @@ func (f *blobFile) adoptPart(part *pb.BlobPart, seed pack.Seed) {
 	if f.resumedPages == nil {
 		f.resumedPages = map[uint64]blob.Entry{}
 	}
-	for index, entry := range entries {
-		f.resumedPages[index] = entry
-	}
+	maps.Copy(f.resumedPages, entries)
 	f.resumedParts = append(f.resumedParts, part.GetExtent())
 }

@@ -40,8 +40,10 @@ type baseBlob struct {
 	// degradedStripeIDs are origin stripes that must not be reused. With any, every page is read.
 	degradedStripeIDs []uint64
 
-	mutex    sync.Mutex
-	children map[blob.Position][]blob.Node
+	// readMutex is held during readPages.
+	readMutex sync.Mutex
+	mutex     sync.Mutex
+	children  map[blob.Position][]blob.Node
 	// reusedPages has the upper pages that the new blob keeps with everything beneath them.
 	reusedPages map[blob.Position]bool
 }
@@ -65,7 +67,8 @@ func (b *baseBlob) findNode(ctx context.Context, position blob.Position) (blob.N
 	if position.Tier >= b.root.Tier {
 		return blob.Node{Position: position}, nil
 	}
-	siblings, err := b.getChildren(ctx, blob.Position{Tier: position.Tier + 1, Index: position.Index / content.PageWidth})
+	parent := blob.Position{Tier: position.Tier + 1, Index: position.Index / content.PageWidth}
+	siblings, err := b.getChildren(ctx, parent)
 	if index := int(position.Index % content.PageWidth); index < len(siblings) {
 		return siblings[index], err
 	}
@@ -93,7 +96,9 @@ func (b *baseBlob) loadPages(ctx context.Context, pages []blob.Node) error {
 	if len(pages) == 0 {
 		return nil
 	}
+	b.readMutex.Lock()
 	children, err := b.readPages(ctx, pages)
+	b.readMutex.Unlock()
 	if err != nil {
 		return fmt.Errorf("%w: %w", errBaseUnreadable, err)
 	}
@@ -143,7 +148,9 @@ func (b *baseBlob) reusePages(ctx context.Context, pages []*segment, mayReuse bo
 
 // reuseBlocks gives the children of a page of tier 1 that the base has their entries, and page too if that
 // is all of them. It returns the other children, and the ranges of the base that page replaces.
-func (b *baseBlob) reuseBlocks(ctx context.Context, page *segment) (changed []*segment, dropped []*pb.BlobRange, _ error) {
+func (b *baseBlob) reuseBlocks(
+	ctx context.Context, page *segment,
+) (changed []*segment, dropped []*pb.BlobRange, _ error) {
 	basePage, err := b.findNode(ctx, page.Position)
 	if err != nil {
 		return nil, nil, err
@@ -205,7 +212,8 @@ func (b *baseBlob) listRemainingDrops(ctx context.Context, newSize uint64) ([]*p
 	dropPages = func(pages []blob.Node) error {
 		b.mutex.Lock()
 		pages = slices.DeleteFunc(slices.Clone(pages), func(page blob.Node) bool {
-			return b.reusedPages[page.Position] || page.Tier == 1 && page.Index*blob.PageBlockCount < content.GetBlockCount(newSize)
+			isWithinFile := page.Index*blob.PageBlockCount < content.GetBlockCount(newSize)
+			return b.reusedPages[page.Position] || page.Tier == 1 && isWithinFile
 		})
 		b.mutex.Unlock()
 		if err := b.loadPages(ctx, pages); err != nil {
@@ -234,7 +242,7 @@ func (b *baseBlob) listRemainingDrops(ctx context.Context, newSize uint64) ([]*p
 	return dropped, err
 }
 
-// sharesContent reports whether the file of reader has a segment of the base beneath page. It gives up after
+// sharesContent reports whether the file of reader has a segment of the base. It gives up after
 // maxProbedPageCount pages of each tier, since reading the table of a rewritten file gains nothing.
 func (b *baseBlob) sharesContent(ctx context.Context, reader content.BlockReader, root blob.Position) (bool, error) {
 	pages := []blob.Position{{Tier: min(root.Tier, b.root.Tier)}}
