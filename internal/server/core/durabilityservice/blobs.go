@@ -99,7 +99,9 @@ func (s *service) LinkCopies(ctx context.Context, request *pb.LinkCopiesRequest)
 	if err := s.checkMismatches(s.replica.GetMismatches()); err != nil {
 		return nil, err
 	}
-	result, logIndex, err := s.proposeCommand(ctx, durability.NewLinkCommand(collection.Id, collection.Region, request))
+	command := durability.NewLinkCommand(collection.Id, collection.Region, request)
+	command.PublisherId = collection.PublisherId
+	result, logIndex, err := s.proposeCommand(ctx, command)
 	if err != nil {
 		return nil, err
 	}
