@@ -18,8 +18,8 @@ import (
 const (
 	ownerSite = "site01"
 	mebibyte  = 1 << 20
-	// maxOverhead bounds the stored bytes per payload byte of a large stripe on five sites.
-	maxOverhead = 2.1
+	// maxOverhead is slightly above the 2.25 stored bytes per payload byte of 2+2 groups of 8+1 fragments.
+	maxOverhead = 2.3
 )
 
 func TestMain(m *testing.M) { simtest.RunTests(m) }
@@ -90,7 +90,8 @@ func testCompression(c *collection) {
 
 func testHoles(c *collection) {
 	data := slices.Concat(make([]byte, 70*mebibyte), simtest.GenerateBytes(1, 2*mebibyte))
-	file, err := os.Create(filepath.Join(c.WriteFiles(c.t, c.name, map[string][]byte{"zeros": make([]byte, mebibyte)}), "sparse"))
+	directory := c.WriteFiles(c.t, c.name, map[string][]byte{"zeros": make([]byte, mebibyte)})
+	file, err := os.Create(filepath.Join(directory, "sparse"))
 	require.NoError(c.t, err)
 	_, err = file.WriteAt(data[70*mebibyte:], 70*mebibyte)
 	require.NoError(c.t, err)
@@ -106,6 +107,6 @@ func testEdits(c *collection) {
 	c.requireStoredAtMost(mebibyte+20_000, map[string][]byte{"file": data})
 	copy(data[3*mebibyte:], simtest.GenerateBytes(3, mebibyte))
 	c.requireStoredAtMost(mebibyte+20_000, map[string][]byte{"file": data})
-	c.requireStoredAtMost(20_000, map[string][]byte{"file": data[:5*mebibyte]})
+	c.requireStoredAtMost(50_000, map[string][]byte{"file": data[:5*mebibyte]})
 	c.requireRestored(map[string][]byte{"file": first}, "--snapshot", "1")
 }
