@@ -1,10 +1,11 @@
 #!/bin/bash
 # Compares fedstore with restic, rclone, tar and MinIO on fresh random data, and checks every byte.
 #
-#   bench/peers/compare.sh shaped|unshaped
+#   bench/peers/compare.sh shaped|unshaped|churn
 #
 # shaped:   wall time. The peers' traffic goes through the simulator's own links.
 # unshaped: CPU time of clients plus servers, without proxies.
+# churn:    like shaped, but three later writes, each after 1% of churn, against restic alone. Needs go.
 #
 # Each row gives wall time, CPU time, the CPU time of the machine's kernel threads, which write back
 # the page cache, and after a write the stored bytes per byte. Every operation ends with a sync of the
@@ -16,9 +17,11 @@
 set -euo pipefail
 
 mode=${1:-}
-[[ $mode == shaped || $mode == unshaped ]] || { echo "usage: $0 shaped|unshaped" >&2; exit 2; }
-for program in jq socat restic rclone minio openssl python3; do
-	command -v $program >/dev/null || { echo "$0: $program is not installed" >&2; exit 2; }
+[[ $mode =~ ^(shaped|unshaped|churn)$ ]] || { echo "usage: $0 shaped|unshaped|churn" >&2; exit 2; }
+programs=(jq socat restic rclone python3)
+[[ $mode != unshaped ]] || programs+=(minio openssl)
+for program in "${programs[@]}"; do
+	command -v "$program" >/dev/null || { echo "$0: $program is not installed" >&2; exit 2; }
 done
 # shellcheck source=bench/simulation.sh
 source "$(dirname "$0")/../simulation.sh"
@@ -119,7 +122,7 @@ stop_servers() {
 # connect_sites CLIENT_SITE SERVER_SITE PORT sets address, at which the client reaches the server.
 connect_sites() {
 	address=$(get_host "$2"):$3
-	[[ $mode == shaped ]] || return 0
+	[[ $mode != unshaped ]] || return 0
 	local host
 	host=$(get_host "$1")
 	socat -b 262144 "TCP-LISTEN:$3,bind=$host,fork,reuseaddr,nodelay,backlog=1024" "PROXY:$host:$address,proxyport=$proxy_port,nodelay" 2>/dev/null &
@@ -145,28 +148,70 @@ wait_for_all() { for pid; do wait "$pid" || return; done; }
 
 write_restic() {
 	local pids=()
-	for repository in "${repositories[@]}"; do
+	for repository; do
 		(cd data && restic -r "$repository" -o rest.connections=16 backup --no-scan --compression off --read-concurrency 8 "$shape") &
 		pids+=($!)
 	done
 	wait_for_all "${pids[@]}"
 }
 
-# measure_restic SITE... writes one encrypted copy to each site at once.
-measure_restic() {
-	local port=8100
-	repositories=() stored_directories=(stored) stored_before=0
+# create_repositories SITE... sets repositories, and leaves site and port at those of the last.
+create_repositories() {
+	port=8100 repositories=()
 	for site; do
 		port=$((port + 1))
-		mkdir -p "stored/$site"
-		start_server "$site" $port rclone serve restic "stored/$site" --addr "$(get_host "$site"):$port"
+		mkdir -p "stored/$port"
+		start_server "$site" $port rclone serve restic "stored/$port" --addr "$(get_host "$site"):$port"
 		connect_sites $origin "$site" $port
 		repositories+=("rest:http://$address/")
 		restic -r "${repositories[-1]}" init >/dev/null
 	done
-	measure "restic-x$#" write write_restic
+}
+
+read_restic() { restic -r "$1" -o rest.connections=16 restore latest --no-lock --target output; }
+
+# measure_restic SITE... writes one encrypted copy to each site at once.
+measure_restic() {
+	create_repositories "$@"
+	stored_directories=(stored) stored_before=0
+	measure "restic-x$#" write write_restic "${repositories[@]}"
 	connect_sites $collaborator "$site" $port
-	measure restic read restic -r "rest:http://$address/" -o rest.connections=16 restore latest --no-lock --target output
+	measure restic read read_restic "rest:http://$address/"
+	stop_servers
+}
+
+get_sent_bytes() { run_simulator status --json | jq '[.sites[].sent_bytes] | add'; }
+
+# measure_rewrite PEER COMMAND... prints the wall time, and the bytes that crossed sites per changed byte.
+measure_rewrite() {
+	local sent_before seconds TIMEFORMAT=%R
+	sync -f .
+	sent_before=$(get_sent_bytes)
+	seconds=$({ time { "${@:2}" && sync -f .; } >command.log 2>&1; } 2>&1) || { cat command.log >&2; exit 1; }
+	printf '%-6s %-10s %6.2f s %6.2fx\n' "$shape" "$1" "$seconds" "$(jq -n "($(get_sent_bytes) - $sent_before) / $changed_bytes")"
+}
+
+# verify_restore COMMAND... compares what the command writes in output with the source.
+verify_restore() {
+	"$@" >command.log 2>&1 || { cat command.log >&2; exit 1; }
+	diff -r "data/$shape" "output/$shape" >&2
+	rm -r output
+}
+
+# measure_churn runs fedstore first in each round, since its agent would otherwise hash the changes untimed.
+measure_churn() {
+	create_repositories site02 site03 site04 site02
+	{ write_fedstore && write_restic "${repositories[@]}"; } >command.log 2>&1 || { cat command.log >&2; exit 1; }
+	for _ in 1 2 3; do
+		changed_bytes=$(go run -C "$bench_directory" ./churn "$work_directory/data/$shape")
+		echo "$shape: $changed_bytes bytes of blocks changed"
+		measure_rewrite fedstore run_as $origin-user protect "$shape:"
+		measure_rewrite restic-x3 write_restic "${repositories[@]:0:3}"
+		measure_rewrite restic-x1 write_restic "${repositories[3]}"
+	done
+	share_collection "$shape"
+	verify_restore run_as $collaborator-user fetch "$shape-study:" output --source durable
+	for repository in "${repositories[@]}"; do verify_restore read_restic "$repository"; done
 	stop_servers
 }
 
@@ -232,8 +277,9 @@ measure_minio() {
 
 for shape in "${shapes[@]}"; do
 	echo "$shape: $(find "data/$shape" -type f | wc -l) files, $(get_size "data/$shape") bytes"
-	measure_fedstore
+	[[ $mode == churn ]] || measure_fedstore
 	case $mode-$shape in
+		churn-*) measure_churn ;;
 		shaped-*) measure_restic site02 site03 site04; measure_rclone; measure_tar ;;
 		unshaped-large) measure_restic site02; measure_minio http; measure_minio https ;;
 		unshaped-small) measure_restic site02 ;;

@@ -33,6 +33,7 @@ type mainJobOptions struct {
 	withLoad       bool
 	failureName    string
 	failSilently   bool
+	hasSecondRound bool
 }
 
 func newMainJobCommand(options *mainJobOptions, name, summary string) *cobra.Command {
@@ -67,6 +68,8 @@ func newTurnaroundCommand(environment *command.Environment) *cobra.Command {
 	flags.StringVar(&options.executablePath, "binary", "", "run this older binary instead, with a syncfs after each fetch")
 	flags.BoolVar(&options.withLoad, "load", false, "run 20,000 lookups/s and 5 s bursts of 5,000 changes/s meanwhile")
 	flags.StringVar(&options.failureName, "fail", "", "kill a site in mid-transfer, as `PHASE:ROLE`: protect:holder, protect:leader, fetch:leader, fetch:origin, restore:holder or restore:leader")
+	flags.BoolVar(&options.hasSecondRound, "second-round", true,
+		"protect and restore again after 1% of churn; never with --data, --binary or --fail")
 	flags.BoolVar(&options.failSilently, "fail-silently", false, "suspend that site instead, so that its connections stay open")
 	return subcommand
 }
@@ -153,6 +156,7 @@ func (o *mainJobOptions) runMainJob(ctx context.Context, federation *sim.Federat
 	job := turnaround.Job{
 		Federation: federation, DataDirectory: dataDirectory, OutputDirectory: filepath.Join(workDirectory, "output"), Seed: o.seed, Failure: failure,
 		IsOtherRelease: o.executablePath != "",
+		HasSecondRound: o.hasSecondRound && o.dataDirectory == "" && o.executablePath == "" && o.failureName == "",
 		ReportEvent:    func(event string) { o.environment.PrintMessage("%s", event) },
 		ReportPhase: func(phase turnaround.Phase) {
 			if !o.environment.JSON {

@@ -30,8 +30,9 @@ type Result struct {
 	CrossSiteBytes uint64  `json:"cross_site_bytes"`
 	CPUSeconds     float64 `json:"cpu_seconds"`
 	// LinkLimitSeconds and TurnaroundRatio are 0 when either link is unshaped.
-	LinkLimitSeconds float64 `json:"link_limit_seconds"`
-	TurnaroundRatio  float64 `json:"turnaround_ratio"`
+	LinkLimitSeconds float64      `json:"link_limit_seconds"`
+	TurnaroundRatio  float64      `json:"turnaround_ratio"`
+	SecondRound      *SecondRound `json:"second_round,omitempty"`
 	// Load is set if background load ran; the phases then include its traffic and the cores' CPU time for it.
 	Load *indexload.Result `json:"load,omitempty"`
 }
@@ -74,6 +75,9 @@ func (r Result) String() string {
 	text := fmt.Sprintf("%-8s %7.2f s  %8s across sites  %6.1f CPU-s\n%d files, %d bytes; %d bytes stored (%.3fx) in %d stripes",
 		"total", r.Seconds, humanize.Bytes(r.CrossSiteBytes), r.CPUSeconds,
 		r.FileCount, r.TotalBytes, r.StoredBytes, float64(r.StoredBytes)/float64(max(r.TotalBytes, 1)), r.StripeCount)
+	if r.SecondRound != nil {
+		text += "\n" + r.SecondRound.String()
+	}
 	if r.Load != nil {
 		text += "\nbackground load: " + r.Load.String()
 	}

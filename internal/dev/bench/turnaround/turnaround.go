@@ -1,6 +1,6 @@
 // Package turnaround runs the main job through the command line on a simulated federation: publish,
 // grant, protect, fetch from the origin, lose two sites and a disk at every other site, and restore.
-// It compares every byte of both fetches with the source.
+// It compares every byte of each fetch with the source.
 package turnaround
 
 import (
@@ -39,7 +39,9 @@ type Job struct {
 	// IsOtherRelease is set if the federation runs another binary, such as 35c7da3, which neither syncs
 	// fetched files nor has --preserve-modes. Each fetch then includes a sync of its file system.
 	IsOtherRelease bool
-	// Seed selects the disks that are wiped.
+	// HasSecondRound changes the files in DataDirectory after the fetch, and protects and restores those too.
+	HasSecondRound bool
+	// Seed selects the disks that are wiped, and the changes.
 	Seed uint64
 	// Load, if set, runs during the whole job.
 	Load    *indexload.Load
@@ -89,10 +91,7 @@ func (j *Job) runPhases(ctx context.Context) (Result, error) {
 		return j.result, err
 	}
 	j.result.FileCount, j.result.TotalBytes = published.FileCount, published.TotalBytes
-	if err := j.runPhase(ctx, "grant", owner, &struct{}{},
-		[]string{"project", "create", projectName},
-		[]string{"project", "add", projectName, collectionName + ":"},
-		[]string{"grant", projectName, sim.GetUser(j.collaborator)}); err != nil {
+	if err := j.runPhase(ctx, "grant", owner, &struct{}{}, j.listGrantCommands(projectName)...); err != nil {
 		return j.result, err
 	}
 	if err := j.runPhase(ctx, "protect", owner, &protected, []string{"protect", collectionName + ":"}); err != nil {
@@ -102,25 +101,55 @@ func (j *Job) runPhases(ctx context.Context) (Result, error) {
 	if j.Failure.Role == "origin" {
 		fetchSource = "auto"
 	}
-	if err := j.fetchAndCompare(ctx, "fetch", fetchSource); err != nil {
+	fetch, err := j.fetchAndCompare(ctx, "fetch", projectName, fetchSource, j.DataDirectory)
+	if err != nil {
+		return j.result, err
+	}
+	firstVersionDirectory := j.DataDirectory
+	if j.HasSecondRound {
+		firstVersionDirectory, err = j.getFetchedDirectory("fetch"), j.protectSecondRound(ctx, owner)
+	} else {
+		err = os.RemoveAll(j.getFetchedDirectory("fetch"))
+	}
+	if err != nil {
 		return j.result, err
 	}
 	if err := j.destroySitesAndDisks(ctx); err != nil {
 		return j.result, err
 	}
-	if err := j.fetchAndCompare(ctx, "restore", "auto"); err != nil {
+	restore, err := j.fetchAndCompare(ctx, "restore", projectName, "auto", firstVersionDirectory)
+	if round := j.result.SecondRound; round != nil && err == nil {
+		round.Restore, err = j.fetchAndCompare(ctx, "restore2", secondProjectName, "auto", j.DataDirectory)
+	}
+	if err != nil {
 		return j.result, err
 	}
+	j.result.Phases = append(j.result.Phases, fetch, restore)
 	j.result.StripeCount, j.result.StoredBytes = protected.StripeCount, protected.StoredBytes
 	j.result.computeTotals(topology.GetBytesPerSecond(0), topology.GetBytesPerSecond(collaboratorIndex))
 	return j.result, nil
 }
 
-// runPhase times commands, and decodes the output of each into output.
+func (j *Job) listGrantCommands(project string) [][]string {
+	return [][]string{
+		{"project", "create", project},
+		{"project", "add", project, collectionName + ":"},
+		{"grant", project, sim.GetUser(j.collaborator)},
+	}
+}
+
+// runPhase is measurePhase for a phase that the totals include.
 func (j *Job) runPhase(ctx context.Context, name, profile string, output any, commands ...[]string) error {
+	phase, err := j.measurePhase(ctx, name, profile, output, commands...)
+	j.result.Phases = append(j.result.Phases, phase)
+	return err
+}
+
+// measurePhase times commands, and decodes the output of each into output.
+func (j *Job) measurePhase(ctx context.Context, name, profile string, output any, commands ...[]string) (Phase, error) {
 	before, err := j.Federation.GetStatus()
 	if err != nil {
-		return err
+		return Phase{}, err
 	}
 	phase := Phase{Name: name, CPUSecondsByRole: map[string]float64{}}
 	failureCtx, endFailure := context.WithCancel(ctx)
@@ -136,47 +165,48 @@ func (j *Job) runPhase(ctx context.Context, name, profile string, output any, co
 			err = result.DecodeJSON(output)
 		}
 		if err != nil {
-			return fmt.Errorf("phase %s: %w", name, err)
+			return Phase{}, fmt.Errorf("phase %s: %w", name, err)
 		}
 		phase.CPUSecondsByRole["client"] += result.CPUTime.Seconds()
 	}
 	if j.IsOtherRelease && commands[0][0] == "fetch" {
 		if err := destination.SyncFileSystem(j.OutputDirectory); err != nil && !errors.Is(err, errors.ErrUnsupported) {
-			return err
+			return Phase{}, err
 		}
 	}
 	phase.Seconds = time.Since(start).Seconds()
 	endFailure()
 	if err := failure.Wait(); err != nil {
-		return err
+		return Phase{}, err
 	}
 	after, err := j.Federation.GetStatus()
 	if err != nil {
-		return err
+		return Phase{}, err
 	}
 	phase.addUsage(before, after)
-	j.result.Phases = append(j.result.Phases, phase)
 	j.ReportPhase(phase)
-	return nil
+	return phase, nil
 }
 
-func (j *Job) fetchAndCompare(ctx context.Context, phaseName, source string) error {
-	output := filepath.Join(j.OutputDirectory, phaseName)
-	arguments := []string{"fetch", projectName + ":", output, "--source", source}
+// fetchAndCompare fetches project into the directory of phaseName, and compares it with expectedDirectory.
+func (j *Job) fetchAndCompare(ctx context.Context, phaseName, project, source, expectedDirectory string) (Phase, error) {
+	arguments := []string{"fetch", project + ":", filepath.Join(j.OutputDirectory, phaseName), "--source", source}
 	if !j.IsOtherRelease {
 		arguments = append(arguments, "--preserve-modes")
 	}
-	if err := j.runPhase(ctx, phaseName, j.Federation.GetUserProfile(j.collaborator), &struct{}{}, arguments); err != nil {
-		return err
+	phase, err := j.measurePhase(ctx, phaseName, j.Federation.GetUserProfile(j.collaborator), &struct{}{}, arguments)
+	if err != nil {
+		return phase, err
 	}
-	if err := dataset.CompareTrees(j.DataDirectory, filepath.Join(output, collectionName)); err != nil {
-		return errcode.New(errcode.Corrupt, "phase %s returned wrong data: %w", phaseName, err)
+	if err := dataset.CompareTrees(expectedDirectory, j.getFetchedDirectory(phaseName)); err != nil {
+		return phase, errcode.New(errcode.Corrupt, "phase %s returned wrong data: %w", phaseName, err)
 	}
 	j.ReportEvent("every byte matches the source")
-	if phaseName == "restore" {
-		return nil
-	}
-	return os.RemoveAll(output)
+	return phase, nil
+}
+
+func (j *Job) getFetchedDirectory(phaseName string) string {
+	return filepath.Join(j.OutputDirectory, phaseName, collectionName)
 }
 
 // destroySitesAndDisks destroys the origin and a second site, and wipes one fragment disk at every
