@@ -18,6 +18,9 @@ func (w *Workload) CheckSafety() error {
 	errs := []error{w.violation}
 	checker := durability.Checker{Reader: view, ReportViolation: func(problem string) { errs = append(errs, errors.New(problem)) }}
 	errs = append(errs, checker.Run(), checkCounts(view))
+	if w.blobs != nil {
+		errs = append(errs, w.blobs.checkSnapshots(view))
+	}
 	for _, file := range w.savedFiles {
 		if requireValue(durability.GetCopy(view, file.CollectionId, file.Path, file.Hash)) == nil {
 			errs = append(errs, fmt.Errorf("saved file %q has no copy", file.Path))
@@ -88,6 +91,9 @@ func (w *Workload) CheckConvergence() error {
 	}
 	if err == nil && fileCount != expectedFileCount {
 		err = fmt.Errorf("the disks hold %d fragments, and the manifests name %d", fileCount, expectedFileCount)
+	}
+	if err == nil && w.blobs != nil {
+		err = w.blobs.checkNothingLeft(view)
 	}
 	return err
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/version"
 	raftsimulation "github.com/fedstore/fedstore/internal/consensus/simulation"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
@@ -35,6 +36,7 @@ const (
 // lossyLog applies commands in any order, late, twice or never, and serves views that lag.
 type lossyLog struct {
 	random  *rand.Rand
+	version uint32
 	isLossy bool
 	state   *kv.Memory
 	views   []View
@@ -76,7 +78,7 @@ func (l *lossyLog) deliverCommands(timeNanos int64) error {
 			continue
 		}
 		logIndex := l.GetCurrentView().LogIndex + 1
-		result, err := durability.Apply(l.state, kv.LogEntry{Index: logIndex, TimeNanos: timeNanos, Command: queued.command})
+		result, err := durability.Apply(l.state, kv.LogEntry{Index: logIndex, TimeNanos: timeNanos, Version: l.version, Command: queued.command})
 		if errcode.Get(err) == errcode.Other {
 			return err
 		}
@@ -88,10 +90,14 @@ func (l *lossyLog) deliverCommands(timeNanos int64) error {
 	return nil
 }
 
-func runSchedule(seed uint64) (map[string]int, error) {
+func runSchedule(seed uint64, hasBlobs bool) (map[string]int, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	log := &lossyLog{random: random, isLossy: true, state: kv.NewMemory(), views: []View{{Reader: kv.NewMemory()}}}
-	workload := NewWorkload(log, random)
+	newWorkload := NewWorkload
+	if hasBlobs {
+		log.version, newWorkload = version.Hashed, NewBlobWorkload
+	}
+	workload := newWorkload(log, random)
 	for step := 1; ; step++ {
 		if err := workload.Step(); err != nil {
 			return nil, err
@@ -116,7 +122,8 @@ func runSchedule(seed uint64) (map[string]int, error) {
 	}
 }
 
-func TestSchedulesOnLossyLog(t *testing.T) {
+// runSchedules requires that each of expectedKinds happens in some schedule.
+func runSchedules(t *testing.T, hasBlobs bool, expectedKinds ...string) {
 	var (
 		workers sync.WaitGroup
 		mutex   sync.Mutex
@@ -128,7 +135,7 @@ func TestSchedulesOnLossyLog(t *testing.T) {
 		workers.Go(func() {
 			for number := started.Add(1); number <= scheduleCount && !t.Failed(); number = started.Add(1) {
 				seed := *firstSeed + number - 1
-				counts, err := runSchedule(seed)
+				counts, err := runSchedule(seed, hasBlobs)
 				if err != nil {
 					t.Errorf("replay with -lossy-first-seed %d -lossy-seed-count 1: %v", seed, err)
 				}
@@ -147,20 +154,34 @@ func TestSchedulesOnLossyLog(t *testing.T) {
 	if scheduleCount < 50 || t.Failed() {
 		return
 	}
-	for _, kind := range []string{
-		"file saved", "group reassigned", "stripe aborted", "stale plan refused", "stale acknowledgement refused", "late write accepted", "copy deleted",
-		"fragment deleted", "repair committed", "repair written: local", "repair written: copy", "repair written: regenerate", "repair written: decode",
-		"repair written: supplied", "fault: site is destroyed", "fault: site returns", "fault: disk is wiped", "fault: fragments are corrupted",
-		"shared decode requested",
-	} {
+	for _, kind := range expectedKinds {
 		require.Positive(t, totals[kind], kind)
 	}
 }
 
+func TestSchedulesOnLossyLog(t *testing.T) {
+	runSchedules(t, false,
+		"file saved", "group reassigned", "stripe aborted", "stale plan refused", "stale acknowledgement refused", "late write accepted", "copy deleted",
+		"fragment deleted", "repair committed", "repair written: local", "repair written: copy", "repair written: regenerate", "repair written: decode",
+		"repair written: supplied", "fault: site is destroyed", "fault: site returns", "fault: disk is wiped", "fault: fragments are corrupted",
+		"shared decode requested",
+	)
+}
+
+func TestBlobSchedulesOnLossyLog(t *testing.T) {
+	runSchedules(t, true,
+		"blob: saved with reuse", "blob: part resumed", "blob: reuse refused", "blob: linked by a stage",
+		"blob: linked by a session", "blob: snapshot pruned", "blob: parts expired", "blob: file read",
+		"copy deleted", "repair committed",
+	)
+}
+
 func TestSeedDeterminesSchedule(t *testing.T) {
-	expected, err := runSchedule(7)
-	require.NoError(t, err)
-	actual, err := runSchedule(7)
-	require.NoError(t, err)
-	require.Equal(t, expected, actual)
+	for _, hasBlobs := range []bool{false, true} {
+		expected, err := runSchedule(7, hasBlobs)
+		require.NoError(t, err)
+		actual, err := runSchedule(7, hasBlobs)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
 }

@@ -20,8 +20,7 @@ import (
 )
 
 const (
-	stepDuration = time.Second
-	gracePeriod  = 40 * stepDuration
+	graceStepCount = 40
 	// callTimeoutSteps is how long an actor waits for a result before it acts again.
 	callTimeoutSteps = 20
 )
@@ -46,16 +45,19 @@ type Workload struct {
 	// Counts has the number of successful operations and injected faults, by kind.
 	Counts map[string]int
 
-	log       Log
-	random    *rand.Rand
-	stepCount int
-	hasFaults bool
-	violation error
+	log          Log
+	random       *rand.Rand
+	stepCount    int
+	stepDuration time.Duration
+	hasFaults    bool
+	violation    error
 
 	directory *pb.Directory
 	stores    []*store
 	writers   []*writer
 	scheduler *repair.Scheduler
+	// blobs is nil under federation version 1.
+	blobs *blobWorkload
 	// savedFiles are confirmed as saved and have not been released.
 	savedFiles []*pb.FileVersion
 	// hasOriginals tells whether the owner can regenerate.
@@ -68,8 +70,8 @@ type Workload struct {
 func NewWorkload(log Log, random *rand.Rand) *Workload {
 	w := &Workload{
 		Counts: map[string]int{}, log: log, random: random, hasFaults: true, hasOriginals: random.IntN(2) == 0,
-		directory: &pb.Directory{RepairGracePeriodNs: int64(gracePeriod)}, scheduler: repair.NewScheduler(random),
-		writers: []*writer{{}, {}},
+		directory: &pb.Directory{RepairGracePeriodNs: int64(graceStepCount * time.Second)}, scheduler: repair.NewScheduler(random),
+		writers: []*writer{{}, {}}, stepDuration: time.Second,
 	}
 	diskCount := 3 + random.IntN(2)
 	for range 6 + random.IntN(3) {
@@ -94,10 +96,13 @@ func (w *Workload) Step() error {
 	case w.hasFaults:
 		w.injectFault()
 	}
+	if w.blobs != nil {
+		w.blobs.stepActors()
+	}
 	return w.violation
 }
 
-func (w *Workload) getTimeNanos() int64 { return int64(w.stepCount) * int64(stepDuration) }
+func (w *Workload) getTimeNanos() int64 { return int64(w.stepCount) * int64(w.stepDuration) }
 
 func (w *Workload) newID() uint64 {
 	w.lastID++

@@ -86,12 +86,18 @@ func (w *Workload) reserveStripe(current *writer) {
 		PayloadSize: pack.GetRecordSize(current.file.Size, current.nextBlock, 1),
 	}
 	command := &pb.ReserveStripesCommand{RequestId: fmt.Append(nil, current.nextBlock), Stripes: []*pb.Stripe{stripe}}
+	w.reservePlanned(current, command, func() {})
+}
+
+// reservePlanned places the stripe of command, and calls done once it is the writer's reservation.
+func (w *Workload) reservePlanned(current *writer, command *pb.ReserveStripesCommand, done func()) {
 	if w.newPlanner().PlanReservation(command) != nil {
 		return
 	}
 	w.callCore(current, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReserveStripes{ReserveStripes: command}}, func(result *pb.DurabilityResult) {
 		current.stripe = result.Stripes[0]
 		current.acknowledgements = make([]*pb.GroupAcknowledgement, len(current.stripe.Groups))
+		done()
 	})
 }
 
@@ -138,17 +144,24 @@ func (w *Workload) uploadGroups(current *writer) {
 	})
 }
 
-func (w *Workload) commitStripe(current *writer) {
-	command := durabilitytest.NewCommitCommand(current.stripe, []*pb.PackItem{{File: current.file, Extent: &pb.Extent{FirstBlock: current.nextBlock, BlockCount: 1}}})
+// commitItems calls done unless an acknowledgement is stale.
+func (w *Workload) commitItems(current *writer, items []*pb.PackItem, done func(*pb.DurabilityResult)) {
+	command := durabilitytest.NewCommitCommand(current.stripe, items)
 	command.GetCommitStripe().Acknowledgements = current.acknowledgements
 	w.callCore(current, command, func(result *pb.DurabilityResult) {
 		for _, groupIndex := range result.StaleGroupIndexes {
 			w.Counts["stale acknowledgement refused"]++
 			current.acknowledgements[groupIndex] = nil
 		}
-		if len(result.StaleGroupIndexes) > 0 {
-			return
+		if len(result.StaleGroupIndexes) == 0 {
+			done(result)
 		}
+	})
+}
+
+func (w *Workload) commitStripe(current *writer) {
+	item := &pb.PackItem{File: current.file, Extent: &pb.Extent{FirstBlock: current.nextBlock, BlockCount: 1}}
+	w.commitItems(current, []*pb.PackItem{item}, func(*pb.DurabilityResult) {
 		w.Counts["stripe committed"]++
 		if current.stripe, current.nextBlock = nil, current.nextBlock+1; current.nextBlock < content.GetBlockCount(current.file.Size) {
 			return
