@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 )
 
@@ -38,10 +39,13 @@ func TestAgentSendsNoCellOfAChangedOriginal(t *testing.T) {
 	}
 	require.Greater(t, rebuildGroup(), fileSize/2, "the agent regenerates the group of an intact original")
 
-	// Only the last byte differs, and neither the size nor the modification time shows it.
+	// One byte differs in each block but the first, and neither the size nor the modification time shows it.
 	info, err := os.Stat(path)
 	require.NoError(t, err)
-	f.flipBit(path, 1)
+	for offset := content.BlockSize; offset < fileSize; offset += content.BlockSize {
+		files["file"][offset]++
+	}
+	require.NoError(t, os.WriteFile(path, files["file"], 0o600))
 	require.NoError(t, os.Chtimes(path, info.ModTime(), info.ModTime()))
 	agentBytes := rebuildGroup()
 	t.Logf("the agent wrote %d bytes of requests, logs and state", agentBytes)

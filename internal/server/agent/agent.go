@@ -38,6 +38,7 @@ type agent struct {
 	catalog, bulkCatalog pb.CatalogClient
 	publishing           pb.PublishingClient
 	treeRebuilds         singleflight.Group
+	hashIndexer          hashIndexer
 	// rescanLimiter paces scheduled scans in files, and hashLimiter background hashing in bytes.
 	rescanLimiter, hashLimiter *rate.Limiter
 	metrics                    metrics

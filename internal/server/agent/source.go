@@ -107,6 +107,9 @@ func (s *source) OpenFile(ctx context.Context, file *pb.FileVersion) (content.Bl
 	if err := names.ValidatePath(file.GetPath()); err != nil {
 		return nil, err
 	}
+	if s.purpose == purposeRegeneration {
+		file = s.agent.locateOriginal(ctx, file)
+	}
 	reader := &fileReader{agent: s.agent, ctx: ctx, file: file}
 	root, err := s.getRoot(file.CollectionId)
 	if err == nil {

@@ -184,17 +184,21 @@ func sealBlock(
 	reader content.BlockReader, file *pb.FileVersion, key blob.RecordKey, block blob.Node, target []byte,
 ) error {
 	return visitBlock(reader, file, block.Index, func(data []byte) error {
-		if block.IsCompressed(file.GetSize()) {
-			buffer := bufferpool.Get(blob.BlockBufferSize)
-			defer bufferpool.Put(buffer)
-			data, _ = blob.CompressBlock(buffer[:0], data)
-			if len(data)+blob.SegmentOverhead != int(block.Size) || blob.GetChecksum(data) != block.Checksum {
-				return errCompressionDiffers
-			}
-		}
-		sealVerifiedBytes(file, key, block, data, target)
-		return nil
+		return sealVerifiedBlock(file, key, block, data, target)
 	})
+}
+
+func sealVerifiedBlock(file *pb.FileVersion, key blob.RecordKey, block blob.Node, data, target []byte) error {
+	if block.IsCompressed(file.GetSize()) {
+		buffer := bufferpool.Get(blob.BlockBufferSize)
+		defer bufferpool.Put(buffer)
+		data, _ = blob.CompressBlock(buffer[:0], data)
+		if len(data)+blob.SegmentOverhead != int(block.Size) || blob.GetChecksum(data) != block.Checksum {
+			return errCompressionDiffers
+		}
+	}
+	sealVerifiedBytes(file, key, block, data, target)
+	return nil
 }
 
 func sealVerifiedBytes(file *pb.FileVersion, key blob.RecordKey, block blob.Node, data, target []byte) {

@@ -46,7 +46,9 @@ type stripeEncoder struct {
 	// workers bounds the batches being encoded, over all stripes of a job, and admits them in order.
 	workers      *semaphore.Weighted
 	rowsPerBatch int
-	running      sync.WaitGroup
+	// rowAddends has, by row index, bytes that a stream adds to its group's cells with XOR.
+	rowAddends map[int][]byte
+	running    sync.WaitGroup
 }
 
 func newStripeEncoder(payload rangeFiller, geometry erasure.Geometry, workers *semaphore.Weighted) *stripeEncoder {

@@ -3,7 +3,7 @@ package protect
 import (
 	"context"
 	"net/http"
-	"slices"
+	"sort"
 
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -18,7 +18,11 @@ import (
 // maxPreparationCount bounds the item lists that preparations hold, and their use of the CPU.
 const maxPreparationCount = 2
 
-// handlePreparation tells a store which of its regenerations would fail at their first block, and
+// probeCount is the number of evenly spaced samples of a group's originals. If all fail, decoding is
+// probably cheaper than reading the remainder.
+const probeCount = 16
+
+// handlePreparation tells a store which of its regenerations have none of their originals, and
 // responds once the seeds of the others are cached.
 func (r *regenerator) handlePreparation(writer http.ResponseWriter, httpRequest *http.Request) error {
 	ctx := httpRequest.Context()
@@ -65,36 +69,52 @@ func (r *regenerator) checkOriginal(
 		return seedScope{}, false
 	}
 	defer opened.closeSource()
-	if err := verifyFirstBlock(ctx, opened.source, opened.items, opened.geometry, int(regeneration.GetGroupIndex())); err != nil {
+	if err := probeOriginals(ctx, opened.source, opened.items, opened.geometry, int(regeneration.GetGroupIndex())); err != nil {
 		r.logRefusal(regeneration.GetStripeId(), err)
 		return seedScope{}, true
 	}
 	return opened.scope, false
 }
 
-// verifyFirstBlock reads the first block of an original on which a group depends, which needs no seed.
-func verifyFirstBlock(ctx context.Context, source content.Source, items []*pb.PackItem, geometry erasure.Geometry, groupIndex int) error {
-	var offset uint64
-	if groupIndex < geometry.GetDataGroupCount() {
-		offset = uint64(groupIndex * geometry.GetRow(0).CellSize * geometry.GetDataFragmentCount())
+// probeOriginals returns nil as soon as one sample of the originals of a group is intact. It needs no seed.
+func probeOriginals(
+	ctx context.Context, source content.Source, items []*pb.PackItem, geometry erasure.Geometry, groupIndex int,
+) (err error) {
+	for probeIndex := range uint64(probeCount) {
+		offset := geometry.GetPayloadSize() * probeIndex / probeCount
+		if groupIndex < geometry.GetDataGroupCount() {
+			groupOffset := geometry.GetGroupSize() * probeIndex / probeCount
+			row := geometry.GetRow(geometry.GetGroupRowIndex(groupOffset))
+			sliceSize := row.CellSize * geometry.GetDataFragmentCount()
+			offset = row.PayloadOffset + uint64(groupIndex*sliceSize) + groupOffset - row.GroupOffset
+		}
+		itemCount := sort.Search(len(items), func(i int) bool { return items[i].GetExtent().GetOffset() > offset })
+		if itemCount == 0 {
+			return nil
+		}
+		if err = probeOriginal(ctx, source, items[itemCount-1], offset); err == nil {
+			return nil
+		}
 	}
-	for _, item := range slices.Backward(items) {
-		extent, fileSize := item.GetExtent(), item.GetFile().GetSize()
-		if extent.GetOffset() > offset {
-			continue
-		}
-		blockIndex := getBlockIndex(fileSize, extent, offset)
-		if item.GetAbandoned() || blockIndex >= extent.GetFirstBlock()+extent.GetBlockCount() {
-			return nil // the payload has zeros at offset
-		}
-		reader, err := source.OpenFile(ctx, item.GetFile())
-		if err != nil {
-			return err
-		}
-		defer reader.Close()
-		frame := bufferpool.Get(content.GetFrameSize(fileSize, blockIndex))
-		defer bufferpool.Put(frame)
-		return reader.ReadFrame(blockIndex, frame)
+	return err
+}
+
+// probeOriginal reads the block of item at the payload's offset. Of a blob with pages, which the probe lacks,
+// it only opens the file.
+func probeOriginal(ctx context.Context, source content.Source, item *pb.PackItem, offset uint64) error {
+	reader, err := source.OpenFile(ctx, item.GetFile())
+	if err != nil {
+		return err
 	}
-	return nil
+	defer reader.Close()
+	extent, fileSize := item.GetExtent(), item.GetFile().GetSize()
+	var blockIndex uint64
+	if item.GetRecord() == nil {
+		blockIndex = min(getBlockIndex(fileSize, extent, offset), extent.GetFirstBlock()+extent.GetBlockCount()-1)
+	} else if fileSize > content.BlockSize {
+		return nil
+	}
+	frame := bufferpool.Get(content.GetFrameSize(fileSize, blockIndex))
+	defer bufferpool.Put(frame)
+	return reader.ReadFrame(blockIndex, frame)
 }

@@ -1,12 +1,9 @@
 package protect
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 
 	"golang.org/x/sync/semaphore"
@@ -14,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/fetch"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/bandwidth"
@@ -47,6 +45,9 @@ type regenerator struct {
 	requests     *semaphore.Weighted
 	memory       *semaphore.Weighted
 	workers      *semaphore.Weighted
+	// engine reads the remainders, which remainderMemory bounds.
+	engine          *fetch.Engine
+	remainderMemory *semaphore.Weighted
 }
 
 // RegisterRegeneration serves regenerated groups on runtime.Server. The agent stores no seed.
@@ -56,6 +57,8 @@ func RegisterRegeneration(runtime *node.Runtime, openSource SourceOpener) {
 		runtime: runtime, openSource: openSource, keys: keyclient.New(runtime.Dialer, runtime.Trust), limiter: bandwidth.NewLimiter(runtime.Core),
 		requests: semaphore.NewWeighted(maxRegenerationCount), memory: semaphore.NewWeighted(maxRegenerationBytes),
 		workers: semaphore.NewWeighted(int64(getWorkerCount())), preparations: semaphore.NewWeighted(maxPreparationCount),
+		engine:          fetch.NewEngine(fetch.NewRemote(runtime.Core, runtime.Dialer, runtime.Trust), coreTimeout),
+		remainderMemory: semaphore.NewWeighted(maxRemainderBytes),
 	}
 	r.seeds = newSeedCache(r.unwrapSeeds)
 	runtime.Server.HandleBulk("POST /v1/regenerations", r.handlePreparation)
@@ -82,23 +85,26 @@ func (r *regenerator) handleRequest(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	defer opened.closeSource()
-	stripe, geometry := opened.stripe, opened.geometry
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	payload, err := r.openPayload(ctx, opened, func(_ *pb.FileVersion, err error) {
-		r.logRefusal(stripeID, err)
-		cancel(errcode.New(errcode.Corrupt, "an original of stripe %d has changed or cannot be read", stripeID))
-	})
+	regeneration, err := r.newRegeneration(ctx, opened, int(groupIndex))
 	if err != nil {
 		return err
 	}
-	defer payload.closeReaders()
+	defer regeneration.releaseMemory()
+	geometry := opened.geometry
 	weight := int64(min(geometry.GetGroupSize()*uint64(geometry.GetGroupCount()), singleWindowSize*2*batchPayloadSize))
 	if err := r.memory.Acquire(ctx, weight); err != nil {
 		return err
 	}
 	defer r.memory.Release(weight)
-	return sendRegeneratedGroup(ctx, writer, newStripeEncoder(payload, geometry, r.workers), stripe, int(groupIndex), r.limiter.WaitToSend)
+	err = regeneration.sendGroup(ctx, writer, r.limiter.WaitToSend)
+	if cause := regeneration.payload.firstFailure.Load(); cause != nil {
+		r.runtime.Logger.Info("a group depends on an original that has changed", "stripe_id", stripeID, "error", *cause)
+	}
+	if err != nil && ctx.Err() == nil {
+		r.logRefusal(stripeID, err)
+		return errcode.New(errcode.Corrupt, "the originals of stripe %d do not yield group %d", stripeID, groupIndex)
+	}
+	return err
 }
 
 // openedStripe is a manifest with the source of its originals.
@@ -152,8 +158,8 @@ func (r *regenerator) unwrapSeeds(ctx context.Context, scope seedScope, stripeID
 	return unwrappedSeeds{epoch.GetPublicKey(), seeds}, nil
 }
 
-// openPayload obtains the stripe's seed, and lays out its items as its writer did.
-func (r *regenerator) openPayload(ctx context.Context, opened *openedStripe, reportFailure func(*pb.FileVersion, error)) (*payload, error) {
+// newRegeneration obtains the stripe's seed.
+func (r *regenerator) newRegeneration(ctx context.Context, opened *openedStripe, groupIndex int) (*groupRegeneration, error) {
 	stripeID := opened.stripe.GetId()
 	unwrapped, err := r.seeds.getSeeds(ctx, opened.scope, stripeID)
 	if err != nil {
@@ -163,49 +169,25 @@ func (r *regenerator) openPayload(ctx context.Context, opened *openedStripe, rep
 	if !isEntitled {
 		return nil, errcode.New(errcode.Denied, "the key holders refused the seed of stripe %d", stripeID)
 	}
-	plan := newPlanFromItems(opened.items)
-	if plan.payloadSize != opened.stripe.GetPayloadSize() {
-		return nil, errcode.New(errcode.Corrupt, "the items of stripe %d have %d bytes, expected %d", stripeID, plan.payloadSize, opened.stripe.GetPayloadSize())
-	}
-	return newPayload(opened.source, plan, stripeID, unwrapped.publicKey, seed, reportFailure)
+	return &groupRegeneration{
+		stripe: opened.stripe, items: opened.items, geometry: opened.geometry, groupIndex: groupIndex,
+		seed: seed, publicKey: unwrapped.publicKey, source: opened.source,
+		stored:  &storedStripeReader{r, opened, groupIndex},
+		workers: r.workers, remainderMemory: r.remainderMemory,
+	}, nil
 }
 
-// newPlanFromItems takes every abandoned record to be all zeros, which holds if its first block failed.
-func newPlanFromItems(items []*pb.PackItem) *stripePlan {
-	plan := &stripePlan{}
-	for _, item := range items {
-		file := &sourceFile{version: item.GetFile()}
-		file.hasFailed.Store(item.GetAbandoned())
-		plan.addRun(blockRun{file: file, firstBlock: item.GetExtent().GetFirstBlock(), blockCount: item.GetExtent().GetBlockCount()})
-	}
-	return plan
-}
-
-// sendRegeneratedGroup encodes the group twice: to compare its hashes with the manifest, and to send
-// it. The second pass yields the same bytes or fails, because it verifies every block again.
-func sendRegeneratedGroup(ctx context.Context, writer http.ResponseWriter, encoder *stripeEncoder, stripe *pb.Stripe, groupIndex int, waitToSend func(context.Context, int) error) error {
-	defer encoder.running.Wait()
-	encodeGroup := func(writer io.Writer) ([]content.Hash, error) {
-		stream := encoder.openStream(ctx, groupIndex, nil)
-		_, err := stream.WriteTo(writer)
-		hashes, _ := stream.closeStream()
-		return hashes, cmp.Or(context.Cause(ctx), err)
-	}
-	hashes, err := encodeGroup(io.Discard)
-	if err != nil {
+// sendGroup encodes the group at least twice: to compare its hashes with the manifest, and to send it.
+func (g *groupRegeneration) sendGroup(
+	ctx context.Context, writer http.ResponseWriter, waitToSend func(context.Context, int) error,
+) error {
+	if err := g.verifyGroup(ctx); err != nil {
 		return err
 	}
-	if !hasFragmentHashes(stripe.GetGroups()[groupIndex].GetFragments(), hashes) {
-		return errcode.New(errcode.Corrupt, "regenerated group %d of stripe %d does not match its manifest", groupIndex, stripe.GetId())
-	}
-	groupSize := encoder.geometry.GetGroupSize()
+	groupSize := g.geometry.GetGroupSize()
 	writer.Header().Set("Content-Length", strconv.FormatUint(groupSize, 10))
-	_, err = encodeGroup(pacedWriter{ctx, writer, bandwidth.NewPacer(waitToSend, groupSize)})
+	_, err := g.writeGroup(ctx, pacedWriter{ctx, writer, bandwidth.NewPacer(waitToSend, groupSize)})
 	return err
-}
-
-func hasFragmentHashes(fragments []*pb.Fragment, hashes []content.Hash) bool {
-	return len(hashes) > 0 && slices.EqualFunc(fragments, hashes, func(fragment *pb.Fragment, hash content.Hash) bool { return bytes.Equal(fragment.GetHash(), hash[:]) })
 }
 
 type pacedWriter struct {

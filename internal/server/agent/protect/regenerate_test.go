@@ -1,8 +1,11 @@
 package protect
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,12 +13,75 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/fetch/stripereader"
+	"github.com/fedstore/fedstore/internal/format/blob"
+	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
-func TestRegenerationSendsTheSameGroupOrNoByte(t *testing.T) {
+// memoryStripe implements storedReader.
+type memoryStripe struct {
+	// template lacks the group index and the semaphores.
+	template        groupRegeneration
+	payload         []byte
+	streams         [][]byte
+	successorBlocks []blob.Node
+	readError       error
+	// readRanges has the ranges that the last regeneration has read.
+	readRanges []stripereader.Range
+}
+
+func (m *memoryStripe) readCiphertext(_ context.Context, ranges []stripereader.Range, visit func(int, []byte) bool) error {
+	for i, requested := range ranges {
+		if m.readError != nil || !visit(i, m.payload[requested.Offset:][:requested.Size]) {
+			return errors.Join(m.readError, errors.New("unreadable range"))
+		}
+	}
+	m.readRanges = append(m.readRanges, ranges...)
+	return nil
+}
+
+func (m *memoryStripe) listSuccessorBlocks(context.Context, *pb.FileVersion, uint64, uint64) ([]blob.Node, error) {
+	return slices.Clone(m.successorBlocks), nil
+}
+
+// regenerateGroup requires that the stored group is sent, or no byte. It returns the bytes read from the stripe.
+func (m *memoryStripe) regenerateGroup(t *testing.T, groupIndex int) (readBytes int, err error) {
+	t.Helper()
+	g, response, pacedBytes := m.template, httptest.NewRecorder(), 0
+	g.groupIndex, g.stored, m.readRanges = groupIndex, m, nil
+	g.workers, g.remainderMemory = semaphore.NewWeighted(2), semaphore.NewWeighted(maxRemainderBytes)
+	err = g.sendGroup(t.Context(), response, func(_ context.Context, byteCount int) error {
+		pacedBytes += byteCount
+		return nil
+	})
+	require.Equal(t, response.Body.Len(), pacedBytes)
+	if err == nil {
+		require.True(t, bytes.Equal(m.streams[groupIndex], response.Body.Bytes()), "group %d differs", groupIndex)
+	} else {
+		require.Empty(t, response.Body.Bytes())
+	}
+	for _, read := range m.readRanges {
+		readBytes += read.Size
+	}
+	return readBytes, err
+}
+
+// regenerateGroups returns the bytes that each group has read from the stripe.
+func (m *memoryStripe) regenerateGroups(t *testing.T) (readBytes []int) {
+	t.Helper()
+	for groupIndex := range m.streams {
+		byteCount, err := m.regenerateGroup(t, groupIndex)
+		require.NoError(t, err, "group %d", groupIndex)
+		readBytes = append(readBytes, byteCount)
+	}
+	return readBytes
+}
+
+func TestRegenerationOfFormat1SendsTheSameGroupOrNoByte(t *testing.T) {
+	const smallRecordSize = pack.CapsuleSize + 700 + pack.TagSize
 	f := newFixture(t, 5, 3, 2)
 	f.addFiles(700, 700, 0, 5<<20, 700)
 	f.contents["1"][0]++ // an abandoned record
@@ -24,43 +90,36 @@ func TestRegenerationSendsTheSameGroupOrNoByte(t *testing.T) {
 	geometry, err := erasure.GetStripeGeometry(stripe)
 	require.NoError(t, err)
 	items := storetest.Query(f.core, func(state *storetest.State) []*pb.PackItem { return state.Items[stripe.Id] })
-	regenerateGroup := func(groupIndex int, seed pack.Seed) ([]byte, error) {
-		payload, err := newPayload(f.source, newPlanFromItems(items), stripe.Id, f.keys.Epoch.GetPublicKey(), seed, func(*pb.FileVersion, error) {})
-		require.NoError(t, err)
-		defer payload.closeReaders()
-		response, pacedBytes := httptest.NewRecorder(), 0
-		err = sendRegeneratedGroup(t.Context(), response, newStripeEncoder(payload, geometry, semaphore.NewWeighted(2)), stripe, groupIndex,
-			func(_ context.Context, byteCount int) error {
-				pacedBytes += byteCount
-				return nil
-			})
-		require.Equal(t, response.Body.Len(), pacedBytes)
-		return response.Body.Bytes(), err
-	}
+	seed := pack.Seed(*f.keys.Open(t, stripe.PackCapsule, pack.AppendPackLabel(nil, stripe.Id)))
+	m := &memoryStripe{payload: f.readPayload(stripe), streams: f.readStreams(stripe), template: groupRegeneration{
+		stripe: stripe, items: items, geometry: geometry, seed: seed, publicKey: f.keys.Epoch.GetPublicKey(), source: f.source,
+	}}
+	require.Equal(t, []int{smallRecordSize, 0, 0, smallRecordSize, smallRecordSize}, m.regenerateGroups(t))
 
-	seed, streams := pack.Seed(*f.keys.Open(t, stripe.PackCapsule, pack.AppendPackLabel(nil, stripe.Id))), f.readStreams(stripe)
-	for groupIndex, expected := range streams {
-		actual, err := regenerateGroup(groupIndex, seed)
-		require.NoError(t, err)
-		require.True(t, string(expected) == string(actual), "group %d differs", groupIndex)
-		require.NoError(t, verifyFirstBlock(t.Context(), f.source, items, geometry, groupIndex))
-	}
-	sent, err := regenerateGroup(0, pack.NewSeed())
+	m.template.seed = pack.NewSeed()
+	_, err = m.regenerateGroup(t, 0)
 	require.Equal(t, errcode.Corrupt, errcode.Get(err))
-	require.Empty(t, sent)
+	m.template.seed = seed
 
-	// The last record lies in the last data group, so the first can still be regenerated.
+	// The last record lies in the last data group. Its capsule needs no original.
 	f.contents["4"][699]++
-	for _, groupIndex := range []int{2, 3, 4} {
-		sent, err := regenerateGroup(groupIndex, seed)
-		require.Equal(t, errcode.Corrupt, errcode.Get(err))
-		require.Empty(t, sent)
-	}
-	_, err = regenerateGroup(0, seed)
-	require.NoError(t, err)
+	const bothSizes = 2*smallRecordSize - pack.CapsuleSize
+	require.Equal(t, []int{smallRecordSize, 0, 700 + pack.TagSize, bothSizes, bothSizes}, m.regenerateGroups(t))
+	m.payload[len(m.payload)-1]++
+	_, err = m.regenerateGroup(t, 3)
+	require.Equal(t, errcode.Corrupt, errcode.Get(err), "a store has returned a wrong byte")
 
-	// A preparation refuses only the group that starts in a changed block.
-	f.contents["3"][2*geometry.GetRow(0).CellSize*geometry.GetDataFragmentCount()-10_000]++
-	require.Equal(t, errcode.Corrupt, errcode.Get(verifyFirstBlock(t.Context(), f.source, items, geometry, 2)))
-	require.NoError(t, verifyFirstBlock(t.Context(), f.source, items, geometry, 0))
+	for groupIndex := range m.streams {
+		require.NoError(t, probeOriginals(t.Context(), f.source, items, geometry, groupIndex))
+	}
+	for offset := 0; offset < len(f.contents["3"]); offset += content.BlockSize {
+		f.contents["3"][offset]++
+	}
+	for _, groupIndex := range []int{1, 4} {
+		readBytes, err := m.regenerateGroup(t, groupIndex)
+		require.ErrorIs(t, err, errDecodingIsCheaper)
+		require.Zero(t, readBytes)
+	}
+	require.Equal(t, errcode.Corrupt, errcode.Get(probeOriginals(t.Context(), f.source, items, geometry, 1)))
+	require.Zero(t, f.memory.GetOpenCount(), "open readers")
 }

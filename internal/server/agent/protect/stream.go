@@ -2,6 +2,7 @@ package protect
 
 import (
 	"context"
+	"crypto/subtle"
 	"errors"
 	"io"
 	"sync"
@@ -100,6 +101,7 @@ func (s *groupStream) loadRow() error {
 		}
 	}
 	s.pending = s.heldPass.batches[batchIndex].rows[rowInBatch][s.groupIndex]
+	subtle.XORBytes(s.pending, s.pending, s.encoder.rowAddends[s.rowIndex])
 	s.rowIndex++
 	s.local.AddRow(s.pending)
 	return nil

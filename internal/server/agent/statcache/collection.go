@@ -13,11 +13,13 @@ import (
 
 // A key starts with one of these bytes. All but the checkpoint continue with a collection ID.
 const (
-	keyCheckpoint = 'c'
-	keyMountPoint = 'm' // then the path
-	keyRecord     = 'r' // then the path
-	keyReconciled = 's'
-	keyPage       = 't' // then the path, a NUL byte, the tier and the page index
+	keyCheckpoint     = 'c'
+	keyHash           = 'h' // then a prefix of the hash, and the path
+	keyHashCheckpoint = 'H'
+	keyMountPoint     = 'm' // then the path
+	keyRecord         = 'r' // then the path
+	keyReconciled     = 's'
+	keyPage           = 't' // then the path, a NUL byte, the tier and the page index
 
 	keyPrefixSize = 9
 )

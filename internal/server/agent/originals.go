@@ -1,0 +1,72 @@
+package agent
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
+)
+
+// hashIndexPauseFactor keeps the indexing of a collection that changes all the time to a 20th of the time.
+const hashIndexPauseFactor = 19
+
+// hashIndexer shares and paces the calls of IndexHashes.
+type hashIndexer struct {
+	calls singleflight.Group
+	// nextTimes has, by collection ID, the time.Time before which the index is used as it is.
+	nextTimes sync.Map
+}
+
+// locateOriginal returns file under a path at which the last scan found its hash. If there is none it returns
+// file, whose own path may have a later version with some of its blocks.
+func (a *agent) locateOriginal(ctx context.Context, file *pb.FileVersion) *pb.FileVersion {
+	hash := statcache.NewRecord(file).Hash
+	if record := a.findRecord(file); record != nil && record.Hash == hash {
+		return file
+	}
+	a.indexHashes(ctx, file.CollectionId)
+	database, err := a.cache.Acquire()
+	if err != nil {
+		return file
+	}
+	defer database.Release()
+	path, _ := database.GetCollection(file.CollectionId).FindPathByHash(hash)
+	if path == "" {
+		return file
+	}
+	located := proto.CloneOf(file)
+	located.Path = []byte(path)
+	if record := a.findRecord(located); record != nil {
+		located.Type = record.Type // a link's blob also serves a file that contains the link's target
+	}
+	return located
+}
+
+// indexHashes outlives ctx, so that a later repair finds the index of a huge collection.
+func (a *agent) indexHashes(ctx context.Context, collectionID uint64) {
+	indexer := &a.hashIndexer
+	if next, isSet := indexer.nextTimes.Load(collectionID); isSet && time.Now().Before(next.(time.Time)) {
+		return
+	}
+	done := indexer.calls.DoChan(strconv.FormatUint(collectionID, 10), func() (any, error) {
+		database, err := a.cache.Acquire()
+		if err != nil {
+			return nil, err
+		}
+		defer database.Release()
+		start := time.Now()
+		err = database.GetCollection(collectionID).IndexHashes(a.lifetime)
+		indexer.nextTimes.Store(collectionID, time.Now().Add(hashIndexPauseFactor*time.Since(start)))
+		return nil, err
+	})
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,81 @@
+package protect
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/fetch/stripereader"
+	"github.com/fedstore/fedstore/internal/format/blob"
+	"github.com/fedstore/fedstore/internal/network/bandwidth"
+)
+
+// maxUnpacedBytes is about how much of a remainder is requested at once, after its budget has been acquired.
+const maxUnpacedBytes = 16 << 20
+
+// storedStripeReader implements storedReader for a stripe that has lost one group.
+type storedStripeReader struct {
+	*regenerator
+	opened         *openedStripe
+	lostGroupIndex int
+}
+
+func (s *storedStripeReader) readCiphertext(
+	ctx context.Context, ranges []stripereader.Range, visit func(int, []byte) bool,
+) error {
+	stripe := proto.CloneOf(s.opened.stripe)
+	stripe.Groups[s.lostGroupIndex].Unavailable = true
+	pacer := bandwidth.NewPacer(s.limiter.WaitToReceive, getReadBytes(s.opened.geometry, s.lostGroupIndex, ranges))
+	for first, end := 0, 0; first < len(ranges); first = end {
+		var readBytes uint64
+		for ; end < len(ranges) && readBytes < maxUnpacedBytes; end++ {
+			readBytes += getReadBytes(s.opened.geometry, s.lostGroupIndex, ranges[end:end+1])
+		}
+		if err := pacer.WaitForBytes(ctx, int(readBytes)); err != nil {
+			return err
+		}
+		visitBatch := func(batch *stripereader.Batch) error {
+			for _, index := range batch.Indexes {
+				if !visit(first+index, batch.GetData(index)) {
+					batch.Reject(index)
+				}
+			}
+			return nil
+		}
+		if err := s.engine.ReadPayload(ctx, s.opened.scope.collectionName, stripe, ranges[first:end], visitBatch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *storedStripeReader) listSuccessorBlocks(
+	ctx context.Context, file *pb.FileVersion, first, end uint64,
+) ([]blob.Node, error) {
+	request := &pb.PlanBlobsRequest{CollectionId: s.opened.stripe.GetCollectionId(), Files: []*pb.FileVersion{file}}
+	response, err := CallCore(ctx, pb.NewBlobsClient(s.runtime.Core).PlanBlobs, request)
+	successor := response.GetPlans()[0].GetPredecessor()
+	if successor == nil {
+		return nil, err
+	}
+	table, err := s.engine.OpenTable(ctx, s.opened.scope.collectionName, successor)
+	if err != nil {
+		return nil, err
+	}
+	for nodes := slices.Clone(table.RootChildren); ; {
+		nodes = slices.DeleteFunc(nodes, func(node blob.Node) bool {
+			nodeFirst, nodeEnd := node.GetBlockRange(successor.GetSize())
+			return node.IsHole() || nodeEnd <= first || nodeFirst >= end
+		})
+		if len(nodes) == 0 || nodes[0].Tier == 0 {
+			return nodes, nil
+		}
+		children, err := table.ReadPages(ctx, nodes)
+		if err != nil {
+			return nil, err
+		}
+		nodes = slices.Concat(children...)
+	}
+}
