@@ -12,6 +12,7 @@ import (
 
 func TestGrantsAndAuditsBeforeActivation(t *testing.T) {
 	const owner, manager, other, expiry = "site01", "site02", "site03", "2200-01-01T00:00:00Z"
+	t.Parallel()
 	released := getReleasedExecutable(t)
 	simtest.AcquireSlot(t)
 	f := startFederation(t, newTopology(3, 2), released)

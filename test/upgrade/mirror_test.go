@@ -13,6 +13,7 @@ import (
 
 func TestReleasedDirectoriesAreMirroredOnlyOnceAddedAgain(t *testing.T) {
 	const owner = "site01"
+	t.Parallel()
 	released := getReleasedExecutable(t)
 	simtest.AcquireSlot(t)
 	f := startFederation(t, newTopology(3, 2), released)
