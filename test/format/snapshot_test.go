@@ -1,6 +1,7 @@
 package format
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -47,5 +48,38 @@ func createSnapshotLog(t *testing.T, state *pb.RaftAppliedState) *recordedLog {
 	finish := &pb.FinishSweepCommand{BeginIndex: r.state.GetIndex(), BeginTimeNs: begun.TimeNs}
 	apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_SweepPaths{SweepPaths: &pb.SweepPathsCommand{Paths: [][]byte{file.Path}}}})
 	apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_FinishSweep{FinishSweep: finish}})
+	apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_SweepBlobs{SweepBlobs: recordBlobs(t, driver)}})
 	return log
+}
+
+// recordBlobs saves a blob from a part, a successor that reuses it, and a link. It returns the sweep of another
+// part, which the region of the sweep does not contain.
+func recordBlobs(t *testing.T, driver *durabilitytest.Driver) *pb.SweepBlobsCommand {
+	const sessionID, purpose = 1, pb.SessionPurpose_SESSION_PURPOSE_PROJECT
+	newItem := func(number byte) *pb.PackItem {
+		file := &pb.FileVersion{CollectionId: 1, Path: []byte("blob"), Hash: bytes.Repeat([]byte{number}, 32), Size: 1 << 30}
+		return durabilitytest.NewBlobItem(file, 100)
+	}
+	applyCommand := func(command *pb.DurabilityCommand) {
+		result, err := driver.Execute(command)
+		require.NoError(t, err)
+		require.Empty(t, result.RefusedIndexes)
+	}
+	saveItems := func(items ...*pb.PackItem) {
+		stripe, err := driver.ReserveRecords(sessionID, purpose, "", items...)
+		require.NoError(t, err)
+		applyCommand(durabilitytest.NewCommitCommand(stripe, items))
+	}
+	part, orphan, root, successor := newItem(1), newItem(2), newItem(1), newItem(3)
+	part.Record.RootSize, orphan.Record.RootSize, root.Record.Parts = 0, 0, []*pb.Extent{part.Extent}
+	saveItems(part, orphan)
+	saveItems(root)
+	successor.Record.BaseHash = root.File.Hash
+	successor.Record.DroppedRanges = []*pb.BlobRange{{OriginStripeId: root.Extent.StripeId, Size: root.Record.Size}}
+	saveItems(successor)
+	successor.File.Path = []byte("link")
+	link := &pb.LinkCopiesRequest{SessionId: sessionID, Files: []*pb.FileVersion{successor.File}, Purpose: purpose}
+	applyCommand(durability.NewLinkCommand(1, durabilitytest.Region, link))
+	require.NoError(t, driver.EndSession(sessionID))
+	return &pb.SweepBlobsCommand{PartHashes: [][]byte{orphan.File.Hash}, Region: durabilitytest.NarrowRegion}
 }

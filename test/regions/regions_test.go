@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -93,6 +95,7 @@ func TestRegions(t *testing.T) {
 	}{
 		{"later protects follow the rules", testRules},
 		{"a refused narrowing leaves no rule", testRefusal},
+		{"a narrowing follows shared blobs", testSharedBlobs},
 		{"publish", testPublish},
 		{"project", testProject},
 		{"a narrowing overtakes an upload", testRace},
@@ -144,6 +147,27 @@ func testRefusal(f fixture) {
 	f.requireExit(0, "unprotect", "refused:")
 	f.requireExit(0, "protect", "refused:", "--region", "north")
 	f.requireRegion("north", "refused:d/a", "refused:d/b", "refused:neighbour")
+}
+
+func testSharedBlobs(f fixture) {
+	if os.Getenv("FEDSTORE_WRITE_BLOBS") != "1" {
+		f.Skip("needs FEDSTORE_WRITE_BLOBS=1")
+	}
+	directory := f.publishFiles("shared", "a/linked", "b/moved")
+	f.requireExit(0, "protect", "shared:a")
+	f.requireExit(0, "protect", "shared:b")
+	stripes := f.listStripes()
+
+	// No item names the new paths.
+	require.NoError(f, os.Rename(filepath.Join(directory, "a"), filepath.Join(directory, "c")))
+	f.requireExit(0, "protect", "shared:")
+	require.Len(f, f.listStripes(), len(stripes))
+	require.Contains(f, f.requireExit(6, "protect", "shared:c", "--region", "north"), `"c/linked" is already saved`)
+
+	require.NoError(f, os.Rename(filepath.Join(directory, "b"), filepath.Join(directory, "d")))
+	f.requireExit(0, "protect", "shared:d", "--region", "north")
+	f.requireRegion("north", "shared:d/moved")
+	require.False(f, f.hasStripe(stripes[len(stripes)-1].ID))
 }
 
 func testPublish(f fixture) {

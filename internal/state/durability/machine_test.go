@@ -407,21 +407,33 @@ func FuzzApply(f *testing.F) {
 }
 
 func BenchmarkCommitSmallFiles(b *testing.B) {
-	f := newFixture(b, 14, 10)
+	b.Run("format 1", func(b *testing.B) { benchmarkCommit(b, false) })
+	b.Run("format 2", func(b *testing.B) { benchmarkCommit(b, true) })
+}
+
+func benchmarkCommit(b *testing.B, hasBlobs bool) {
+	f := newRegionFixture(b, version.Hashed)
 	files := make([]*pb.FileVersion, pack.MaxItemCount)
 	for i := range files {
 		files[i] = newFile(fmt.Sprintf("experiment/run-%03d/sample-%05d.csv", i/100, i), 8<<10)
 	}
-	_, commit := f.reserveFiles(files...)
+	items, _ := durabilitytest.NewItems(files...)
+	stripe := f.requireApplied(f.planUpload(wideRegion, files...)).Stripes[0]
+	if hasBlobs {
+		for i, file := range files {
+			items[i] = durabilitytest.NewBlobItem(file, 0)
+		}
+		stripe = blobFixture{f}.reserveRecords(sessionID, wideRegion, items...)
+	}
+	commit := durabilitytest.NewCommitCommand(stripe, items)
 	commit.PublisherId = durabilitytest.PublisherID
 	encoded, err := proto.Marshal(commit)
 	require.NoError(b, err)
 	for b.Loop() {
-		if _, err := durability.Apply(f.state.Clone(), kv.LogEntry{Index: 1000, Command: encoded}); err != nil {
+		if _, err := durability.Apply(f.state.Clone(), kv.LogEntry{Index: 1000, Version: version.Hashed, Command: encoded}); err != nil {
 			b.Fatal(err)
 		}
 	}
-	items, _ := durabilitytest.NewItems(files...)
 	b.ReportMetric(float64(len(encoded))/float64(len(files)), "log-B/file")
 	b.ReportMetric(float64(proto.Size(&pb.CommitStripeRequest{Items: items}))/float64(len(files)), "protobuf-B/file")
 }

@@ -34,7 +34,7 @@ type regionFixture struct {
 	entry kv.LogEntry
 }
 
-func newRegionFixture(t *testing.T, federationVersion uint32) *regionFixture {
+func newRegionFixture(t testing.TB, federationVersion uint32) *regionFixture {
 	f := &regionFixture{fixture: &fixture{t: t, state: kv.NewMemory()}, entry: kv.LogEntry{Version: federationVersion}}
 	f.Driver = durabilitytest.NewDriver(f.state, func(command []byte) ([]byte, error) {
 		f.entry.Index, f.entry.TimeNanos, f.entry.Command = f.entry.Index+1, f.entry.TimeNanos+1e9, command

@@ -1,6 +1,8 @@
 package durability_test
 
 import (
+	"maps"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -135,4 +137,94 @@ func TestNarrowingWaitsForTheFragmentsThatARestorePreserves(t *testing.T) {
 		}
 	}
 	require.Empty(t, f.requireStep("m", confirmStep))
+}
+
+// blobRegionModel saves, links, reuses and deletes a few contents at a few paths, and narrows those paths.
+type blobRegionModel struct {
+	blobFixture
+	files []*pb.FileVersion
+	// wideIDsByPath has each wide stripe that was written for a path, or that one of its copies has used.
+	wideIDsByPath map[string]map[uint64]bool
+	// undeletedIDs are the stripes that have fragments on some disk.
+	undeletedIDs   map[uint64]bool
+	confirmedPaths map[string]bool
+}
+
+func (m *blobRegionModel) recordUse(file *pb.FileVersion, stripeIDs ...uint64) {
+	for _, stripeID := range stripeIDs {
+		if m.getStripe(stripeID).Region == wideRegion {
+			m.wideIDsByPath[string(file.Path)][stripeID], m.undeletedIDs[stripeID] = true, true
+		}
+	}
+}
+
+// saveFile reuses base if it can, whether or not a planner would, and shares the stripe with neighbour.
+func (m *blobRegionModel) saveFile(file, base, neighbour *pb.FileVersion) {
+	items := []*pb.PackItem{newRootItem(file), newRootItem(neighbour)}[:1+m.Random.IntN(2)]
+	if m.getBlob(base) != nil && base.Size != file.Size {
+		items[0] = m.newSuccessorItem(file, base)
+	}
+	stripeRegion := []string{wideRegion, wideRegion, narrowRegion}[m.Random.IntN(3)]
+	for _, item := range items {
+		var err error
+		stripeRegion, err = m.loadRules().ResolveRegion(stripeRegion, item.File.Path, item.File.Hash)
+		require.NoError(m.t, err)
+	}
+	stripe := m.reserveRecords(m.Random.Uint64()|1, stripeRegion, items...)
+	for _, item := range items {
+		m.recordUse(item.File, stripe.Id)
+	}
+	m.commitRecords(stripe, items...)
+	require.NoError(m.t, m.EndSession(stripe.SessionId))
+}
+
+func (m *blobRegionModel) runStep() {
+	drawFile := func() *pb.FileVersion { return m.files[m.Random.IntN(len(m.files))] }
+	switch choice, file := m.Random.IntN(10), drawFile(); {
+	case choice == 0:
+		m.saveFile(file, drawFile(), drawFile())
+	case choice < 3:
+		m.linkFiles(file)
+	case choice < 7:
+		m.deleteCopies(file, drawFile(), drawFile())
+	case choice == 7:
+		m.confirmAllDeletions()
+		maps.DeleteFunc(m.undeletedIDs, func(stripeID uint64, _ bool) bool { return m.getStripe(stripeID) == nil })
+	case len(m.undeletedIDs) > 0:
+		path := string(file.Path)
+		if sites, err := m.RunNarrowing(collectionID, path, confirmStep, ""); err == nil && len(sites) == 0 {
+			m.confirmedPaths[path] = true
+		} else {
+			m.requireStep(path, cancelStep)
+		}
+	}
+	for _, file := range m.files {
+		m.recordUse(file, m.listStripeIDs(file)...)
+	}
+}
+
+func TestNoWiderStripeHoldsABlobOfAConfirmedPath(t *testing.T) {
+	movedPathCount := 0
+	for seed := range uint64(150) {
+		m := &blobRegionModel{newBlobFixture(t), nil, map[string]map[uint64]bool{}, map[uint64]bool{}, map[string]bool{}}
+		m.Random = rand.New(rand.NewPCG(seed, 0))
+		for _, path := range []string{"a", "b", "c", "d"} {
+			m.wideIDsByPath[path] = map[uint64]bool{}
+			for size := range uint64(2) {
+				m.files = append(m.files, renameFile(newFile("content", largeSize+size), path))
+			}
+		}
+		for range 60 {
+			m.runStep()
+			for path := range m.confirmedPaths {
+				for stripeID := range m.wideIDsByPath[path] {
+					require.False(t, m.undeletedIDs[stripeID], "seed %d: wider stripe %d holds %q", seed, stripeID, path)
+				}
+			}
+		}
+		for path := range m.confirmedPaths {
+			movedPathCount += min(1, len(m.wideIDsByPath[path]))
+		}
+	}
+	require.Positive(t, movedPathCount)
 }

@@ -17,6 +17,8 @@ const (
 	retentionInterval = 5 * time.Second
 	// maxDeletedStripeCount ends a batch of deletions, each of whose stripes queues up to 90 fragments.
 	maxDeletedStripeCount = 256
+	// maxTraceCount ends a batch too: the copy of a blob leaves a trace for each stripe, shared or not.
+	maxTraceCount = 8 * durability.MaxCopyBatchSize
 )
 
 // runRetention deletes released copies while this core leads the durability group.
@@ -61,9 +63,11 @@ func (s *service) deleteExpiredCopies(ctx context.Context) (bool, error) {
 
 // listExpiredCopies returns one batch of the copies that are due, all of one collection.
 func listExpiredCopies(reader kv.Reader, nowNanos int64) (files []*pb.FileVersion, err error) {
-	stripeIDs := map[uint64]bool{}
+	stripeIDs, traceCount := map[uint64]bool{}, 0
 	err = durability.ScanExpiredCopies(reader, nowNanos, func(file *pb.FileVersion) error {
-		if len(files) == durability.MaxCopyBatchSize || len(stripeIDs) >= maxDeletedStripeCount || len(files) > 0 && file.CollectionId != files[0].CollectionId {
+		isFull := len(files) == durability.MaxCopyBatchSize || len(stripeIDs) >= maxDeletedStripeCount ||
+			traceCount >= maxTraceCount
+		if isFull || len(files) > 0 && file.CollectionId != files[0].CollectionId {
 			return kv.ErrStopScan
 		}
 		durableCopy, err := durability.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
@@ -74,7 +78,7 @@ func listExpiredCopies(reader kv.Reader, nowNanos int64) (files []*pb.FileVersio
 		for _, stripeID := range copyStripeIDs {
 			stripeIDs[stripeID] = true
 		}
-		files = append(files, file)
+		files, traceCount = append(files, file), traceCount+len(copyStripeIDs)
 		return err
 	})
 	return files, err
