@@ -229,6 +229,9 @@ func (r *request) readAudit(ctx context.Context, message *pb.ReadAuditRequest, s
 		seeds: cache.New[uint64, *seedContent](maxCachedSeedPathCount),
 	}
 	if len(message.Path) > 0 {
+		if err := filter.loadHashes(ctx, message.Name); err != nil {
+			return err
+		}
 		if err := filter.loadChanges(ctx, pager.sendIfDue); err != nil {
 			return err
 		}

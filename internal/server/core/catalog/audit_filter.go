@@ -3,11 +3,13 @@ package catalog
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/cache"
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -33,6 +35,9 @@ type auditFilter struct {
 	// visibilities is loaded on first use.
 	visibilities []*sharing.Visibility
 	seeds        *cache.Cache[uint64, *seedContent]
+	// pathsByHash holds the saved versions within path that the name lists, unless hasOmittedPaths is set.
+	pathsByHash     map[blobID][][]byte
+	hasOmittedPaths bool
 }
 
 // pathChange is a project version from which on the project may, or cannot, hold a file within a path.
@@ -47,7 +52,16 @@ type pathChange struct {
 type seedContent struct {
 	collection *pb.Collection
 	paths      [][]byte
+	// isPartial is set if the seed may open further files.
+	isPartial bool
 }
+
+type blobID struct {
+	collectionID uint64
+	hash         string
+}
+
+func getBlobID(file *pb.FileVersion) blobID { return blobID{file.CollectionId, string(file.Hash)} }
 
 func hasOverlap(a, b []byte) bool { return names.IsWithin(a, b) || names.IsWithin(b, a) }
 
@@ -98,6 +112,34 @@ func (f *auditFilter) loadChanges(ctx context.Context, reportProgress func() err
 		}
 		return reportProgress()
 	})
+	return err
+}
+
+var errTooManyPaths = errors.New("the audit's path has too many files")
+
+// loadHashes sets f.pathsByHash. A record names only the path from which its blob was first read, and its seed
+// opens every renamed or duplicated file of that hash.
+func (f *auditFilter) loadHashes(ctx context.Context, name string) error {
+	f.pathsByHash = map[blobID][][]byte{}
+	pathCount, listing := 0, &query{path: f.path, recursive: true, includeVersions: true}
+	addPage := func(_ *resolution, _ []raftgroup.ID, result *page) error {
+		for _, entry := range result.entries {
+			if file := entry.File; entry.ProtectedNs != 0 && file.Size > 0 {
+				f.pathsByHash[getBlobID(file)] = append(f.pathsByHash[getBlobID(file)], file.Path)
+			}
+		}
+		pathCount += len(result.entries)
+		if pathCount > maxCachedSeedPathCount {
+			return errTooManyPaths
+		}
+		return nil
+	}
+	err := f.scanPages(ctx, name, &pb.Consistency{Linearizable: true}, listing, addPage)
+	// Corrupt means that the project has changed during the listing.
+	f.hasOmittedPaths = errors.Is(err, errTooManyPaths) || errcode.Get(err) == errcode.Corrupt
+	if f.hasOmittedPaths || errcode.Get(err) == errcode.NotFound {
+		return nil
+	}
 	return err
 }
 
@@ -173,7 +215,7 @@ func (f *auditFilter) filterRecord(record *pb.AuditRecord, visit func(*pb.AuditR
 }
 
 // expandSeeds visits one record for each seed that record has authorized, with the files that it opens.
-// The roots of collections, which stand for the seeds, stay in record only if a stripe no longer exists.
+// The roots of collections, which stand for the seeds, stay in record only if the files of one are not all known.
 func (f *auditFilter) expandSeeds(record *pb.AuditRecord, visit func(*pb.AuditRecord) error) error {
 	paths, stripeIDs := record.Paths, record.StripeIds
 	record.Paths, record.StripeIds = nil, nil
@@ -182,9 +224,10 @@ func (f *auditFilter) expandSeeds(record *pb.AuditRecord, visit func(*pb.AuditRe
 		if err != nil {
 			return err
 		}
-		if seed == nil {
+		if seed == nil || seed.isPartial {
 			record.StripeIds = append(record.StripeIds, stripeID)
-		} else if len(seed.paths) > 0 {
+		}
+		if seed != nil && len(seed.paths) > 0 {
 			expanded := proto.CloneOf(record)
 			expanded.StripeIds, expanded.Paths = []uint64{stripeID}, slices.Clone(seed.paths)
 			for i := 0; i < len(expanded.Paths) && record.IsProject; i++ {
@@ -221,11 +264,17 @@ func (f *auditFilter) getSeedContent(stripeID uint64) (*seedContent, error) {
 		if names.IsWithin(f.resolved.toNamePath(seed.collection, record.File.Path), f.path) {
 			seed.paths = append(seed.paths, bytes.Clone(record.File.Path))
 		}
+		if record.Record != nil {
+			seed.paths = append(seed.paths, f.pathsByHash[getBlobID(record.File)]...)
+			seed.isPartial = f.hasOmittedPaths
+		}
 		return nil
 	})
 	if err != nil || !hasRecords {
 		return nil, err
 	}
+	slices.SortFunc(seed.paths, bytes.Compare)
+	seed.paths = slices.CompactFunc(seed.paths, bytes.Equal)
 	f.seeds.SetWeighted(stripeID, seed, 1+len(seed.paths))
 	return seed, nil
 }

@@ -50,8 +50,8 @@ func (c *coverageCache) getCoverage(key coverageKey, scan func() (bool, error)) 
 	return isCovered, nil
 }
 
-// scanCoverage reports whether items pins every record of a stripe, including the abandoned ones. It
-// closes items, because a cursor reports a read error only then.
+// scanCoverage reports whether items pins every record of a stripe, including the abandoned and the dead
+// ones. A record of format 2 counts as its creator, under the path from which that was read. It closes items, because a cursor reports a read error only then.
 func scanCoverage(manifests kv.Reader, stripeID uint64, items hashCursor) (isCovered bool, _ error) {
 	err := durability.ScanPackItems(manifests, stripeID, func(record *pb.PackItem) error {
 		hash, err := items.FindHash(record.File.Path)

@@ -23,7 +23,9 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/consensus/consensustest"
 	"github.com/fedstore/fedstore/internal/dev/transporttest"
+	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/pack"
+	"github.com/fedstore/fedstore/internal/format/threshold"
 	"github.com/fedstore/fedstore/internal/network/keyclient"
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/server/gateway/keyholder"
@@ -211,6 +213,37 @@ func TestKeyFollowsMembership(t *testing.T) {
 	_, err := f.newClient(reader).GetFileKeys(t.Context(), reduced, projectName, []keyclient.FileCapsule{capsule})
 	require.Equal(t, errcode.Unavailable, errcode.Get(err))
 	require.ErrorContains(t, err, "4 of 12 key holders answered, expected at least 5")
+}
+
+func TestCapsuleOfABlobOpensThroughAnyGrantedPathOfItsHash(t *testing.T) {
+	f := newFederation(t, 5)
+	f.admitSites(1, 5)
+	epoch, client := f.waitForEpoch(nil, f.sites), f.newClient(reader)
+	publicKey, err := threshold.ParsePublicKey(epoch.GetPublicKey())
+	require.NoError(t, err)
+	creator, recordID := f.sealFile(epoch, "private").File, blob.Address{StripeID: 1}
+	recordKey := blob.DeriveRecordKey(f.seed, recordID)
+	capsule := recordKey.AppendCapsule(nil, publicKey, creator, recordID)
+	present := func(path string, hash []byte, recordOffset uint32) keyclient.FileCapsule {
+		return keyclient.FileCapsule{
+			File: &pb.FileVersion{CollectionId: 1, Path: []byte(path), Hash: hash}, Capsule: capsule,
+			Blob: &pb.Blob{Root: &pb.BlobRange{OriginStripeId: 1, StripeId: 2}, RecordOffset: recordOffset},
+		}
+	}
+	// A capsule of format 1 binds its path, also where the reader presents it as a blob's.
+	ofFormat1 := present("granted", creator.Hash, 0)
+	ofFormat1.Capsule = f.sealFile(epoch, "private").Capsule
+	results, err := client.GetFileKeys(t.Context(), epoch, projectName, []keyclient.FileCapsule{
+		present("granted", creator.Hash, 0), present("private", creator.Hash, 0), present("granted", creator.Hash, 1),
+		present("granted", bytes.Repeat([]byte{1}, len(creator.Hash)), 0), ofFormat1,
+	})
+	require.NoError(t, err)
+	require.Equal(t, recordKey.DeriveKey(blob.Position{}), results[0].Key)
+	for i, expected := range []errcode.Code{errcode.OK, errcode.Denied, errcode.Corrupt, errcode.Corrupt, errcode.Corrupt} {
+		require.Equal(t, expected, errcode.Get(results[i].Err), "capsule %d", i)
+	}
+	_, err = client.GetFileKeys(t.Context(), epoch, projectName, []keyclient.FileCapsule{present("granted", []byte{1}, 0)})
+	require.ErrorContains(t, err, "has 1 bytes")
 }
 
 func TestHoldersReleaseOnlyWhatIsGranted(t *testing.T) {

@@ -1,0 +1,62 @@
+package upgrade
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/internal/format/content"
+)
+
+func TestBlobsAreReadByThisReleaseAndTellTheReleasedClientToUpgrade(t *testing.T) {
+	if os.Getenv("FEDSTORE_WRITE_BLOBS") == "" {
+		t.Skip("FEDSTORE_WRITE_BLOBS is not set")
+	}
+	const owner, reader = "site01", "site02"
+	released, f := getReleasedExecutable(t), simtest.Start(t, newTopology(5, 3))
+	random := simtest.GenerateBytes(1, 5*content.BlockSize+3)
+	files := map[string][]byte{
+		"empty": nil, "small": []byte("small"), "duplicate": []byte("small"), "random": random,
+		"text":   bytes.Repeat([]byte("1,2,3\n"), content.BlockSize),
+		"sparse": slices.Concat(make([]byte, 3*content.BlockSize), random[:10], make([]byte, 3*content.BlockSize)),
+	}
+	directory := f.WriteFiles(t, "data", files)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "private"), []byte("private"), 0o600))
+	f.RunAsUser(t, owner, "publish", directory, "--name", "data")
+	f.RunAsUser(t, owner, "protect", "data:")
+	f.RunAsUser(t, owner, "project", "create", "study")
+	for path := range files {
+		f.RunAsUser(t, owner, "project", "add", "study", "data:"+path)
+	}
+	f.RunAsUser(t, owner, "grant", "study", sim.GetUser(reader))
+
+	// The owner uses the seed. The private file makes the reader use capsules.
+	for site, prefix := range map[string]string{owner: "data:", reader: "study:data/"} {
+		for path, expected := range files {
+			require.True(t, bytes.Equal(expected, f.RunAsUser(t, site, "cat", prefix+path, "--source", "durable").Stdout), path)
+		}
+		f.RunAsUser(t, site, "fetch", prefix, t.TempDir(), "--source", "durable")
+	}
+
+	runReleased := func(arguments ...string) sim.CommandResult {
+		result, err := f.WithExecutable(released).RunCommand(t.Context(), f.GetUserProfile(reader), arguments...)
+		require.NoError(t, err)
+		return result
+	}
+	for _, arguments := range [][]string{
+		{"cat", "study:data/small"}, {"cat", "study:data/random"}, {"fetch", "study:", t.TempDir()},
+	} {
+		result := runReleased(append(arguments, "--source", "durable")...)
+		require.NotZero(t, result.ExitCode)
+		require.Contains(t, string(result.Stderr), "upgrade")
+		result = runReleased(arguments...)
+		require.Zero(t, result.ExitCode, "%s", result.Stderr)
+	}
+	require.True(t, bytes.Equal(random, runReleased("cat", "study:data/random").Stdout))
+}
