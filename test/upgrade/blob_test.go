@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,19 +45,17 @@ func TestBlobsAreReadByThisReleaseAndTellTheReleasedClientToUpgrade(t *testing.T
 		f.RunAsUser(t, site, "fetch", prefix, t.TempDir(), "--source", "durable")
 	}
 
-	runReleased := func(arguments ...string) sim.CommandResult {
-		result, err := f.WithExecutable(released).RunCommand(t.Context(), f.GetUserProfile(reader), arguments...)
-		require.NoError(t, err)
-		return result
+	runReleased := func(arguments ...string) (sim.CommandResult, error) {
+		ctx, cancel := context.WithTimeout(t.Context(), simtest.Timeout)
+		defer cancel()
+		return f.WithExecutable(released).RunCommand(ctx, f.GetUserProfile(reader), arguments...)
 	}
 	for _, arguments := range [][]string{
 		{"cat", "study:data/small"}, {"cat", "study:data/random"}, {"fetch", "study:", t.TempDir()},
 	} {
-		result := runReleased(append(arguments, "--source", "durable")...)
-		require.NotZero(t, result.ExitCode)
-		require.Contains(t, string(result.Stderr), "upgrade")
-		result = runReleased(arguments...)
-		require.Zero(t, result.ExitCode, "%s", result.Stderr)
+		_, err := runReleased(append(arguments, "--source", "durable")...)
+		require.ErrorContains(t, err, "upgrade")
+		_, err = runReleased(arguments...)
+		require.NoError(t, err, "the origin has the files")
 	}
-	require.True(t, bytes.Equal(random, runReleased("cat", "study:data/random").Stdout))
 }

@@ -151,7 +151,7 @@ type Entry struct {
 	// Only with is_for_protect: a project's protect refers to the copy.
 	IsPinned bool `protobuf:"varint,52,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	// Set by ResolveFetch for a copy of format 2. extents then has one element, which names the stripe of the
-	// root and covers all blocks, so that a client of version 1 says to upgrade.
+	// root and covers all blocks, so that a client of version 1 says to upgrade. A blob of one block has no ranges.
 	Blob *Blob `protobuf:"bytes,130,opt,name=blob,proto3" json:"blob,omitempty"`
 	// The item stays in the manifest of a frozen project or a tag, but cannot be read.
 	IsWithdrawn   bool `protobuf:"varint,90,opt,name=is_withdrawn,json=isWithdrawn,proto3" json:"is_withdrawn,omitempty"`

@@ -3,6 +3,7 @@ package catalog
 import (
 	"crypto/sha256"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,14 +60,22 @@ func BenchmarkCatalog(b *testing.B) {
 			}
 		})
 	}
-	b.Run("ResolveFetch", func(b *testing.B) {
-		for b.Loop() {
-			pages, err := f.connectClients(bob).ResolveFetch(f.ctx, &pb.ResolveFetchRequest{Name: "study"})
-			require.NoError(b, err)
-			require.NoError(b, receivePages(pages, func(*pb.FetchPage) error { return nil }))
-		}
-		reportFileRate(b, len(files))
-	})
+	blobs := newBenchmarkTree(f.registerCollection("blobs"))
+	f.publishFiles(blobs...)
+	for stripeFiles := range slices.Chunk(blobs, stripeFileCount) {
+		f.saveBlobs(stripeFiles...)
+	}
+	f.shareFiles("blob-study", "blobs")
+	for _, name := range []string{"study", "blob-study"} {
+		b.Run("ResolveFetch/"+name, func(b *testing.B) {
+			for b.Loop() {
+				pages, err := f.connectClients(bob).ResolveFetch(f.ctx, &pb.ResolveFetchRequest{Name: name})
+				require.NoError(b, err)
+				require.NoError(b, receivePages(pages, func(*pb.FetchPage) error { return nil }))
+			}
+			reportFileRate(b, len(files))
+		})
+	}
 	b.Run("AuthorizePackSeeds", func(b *testing.B) {
 		for b.Loop() {
 			f.server.coverages.results = nil // Time the scan, not the cache.

@@ -5,13 +5,17 @@ import (
 	"context"
 	"errors"
 	"math"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/format/blob"
+	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
@@ -20,7 +24,31 @@ const (
 	maxInlineRangeCount = 16
 	// maxLocatedStripeCount is the limit of pb.LocateRangesRequest.origin_stripe_ids.
 	maxLocatedStripeCount = 256
+	// blobBatchSize is the number of entries of a page whose blobs one goroutine loads.
+	blobBatchSize = 64
 )
+
+// unloadedBlob marks an entry whose copy is a blob, until loadBlobs replaces it.
+var unloadedBlob = &pb.Blob{}
+
+// loadBlobs sets the blobs of entries. Each is a lookup by hash, which takes longer than the merge join does
+// for one path, so they run in parallel.
+func loadBlobs(reader kv.Reader, entries []*pb.Entry) error {
+	var batches errgroup.Group
+	batches.SetLimit(runtime.GOMAXPROCS(0))
+	unloaded := slices.DeleteFunc(slices.Clone(entries), func(entry *pb.Entry) bool { return entry.Blob == nil })
+	for batch := range slices.Chunk(unloaded, blobBatchSize) {
+		batches.Go(func() error {
+			for _, entry := range batch {
+				if err := setBlob(reader, entry); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return batches.Wait()
+}
 
 // setHeader makes entry locate the root of the blob of its file.
 func setHeader(reader kv.Reader, entry *pb.Entry) (*durability.Blob, error) {
@@ -36,10 +64,15 @@ func setHeader(reader kv.Reader, entry *pb.Entry) (*durability.Blob, error) {
 // its root, which also holds its upper pages.
 func setBlob(reader kv.Reader, entry *pb.Entry) error {
 	stored, err := setHeader(reader, entry)
-	if err != nil || !stored.Blob.HasMoreRanges {
+	switch {
+	case err != nil:
 		return err
-	}
-	if stored.RangeCount > maxInlineRangeCount {
+	case entry.File.Size <= content.BlockSize:
+		stored.Blob.Ranges = nil // The root is its only segment.
+		return nil
+	case !stored.Blob.HasMoreRanges:
+		return nil
+	case stored.RangeCount > maxInlineRangeCount:
 		return loadRanges(reader, entry.File, stored, []uint64{stored.Blob.Root.OriginStripeId})
 	}
 	if stored.Blob.Ranges, err = stored.ListRanges(reader); err != nil {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -174,5 +175,17 @@ func TestAuditFollowsASeedToTheOtherPathsOfItsBlobs(t *testing.T) {
 			return nil
 		}))
 		require.Equal(t, expected, actual, "%q", target)
+	}
+}
+
+func TestFetchPagesHaveABoundedNumberOfManifests(t *testing.T) {
+	entries := make([]*pb.Entry, maxPagePathCount)
+	for i := range entries {
+		entries[i] = &pb.Entry{Extents: []*pb.Extent{{StripeId: uint64(i)}}}
+	}
+	runs := slices.Collect(splitByManifests(entries))
+	require.Equal(t, entries, slices.Concat(runs...))
+	for _, run := range runs {
+		require.LessOrEqual(t, len(run), maxPageBytes/stripeBytes)
 	}
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"iter"
 	"math"
 	"slices"
 
@@ -30,19 +31,48 @@ func (r *request) resolveFetch(ctx context.Context, message *pb.ResolveFetchRequ
 			}
 			isAudited = true
 		}
-		fetchPage, err := r.buildFetchPage(resolved, result.entries)
-		if err != nil {
+		if err := loadBlobs(r.replica.GetReader(raftgroup.Durability), result.entries); err != nil {
 			return err
 		}
-		for _, stripe := range fetchPage.Stripes {
-			lowestKeyID = min(lowestKeyID, stripe.KeyId)
+		for entries := range splitByManifests(result.entries) {
+			fetchPage, err := r.buildFetchPage(resolved, entries)
+			if err != nil {
+				return err
+			}
+			for _, stripe := range fetchPage.Stripes {
+				lowestKeyID = min(lowestKeyID, stripe.KeyId)
+			}
+			if err := r.addKeyEpochs(fetchPage, lowestKeyID); err != nil {
+				return err
+			}
+			fetchPage.Version = listing.version
+			if err := send(fetchPage); err != nil {
+				return err
+			}
 		}
-		if err := r.addKeyEpochs(fetchPage, lowestKeyID); err != nil {
-			return err
-		}
-		message.StartAfter, message.Version, fetchPage.Version = result.resumeAfter, listing.version, listing.version
-		return send(fetchPage)
+		message.StartAfter, message.Version = result.resumeAfter, listing.version
+		return nil
 	})
+}
+
+// splitByManifests ends a run of entries once their ranges and manifests reach maxPageBytes. It returns one
+// run for no entries.
+func splitByManifests(entries []*pb.Entry) iter.Seq[[]*pb.Entry] {
+	return func(yield func([]*pb.Entry) bool) {
+		hasStripe, startIndex, estimatedBytes := map[uint64]bool{}, 0, 0
+		for i, entry := range entries {
+			if estimatedBytes+len(hasStripe)*stripeBytes >= maxPageBytes {
+				if !yield(entries[startIndex:i]) {
+					return
+				}
+				hasStripe, startIndex, estimatedBytes = map[uint64]bool{}, i, 0
+			}
+			for stripeID := range blob.GetStripeIDs(entry) {
+				hasStripe[stripeID], estimatedBytes = true, estimatedBytes+locationBytes
+			}
+		}
+		yield(entries[startIndex:])
+	}
 }
 
 // getFetchedPaths names each collection of a whole project, so that its owner sees the fetch.

@@ -70,8 +70,6 @@ type joinCursor struct {
 	// entries is nil for an unpublished collection.
 	entries *index.EntryCursor
 	copies  copyCursor
-	// manifests reads the durability group.
-	manifests kv.Reader
 	// snapshot is nil unless the query selects one.
 	snapshot *snapshotCursor
 	// getSnapshotState is called at the first copy that may have no reference.
@@ -95,7 +93,6 @@ func (s *server) openJoin(resolved *resolution, collection *pb.Collection, query
 		return nil, err
 	}
 	join := &joinCursor{query: query, copies: copyCursor{cursor: copies}, getLossDetector: sync.OnceValues(s.newLossDetector)}
-	join.manifests = reader
 	join.getSnapshotState = sync.OnceValues(func() (*pb.SnapshotState, error) {
 		return durability.GetSnapshotState(reader, collection.Id)
 	})
@@ -211,9 +208,6 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 func (j *joinCursor) appendEntry(entries []*pb.Entry, file *pb.FileVersion, currentHash []byte, durableCopy *pb.DurableCopy) ([]*pb.Entry, error) {
 	entry := newEntry(file, currentHash, durableCopy, j.query.includeExtents)
 	entries = append(entries, entry)
-	if j.query.includeExtents && durableCopy.GetIsBlob() {
-		return entries, setBlob(j.manifests, entry)
-	}
 	if durableCopy == nil || j.query.includeExtents {
 		return entries, nil
 	}
@@ -237,6 +231,9 @@ func newEntry(file *pb.FileVersion, currentHash []byte, durableCopy *pb.DurableC
 	entry.Region, entry.RetainUntilNs = durableCopy.Region, durableCopy.RetainUntilNs
 	if includeExtents {
 		entry.Extents = durableCopy.Extents
+	}
+	if includeExtents && durableCopy.IsBlob {
+		entry.Blob = unloadedBlob
 	}
 	return entry
 }

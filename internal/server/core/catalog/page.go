@@ -10,7 +10,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/format/blob"
 )
 
 const (
@@ -58,7 +57,6 @@ type page struct {
 	isFull bool
 
 	pathCount, estimatedBytes int
-	lastStripeID              uint64
 }
 
 func newDirectoryEntry(path []byte) *pb.Entry {
@@ -194,13 +192,7 @@ func (q *query) filterCursor(resolved *resolution, collection *pb.Collection, cu
 
 func (p *page) finishPath(query *query, resumeAfter []byte, added []*pb.Entry) {
 	for _, entry := range added {
-		p.estimatedBytes += 2*len(entry.Path) + entryOverheadBytes
-		for stripeID := range blob.GetStripeIDs(entry) {
-			p.estimatedBytes += locationBytes
-			if stripeID != p.lastStripeID {
-				p.lastStripeID, p.estimatedBytes = stripeID, p.estimatedBytes+stripeBytes
-			}
-		}
+		p.estimatedBytes += 2*len(entry.Path) + entryOverheadBytes + len(entry.Extents)*locationBytes
 	}
 	p.resumeAfter = resumeAfter
 	p.pathCount++
