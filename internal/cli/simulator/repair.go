@@ -32,7 +32,9 @@ func newRepairCommand(environment *command.Environment) *cobra.Command {
 	}
 	flags := subcommand.Flags()
 	flags.StringVar(&options.Loss, "lose", "site", "what is lost: site, two-sites, or disk (one at every site)")
-	flags.StringVar(&options.Originals, "originals", "intact", "state of the original files: intact, changed or deleted")
+	flags.StringVar(&options.Originals, "originals", "intact",
+		"state of the original files: intact, renamed, appended, edited (an eighth of the blocks), changed or deleted")
+	flags.BoolVar(&options.IsCompressible, "compressible", false, "save CSV files instead of random bytes")
 	flags.IntVar(&options.StripeCount, "stripes", 1400, "number of stripes to save")
 	flags.Var((*command.ByteSize)(&options.StripeBytes), "stripe-size", "size of the one file in each stripe")
 	flags.IntVar(&options.OwnerCount, "owners", 0, "number of sites that own the data (default: all that survive)")

@@ -18,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/bench/dataset"
 	"github.com/fedstore/fedstore/internal/dev/bench/indexload"
 	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/format/content"
 )
 
 const (
@@ -34,7 +35,7 @@ const (
 // The values of Options.Loss and Options.Originals.
 var (
 	Losses         = []string{"site", "two-sites", "disk"}
-	OriginalStates = []string{"intact", "changed", "deleted"}
+	OriginalStates = []string{"intact", "renamed", "appended", "edited", "changed", "deleted"}
 )
 
 // Options describe a run.
@@ -42,6 +43,8 @@ type Options struct {
 	// Loss is one of Losses; "disk" is one disk at every site.
 	Loss      string
 	Originals string
+	// IsCompressible selects CSV files. StripeBytes is then their size before compression.
+	IsCompressible bool
 	// StripeCount stripes of about StripeBytes are saved, in equal parts by OwnerCount sites.
 	StripeCount, OwnerCount int
 	StripeBytes             uint64
@@ -177,7 +180,7 @@ func (j *Job) saveData(ctx context.Context) error {
 			continue
 		}
 		fileCount := (j.StripeCount + j.OwnerCount - 1 - i) / j.OwnerCount
-		shape := dataset.Shape{LargeFileCount: fileCount, LargeBytes: uint64(fileCount) * j.StripeBytes}
+		shape := dataset.Shape{LargeFileCount: fileCount, LargeBytes: uint64(fileCount) * j.StripeBytes, Compressible: j.IsCompressible}
 		if err := dataset.Generate(ctx, j.getDataDirectory(site), shape, j.Seed+uint64(i)); err != nil {
 			return err
 		}
@@ -210,24 +213,50 @@ func (j *Job) changeOriginals(ctx context.Context) error {
 	if err := dataset.CompareTrees(j.getDataDirectory(owner), expected); err != nil {
 		return err
 	}
-	return j.forEachFile(func(_, path string) error {
-		switch j.Originals {
-		case "deleted":
-			return os.Remove(path)
-		case "changed":
-			data, err := os.ReadFile(path)
-			if err != nil {
-				return err
-			}
-			// Every group of the stripe depends on some of these bytes.
-			for offset := 0; offset < len(data); offset += 512 {
-				data[offset]++
-			}
-			return os.WriteFile(path, data, 0o644)
-		default:
-			return nil
+	if err := j.forEachFile(func(_, path string) error { return j.changeOriginal(path) }); err != nil {
+		return err
+	}
+	if j.Originals != "renamed" && j.Originals != "appended" && j.Originals != "edited" {
+		return nil
+	}
+	for _, site := range j.remainingSites[:j.OwnerCount] {
+		err := j.Federation.RunJSON(ctx, j.Federation.GetUserProfile(site), &struct{}{},
+			"publish", j.getDataDirectory(site), "--name", "data-"+site)
+		if err != nil {
+			return err
 		}
-	})
+	}
+	return nil
+}
+
+func (j *Job) changeOriginal(path string) error {
+	switch j.Originals {
+	case "intact":
+		return nil
+	case "deleted":
+		return os.Remove(path)
+	case "renamed":
+		return os.Rename(path, path+".renamed")
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	switch j.Originals {
+	case "appended":
+		data = append(data, "appended\n"...)
+	case "edited":
+		// An eighth of the blocks change, spread evenly over the groups of the default layout.
+		for offset := 0; offset < len(data); offset += 8 * content.BlockSize {
+			data[min(offset+offset/content.BlockSize/16%8*content.BlockSize, len(data)-1)]++
+		}
+	default:
+		// Every group of the stripe depends on some of these bytes.
+		for offset := 0; offset < len(data); offset += 512 {
+			data[offset]++
+		}
+	}
+	return os.WriteFile(path, data, 0o644)
 }
 
 // health is the part of the output of 'fedstore status' that a run reads.
