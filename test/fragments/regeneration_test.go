@@ -72,7 +72,14 @@ func TestRegenerationReadsOnlyWhatTheOriginalsLack(t *testing.T) {
 	writeFile := func(path string, data []byte) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, path), data, 0o600))
 	}
-	require.Less(t, requireRegeneration("unchanged", 0), 1.1)
+	// Regeneration needs nothing from the process that wrote the stripe.
+	agent := f.getProcess(owner, "agent").Name
+	require.NoError(t, f.KillTarget(t.Context(), agent))
+	require.NoError(t, f.StartTarget(t.Context(), agent))
+	simtest.WaitUntil(t, func() error {
+		return f.RunJSON(t.Context(), f.GetUserProfile(owner), &struct{}{}, "protect", "data:")
+	})
+	require.Less(t, requireRegeneration("unchanged", 0), 1.1, "the group is right, but its repair moved too much")
 
 	require.NoError(t, os.Rename(filepath.Join(directory, "old"), filepath.Join(directory, "new")))
 	writeFile("log", slices.Concat(files["log"], generateCSV(6, 1<<20)))
