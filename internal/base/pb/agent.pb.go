@@ -680,7 +680,7 @@ var File_fedstore_v1_agent_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/agent.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\x8d\x02\n" +
+	"\x17fedstore/v1/agent.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\"\x8d\x02\n" +
 	"\x0ePublishRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1a\n" +
@@ -745,10 +745,11 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\x12BlockedReadRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"/\n" +
 	"\vBlockedRead\x12 \n" +
-	"\vdescription\x18\x01 \x01(\tR\vdescription2\xe4\x01\n" +
+	"\vdescription\x18\x01 \x01(\tR\vdescription2\xac\x02\n" +
 	"\x05Agent\x12F\n" +
 	"\aPublish\x12\x1b.fedstore.v1.PublishRequest\x1a\x1c.fedstore.v1.PublishProgress0\x01\x12F\n" +
-	"\aProtect\x12\x1b.fedstore.v1.ProtectRequest\x1a\x1c.fedstore.v1.ProtectProgress0\x01\x12K\n" +
+	"\aProtect\x12\x1b.fedstore.v1.ProtectRequest\x1a\x1c.fedstore.v1.ProtectProgress0\x01\x12F\n" +
+	"\aCompact\x12\x1b.fedstore.v1.CompactRequest\x1a\x1c.fedstore.v1.CompactProgress0\x01\x12K\n" +
 	"\x0eGetBlockedRead\x12\x1f.fedstore.v1.BlockedReadRequest\x1a\x18.fedstore.v1.BlockedReadB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
@@ -777,6 +778,8 @@ var file_fedstore_v1_agent_proto_goTypes = []any{
 	(*FileFailure)(nil),        // 9: fedstore.v1.FileFailure
 	(*Position)(nil),           // 10: fedstore.v1.Position
 	(*FileVersion)(nil),        // 11: fedstore.v1.FileVersion
+	(*CompactRequest)(nil),     // 12: fedstore.v1.CompactRequest
+	(*CompactProgress)(nil),    // 13: fedstore.v1.CompactProgress
 }
 var file_fedstore_v1_agent_proto_depIdxs = []int32{
 	9,  // 0: fedstore.v1.PublishProgress.failures:type_name -> fedstore.v1.FileFailure
@@ -791,12 +794,14 @@ var file_fedstore_v1_agent_proto_depIdxs = []int32{
 	4,  // 9: fedstore.v1.ReadOriginRequest.runs:type_name -> fedstore.v1.BlockRun
 	0,  // 10: fedstore.v1.Agent.Publish:input_type -> fedstore.v1.PublishRequest
 	2,  // 11: fedstore.v1.Agent.Protect:input_type -> fedstore.v1.ProtectRequest
-	6,  // 12: fedstore.v1.Agent.GetBlockedRead:input_type -> fedstore.v1.BlockedReadRequest
-	1,  // 13: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
-	3,  // 14: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
-	7,  // 15: fedstore.v1.Agent.GetBlockedRead:output_type -> fedstore.v1.BlockedRead
-	13, // [13:16] is the sub-list for method output_type
-	10, // [10:13] is the sub-list for method input_type
+	12, // 12: fedstore.v1.Agent.Compact:input_type -> fedstore.v1.CompactRequest
+	6,  // 13: fedstore.v1.Agent.GetBlockedRead:input_type -> fedstore.v1.BlockedReadRequest
+	1,  // 14: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
+	3,  // 15: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
+	13, // 16: fedstore.v1.Agent.Compact:output_type -> fedstore.v1.CompactProgress
+	7,  // 17: fedstore.v1.Agent.GetBlockedRead:output_type -> fedstore.v1.BlockedRead
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -808,6 +813,7 @@ func file_fedstore_v1_agent_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_compaction_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

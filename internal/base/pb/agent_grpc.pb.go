@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Agent_Publish_FullMethodName        = "/fedstore.v1.Agent/Publish"
 	Agent_Protect_FullMethodName        = "/fedstore.v1.Agent/Protect"
+	Agent_Compact_FullMethodName        = "/fedstore.v1.Agent/Compact"
 	Agent_GetBlockedRead_FullMethodName = "/fedstore.v1.Agent/GetBlockedRead"
 )
 
@@ -32,6 +33,7 @@ const (
 type AgentClient interface {
 	Publish(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[PublishProgress], error)
 	Protect(ctx context.Context, in *ProtectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ProtectProgress], error)
+	Compact(ctx context.Context, in *CompactRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CompactProgress], error)
 	// GetBlockedRead explains why a call makes no progress.
 	GetBlockedRead(ctx context.Context, in *BlockedReadRequest, opts ...grpc.CallOption) (*BlockedRead, error)
 }
@@ -82,6 +84,25 @@ func (c *agentClient) Protect(ctx context.Context, in *ProtectRequest, opts ...g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Agent_ProtectClient = grpc.ServerStreamingClient[ProtectProgress]
 
+func (c *agentClient) Compact(ctx context.Context, in *CompactRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CompactProgress], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Agent_ServiceDesc.Streams[2], Agent_Compact_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CompactRequest, CompactProgress]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Agent_CompactClient = grpc.ServerStreamingClient[CompactProgress]
+
 func (c *agentClient) GetBlockedRead(ctx context.Context, in *BlockedReadRequest, opts ...grpc.CallOption) (*BlockedRead, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BlockedRead)
@@ -100,6 +121,7 @@ func (c *agentClient) GetBlockedRead(ctx context.Context, in *BlockedReadRequest
 type AgentServer interface {
 	Publish(*PublishRequest, grpc.ServerStreamingServer[PublishProgress]) error
 	Protect(*ProtectRequest, grpc.ServerStreamingServer[ProtectProgress]) error
+	Compact(*CompactRequest, grpc.ServerStreamingServer[CompactProgress]) error
 	// GetBlockedRead explains why a call makes no progress.
 	GetBlockedRead(context.Context, *BlockedReadRequest) (*BlockedRead, error)
 	mustEmbedUnimplementedAgentServer()
@@ -117,6 +139,9 @@ func (UnimplementedAgentServer) Publish(*PublishRequest, grpc.ServerStreamingSer
 }
 func (UnimplementedAgentServer) Protect(*ProtectRequest, grpc.ServerStreamingServer[ProtectProgress]) error {
 	return status.Error(codes.Unimplemented, "method Protect not implemented")
+}
+func (UnimplementedAgentServer) Compact(*CompactRequest, grpc.ServerStreamingServer[CompactProgress]) error {
+	return status.Error(codes.Unimplemented, "method Compact not implemented")
 }
 func (UnimplementedAgentServer) GetBlockedRead(context.Context, *BlockedReadRequest) (*BlockedRead, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetBlockedRead not implemented")
@@ -164,6 +189,17 @@ func _Agent_Protect_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Agent_ProtectServer = grpc.ServerStreamingServer[ProtectProgress]
 
+func _Agent_Compact_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(CompactRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AgentServer).Compact(m, &grpc.GenericServerStream[CompactRequest, CompactProgress]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Agent_CompactServer = grpc.ServerStreamingServer[CompactProgress]
+
 func _Agent_GetBlockedRead_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BlockedReadRequest)
 	if err := dec(in); err != nil {
@@ -203,6 +239,11 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Protect",
 			Handler:       _Agent_Protect_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Compact",
+			Handler:       _Agent_Compact_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -1170,9 +1170,7 @@ const file_fedstore_v1_compaction_proto_rawDesc = "" +
 	"\rSwitchStripes\x12!.fedstore.v1.SwitchStripesRequest\x1a\x15.fedstore.v1.Position\x12_\n" +
 	"\x10FinishCompaction\x12$.fedstore.v1.FinishCompactionRequest\x1a%.fedstore.v1.FinishCompactionResponse2T\n" +
 	"\aBackups\x12I\n" +
-	"\rRequestBackup\x12\x1b.fedstore.v1.BackupPosition\x1a\x1b.fedstore.v1.BackupPosition2S\n" +
-	"\tCompactor\x12F\n" +
-	"\aCompact\x12\x1b.fedstore.v1.CompactRequest\x1a\x1c.fedstore.v1.CompactProgress0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\rRequestBackup\x12\x1b.fedstore.v1.BackupPosition\x1a\x1b.fedstore.v1.BackupPositionB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_compaction_proto_rawDescOnce sync.Once
@@ -1228,14 +1226,12 @@ var file_fedstore_v1_compaction_proto_depIdxs = []int32{
 	11, // 11: fedstore.v1.Compactions.SwitchStripes:input_type -> fedstore.v1.SwitchStripesRequest
 	12, // 12: fedstore.v1.Compactions.FinishCompaction:input_type -> fedstore.v1.FinishCompactionRequest
 	14, // 13: fedstore.v1.Backups.RequestBackup:input_type -> fedstore.v1.BackupPosition
-	15, // 14: fedstore.v1.Compactor.Compact:input_type -> fedstore.v1.CompactRequest
-	10, // 15: fedstore.v1.Compactions.PlanCompaction:output_type -> fedstore.v1.PlanCompactionResponse
-	23, // 16: fedstore.v1.Compactions.SwitchStripes:output_type -> fedstore.v1.Position
-	13, // 17: fedstore.v1.Compactions.FinishCompaction:output_type -> fedstore.v1.FinishCompactionResponse
-	14, // 18: fedstore.v1.Backups.RequestBackup:output_type -> fedstore.v1.BackupPosition
-	16, // 19: fedstore.v1.Compactor.Compact:output_type -> fedstore.v1.CompactProgress
-	15, // [15:20] is the sub-list for method output_type
-	10, // [10:15] is the sub-list for method input_type
+	10, // 14: fedstore.v1.Compactions.PlanCompaction:output_type -> fedstore.v1.PlanCompactionResponse
+	23, // 15: fedstore.v1.Compactions.SwitchStripes:output_type -> fedstore.v1.Position
+	13, // 16: fedstore.v1.Compactions.FinishCompaction:output_type -> fedstore.v1.FinishCompactionResponse
+	14, // 17: fedstore.v1.Backups.RequestBackup:output_type -> fedstore.v1.BackupPosition
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1257,7 +1253,7 @@ func file_fedstore_v1_compaction_proto_init() {
 			NumEnums:      0,
 			NumMessages:   19,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   2,
 		},
 		GoTypes:           file_fedstore_v1_compaction_proto_goTypes,
 		DependencyIndexes: file_fedstore_v1_compaction_proto_depIdxs,

@@ -88,6 +88,20 @@ func (a archive) addFile(header *pb.BackupHeader, source Source) (path string, e
 	return "", errors.Join(failures...)
 }
 
+// removeIntermediateFile removes the backup before the newest if it followed its own predecessor within
+// interval, so that requested backups do not displace the periodic ones.
+func (a archive) removeIntermediateFile(interval time.Duration) error {
+	files := a.listFiles()
+	if len(files) < 3 {
+		return nil
+	}
+	earlier, intermediate := files[len(files)-3], files[len(files)-2]
+	if gap := intermediate.time.Sub(earlier.time); gap < 0 || gap >= interval {
+		return nil
+	}
+	return os.Remove(intermediate.path)
+}
+
 // writeWithinLimits makes room by removing the oldest backups on the disk of path, but never newest.
 func (a archive) writeWithinLimits(path string, header *pb.BackupHeader, source Source, newest archivedFile) error {
 	directory := filepath.Dir(path)

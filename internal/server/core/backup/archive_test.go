@@ -54,3 +54,20 @@ func TestArchiveIsBoundedInNumberAndSpace(t *testing.T) {
 	require.NoFileExists(t, leftover)
 	require.NoDirExists(t, a.stateDirectories[1])
 }
+
+func TestRequestedBackupsDoNotDisplacePeriodicOnes(t *testing.T) {
+	usage := vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}
+	a := archive{[]string{t.TempDir()}, func(string) (vfs.DiskUsage, error) { return usage, nil }}
+	start := time.Unix(1e9, 0)
+	for hour := range 60 {
+		header := &pb.BackupHeader{TimeNs: start.Add(time.Duration(hour) * time.Hour).UnixNano()}
+		_, err := a.addFile(header, func(func(*pb.RaftSnapshotChunk) error) error { return nil })
+		require.NoError(t, err)
+		require.NoError(t, a.removeIntermediateFile(24*time.Hour))
+	}
+	var hours []float64
+	for _, file := range a.listFiles() {
+		hours = append(hours, file.time.Sub(start).Hours())
+	}
+	require.Equal(t, []float64{0, 24, 48, 59}, hours)
+}

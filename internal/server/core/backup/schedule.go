@@ -24,27 +24,36 @@ const (
 	confirmationTimeout  = 30 * time.Second
 )
 
-// Schedule takes a core's periodic backups, and reports their age.
+// Schedule takes a core's periodic backups and those that a compaction requests, and reports their age.
 type Schedule struct {
+	pb.UnimplementedBackupsServer
 	runtime  *node.Runtime
 	replica  *consensus.Node
 	archive  archive
 	interval time.Duration
 	start    time.Time
+	// requests is received from while the loop is idle.
+	requests chan struct{}
 
 	mutex sync.Mutex
 	// newestTime is zero while there is no backup.
 	newestTime time.Time
 	// failure is that of the last attempt.
 	failure error
+	// newestLogIndex is a durability log index that the newest backup includes; 0 until this process takes one.
+	newestLogIndex uint64
+	// attemptEnded is closed and replaced after each attempt.
+	attemptEnded chan struct{}
 }
 
-// NewSchedule registers the metric and the warning.
+// NewSchedule registers the service, the metric and the warning.
 func NewSchedule(runtime *node.Runtime, replica *consensus.Node) *Schedule {
 	s := &Schedule{
 		runtime: runtime, replica: replica, interval: runtime.Config.GetBackupInterval(), start: time.Now(),
-		archive: archive{runtime.Config.StateDirectories, vfs.Default.GetDiskUsage},
+		archive:  archive{runtime.Config.StateDirectories, vfs.Default.GetDiskUsage},
+		requests: make(chan struct{}), attemptEnded: make(chan struct{}),
 	}
+	pb.RegisterBackupsServer(runtime.Server, s)
 	runtime.AddWarnings(s.listWarnings)
 	runtime.AddCollector(func(_ context.Context, samples node.Samples) error {
 		if newest := s.GetNewestTime(); !newest.IsZero() {
@@ -89,10 +98,18 @@ func (s *Schedule) runLoop(ctx context.Context) {
 	// After a backup, a whole interval passes on the monotonic clock, so clock steps cannot use up the archive.
 	var earliestNext time.Time
 	s.recordResult(nil)
-	for timing.Sleep(ctx, min(s.interval, maxCheckInterval)) == nil {
+	for {
+		isRequested := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.requests:
+			isRequested = true
+		case <-time.After(min(s.interval, maxCheckInterval)):
+		}
 		// A backup that is dated in the future has an unknown age.
 		age := time.Since(s.archive.getNewest().time)
-		if age >= 0 && age < s.interval || time.Now().Before(earliestNext) {
+		if !isRequested && (age >= 0 && age < s.interval || time.Now().Before(earliestNext)) {
 			s.recordResult(nil)
 			continue
 		}
@@ -102,10 +119,14 @@ func (s *Schedule) runLoop(ctx context.Context) {
 			earliestNext = start.Add(s.interval)
 			s.runtime.Logger.Info("backed up the metadata", "path", path)
 		}
-		if err != nil && ctx.Err() == nil {
-			s.runtime.Logger.Warn("the periodic backup failed", "error", err)
+		if err == nil && isRequested {
+			err = s.archive.removeIntermediateFile(s.interval)
 		}
 		s.recordResult(err)
+		if err != nil && ctx.Err() == nil {
+			s.runtime.Logger.Warn("backing up the metadata failed", "error", err)
+			_ = timing.Sleep(ctx, min(s.interval, failureDelay))
+		}
 	}
 }
 
@@ -114,6 +135,8 @@ func (s *Schedule) recordResult(failure error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.newestTime, s.failure = newest.time, failure
+	close(s.attemptEnded)
+	s.attemptEnded = make(chan struct{})
 }
 
 // takeBackup refuses state that is stale or has diverged, which would displace better backups.
@@ -127,9 +150,16 @@ func (s *Schedule) takeBackup(ctx context.Context) (path string, err error) {
 	if err := ConfirmCurrent(confirmationContext, s.replica); err != nil {
 		return "", err
 	}
-	return s.archive.addFile(header, func(send func(*pb.RaftSnapshotChunk) error) error {
+	logIndex := s.replica.GetAppliedIndex(raftgroup.Durability)
+	path, err = s.archive.addFile(header, func(send func(*pb.RaftSnapshotChunk) error) error {
 		return s.replica.BackUp(func(chunk *pb.RaftSnapshotChunk) error { return cmp.Or(ctx.Err(), send(chunk)) })
 	})
+	if path != "" {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.newestLogIndex = logIndex
+	}
+	return path, err
 }
 
 // ConfirmCurrent returns once replica has everything that any group committed before the call.

@@ -1,0 +1,49 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/transport"
+)
+
+const (
+	// requestWaitTimeout is how long a request waits for the backup that it has started.
+	requestWaitTimeout = time.Second
+	// failureDelay separates a failed backup from the next requested one.
+	failureDelay = 10 * time.Second
+)
+
+// RequestBackup implements pb.BackupsServer.
+func (s *Schedule) RequestBackup(ctx context.Context, request *pb.BackupPosition) (*pb.BackupPosition, error) {
+	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
+		return nil, err
+	}
+	return &pb.BackupPosition{LogIndex: s.RequestPosition(ctx, request.LogIndex)}, nil
+}
+
+// RequestPosition returns a durability log index that the newest backup includes, or 0. If that is below
+// minLogIndex, it starts a backup and waits for it briefly.
+func (s *Schedule) RequestPosition(ctx context.Context, minLogIndex uint64) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, requestWaitTimeout)
+	defer cancel()
+	for {
+		s.mutex.Lock()
+		logIndex, attemptEnded := s.newestLogIndex, s.attemptEnded
+		s.mutex.Unlock()
+		if logIndex >= minLogIndex || ctx.Err() != nil {
+			return logIndex
+		}
+		select {
+		case s.requests <- struct{}{}:
+			select {
+			case <-attemptEnded:
+			case <-ctx.Done():
+			}
+		case <-attemptEnded:
+		case <-ctx.Done():
+		}
+	}
+}
