@@ -120,6 +120,13 @@ groups:
         annotations:
           summary: "Durable writes are refused; 'fedstore status' gives the reason"
           runbook: repair-stalls-or-durable-writes-are-refused
+      - alert: FedstoreCompactionOverdue
+        expr: fedstore_compaction_overdue_stripes > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} stripes have held expired data for more than 7 days"
+          runbook: compaction-is-overdue
       - alert: FedstorePledgeNearlyFull
         expr: fedstore_site_used_bytes > 0.8 * fedstore_site_pledged_bytes
         for: 1h

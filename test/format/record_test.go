@@ -65,6 +65,7 @@ func TestRecordLog(t *testing.T) {
 	logs = append(logs, createSnapshotLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createReleaseLog(t, finalStates[raftgroup.Durability]))
 	logs = append(logs, createNarrowingLog(t, finalStates[raftgroup.Durability]))
+	logs = append(logs, createCompactionLog(t, finalStates[raftgroup.Durability]))
 	for seed := range uint64(simulationSeedCount) {
 		logs = append(logs, createSimulatedLog(t, seed, finalStates[raftgroup.Durability]))
 	}

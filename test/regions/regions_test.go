@@ -94,6 +94,7 @@ func TestRegions(t *testing.T) {
 		run  func(fixture)
 	}{
 		{"later protects follow the rules", testRules},
+		{"a narrowing moves copies", testMove},
 		{"a refused narrowing leaves no rule", testRefusal},
 		{"a narrowing follows shared blobs", testSharedBlobs},
 		{"publish", testPublish},
@@ -130,23 +131,47 @@ func testRules(f fixture) {
 	require.Contains(f, f.requireExit(6, "protect", "rules:n/c", "--region", "east"), `restricted to region "north"`)
 }
 
-func testRefusal(f fixture) {
-	f.publishFiles("refused", "d/a", "neighbour")
-	f.requireExit(0, "protect", "refused:")
-	require.Contains(f, f.requireExit(6, "protect", "refused:d", "--region", "north"), `"d/a" is already saved`)
-
-	// The neighbour keeps the stripe, and with it the ciphertext of the replaced copy.
-	f.requireExit(0, "unprotect", "refused:d")
-	for range 2 {
-		require.Contains(f, f.requireExit(6, "protect", "refused:d", "--region", "north"), "still holds")
+// requireContent reads files of publishFiles from their fragments.
+func (f fixture) requireContent(targets ...string) {
+	for _, target := range targets {
+		result := f.federation.RunAsUser(f.T, ownerSite, "cat", target, "--source", "durable")
+		require.Equal(f, target, string(result.Stdout))
 	}
+}
+
+func testMove(f fixture) {
+	directory := f.publishFiles("mixed", "d/a", "d/deleted", "e/a", "neighbour")
+	f.requireExit(0, "protect", "mixed:")
+	stripes := f.listStripes()
+	require.NoError(f, os.Remove(filepath.Join(directory, "d", "deleted")))
+	require.Zero(f, f.protectInRegion("mixed:d", "north"), "the copies move without an upload")
+	require.False(f, f.hasStripe(stripes[len(stripes)-1].ID))
+	require.Zero(f, f.protectInRegion("mixed:e", "east"))
+	f.requireRegion("north", "mixed:d/a")
+	f.requireRegion("east", "mixed:e/a")
+	f.requireRegion("valley", "mixed:neighbour")
+	f.requireContent("mixed:d/a", "mixed:e/a", "mixed:neighbour")
+	restored := f.federation.RunAsUser(f.T, ownerSite, "cat", "mixed:d/deleted", "--snapshot", "1").Stdout
+	require.Equal(f, "mixed:d/deleted", string(restored))
+}
+
+// protectInRegion returns the number of stripes that the protect has uploaded.
+func (f fixture) protectInRegion(target, region string) int {
+	var result struct {
+		StripeCount int `json:"stripe_count"`
+	}
+	profile := f.federation.GetUserProfile(ownerSite)
+	require.NoError(f, f.federation.RunJSON(f.Context(), profile, &result, "protect", target, "--region", region))
+	return result.StripeCount
+}
+
+func testRefusal(f fixture) {
+	f.publishFiles("refused", "d/e/a")
+	f.requireExit(0, "protect", "refused:d/e", "--region", "east")
+	require.Contains(f, f.requireExit(6, "protect", "refused:d", "--region", "north"), `"d/e/a" is already saved`)
 	f.publishFiles("refused", "d/b")
 	f.requireExit(0, "protect", "refused:")
 	f.requireRegion("valley", "refused:d/b")
-
-	f.requireExit(0, "unprotect", "refused:")
-	f.requireExit(0, "protect", "refused:", "--region", "north")
-	f.requireRegion("north", "refused:d/a", "refused:d/b", "refused:neighbour")
 }
 
 func testSharedBlobs(f fixture) {
@@ -173,10 +198,13 @@ func testSharedBlobs(f fixture) {
 func testPublish(f fixture) {
 	directory := f.publishFiles("saved", "a")
 	f.requireExit(0, "protect", "saved:")
-	f.requireExit(6, "publish", directory, "--name", "saved", "--region", "north")
+	f.requireExit(0, "publish", directory, "--name", "saved", "--region", "north")
+	f.requireRegion("north", "saved:a")
+	f.requireContent("saved:a")
+	f.requireExit(6, "publish", directory, "--name", "saved", "--region", "east")
 	f.publishFiles("saved", "b")
 	f.requireExit(0, "protect", "saved:")
-	f.requireRegion("valley", "saved:b")
+	f.requireRegion("north", "saved:b")
 
 	// Without copies, the owner may correct the region.
 	directory = f.publishFiles("unsaved", "a")

@@ -25,7 +25,7 @@ const (
 type StripeShape struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PayloadSize   uint64                 `protobuf:"varint,1,opt,name=payload_size,json=payloadSize,proto3" json:"payload_size,omitempty"`
-	ItemCount     uint32                 `protobuf:"varint,2,opt,name=item_count,json=itemCount,proto3" json:"item_count,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	KeyId         uint64                 `protobuf:"varint,3,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	CommittedNs   int64                  `protobuf:"varint,4,opt,name=committed_ns,json=committedNs,proto3" json:"committed_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -69,9 +69,9 @@ func (x *StripeShape) GetPayloadSize() uint64 {
 	return 0
 }
 
-func (x *StripeShape) GetItemCount() uint32 {
+func (x *StripeShape) GetFormatVersion() uint32 {
 	if x != nil {
-		return x.ItemCount
+		return x.FormatVersion
 	}
 	return 0
 }
@@ -435,6 +435,7 @@ type CompactionTarget struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	Records       []*CompactedRecord     `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	PayloadSize   uint64                 `protobuf:"varint,3,opt,name=payload_size,json=payloadSize,proto3" json:"payload_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +482,13 @@ func (x *CompactionTarget) GetRecords() []*CompactedRecord {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *CompactionTarget) GetPayloadSize() uint64 {
+	if x != nil {
+		return x.PayloadSize
+	}
+	return 0
 }
 
 // CompactionPlan replaces stripes that have one record format, region and federation key.
@@ -554,8 +562,10 @@ type PlanCompactionRequest struct {
 	Narrowing *NarrowRegionRequest `protobuf:"bytes,3,opt,name=narrowing,proto3" json:"narrowing,omitempty"`
 	// Stripes that the agent has failed to read.
 	SkippedStripeIds []uint64 `protobuf:"varint,4,rep,packed,name=skipped_stripe_ids,json=skippedStripeIds,proto3" json:"skipped_stripe_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// That of the run's first response. It leaves later stripes of protects unmerged, so that the run ends.
+	LastStripeId  uint64 `protobuf:"varint,5,opt,name=last_stripe_id,json=lastStripeId,proto3" json:"last_stripe_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanCompactionRequest) Reset() {
@@ -616,14 +626,22 @@ func (x *PlanCompactionRequest) GetSkippedStripeIds() []uint64 {
 	return nil
 }
 
+func (x *PlanCompactionRequest) GetLastStripeId() uint64 {
+	if x != nil {
+		return x.LastStripeId
+	}
+	return 0
+}
+
 type PlanCompactionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if there is no work.
 	Plan *CompactionPlan `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
-	// Without a plan: a selected stripe that cannot be replaced, because an unfinished file refers to it.
-	BusyStripeId uint64 `protobuf:"varint,2,opt,name=busy_stripe_id,json=busyStripeId,proto3" json:"busy_stripe_id,omitempty"`
+	// Without a plan: why a stripe with garbage or in a wider region cannot be replaced now.
+	Blocker string `protobuf:"bytes,2,opt,name=blocker,proto3" json:"blocker,omitempty"`
 	// The call has changed the state without a plan, so the next one may find more work.
-	HasMore       bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	HasMore       bool   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	LastStripeId  uint64 `protobuf:"varint,4,opt,name=last_stripe_id,json=lastStripeId,proto3" json:"last_stripe_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,11 +683,11 @@ func (x *PlanCompactionResponse) GetPlan() *CompactionPlan {
 	return nil
 }
 
-func (x *PlanCompactionResponse) GetBusyStripeId() uint64 {
+func (x *PlanCompactionResponse) GetBlocker() string {
 	if x != nil {
-		return x.BusyStripeId
+		return x.Blocker
 	}
-	return 0
+	return ""
 }
 
 func (x *PlanCompactionResponse) GetHasMore() bool {
@@ -677,6 +695,13 @@ func (x *PlanCompactionResponse) GetHasMore() bool {
 		return x.HasMore
 	}
 	return false
+}
+
+func (x *PlanCompactionResponse) GetLastStripeId() uint64 {
+	if x != nil {
+		return x.LastStripeId
+	}
+	return 0
 }
 
 type SwitchStripesRequest struct {
@@ -781,8 +806,10 @@ type FinishCompactionResponse struct {
 	// Stripes await backups, and these sites have none that is recent enough.
 	SitesWithoutBackup []string `protobuf:"bytes,1,rep,name=sites_without_backup,json=sitesWithoutBackup,proto3" json:"sites_without_backup,omitempty"`
 	UnconfirmedSites   []string `protobuf:"bytes,2,rep,name=unconfirmed_sites,json=unconfirmedSites,proto3" json:"unconfirmed_sites,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// It falls while the stores make progress.
+	UnconfirmedGroupCount uint64 `protobuf:"varint,3,opt,name=unconfirmed_group_count,json=unconfirmedGroupCount,proto3" json:"unconfirmed_group_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *FinishCompactionResponse) Reset() {
@@ -827,6 +854,13 @@ func (x *FinishCompactionResponse) GetUnconfirmedSites() []string {
 		return x.UnconfirmedSites
 	}
 	return nil
+}
+
+func (x *FinishCompactionResponse) GetUnconfirmedGroupCount() uint64 {
+	if x != nil {
+		return x.UnconfirmedGroupCount
+	}
+	return 0
 }
 
 // BackupPosition is a durability log index that a backup includes.
@@ -918,7 +952,7 @@ func (x *CompactRequest) GetCollectionId() uint64 {
 	return 0
 }
 
-// CompactProgress has cumulative counts.
+// CompactProgress has the counts and the position of one switch, or neither.
 type CompactProgress struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	ReplacedStripeCount uint64                 `protobuf:"varint,1,opt,name=replaced_stripe_count,json=replacedStripeCount,proto3" json:"replaced_stripe_count,omitempty"`
@@ -927,8 +961,7 @@ type CompactProgress struct {
 	ReplacedBytes uint64 `protobuf:"varint,3,opt,name=replaced_bytes,json=replacedBytes,proto3" json:"replaced_bytes,omitempty"`
 	WrittenBytes  uint64 `protobuf:"varint,4,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
 	// Grows with all work.
-	WorkCount uint64 `protobuf:"varint,5,opt,name=work_count,json=workCount,proto3" json:"work_count,omitempty"`
-	// Of the last switch.
+	WorkCount     uint64    `protobuf:"varint,5,opt,name=work_count,json=workCount,proto3" json:"work_count,omitempty"`
 	Position      *Position `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1090,11 +1123,10 @@ var File_fedstore_v1_compaction_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_compaction_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/compaction.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x18fedstore/v1/region.proto\"\x89\x01\n" +
+	"\x1cfedstore/v1/compaction.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x18fedstore/v1/region.proto\"\x91\x01\n" +
 	"\vStripeShape\x12!\n" +
-	"\fpayload_size\x18\x01 \x01(\x04R\vpayloadSize\x12\x1d\n" +
-	"\n" +
-	"item_count\x18\x02 \x01(\rR\titemCount\x12\x15\n" +
+	"\fpayload_size\x18\x01 \x01(\x04R\vpayloadSize\x12%\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x12\x15\n" +
 	"\x06key_id\x18\x03 \x01(\x04R\x05keyId\x12!\n" +
 	"\fcommitted_ns\x18\x04 \x01(\x03R\vcommittedNs\"E\n" +
 	"\vGarbageMark\x12\x19\n" +
@@ -1121,32 +1153,36 @@ const file_fedstore_v1_compaction_proto_rawDesc = "" +
 	"\x0fCompactedRecord\x12)\n" +
 	"\x04item\x18\x01 \x01(\v2\x15.fedstore.v1.PackItemR\x04item\x12(\n" +
 	"\x10source_stripe_id\x18\x02 \x01(\x04R\x0esourceStripeId\x12;\n" +
-	"\rsource_ranges\x18\x03 \x03(\v2\x16.fedstore.v1.ByteRangeR\fsourceRanges\"b\n" +
+	"\rsource_ranges\x18\x03 \x03(\v2\x16.fedstore.v1.ByteRangeR\fsourceRanges\"\x85\x01\n" +
 	"\x10CompactionTarget\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x126\n" +
-	"\arecords\x18\x02 \x03(\v2\x1c.fedstore.v1.CompactedRecordR\arecords\"\x9f\x01\n" +
+	"\arecords\x18\x02 \x03(\v2\x1c.fedstore.v1.CompactedRecordR\arecords\x12!\n" +
+	"\fpayload_size\x18\x03 \x01(\x04R\vpayloadSize\"\x9f\x01\n" +
 	"\x0eCompactionPlan\x12-\n" +
 	"\asources\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\asources\x127\n" +
 	"\atargets\x18\x02 \x03(\v2\x1d.fedstore.v1.CompactionTargetR\atargets\x12%\n" +
-	"\x0eregion_version\x18\x03 \x01(\x04R\rregionVersion\"\xcd\x01\n" +
+	"\x0eregion_version\x18\x03 \x01(\x04R\rregionVersion\"\xf3\x01\n" +
 	"\x15PlanCompactionRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12!\n" +
 	"\fis_requested\x18\x02 \x01(\bR\visRequested\x12>\n" +
 	"\tnarrowing\x18\x03 \x01(\v2 .fedstore.v1.NarrowRegionRequestR\tnarrowing\x12,\n" +
-	"\x12skipped_stripe_ids\x18\x04 \x03(\x04R\x10skippedStripeIds\"\x8a\x01\n" +
+	"\x12skipped_stripe_ids\x18\x04 \x03(\x04R\x10skippedStripeIds\x12$\n" +
+	"\x0elast_stripe_id\x18\x05 \x01(\x04R\flastStripeId\"\xa4\x01\n" +
 	"\x16PlanCompactionResponse\x12/\n" +
-	"\x04plan\x18\x01 \x01(\v2\x1b.fedstore.v1.CompactionPlanR\x04plan\x12$\n" +
-	"\x0ebusy_stripe_id\x18\x02 \x01(\x04R\fbusyStripeId\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"r\n" +
+	"\x04plan\x18\x01 \x01(\v2\x1b.fedstore.v1.CompactionPlanR\x04plan\x12\x18\n" +
+	"\ablocker\x18\x02 \x01(\tR\ablocker\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12$\n" +
+	"\x0elast_stripe_id\x18\x04 \x01(\x04R\flastStripeId\"r\n" +
 	"\x14SwitchStripesRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12;\n" +
 	"\acommand\x18\x02 \x01(\v2!.fedstore.v1.SwitchStripesCommandR\acommand\">\n" +
 	"\x17FinishCompactionRequest\x12#\n" +
-	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\"y\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\"\xb1\x01\n" +
 	"\x18FinishCompactionResponse\x120\n" +
 	"\x14sites_without_backup\x18\x01 \x03(\tR\x12sitesWithoutBackup\x12+\n" +
-	"\x11unconfirmed_sites\x18\x02 \x03(\tR\x10unconfirmedSites\"-\n" +
+	"\x11unconfirmed_sites\x18\x02 \x03(\tR\x10unconfirmedSites\x126\n" +
+	"\x17unconfirmed_group_count\x18\x03 \x01(\x04R\x15unconfirmedGroupCount\"-\n" +
 	"\x0eBackupPosition\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\"5\n" +
 	"\x0eCompactRequest\x12#\n" +

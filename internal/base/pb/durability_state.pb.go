@@ -2241,6 +2241,9 @@ type DurabilityCommand struct {
 	//	*DurabilityCommand_SummarizeStripes
 	//	*DurabilityCommand_ChangeHolds
 	//	*DurabilityCommand_LinkCopies
+	//	*DurabilityCommand_SwitchStripes
+	//	*DurabilityCommand_ClearGarbageMarks
+	//	*DurabilityCommand_DeleteReplacedStripes
 	Command       isDurabilityCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2493,6 +2496,33 @@ func (x *DurabilityCommand) GetLinkCopies() *LinkCopiesCommand {
 	return nil
 }
 
+func (x *DurabilityCommand) GetSwitchStripes() *SwitchStripesCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_SwitchStripes); ok {
+			return x.SwitchStripes
+		}
+	}
+	return nil
+}
+
+func (x *DurabilityCommand) GetClearGarbageMarks() *ClearGarbageMarksCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_ClearGarbageMarks); ok {
+			return x.ClearGarbageMarks
+		}
+	}
+	return nil
+}
+
+func (x *DurabilityCommand) GetDeleteReplacedStripes() *DeleteReplacedStripesCommand {
+	if x != nil {
+		if x, ok := x.Command.(*DurabilityCommand_DeleteReplacedStripes); ok {
+			return x.DeleteReplacedStripes
+		}
+	}
+	return nil
+}
+
 type isDurabilityCommand_Command interface {
 	isDurabilityCommand_Command()
 }
@@ -2581,6 +2611,18 @@ type DurabilityCommand_LinkCopies struct {
 	LinkCopies *LinkCopiesCommand `protobuf:"bytes,131,opt,name=link_copies,json=linkCopies,proto3,oneof"`
 }
 
+type DurabilityCommand_SwitchStripes struct {
+	SwitchStripes *SwitchStripesCommand `protobuf:"bytes,160,opt,name=switch_stripes,json=switchStripes,proto3,oneof"`
+}
+
+type DurabilityCommand_ClearGarbageMarks struct {
+	ClearGarbageMarks *ClearGarbageMarksCommand `protobuf:"bytes,161,opt,name=clear_garbage_marks,json=clearGarbageMarks,proto3,oneof"`
+}
+
+type DurabilityCommand_DeleteReplacedStripes struct {
+	DeleteReplacedStripes *DeleteReplacedStripesCommand `protobuf:"bytes,162,opt,name=delete_replaced_stripes,json=deleteReplacedStripes,proto3,oneof"`
+}
+
 func (*DurabilityCommand_SyncSites) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_UpdateStore) isDurabilityCommand_Command() {}
@@ -2622,6 +2664,12 @@ func (*DurabilityCommand_SummarizeStripes) isDurabilityCommand_Command() {}
 func (*DurabilityCommand_ChangeHolds) isDurabilityCommand_Command() {}
 
 func (*DurabilityCommand_LinkCopies) isDurabilityCommand_Command() {}
+
+func (*DurabilityCommand_SwitchStripes) isDurabilityCommand_Command() {}
+
+func (*DurabilityCommand_ClearGarbageMarks) isDurabilityCommand_Command() {}
+
+func (*DurabilityCommand_DeleteReplacedStripes) isDurabilityCommand_Command() {}
 
 // DurabilityResult is the result of a DurabilityCommand.
 type DurabilityResult struct {
@@ -2751,7 +2799,7 @@ var File_fedstore_v1_durability_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\n" +
-	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\xe5\x04\n" +
+	"\"fedstore/v1/durability_state.proto\x12\vfedstore.v1\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1cfedstore/v1/durability.proto\x1a\x17fedstore/v1/holds.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/region.proto\x1a\x18fedstore/v1/repair.proto\x1a\x1afedstore/v1/snapshot.proto\"\xe5\x04\n" +
 	"\x10DurabilityHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x19\n" +
@@ -2933,7 +2981,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\vpins_copies\x182 \x01(\bB\x04\x88\xb5\x18\x02R\n" +
 	"pinsCopies\x12C\n" +
 	"\rbegun_release\x183 \x01(\v2\x18.fedstore.v1.PathReleaseB\x04\x88\xb5\x18\x02R\fbegunRelease\x12)\n" +
-	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\"\xa4\r\n" +
+	"\rrelease_index\x184 \x01(\x04B\x04\x88\xb5\x18\x02R\freleaseIndex\"\xc3\x0f\n" +
 	"\x11DurabilityCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2965,7 +3013,10 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x11summarize_stripes\x18e \x01(\v2$.fedstore.v1.SummarizeStripesCommandB\x04\x88\xb5\x18\x02H\x00R\x10summarizeStripes\x12C\n" +
 	"\fchange_holds\x18Z \x01(\v2\x18.fedstore.v1.HoldCommandB\x04\x88\xb5\x18\x02H\x00R\vchangeHolds\x12H\n" +
 	"\vlink_copies\x18\x83\x01 \x01(\v2\x1e.fedstore.v1.LinkCopiesCommandB\x04\x88\xb5\x18\x02H\x00R\n" +
-	"linkCopiesB\t\n" +
+	"linkCopies\x12Q\n" +
+	"\x0eswitch_stripes\x18\xa0\x01 \x01(\v2!.fedstore.v1.SwitchStripesCommandB\x04\x88\xb5\x18\x02H\x00R\rswitchStripes\x12^\n" +
+	"\x13clear_garbage_marks\x18\xa1\x01 \x01(\v2%.fedstore.v1.ClearGarbageMarksCommandB\x04\x88\xb5\x18\x02H\x00R\x11clearGarbageMarks\x12j\n" +
+	"\x17delete_replaced_stripes\x18\xa2\x01 \x01(\v2).fedstore.v1.DeleteReplacedStripesCommandB\x04\x88\xb5\x18\x02H\x00R\x15deleteReplacedStripesB\t\n" +
 	"\acommand\"\xba\x05\n" +
 	"\x10DurabilityResult\x12-\n" +
 	"\astripes\x18\x01 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12.\n" +
@@ -3011,61 +3062,64 @@ func file_fedstore_v1_durability_state_proto_rawDescGZIP() []byte {
 var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_fedstore_v1_durability_state_proto_goTypes = []any{
-	(DiskAction)(0),                 // 0: fedstore.v1.DiskAction
-	(CopyAction)(0),                 // 1: fedstore.v1.CopyAction
-	(*DurabilityHeader)(nil),        // 2: fedstore.v1.DurabilityHeader
-	(*KeyUsage)(nil),                // 3: fedstore.v1.KeyUsage
-	(*StorageDisk)(nil),             // 4: fedstore.v1.StorageDisk
-	(*StorageStore)(nil),            // 5: fedstore.v1.StorageStore
-	(*RepairLoad)(nil),              // 6: fedstore.v1.RepairLoad
-	(*StorageSite)(nil),             // 7: fedstore.v1.StorageSite
-	(*StoredStripe)(nil),            // 8: fedstore.v1.StoredStripe
-	(*ProtectSession)(nil),          // 9: fedstore.v1.ProtectSession
-	(*SyncSitesCommand)(nil),        // 10: fedstore.v1.SyncSitesCommand
-	(*UpdateStoreCommand)(nil),      // 11: fedstore.v1.UpdateStoreCommand
-	(*ConfirmDeletionsCommand)(nil), // 12: fedstore.v1.ConfirmDeletionsCommand
-	(*ReserveStripesCommand)(nil),   // 13: fedstore.v1.ReserveStripesCommand
-	(*GroupAlternatives)(nil),       // 14: fedstore.v1.GroupAlternatives
-	(*ReassignGroupsCommand)(nil),   // 15: fedstore.v1.ReassignGroupsCommand
-	(*CommitStripeCommand)(nil),     // 16: fedstore.v1.CommitStripeCommand
-	(*AbortStripeCommand)(nil),      // 17: fedstore.v1.AbortStripeCommand
-	(*RenewSessionCommand)(nil),     // 18: fedstore.v1.RenewSessionCommand
-	(*EndSessionCommand)(nil),       // 19: fedstore.v1.EndSessionCommand
-	(*RepairProposal)(nil),          // 20: fedstore.v1.RepairProposal
-	(*ReserveRepairsCommand)(nil),   // 21: fedstore.v1.ReserveRepairsCommand
-	(*RepairResult)(nil),            // 22: fedstore.v1.RepairResult
-	(*FinishRepairsCommand)(nil),    // 23: fedstore.v1.FinishRepairsCommand
-	(*ReportDamageCommand)(nil),     // 24: fedstore.v1.ReportDamageCommand
-	(*AdoptGroupCommand)(nil),       // 25: fedstore.v1.AdoptGroupCommand
-	(*ApprovalRule)(nil),            // 26: fedstore.v1.ApprovalRule
-	(*ApproveReleaseCommand)(nil),   // 27: fedstore.v1.ApproveReleaseCommand
-	(*ChangeDiskCommand)(nil),       // 28: fedstore.v1.ChangeDiskCommand
-	(*UpdateCopiesCommand)(nil),     // 29: fedstore.v1.UpdateCopiesCommand
-	(*DurabilityCommand)(nil),       // 30: fedstore.v1.DurabilityCommand
-	(*DurabilityResult)(nil),        // 31: fedstore.v1.DurabilityResult
-	nil,                             // 32: fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	nil,                             // 33: fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	(*MetadataRestore)(nil),         // 34: fedstore.v1.MetadataRestore
-	(*Outage)(nil),                  // 35: fedstore.v1.Outage
-	(SiteState)(0),                  // 36: fedstore.v1.SiteState
-	(*Stripe)(nil),                  // 37: fedstore.v1.Stripe
-	(SessionPurpose)(0),             // 38: fedstore.v1.SessionPurpose
-	(*FragmentDeletion)(nil),        // 39: fedstore.v1.FragmentDeletion
-	(*PathRange)(nil),               // 40: fedstore.v1.PathRange
-	(*Group)(nil),                   // 41: fedstore.v1.Group
-	(*GroupPlacement)(nil),          // 42: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),    // 43: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),            // 44: fedstore.v1.DamagedGroup
-	(*AdoptGroupRequest)(nil),       // 45: fedstore.v1.AdoptGroupRequest
-	(*FileVersion)(nil),             // 46: fedstore.v1.FileVersion
-	(*PathRelease)(nil),             // 47: fedstore.v1.PathRelease
-	(*SnapshotCommand)(nil),         // 48: fedstore.v1.SnapshotCommand
-	(*NarrowRegionCommand)(nil),     // 49: fedstore.v1.NarrowRegionCommand
-	(*SummarizeStripesCommand)(nil), // 50: fedstore.v1.SummarizeStripesCommand
-	(*HoldCommand)(nil),             // 51: fedstore.v1.HoldCommand
-	(*LinkCopiesCommand)(nil),       // 52: fedstore.v1.LinkCopiesCommand
-	(*SnapshotResult)(nil),          // 53: fedstore.v1.SnapshotResult
-	(*HoldSet)(nil),                 // 54: fedstore.v1.HoldSet
+	(DiskAction)(0),                      // 0: fedstore.v1.DiskAction
+	(CopyAction)(0),                      // 1: fedstore.v1.CopyAction
+	(*DurabilityHeader)(nil),             // 2: fedstore.v1.DurabilityHeader
+	(*KeyUsage)(nil),                     // 3: fedstore.v1.KeyUsage
+	(*StorageDisk)(nil),                  // 4: fedstore.v1.StorageDisk
+	(*StorageStore)(nil),                 // 5: fedstore.v1.StorageStore
+	(*RepairLoad)(nil),                   // 6: fedstore.v1.RepairLoad
+	(*StorageSite)(nil),                  // 7: fedstore.v1.StorageSite
+	(*StoredStripe)(nil),                 // 8: fedstore.v1.StoredStripe
+	(*ProtectSession)(nil),               // 9: fedstore.v1.ProtectSession
+	(*SyncSitesCommand)(nil),             // 10: fedstore.v1.SyncSitesCommand
+	(*UpdateStoreCommand)(nil),           // 11: fedstore.v1.UpdateStoreCommand
+	(*ConfirmDeletionsCommand)(nil),      // 12: fedstore.v1.ConfirmDeletionsCommand
+	(*ReserveStripesCommand)(nil),        // 13: fedstore.v1.ReserveStripesCommand
+	(*GroupAlternatives)(nil),            // 14: fedstore.v1.GroupAlternatives
+	(*ReassignGroupsCommand)(nil),        // 15: fedstore.v1.ReassignGroupsCommand
+	(*CommitStripeCommand)(nil),          // 16: fedstore.v1.CommitStripeCommand
+	(*AbortStripeCommand)(nil),           // 17: fedstore.v1.AbortStripeCommand
+	(*RenewSessionCommand)(nil),          // 18: fedstore.v1.RenewSessionCommand
+	(*EndSessionCommand)(nil),            // 19: fedstore.v1.EndSessionCommand
+	(*RepairProposal)(nil),               // 20: fedstore.v1.RepairProposal
+	(*ReserveRepairsCommand)(nil),        // 21: fedstore.v1.ReserveRepairsCommand
+	(*RepairResult)(nil),                 // 22: fedstore.v1.RepairResult
+	(*FinishRepairsCommand)(nil),         // 23: fedstore.v1.FinishRepairsCommand
+	(*ReportDamageCommand)(nil),          // 24: fedstore.v1.ReportDamageCommand
+	(*AdoptGroupCommand)(nil),            // 25: fedstore.v1.AdoptGroupCommand
+	(*ApprovalRule)(nil),                 // 26: fedstore.v1.ApprovalRule
+	(*ApproveReleaseCommand)(nil),        // 27: fedstore.v1.ApproveReleaseCommand
+	(*ChangeDiskCommand)(nil),            // 28: fedstore.v1.ChangeDiskCommand
+	(*UpdateCopiesCommand)(nil),          // 29: fedstore.v1.UpdateCopiesCommand
+	(*DurabilityCommand)(nil),            // 30: fedstore.v1.DurabilityCommand
+	(*DurabilityResult)(nil),             // 31: fedstore.v1.DurabilityResult
+	nil,                                  // 32: fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	nil,                                  // 33: fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	(*MetadataRestore)(nil),              // 34: fedstore.v1.MetadataRestore
+	(*Outage)(nil),                       // 35: fedstore.v1.Outage
+	(SiteState)(0),                       // 36: fedstore.v1.SiteState
+	(*Stripe)(nil),                       // 37: fedstore.v1.Stripe
+	(SessionPurpose)(0),                  // 38: fedstore.v1.SessionPurpose
+	(*FragmentDeletion)(nil),             // 39: fedstore.v1.FragmentDeletion
+	(*PathRange)(nil),                    // 40: fedstore.v1.PathRange
+	(*Group)(nil),                        // 41: fedstore.v1.Group
+	(*GroupPlacement)(nil),               // 42: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),         // 43: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),                 // 44: fedstore.v1.DamagedGroup
+	(*AdoptGroupRequest)(nil),            // 45: fedstore.v1.AdoptGroupRequest
+	(*FileVersion)(nil),                  // 46: fedstore.v1.FileVersion
+	(*PathRelease)(nil),                  // 47: fedstore.v1.PathRelease
+	(*SnapshotCommand)(nil),              // 48: fedstore.v1.SnapshotCommand
+	(*NarrowRegionCommand)(nil),          // 49: fedstore.v1.NarrowRegionCommand
+	(*SummarizeStripesCommand)(nil),      // 50: fedstore.v1.SummarizeStripesCommand
+	(*HoldCommand)(nil),                  // 51: fedstore.v1.HoldCommand
+	(*LinkCopiesCommand)(nil),            // 52: fedstore.v1.LinkCopiesCommand
+	(*SwitchStripesCommand)(nil),         // 53: fedstore.v1.SwitchStripesCommand
+	(*ClearGarbageMarksCommand)(nil),     // 54: fedstore.v1.ClearGarbageMarksCommand
+	(*DeleteReplacedStripesCommand)(nil), // 55: fedstore.v1.DeleteReplacedStripesCommand
+	(*SnapshotResult)(nil),               // 56: fedstore.v1.SnapshotResult
+	(*HoldSet)(nil),                      // 57: fedstore.v1.HoldSet
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	34, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
@@ -3120,16 +3174,19 @@ var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
 	50, // 49: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
 	51, // 50: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
 	52, // 51: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
-	37, // 52: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	32, // 53: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	53, // 54: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
-	33, // 55: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	54, // 56: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	53, // 52: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
+	54, // 53: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
+	55, // 54: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
+	37, // 55: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	32, // 56: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	56, // 57: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
+	33, // 58: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	57, // 59: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -3139,6 +3196,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 	}
 	file_fedstore_v1_blob_proto_init()
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_compaction_proto_init()
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_durability_proto_init()
 	file_fedstore_v1_holds_proto_init()
@@ -3170,6 +3228,9 @@ func file_fedstore_v1_durability_state_proto_init() {
 		(*DurabilityCommand_SummarizeStripes)(nil),
 		(*DurabilityCommand_ChangeHolds)(nil),
 		(*DurabilityCommand_LinkCopies)(nil),
+		(*DurabilityCommand_SwitchStripes)(nil),
+		(*DurabilityCommand_ClearGarbageMarks)(nil),
+		(*DurabilityCommand_DeleteReplacedStripes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

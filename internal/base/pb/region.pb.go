@@ -515,8 +515,10 @@ type NarrowRegionResponse struct {
 	UnconfirmedSites []string `protobuf:"bytes,1,rep,name=unconfirmed_sites,json=unconfirmedSites,proto3" json:"unconfirmed_sites,omitempty"`
 	// Wider stripes hold the data, so the rule is not confirmed until a compaction has moved it.
 	NeedsCompaction bool `protobuf:"varint,160,opt,name=needs_compaction,json=needsCompaction,proto3" json:"needs_compaction,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A compaction has replaced such stripes, which stay until FinishCompaction has had backups taken.
+	NeedsBackups  bool `protobuf:"varint,161,opt,name=needs_backups,json=needsBackups,proto3" json:"needs_backups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NarrowRegionResponse) Reset() {
@@ -559,6 +561,13 @@ func (x *NarrowRegionResponse) GetUnconfirmedSites() []string {
 func (x *NarrowRegionResponse) GetNeedsCompaction() bool {
 	if x != nil {
 		return x.NeedsCompaction
+	}
+	return false
+}
+
+func (x *NarrowRegionResponse) GetNeedsBackups() bool {
+	if x != nil {
+		return x.NeedsBackups
 	}
 	return false
 }
@@ -807,10 +816,11 @@ const file_fedstore_v1_region_proto_rawDesc = "" +
 	"\rcollection_id\x18\x02 \x01(\x04R\fcollectionId\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\fR\x05paths\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12$\n" +
-	"\x0eis_for_publish\x18\x05 \x01(\bR\fisForPublish\"o\n" +
+	"\x0eis_for_publish\x18\x05 \x01(\bR\fisForPublish\"\x95\x01\n" +
 	"\x14NarrowRegionResponse\x12+\n" +
 	"\x11unconfirmed_sites\x18\x01 \x03(\tR\x10unconfirmedSites\x12*\n" +
-	"\x10needs_compaction\x18\xa0\x01 \x01(\bR\x0fneedsCompaction\"\xe7\x01\n" +
+	"\x10needs_compaction\x18\xa0\x01 \x01(\bR\x0fneedsCompaction\x12$\n" +
+	"\rneeds_backups\x18\xa1\x01 \x01(\bR\fneedsBackups\"\xe7\x01\n" +
 	"\x15ResolveRegionsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12=\n" +
 	"\x05files\x18\x02 \x03(\v2'.fedstore.v1.ResolveRegionsRequest.FileR\x05files\x12\x16\n" +

@@ -93,6 +93,7 @@ type statusJSON struct {
 	Mismatches          []mismatchJSON       `json:"mismatches"`
 	Warnings            []warningJSON        `json:"warnings"`
 	PendingDeletions    pendingDeletionsJSON `json:"pending_deletions"`
+	Compaction          compactionJSON       `json:"compaction"`
 	// Restore is null if the metadata has never been restored.
 	Restore *restoreJSON `json:"restore"`
 }
@@ -158,7 +159,7 @@ func toStatusJSON(status *pb.FederationStatus) statusJSON {
 		DurableWritesReady: status.DurableWriteRefusal == "", DurableWriteRefusal: status.DurableWriteRefusal,
 		FederationVersion: version.Decode(status.FederationVersion), UpgradeBlockers: append([]string{}, status.UpgradeBlockers...),
 		Mismatches: []mismatchJSON{}, Warnings: []warningJSON{}, PendingDeletions: toPendingDeletionsJSON(status.PendingDeletions),
-		Restore: toRestoreJSON(status),
+		Restore: toRestoreJSON(status), Compaction: toCompactionJSON(status.Compaction),
 	}
 	for _, warning := range status.Warnings {
 		result.Warnings = append(result.Warnings, warningJSON{warning.Kind, warning.Node, warning.IsCritical, warning.Message})
@@ -214,6 +215,7 @@ func formatStatus(status *pb.FederationStatus) string {
 	text.WriteString(formatMaintenance(status.Sites))
 	text.WriteString(formatPreserved(status))
 	text.WriteString(formatPendingDeletions(status.PendingDeletions))
+	text.WriteString(formatCompaction(status.Compaction))
 	if status.KeyEpoch == 0 {
 		text.WriteString("Federation key: not generated\n")
 	} else {

@@ -101,6 +101,7 @@ func (a *agent) runUntilStopped(ctx context.Context) error {
 	if _, err := a.getEpoch(ctx); err != nil && ctx.Err() == nil {
 		a.runtime.Logger.Error("cannot publish; the next request tries again", "error", err)
 	}
+	a.background.Go(func() { a.runCompactions(a.lifetime) })
 	a.watchRestores(ctx, directoryVersion)
 	a.mutex.Lock()
 	a.stop()

@@ -57,12 +57,13 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	if err != nil {
 		return err
 	}
-	checkRegionAgain, err := a.narrowCollection(ctx, request, root)
-	if err != nil {
-		return err
-	}
 	reporter := &publishReporter{stream: stream, updater: updater}
 	stopReports := timing.RepeatInBackground(progressInterval, reporter.sendProgress)
+	checkRegionAgain, err := a.narrowCollection(ctx, request, root)
+	if err != nil {
+		stopReports()
+		return err
+	}
 	if monitor := a.getMonitor(request.Name); monitor != nil {
 		monitor.interruptRound()
 	}

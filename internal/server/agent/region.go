@@ -220,16 +220,45 @@ func (p *regionPolicy) runStep(ctx context.Context, step pb.NarrowingStep) error
 	return nil
 }
 
+// waitForStep runs the compactions that request needs and, for a confirmation, has their sources deleted.
 func (p *regionPolicy) waitForStep(ctx context.Context, request *pb.NarrowRegionRequest) error {
-	start := time.Now()
+	// A step aborts the wider stripes of a running compaction.
+	if request.Region != "" && request.Step != pb.NarrowingStep_NARROWING_STEP_CANCEL {
+		release, err := p.agent.getUpdater(p.collection.Name).compactionLock.acquireForCommand(ctx)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	deletions := p.agent.newDeletionWaiter(p.collection)
 	for range timing.Repeat(ctx, deletionPollInterval, timing.FixedDelay, timing.Immediately) {
 		response, err := protect.CallCore(ctx, p.core.NarrowRegion, request)
-		if err != nil || len(response.UnconfirmedSites) == 0 {
+		switch {
+		case err != nil:
 			return errcode.FromRPC(err)
+		case response.NeedsCompaction:
+			job := p.agent.newCompaction(p.collection, &pb.PlanCompactionRequest{Narrowing: request})
+			job.ReportSwitch = func(*pb.CompactProgress) { deletions.lastProgress = time.Now() }
+			err = protect.Compact(ctx, job)
+			// The uploads that follow may replace what cannot be moved.
+			if request.Step == pb.NarrowingStep_NARROWING_STEP_BEGIN && errcode.Get(err) != errcode.Placement {
+				return context.Cause(ctx)
+			}
+			if err == nil && deletions.hasStalled() {
+				err = errcode.New(errcode.Unavailable, "a running protect has a stripe outside region %q",
+					request.Region)
+			}
+		case response.NeedsBackups || len(response.UnconfirmedSites) > 0:
+			_, err = deletions.pollDeletions(ctx)
+			if err == nil && deletions.hasStalled() && !response.NeedsBackups {
+				err = errcode.New(errcode.Unavailable, "sites %q have not confirmed the deletion of stripes that were "+
+					"not restricted to region %q", response.UnconfirmedSites, request.Region)
+			}
+		default:
+			return nil
 		}
-		if time.Since(start) > deletionTimeout {
-			return errcode.New(errcode.Unavailable, "sites %q have not confirmed the deletion of stripes that were not "+
-				"restricted to region %q", response.UnconfirmedSites, request.Region)
+		if err != nil {
+			return err
 		}
 	}
 	return context.Cause(ctx)

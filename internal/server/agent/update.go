@@ -38,7 +38,8 @@ type updater struct {
 	lock      chan struct{}
 	workCount atomic.Uint64
 	// stageLock is held while a protect opens its first stage, and from its second stage to its end.
-	stageLock *semaphore.Weighted
+	stageLock      *semaphore.Weighted
+	compactionLock compactionLock
 	// fileCalls holds the collection's running reads, by scans and by readers.
 	fileCalls watchdog.FileCalls
 	// registrationError is set from a refused registration after a restore until the next that succeeds.
@@ -73,6 +74,7 @@ func (a *agent) getUpdater(name string) *updater {
 func (a *agent) getUpdaterLocked(name string) *updater {
 	if a.updaters[name] == nil {
 		a.updaters[name] = &updater{agent: a, name: name, lock: make(chan struct{}, 1), stageLock: semaphore.NewWeighted(1)}
+		a.updaters[name].compactionLock.token = semaphore.NewWeighted(1)
 	}
 	return a.updaters[name]
 }

@@ -77,7 +77,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	keyMonitor := keyservice.NewMonitor(runtime, replica)
 	runCatalog, auditLog := catalog.New(runtime, replica, keyMonitor)
 	newDurabilityService := func(*node.Runtime, *consensus.Node) (node.Service, error) {
-		return durabilityservice.New(runtime, replica, keyMonitor, auditLog, addReleases)
+		return durabilityservice.New(runtime, replica, keyMonitor, auditLog, addReleases, backups.RequestPosition)
 	}
 	services := []node.Service{
 		replica.Run, runFederation, runCatalog, backups.Run, keyservice.New(runtime, replica, keyMonitor),

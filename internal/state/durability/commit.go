@@ -56,6 +56,10 @@ func (t *transaction) commitStripe(caller sessionCaller, command *pb.CommitStrip
 	if len(t.result.StaleGroupIndexes) > 0 {
 		return nil
 	}
+	if stripe.IsCompacted {
+		return errors.Join(t.saveManifest(session, stripe, command), t.saveStripe(stripe),
+			t.saveSession(caller, session))
+	}
 	writer, err := t.newCopyWriter(caller.sessionID, session, stripe.CollectionId)
 	if err != nil {
 		return err
@@ -66,16 +70,7 @@ func (t *transaction) commitStripe(caller sessionCaller, command *pb.CommitStrip
 		return err
 	}
 
-	stripe.State, stripe.PackCapsule = pb.StripeState_STRIPE_STATE_COMMITTED, command.PackCapsule
-	t.header.ReservedStripeCount--
-	t.header.CommittedStripeCount++
-	if err := t.indexStripe(stripe); err != nil {
-		return err
-	}
-	if err := t.setValue(encodeKey(prefixItems, stripe.Id), command.Items); err != nil {
-		return err
-	}
-	if err := t.setValue(encodeKey(prefixHashes, stripe.Id), bytes.Join(command.FragmentHashes, nil)); err != nil {
+	if err := t.saveManifest(session, stripe, command); err != nil {
 		return err
 	}
 	if err := t.saveSummary(stripe, getItemRange(items)); err != nil {
@@ -84,8 +79,24 @@ func (t *transaction) commitStripe(caller sessionCaller, command *pb.CommitStrip
 	if err := writer.saveItems(stripe, items, plans); err != nil {
 		return err
 	}
-	session.ReservedStripeCount--
 	return t.saveSession(caller, session)
+}
+
+// saveManifest makes stripe committed. The caller then stores stripe and session.
+func (t *transaction) saveManifest(
+	session *pb.ProtectSession, stripe *pb.Stripe, command *pb.CommitStripeCommand,
+) error {
+	stripe.State, stripe.PackCapsule = pb.StripeState_STRIPE_STATE_COMMITTED, command.PackCapsule
+	session.ReservedStripeCount--
+	t.header.ReservedStripeCount--
+	t.header.CommittedStripeCount++
+	if err := t.indexStripe(stripe); err != nil {
+		return err
+	}
+	if err := t.setValue(encodeKey(prefixItems, stripe.Id), command.Items); err != nil {
+		return err
+	}
+	return t.setValue(encodeKey(prefixHashes, stripe.Id), bytes.Join(command.FragmentHashes, nil))
 }
 
 // setFragmentHashes records the writer's hashes in a reserved stripe. For a committed stripe it
@@ -172,6 +183,11 @@ func getRecordSize(stripe *pb.Stripe, item *pb.PackItem) (uint64, error) {
 	if hasRecord := item.Record != nil; hasRecord != (stripe.FormatVersion == blob.FormatVersion) {
 		return 0, errcode.New(errcode.Invalid, "item %q does not have format %d of stripe %d",
 			file.Path, stripe.FormatVersion, stripe.Id)
+	} else if hasRecord && stripe.IsCompacted {
+		return getMovedSize(item)
+	} else if item.Record.GetMoved() != nil {
+		return 0, errcode.New(errcode.Invalid, "item %q has moved, but no compaction writes stripe %d",
+			file.Path, stripe.Id)
 	} else if hasRecord {
 		return uint64(item.Record.Size), checkRecord(item)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
@@ -36,6 +37,8 @@ func (t *transaction) applyReferenceChanges(references referenceChanges) error {
 		}
 		if stripe.ReferenceCount += uint64(references[stripeID]); stripe.ReferenceCount == 0 {
 			err = t.deleteStripe(stripe)
+		} else if references[stripeID] < 0 && stripe.FormatVersion != blob.FormatVersion {
+			err = errors.Join(t.markGarbage(stripe.CollectionId, stripeID), t.saveStripe(stripe))
 		} else if references[stripeID] != 0 {
 			err = t.saveStripe(stripe)
 		}
@@ -70,7 +73,7 @@ func (w *copyWriter) saveItems(stripe *pb.Stripe, items []*pb.PackItem, plans []
 			return err
 		}
 	}
-	if err := t.saveStripe(stripe); err != nil {
+	if err := errors.Join(t.indexOriginalStripe(stripe, len(items)), t.saveStripe(stripe)); err != nil {
 		return err
 	}
 	delete(references, stripe.Id)

@@ -54,6 +54,13 @@ const (
 	prefixTrace    = 'C' // COLLECTION # HASH STRIPE → empty; COLLECTION / PATH 0 STRIPE → empty
 )
 
+// The keys of compaction.
+const (
+	prefixShape    = 'D' // COLLECTION REGION 0 CLASS STRIPE → StripeShape
+	prefixGarbage  = 'V' // COLLECTION STRIPE → GarbageMark
+	prefixReplaced = 'W' // LOG_INDEX STRIPE → ReplacedStripe
+)
+
 const hashSize = 32
 
 func encodeKey(prefix byte, numbers ...uint64) []byte {

@@ -91,6 +91,12 @@ func (t *transaction) executeCommand(command *pb.DurabilityCommand) error {
 		return t.commitStripe(caller, command.CommitStripe)
 	case *pb.DurabilityCommand_LinkCopies:
 		return t.linkCopies(caller, command.LinkCopies)
+	case *pb.DurabilityCommand_SwitchStripes:
+		return t.switchStripes(caller, command.SwitchStripes)
+	case *pb.DurabilityCommand_ClearGarbageMarks:
+		return t.clearGarbageMarks(command.ClearGarbageMarks)
+	case *pb.DurabilityCommand_DeleteReplacedStripes:
+		return t.deleteReplacedStripes(command.DeleteReplacedStripes)
 	case *pb.DurabilityCommand_AbortStripe:
 		return t.abortStripe(caller, command.AbortStripe)
 	case *pb.DurabilityCommand_RenewSession:
@@ -133,6 +139,8 @@ type transaction struct {
 	table  *SiteTable
 	// changedSites names the sites of table that flushTable must store.
 	changedSites map[string]bool
+	// markedStripeIDs have got their garbage mark from this entry.
+	markedStripeIDs map[uint64]bool
 	// keepsFragments suppresses the deletion of retired fragments.
 	keepsFragments bool
 	hasWritten     bool

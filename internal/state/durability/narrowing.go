@@ -15,11 +15,11 @@ import (
 const minSiteCount = 2 + placement.ParityGroupCount
 
 // PlanNarrowing returns the commands to apply before it is called again. Without commands, the step of
-// request is complete, except for the deletions that unconfirmedSites owe. A confirmation begins the
-// rules that are not pending.
+// request is complete, except for what waiting names; that is nil if there is nothing. A confirmation begins
+// the rules that are not pending.
 func (r *RegionRules) PlanNarrowing(
 	request *pb.NarrowRegionRequest, collectionRegion string, isExpelled func(site string) bool,
-) (commands []*pb.DurabilityCommand, unconfirmedSites []string, _ error) {
+) (commands []*pb.DurabilityCommand, waiting *pb.NarrowRegionResponse, _ error) {
 	required := request.Region
 	begin := &pb.NarrowRegionCommand{CollectionId: r.collectionID, Region: required}
 	finish := &pb.NarrowRegionCommand{CollectionId: r.collectionID, Region: required, Step: request.Step}
@@ -54,7 +54,7 @@ func (r *RegionRules) PlanNarrowing(
 	if len(finish.Paths) == 0 {
 		return nil, nil, nil
 	}
-	wider, err := r.FindWiderData(finish.Paths, required, finish.LastStripeId)
+	wider, err := r.findMovableData(finish.Paths, required, finish.LastStripeId)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -68,6 +68,9 @@ func (r *RegionRules) PlanNarrowing(
 		})
 	}
 	commands = append(commands, r.newPartSweepCommands(wider.PartHashes, required)...)
+	if len(commands) == 0 && len(wider.MovableStripeIDs) > 0 {
+		return nil, &pb.NarrowRegionResponse{NeedsCompaction: true}, nil
+	}
 	// The uploads between the two steps may replace released copies, and so delete their stripes.
 	if len(commands) > 0 || request.Step == pb.NarrowingStep_NARROWING_STEP_BEGIN {
 		return commands, nil, nil
@@ -77,9 +80,10 @@ func (r *RegionRules) PlanNarrowing(
 			return nil, nil, err
 		}
 	}
-	unconfirmedSites = slices.DeleteFunc(slices.Sorted(maps.Keys(wider.UnconfirmedSites)), isExpelled)
-	if wider.RemnantError != nil || len(unconfirmedSites) > 0 {
-		return nil, unconfirmedSites, wider.RemnantError
+	unconfirmedSites := slices.DeleteFunc(slices.Sorted(maps.Keys(wider.UnconfirmedSites)), isExpelled)
+	if wider.RemnantError != nil || wider.HasReplacedStripe || len(unconfirmedSites) > 0 {
+		waiting = &pb.NarrowRegionResponse{UnconfirmedSites: unconfirmedSites, NeedsBackups: wider.HasReplacedStripe}
+		return nil, waiting, wider.RemnantError
 	}
 	return newNarrowingCommands(finish), nil, nil
 }
@@ -112,7 +116,7 @@ func (r *RegionRules) checkRequestedRegion(request *pb.NarrowRegionRequest, coll
 
 // checkBeginning refuses a narrowing that cannot succeed, before it disturbs a running upload.
 func (r *RegionRules) checkBeginning(paths [][]byte, required string) error {
-	wider, err := r.FindWiderData(paths, required, math.MaxUint64)
+	wider, err := r.findMovableData(paths, required, math.MaxUint64)
 	if err != nil {
 		return err
 	}

@@ -35,6 +35,12 @@ func LoadRegionRules(reader kv.Reader, table *SiteTable, collectionID uint64) (*
 	return rules, err
 }
 
+// HasSeveralRegions reports whether the stripes and rules of a collection have had more than one region.
+func HasSeveralRegions(reader kv.Reader, collectionID uint64) (bool, error) {
+	rules, err := LoadRegionRules(reader, nil, collectionID)
+	return len(rules.Regions) > 1, err
+}
+
 // CheckRegionVersion fails with Conflict unless regionVersion is the present one of the collection.
 func CheckRegionVersion(reader kv.Reader, collectionID, regionVersion uint64) error {
 	rules, err := LoadRegionRules(reader, nil, collectionID)
@@ -178,7 +184,8 @@ func (r *RegionRules) isLegal(stripeRegion string, path, hash []byte) (bool, err
 
 // checkItemRegions refuses a stripe whose recorded region is not legal for one of its items.
 func (t *transaction) checkItemRegions(stripe *pb.Stripe, items []*pb.PackItem) error {
-	if t.entry.Version < version.Hashed {
+	// The region of a compaction's stripe is inside that of the stripes which it replaces.
+	if t.entry.Version < version.Hashed || stripe.IsCompacted {
 		return nil
 	}
 	rules, err := LoadRegionRules(t.tx, t.table, stripe.CollectionId)

@@ -113,7 +113,7 @@ func TestWiderStripeAtLegalSitesIsIllegal(t *testing.T) {
 	reservation.GetReserveStripes().Stripes[0].Region = wideRegion
 	require.NoError(t, f.commitFiles(f.requireApplied(reservation).Stripes[0], file))
 	_, err := f.RunNarrowing(collectionID, "a", confirmStep, "")
-	require.Equal(t, errcode.Placement, errcode.Get(err), err)
+	require.ErrorIs(t, err, durabilitytest.ErrNeedsCompaction)
 }
 
 func TestNarrowingWaitsForEachSiteThatIsNotExpelled(t *testing.T) {
@@ -158,7 +158,7 @@ func TestStripesOfVersion1KeepTheirRegions(t *testing.T) {
 	require.Empty(t, f.requireStep("narrow", confirmStep))
 	for _, path := range []string{"wide0", "wide4099"} {
 		_, err = f.RunNarrowing(collectionID, path, beginStep, "")
-		require.ErrorContains(t, err, "is already saved")
+		require.ErrorIs(t, err, durabilitytest.ErrNeedsCompaction)
 	}
 }
 

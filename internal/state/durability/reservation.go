@@ -83,6 +83,9 @@ func (t *transaction) reserveStripes(caller sessionCaller, command *pb.ReserveSt
 	if err := t.checkPurpose(command.Purpose, command.Stripes[0].CollectionId); err != nil {
 		return err
 	}
+	if err := t.checkTargetReservation(command); err != nil {
+		return err
+	}
 	stripes := make([]*pb.Stripe, len(command.Stripes))
 	for i, proposal := range command.Stripes {
 		if err := CheckRegionVersion(t.tx, proposal.CollectionId, command.RegionVersion); err != nil {
@@ -94,7 +97,7 @@ func (t *transaction) reserveStripes(caller sessionCaller, command *pb.ReserveSt
 			Id: t.header.LastStripeId, FormatVersion: proposal.FormatVersion, State: pb.StripeState_STRIPE_STATE_RESERVED,
 			CollectionId: proposal.CollectionId, Region: proposal.Region, CollectionRegion: proposal.CollectionRegion,
 			Layout: proposal.Layout, PayloadSize: proposal.PayloadSize, PublisherId: caller.publisherID, SessionId: caller.sessionID,
-			KeyId: proposal.KeyId,
+			KeyId: proposal.KeyId, IsCompacted: command.Purpose == pb.SessionPurpose_SESSION_PURPOSE_COMPACTION,
 		}
 		if err := addKeyUsage(t.header, stripes[i], 1); err != nil {
 			return err
@@ -225,12 +228,13 @@ func (t *transaction) abortStripe(caller sessionCaller, command *pb.AbortStripeC
 	if err != nil {
 		return err
 	}
-	if stripe.State != pb.StripeState_STRIPE_STATE_RESERVED {
+	if stripe.State == pb.StripeState_STRIPE_STATE_RESERVED {
+		session.ReservedStripeCount--
+	} else if !isAwaitingSwitch(stripe) {
 		return errcode.New(errcode.Conflict, "stripe %d is already committed", stripe.Id)
 	}
 	if err := t.deleteStripe(stripe); err != nil {
 		return err
 	}
-	session.ReservedStripeCount--
 	return t.saveSession(caller, session)
 }

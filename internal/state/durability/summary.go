@@ -47,7 +47,9 @@ func (t *transaction) saveSummary(stripe *pb.Stripe, paths *pb.PathRange) error 
 	if err != nil {
 		return err
 	}
-	summary := &pb.StripeSummary{Paths: paths, CollectionRegion: stripe.CollectionRegion}
+	summary := &pb.StripeSummary{
+		Paths: paths, CollectionRegion: stripe.CollectionRegion, IsCompacted: stripe.IsCompacted,
+	}
 	return t.setMessage(encodeSummaryKey(stripe), summary)
 }
 
@@ -62,6 +64,9 @@ func (t *transaction) addMissingSummary(stripe *pb.Stripe) (itemCount int, _ err
 		region.ExtendRange(paths, item.File.Path)
 		return nil
 	})
+	if err == nil && itemCount > 0 {
+		err = t.indexOriginalStripe(stripe, itemCount)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -117,6 +122,9 @@ func (t *transaction) saveDeletedStripe(stripe *pb.Stripe) error {
 	if _, err := t.addMissingSummary(stripe); err != nil {
 		return err
 	}
+	if err := t.unindexForCompaction(stripe); err != nil {
+		return err
+	}
 	items, found, err := t.tx.Get(encodeKey(prefixItems, stripe.Id))
 	if found {
 		err = t.setValue(encodeKey(prefixDeletedItems, stripe.Id), items)
@@ -126,6 +134,7 @@ func (t *transaction) saveDeletedStripe(stripe *pb.Stripe) error {
 	}
 	return t.pruneDeletedStripe(&pb.Stripe{
 		Id: stripe.Id, CollectionId: stripe.CollectionId, Region: stripe.Region, RetiredGroups: stripe.RetiredGroups,
+		ReplacedLogIndex: stripe.ReplacedLogIndex,
 	}, "")
 }
 

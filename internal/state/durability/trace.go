@@ -21,6 +21,9 @@ func encodePathTracePrefix(collectionID uint64, path []byte) []byte {
 }
 
 func (t *transaction) saveHashTrace(collectionID uint64, hash []byte, stripeID uint64) error {
+	if err := t.markGarbage(collectionID, stripeID); err != nil {
+		return err
+	}
 	return t.setValue(appendNumbers(encodeHashTracePrefix(collectionID, hash), stripeID), nil)
 }
 

@@ -36,7 +36,7 @@ func (s *widerSearch) examineBlobs(paths [][]byte) error {
 	blobs := NewBlobCursor(s.reader)
 	defer blobs.Close()
 	examineCopy := func(_, key, value []byte) error {
-		if s.found.CopyError != nil {
+		if s.isDone() {
 			return kv.ErrStopScan
 		}
 		durableCopy, err := decodeCopy(key, value)
@@ -66,6 +66,7 @@ func (s *widerSearch) examineBlob(durableCopy *pb.DurableCopy, blob *Blob) (err 
 	file := durableCopy.File
 	var stripeIDs, tracedIDs []uint64
 	if !s.IsInside(blob.Region, s.required) {
+		s.found.hashes[string(blob.Hash)] = true
 		stripeIDs, err = blob.ListStripeIDs(s.reader)
 	}
 	for _, stripeID := range stripeIDs {
@@ -112,14 +113,14 @@ func (s *widerSearch) examineHolder(stripeID uint64, path []byte, isSaved bool) 
 	if widerRegion == "" {
 		return err
 	}
-	exists := s.found.StripeIDs[stripeID]
-	if !exists {
-		_, exists, err = s.reader.Get(encodeKey(prefixStripe, stripeID))
+	stripe := s.stripeByID[stripeID]
+	if stripe == nil {
+		stripe, err = GetStripeWithoutHashes(s.reader, stripeID)
 	}
-	if !exists {
+	if stripe == nil {
 		return errors.Join(err, s.addUnconfirmedSites(stripeID))
 	}
-	s.addStripe(stripeID, widerRegion, path, isSaved)
+	s.addStripe(stripe, path, isSaved)
 	return nil
 }
 
@@ -145,6 +146,6 @@ func (s *widerSearch) examineRecord(stripe *pb.Stripe, item *pb.PackItem) error 
 	if isPart && err == nil {
 		return s.examinePart(item.File, part)
 	}
-	s.addStripe(stripe.Id, stripe.Region, item.File.Path, false)
+	s.addStripe(stripe, item.File.Path, false)
 	return err
 }

@@ -40,9 +40,9 @@ func TestNarrowingFindsTheDataOfALinkedPath(t *testing.T) {
 	f.saveBlobs(wideRegion, original, neighbour)
 	require.Empty(t, f.linkFiles(linked))
 	require.Empty(t, f.requireStep("m.other", confirmStep))
-	f.requireRefusal("m", "is already saved in region")
+	f.requireRefusal("m", durabilitytest.ErrNeedsCompaction.Error())
 	f.deleteCopies(original, linked)
-	f.requireRefusal("m", `still holds released or replaced data of "m/a"`)
+	f.requireRefusal("m", durabilitytest.ErrNeedsCompaction.Error())
 	f.deleteCopies(neighbour)
 	f.requireConfirmationAfterDeletions("m")
 
@@ -65,7 +65,7 @@ func TestNarrowingOfARenamedPathReplacesTheBlob(t *testing.T) {
 		if !isOriginalDeleted {
 			require.Equal(t, []uint64{stripeID}, f.listStripeIDs(original))
 		}
-		f.requireRefusal("m", "still holds")
+		f.requireRefusal("m", durabilitytest.ErrNeedsCompaction.Error())
 		f.deleteCopies(neighbour)
 		f.requireConfirmationAfterDeletions("m")
 	}

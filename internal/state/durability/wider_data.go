@@ -2,11 +2,8 @@ package durability
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -16,20 +13,44 @@ import (
 )
 
 // WiderData describes the stripes outside a required region that may hold the data of some paths.
-// After a CopyError the other fields are incomplete.
+// After a CopyError, or with many MovableStripeIDs, the other fields are incomplete.
 type WiderData struct {
 	// CopyError names a copy that has not been released, and PartialError a file of which an open
 	// session has committed a part. RemnantError names any other item of a committed stripe.
 	CopyError, PartialError, RemnantError error
-	// StripeIDs are the committed stripes behind CopyError and RemnantError.
-	StripeIDs map[uint64]bool
+	// Only findMovableData sets the next two, instead of an error: the stripes from which a compaction can
+	// move the data, and whether one has replaced a stripe that holds it.
+	MovableStripeIDs  []uint64
+	HasReplacedStripe bool
 	// PartHashes have parts whose session has ended.
 	PartHashes map[string]bool
-	// Reservations have a path range that overlaps the paths.
+	// Reservations have a path range that overlaps the paths, or await the switch of a compaction.
 	Reservations []*pb.Stripe
 	// UnconfirmedSites have yet to confirm the deletion of a fragment.
 	UnconfirmedSites map[string]bool
+
+	// scopes has the paths, and hashes the blobs of their copies that have a wider stripe.
+	scopes, hashes map[string]bool
 }
+
+// maxFindingCount ends a search that has found this many uses of movable stripes.
+const maxFindingCount = 1 << 17
+
+// selectsItem reports whether item names one of the paths. w may be nil.
+func (w *WiderData) selectsItem(item *pb.PackItem) bool {
+	if w == nil {
+		return false
+	}
+	for scope := range names.WalkAncestors(item.File.Path) {
+		if w.scopes[string(scope)] {
+			return true
+		}
+	}
+	return false
+}
+
+// selectsBlob reports whether a copy of one of the paths has blob. w may be nil.
+func (w *WiderData) selectsBlob(blob *Blob) bool { return w != nil && w.hashes[string(blob.Hash)] }
 
 // HasWiderStripes reports whether the collection has a stripe whose region is not inside required.
 func (r *RegionRules) HasWiderStripes(required string) (bool, error) {
@@ -46,38 +67,48 @@ func (r *RegionRules) HasWiderStripes(required string) (bool, error) {
 
 // FindWiderData examines the stripes up to lastStripeID for paths and everything beneath them.
 func (r *RegionRules) FindWiderData(paths [][]byte, required string, lastStripeID uint64) (*WiderData, error) {
-	search := &widerSearch{RegionRules: r, required: required, scopes: map[string]bool{}}
-	search.found = WiderData{StripeIDs: map[uint64]bool{}, PartHashes: map[string]bool{}, UnconfirmedSites: map[string]bool{}}
-	search.widerRegionByStripe = map[uint64]string{}
-	if err := search.examineBlobs(paths); err != nil {
+	return (&widerSearch{RegionRules: r, required: required}).runSearch(paths, lastStripeID)
+}
+
+// findMovableData is FindWiderData for a narrowing, which can move data out of any region that contains required.
+func (r *RegionRules) findMovableData(paths [][]byte, required string, lastStripeID uint64) (*WiderData, error) {
+	return (&widerSearch{RegionRules: r, required: required, canMove: true}).runSearch(paths, lastStripeID)
+}
+
+func (s *widerSearch) runSearch(paths [][]byte, lastStripeID uint64) (*WiderData, error) {
+	s.found = WiderData{
+		PartHashes: map[string]bool{}, UnconfirmedSites: map[string]bool{},
+		scopes: map[string]bool{}, hashes: map[string]bool{},
+	}
+	s.widerRegionByStripe, s.stripeByID = map[uint64]string{}, map[uint64]*pb.Stripe{}
+	for _, path := range paths {
+		s.found.scopes[string(path)] = true
+	}
+	if err := s.examineBlobs(paths); err != nil {
 		return nil, err
 	}
-	for _, path := range paths {
-		search.scopes[string(path)] = true
-	}
-	for _, stripeRegion := range r.Regions {
-		if r.IsInside(stripeRegion, required) {
+	for _, stripeRegion := range s.Regions {
+		if s.IsInside(stripeRegion, s.required) {
 			continue
 		}
-		prefix := encodeSummaryPrefix(r.collectionID, stripeRegion)
-		err := kv.ScanPrefix(r.reader, prefix, func(key, value []byte) error {
-			stripeID, summary := binary.BigEndian.Uint64(key[len(prefix):]), &pb.StripeSummary{}
-			if stripeID > lastStripeID || search.found.CopyError != nil {
+		prefix := encodeSummaryPrefix(s.collectionID, stripeRegion)
+		upper := kv.GetPrefixEnd(prefix)
+		err := scanMessages(s.reader, prefix, upper, func(key []byte, summary *pb.StripeSummary) error {
+			stripeID := decodeFinalNumber(key)
+			switch {
+			case s.isDone():
 				return kv.ErrStopScan
+			case stripeID > lastStripeID && !summary.IsCompacted, summary.CollectionRegion == s.required:
+			case slices.ContainsFunc(paths, func(path []byte) bool { return isOverlapping(summary.Paths, path) }):
+				return s.examineStripe(stripeID, summary)
 			}
-			if err := proto.Unmarshal(value, summary); err != nil || summary.CollectionRegion == required {
-				return err
-			}
-			if !slices.ContainsFunc(paths, func(path []byte) bool { return isOverlapping(summary.Paths, path) }) {
-				return nil
-			}
-			return search.examineStripe(stripeID)
+			return nil
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	return &search.found, nil
+	return &s.found, nil
 }
 
 // isOverlapping reports whether paths may include scope or a path beneath it.
@@ -94,38 +125,43 @@ func isOverlapping(paths *pb.PathRange, scope []byte) bool {
 type widerSearch struct {
 	*RegionRules
 	required string
-	scopes   map[string]bool
+	canMove  bool
 	found    WiderData
+	// findingCount counts the uses of found.MovableStripeIDs.
+	findingCount int
 	// hasTraces is false if the collection has none.
 	hasTraces           bool
 	widerRegionByStripe map[uint64]string
+	// stripeByID has the stripes that addStripe has reported, without their groups.
+	stripeByID map[uint64]*pb.Stripe
 }
 
-func (s *widerSearch) isSelected(item *pb.PackItem) bool {
-	for scope := range names.WalkAncestors(item.File.Path) {
-		if s.scopes[string(scope)] {
-			return true
-		}
-	}
-	return false
+func (s *widerSearch) isDone() bool {
+	return s.found.CopyError != nil || s.findingCount >= maxFindingCount ||
+		len(s.found.MovableStripeIDs) >= maxBatchSourceCount
 }
 
-func (s *widerSearch) examineStripe(stripeID uint64) error {
+func (s *widerSearch) examineStripe(stripeID uint64, summary *pb.StripeSummary) error {
 	stripe, err := GetStripeWithoutHashes(s.reader, stripeID)
 	switch {
 	case err != nil:
 		return err
+	case stripe == nil && summary.IsCompacted && summary.Paths == nil:
+		// It was deleted before its switch, so no trace tells which blobs it had.
+		return s.addUnconfirmedSites(stripeID)
 	case stripe == nil:
 		return s.examineDeletedStripe(stripeID)
-	case stripe.State == pb.StripeState_STRIPE_STATE_RESERVED:
+	case stripe.State == pb.StripeState_STRIPE_STATE_RESERVED || isAwaitingSwitch(stripe):
 		s.found.Reservations = append(s.found.Reservations, stripe)
+		return nil
+	case stripe.ReplacedLogIndex != 0 && s.found.HasReplacedStripe:
 		return nil
 	}
 	return ScanPackItems(s.reader, stripeID, func(item *pb.PackItem) error {
-		if s.found.CopyError != nil {
+		if s.isDone() {
 			return kv.ErrStopScan
 		}
-		if !s.isSelected(item) {
+		if !s.found.selectsItem(item) {
 			return nil
 		}
 		if item.Record != nil {
@@ -146,21 +182,34 @@ func (s *widerSearch) examineItem(stripe *pb.Stripe, file *pb.FileVersion) error
 	if isSaved := isInStripe && existing.DeleteAfterNs == 0; isPartial && !isSaved {
 		s.addPartialFile(stripe.Region, file.Path)
 	} else {
-		s.addStripe(stripe.Id, stripe.Region, file.Path, isSaved)
+		s.addStripe(stripe, file.Path, isSaved)
 	}
 	return err
 }
 
 // addStripe reports a committed stripe with data of path. isSaved tells that a copy which has not been
 // released uses it.
-func (s *widerSearch) addStripe(stripeID uint64, stripeRegion string, path []byte, isSaved bool) {
-	s.found.StripeIDs[stripeID] = true
-	if isSaved {
-		s.found.CopyError = region.NewWiderCopyError(path, stripeRegion, s.required)
-	} else if s.found.RemnantError == nil {
+func (s *widerSearch) addStripe(stripe *pb.Stripe, path []byte, isSaved bool) {
+	isNew := s.stripeByID[stripe.Id] == nil
+	if isNew {
+		s.stripeByID[stripe.Id] = &pb.Stripe{
+			Id: stripe.Id, Region: stripe.Region, ReplacedLogIndex: stripe.ReplacedLogIndex,
+		}
+	}
+	switch {
+	case s.canMove && stripe.ReplacedLogIndex != 0:
+		s.found.HasReplacedStripe = true
+	case s.canMove && s.IsInside(s.required, stripe.Region):
+		s.findingCount++
+		if isNew {
+			s.found.MovableStripeIDs = append(s.found.MovableStripeIDs, stripe.Id)
+		}
+	case isSaved:
+		s.found.CopyError = region.NewWiderCopyError(path, stripe.Region, s.required)
+	case s.found.RemnantError == nil:
 		s.found.RemnantError = errcode.New(errcode.Placement, "stripe %d in region %q still holds released or replaced "+
-			"data of %q, outside region %q; it is deleted when all its copies have been replaced or have expired",
-			stripeID, stripeRegion, path, s.required)
+			"data of %q, outside region %q; a compaction deletes it once it has expired",
+			stripe.Id, stripe.Region, path, s.required)
 	}
 }
 
@@ -176,7 +225,7 @@ func (s *widerSearch) examineDeletedStripe(stripeID uint64) error {
 	}
 	if wasCommitted {
 		err := decodeItems(items, stripeID, func(item *pb.PackItem) error {
-			if s.isSelected(item) {
+			if s.found.selectsItem(item) {
 				return kv.ErrStopScan
 			}
 			return nil

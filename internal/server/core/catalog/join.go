@@ -76,6 +76,10 @@ type joinCursor struct {
 	getSnapshotState func() (*pb.SnapshotState, error)
 	// getLossDetector is called at the first copy, and returns nil if every copy is readable.
 	getLossDetector func() (*durability.LossDetector, error)
+	// manifests reads the durability group.
+	manifests kv.Reader
+	// hasSeveralRegions is called at the first copy that is a blob.
+	hasSeveralRegions func() (bool, error)
 	// path and copyBuffer are reused from one path to the next.
 	path       []byte
 	copyBuffer []*pb.DurableCopy
@@ -93,6 +97,10 @@ func (s *server) openJoin(resolved *resolution, collection *pb.Collection, query
 		return nil, err
 	}
 	join := &joinCursor{query: query, copies: copyCursor{cursor: copies}, getLossDetector: sync.OnceValues(s.newLossDetector)}
+	join.manifests = reader
+	join.hasSeveralRegions = sync.OnceValues(func() (bool, error) {
+		return durability.HasSeveralRegions(reader, collection.Id)
+	})
 	join.getSnapshotState = sync.OnceValues(func() (*pb.SnapshotState, error) {
 		return durability.GetSnapshotState(reader, collection.Id)
 	})
@@ -216,7 +224,22 @@ func (j *joinCursor) appendEntry(entries []*pb.Entry, file *pb.FileVersion, curr
 			return nil, err
 		}
 	}
-	return entries, setCopyHealth(entry, durableCopy, j.getLossDetector)
+	return entries, errors.Join(setCopyHealth(entry, durableCopy, j.getLossDetector),
+		setBlobRegion(entry, durableCopy, j.manifests, j.hasSeveralRegions))
+}
+
+// setBlobRegion corrects the region of a copy whose blob has been narrowed since the copy was saved.
+func setBlobRegion(
+	entry *pb.Entry, durableCopy *pb.DurableCopy, manifests kv.Reader, hasSeveralRegions func() (bool, error),
+) error {
+	if !durableCopy.IsBlob {
+		return nil
+	}
+	mayDiffer, err := hasSeveralRegions()
+	if mayDiffer {
+		entry.Region, err = durability.GetCopyRegion(manifests, durableCopy)
+	}
+	return err
 }
 
 // newEntry describes file. currentHash is the indexed hash of its path, and durableCopy its copy;

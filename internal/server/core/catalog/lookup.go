@@ -137,9 +137,13 @@ func (s *server) findEntry(resolved *resolution, path []byte) (*pb.Entry, error)
 			entry := newEntry(file, file.Hash, durableCopy, false)
 			entry.Path = path
 			if durableCopy != nil && err == nil {
+				manifests := s.replica.GetCachedReader(raftgroup.Durability)
 				err = errors.Join(setCopyHealth(entry, durableCopy, s.newLossDetector),
+					setBlobRegion(entry, durableCopy, manifests, func() (bool, error) {
+						return durability.HasSeveralRegions(manifests, collection.Id)
+					}),
 					checkReference(entry, durableCopy, func() (*pb.SnapshotState, error) {
-						return durability.GetSnapshotState(s.replica.GetCachedReader(raftgroup.Durability), collection.Id)
+						return durability.GetSnapshotState(manifests, collection.Id)
 					}))
 			}
 			return entry, err

@@ -26,6 +26,8 @@ func (s *service) collectMetrics(ctx context.Context, samples node.Samples) erro
 	samples.AddCounter("repaired_bytes_total", "Fragment bytes that repair has written in the whole federation.", repair.GetRepairedBytes())
 	samples.AddFlag("durable_writes_ready", "1 if a durable write in the site's default region would be accepted.", status.DurableWriteRefusal == "")
 	samples.AddGauge("pending_deletions", "Released file versions that await deletion, up to 100,000.", float64(status.GetPendingDeletions().GetFileCount()))
+	samples.AddGauge("compaction_overdue_stripes", "Stripes that have held expired data for more than 7 days.",
+		float64(status.GetCompaction().GetOverdueStripeCount()))
 	samples.AddGauge("voters", "Sites that vote in every group.", float64(len(status.Voters)))
 	samples.AddGauge("key_epoch", "Highest current epoch of the federation keys.", float64(status.KeyEpoch))
 	samples.AddGauge("key_threshold", "Number of shares that decrypt.", float64(status.KeyThreshold))

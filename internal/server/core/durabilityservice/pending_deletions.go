@@ -1,6 +1,7 @@
 package durabilityservice
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -31,14 +32,32 @@ func (s *service) getPendingDeletions(state snapshot) (*pb.PendingDeletions, err
 		pending.FirstDeletionNs = first.GetDeleteAfterNs()
 		return err
 	})
-	for id := range collectionIDs {
+	if err != nil {
+		return nil, err
+	}
+	pending.Collections, err = s.listCollectionNames(slices.Collect(maps.Keys(collectionIDs)))
+	return pending, err
+}
+
+func (s *service) getCompactionStatus(state snapshot) (*pb.CompactionStatus, error) {
+	status, overdueIDs, err := durability.GetCompactionStatus(state, s.replica.GetUnixNanos())
+	if err != nil {
+		return nil, err
+	}
+	status.OverdueCollections, err = s.listCollectionNames(overdueIDs)
+	return status, err
+}
+
+// listCollectionNames sorts the names.
+func (s *service) listCollectionNames(collectionIDs []uint64) (names []string, _ error) {
+	for _, id := range collectionIDs {
 		// A replica whose access group lags may not have the collection yet.
 		if collection, err := sharing.GetCollection(s.replica.GetReader(raftgroup.Access), id); err == nil {
-			pending.Collections = append(pending.Collections, collection.Name)
+			names = append(names, collection.Name)
 		} else if !errcode.IsRefusal(err) {
 			return nil, err
 		}
 	}
-	slices.Sort(pending.Collections)
-	return pending, err
+	slices.Sort(names)
+	return names, nil
 }

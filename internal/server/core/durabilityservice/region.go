@@ -1,6 +1,7 @@
 package durabilityservice
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -176,6 +177,6 @@ func (s *service) planNarrowing(
 		return nil, &pb.NarrowRegionResponse{}, wider.CopyError
 	}
 	isExpelled := func(site string) bool { return s.trust.GetSite(site).GetExpelled() }
-	commands, unconfirmedSites, err := rules.PlanNarrowing(request, collection.Region, isExpelled)
-	return commands, &pb.NarrowRegionResponse{UnconfirmedSites: unconfirmedSites}, err
+	commands, waiting, err := rules.PlanNarrowing(request, collection.Region, isExpelled)
+	return commands, cmp.Or(waiting, &pb.NarrowRegionResponse{}), err
 }

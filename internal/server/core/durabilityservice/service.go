@@ -33,6 +33,7 @@ const maxPlanAttempts = 8
 
 type service struct {
 	pb.UnimplementedBlobsServer
+	pb.UnimplementedCompactionsServer
 	pb.UnimplementedDurabilityServer
 	pb.UnimplementedRegionsServer
 	pb.UnimplementedRepairServer
@@ -55,24 +56,27 @@ type service struct {
 	expulsionWarnings atomic.Pointer[[]*pb.Warning]
 	// addReleases completes a status with the releases of the sites.
 	addReleases func(*pb.FederationStatus)
+	// requestBackup is backup.Schedule.RequestPosition of this core.
+	requestBackup func(ctx context.Context, minLogIndex uint64) uint64
 }
 
 // New registers the services on runtime.Server and returns their loops.
 func New(
 	runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyservice.Monitor, auditLog *audit.Log,
-	addReleases func(*pb.FederationStatus),
+	addReleases func(*pb.FederationStatus), requestBackup func(ctx context.Context, minLogIndex uint64) uint64,
 ) (node.Service, error) {
 	if _, err := durability.GetHeader(replica.GetReader(raftgroup.Durability)); err != nil {
 		return nil, err
 	}
 	s := registerService(runtime, replica, keyMonitor, auditLog)
-	s.addReleases = addReleases
+	s.addReleases, s.requestBackup = addReleases, requestBackup
 	return func(ctx context.Context) error {
 		var loops sync.WaitGroup
 		loops.Go(func() { (&controller{service: s}).runLoop(ctx) })
 		loops.Go(func() { s.runScheduler(ctx) })
 		loops.Go(func() { s.runRetention(ctx) })
 		loops.Go(func() { s.runSweeps(ctx) })
+		loops.Go(func() { s.runReplacedDeletions(ctx) })
 		loops.Go(func() { s.runProbes(ctx) })
 		loops.Go(func() { s.runSummaryMigration(ctx) })
 		loops.Go(func() { s.runTallies(ctx) })
@@ -89,6 +93,7 @@ func registerService(runtime *node.Runtime, replica *consensus.Node, keyMonitor 
 	runtime.AddWarnings(s.prober.listWarnings)
 	pb.RegisterStoreProbesServer(runtime.Server, &s.prober)
 	pb.RegisterBlobsServer(runtime.Server, s)
+	pb.RegisterCompactionsServer(runtime.Server, s)
 	pb.RegisterDurabilityServer(runtime.Server, s)
 	pb.RegisterRegionsServer(runtime.Server, s)
 	pb.RegisterRepairServer(runtime.Server, s)

@@ -76,6 +76,9 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 	if status.PendingDeletions, err = s.getPendingDeletions(state); err != nil {
 		return nil, err
 	}
+	if status.Compaction, err = s.getCompactionStatus(state); err != nil {
+		return nil, err
+	}
 	if status.Repair, err = s.getRepairStatus(state); err != nil {
 		return nil, err
 	}

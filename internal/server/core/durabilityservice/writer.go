@@ -84,6 +84,9 @@ func (s *service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 			reservation := command.GetReserveStripes()
 			reservation.RegionVersion, reservation.Paths = request.RegionVersion, request.Paths
 		}
+		if request.Purpose == pb.SessionPurpose_SESSION_PURPOSE_COMPACTION {
+			return command, addCompactionSources(state, command.GetReserveStripes(), request.SourceStripeIds)
+		}
 		// After planning, so that a federation too small for a key is refused with that reason.
 		return command, s.waitUntilReady(ctx, func() error {
 			key, err := s.getWriteKey()
@@ -247,7 +250,7 @@ func (s *service) recordProtect(ctx context.Context, publisher *pb.Publisher, st
 		}
 	}
 	collection, err := s.requireCollection(ctx, publisher, stripe.CollectionId)
-	if err != nil || len(paths) == 0 {
+	if err != nil || len(paths) == 0 || stripe.IsCompacted {
 		return err
 	}
 	return s.recordChange(publisher.Owner, "protect", collection, paths)

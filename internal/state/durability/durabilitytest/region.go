@@ -1,12 +1,20 @@
 package durabilitytest
 
 import (
+	"errors"
+
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
 // NarrowRegion is the part of Region that AddNarrowRegion creates.
 const NarrowRegion = "north"
+
+// What a narrowing waits for, besides deletions.
+var (
+	ErrNeedsCompaction = errors.New("the narrowing needs a compaction")
+	ErrNeedsBackups    = errors.New("the narrowing needs the deletion of replaced stripes")
+)
 
 // AddNarrowRegion puts the first four sites in NarrowRegion.
 func (d *Driver) AddNarrowRegion() error {
@@ -34,7 +42,14 @@ func (d *Driver) PlanNarrowing(
 		return nil, nil, err
 	}
 	request := &pb.NarrowRegionRequest{Step: step, Paths: [][]byte{[]byte(path)}, Region: NarrowRegion}
-	return rules.PlanNarrowing(request, Region, func(site string) bool { return site == expelledSite })
+	isExpelled := func(site string) bool { return site == expelledSite }
+	commands, waiting, err := rules.PlanNarrowing(request, Region, isExpelled)
+	if err == nil && waiting.GetNeedsCompaction() {
+		err = ErrNeedsCompaction
+	} else if err == nil && waiting.GetNeedsBackups() {
+		err = ErrNeedsBackups
+	}
+	return commands, waiting.GetUnconfirmedSites(), err
 }
 
 // RunNarrowing applies the plans of PlanNarrowing until it has no more commands.

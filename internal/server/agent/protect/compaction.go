@@ -1,0 +1,249 @@
+package protect
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/fetch"
+	"github.com/fedstore/fedstore/internal/fetch/stripereader"
+	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/format/pack"
+	"github.com/fedstore/fedstore/internal/network/bandwidth"
+	"github.com/fedstore/fedstore/internal/network/keyclient"
+	"github.com/fedstore/fedstore/internal/server/node"
+)
+
+const (
+	// maxConflictCount bounds the consecutive plans that concurrent changes make obsolete.
+	maxConflictCount = 8
+	// maxSkippedStripeCount ends a run in which that many stripes could not be read.
+	maxSkippedStripeCount = 1024
+)
+
+// Compaction describes one run over the stripes of a collection.
+type Compaction struct {
+	Runtime    *node.Runtime
+	Collection *pb.Collection
+	// Request selects the work. The run changes it.
+	Request *pb.PlanCompactionRequest
+	// ReportWork is called concurrently whenever the run makes progress.
+	ReportWork func()
+	// ReportSwitch, if set, receives the counts of each switch.
+	ReportSwitch func(*pb.CompactProgress)
+}
+
+// compactor runs one Compaction.
+type compactor struct {
+	Compaction
+	core    pb.CompactionsClient
+	limiter *bandwidth.Limiter
+	// getEngine is lazy, because most runs find no work.
+	getEngine func() *fetch.Engine
+}
+
+// Compact replaces stripes until the core plans no more. It leaves out a stripe that it cannot read and
+// verify, and then fails at the end. The replaced stripes stay until the cores delete them.
+func Compact(ctx context.Context, job Compaction) error {
+	runtime := job.Runtime
+	c := &compactor{job, pb.NewCompactionsClient(runtime.Core), bandwidth.NewLimiter(runtime.Core),
+		sync.OnceValue(func() *fetch.Engine {
+			return fetch.NewEngine(fetch.NewRemote(runtime.Core, runtime.Dialer, runtime.Trust), coreTimeout)
+		})}
+	request := job.Request
+	request.CollectionId = job.Collection.Id
+	var firstFailure error
+	for conflictCount := 0; len(request.SkippedStripeIds) < maxSkippedStripeCount; {
+		response, err := CallCore(ctx, c.core.PlanCompaction, request)
+		if errcode.IsUnimplemented(err) {
+			return errcode.New(errcode.Unavailable, "compaction needs federation version 2, which the core lacks")
+		} else if err != nil {
+			return errcode.FromRPC(err)
+		}
+		request.LastStripeId = cmp.Or(request.LastStripeId, response.LastStripeId)
+		if response.Plan == nil && !response.HasMore {
+			if response.Blocker != "" {
+				return cmp.Or(firstFailure, errcode.New(errcode.Unavailable, "cannot compact: %s", response.Blocker))
+			}
+			break
+		}
+		var failures []sourceFailure
+		if response.Plan != nil {
+			failures, err = c.runPlan(ctx, response.Plan)
+		}
+		for _, failure := range failures {
+			request.SkippedStripeIds = append(request.SkippedStripeIds, failure.stripeID)
+			firstFailure = cmp.Or(firstFailure, c.confirmFailure(ctx, failure))
+		}
+		if err == nil {
+			conflictCount = 0
+			c.ReportWork()
+		} else if conflictCount++; errcode.Get(err) != errcode.Conflict {
+			return errcode.FromRPC(err)
+		} else if conflictCount == maxConflictCount {
+			return errcode.New(errcode.Unavailable, "concurrent changes keep overtaking the compaction: %s", err.Error())
+		}
+	}
+	return firstFailure
+}
+
+// sourceFailure tells why a stripe cannot be copied.
+type sourceFailure struct {
+	stripeID uint64
+	cause    error
+}
+
+// confirmFailure returns nil if the stripe has been deleted since it was planned.
+func (c *compactor) confirmFailure(ctx context.Context, failure sourceFailure) error {
+	manifest, err := CallCore(ctx, pb.NewDurabilityClient(c.Runtime.Core).GetStripe,
+		&pb.GetStripeRequest{StripeId: failure.stripeID})
+	if err == nil && manifest.GetStripe().GetReferenceCount() == 0 {
+		return nil
+	}
+	return fmt.Errorf("copy stripe %d: %w", failure.stripeID, failure.cause)
+}
+
+// runPlan writes nothing if it returns failures.
+func (c *compactor) runPlan(ctx context.Context, plan *pb.CompactionPlan) ([]sourceFailure, error) {
+	seeds, err := c.unwrapSeeds(ctx, plan.Sources)
+	if err != nil {
+		return nil, err
+	}
+	copied := newCopiedContent(plan, seeds, c.readRanges)
+	if failures := copied.loadSources(ctx); len(failures) > 0 && ctx.Err() == nil {
+		return failures, nil
+	} else if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	pipeline := newPipeline(Job{
+		Runtime: c.Runtime, Collection: c.Collection, Report: func(*pb.ProtectProgress) { c.ReportWork() },
+	}, pb.NewDurabilityClient(c.Runtime.Core), defaultLimits)
+	var writeErr error
+	_ = pipeline.runSession(ctx, func(ctx context.Context) error {
+		writeErr = c.replaceSources(ctx, pipeline, plan, copied)
+		return writeErr
+	})
+	return nil, writeErr // runSession would hide a conflict, which a new plan resolves
+}
+
+func listStripeIDs(stripes []*pb.Stripe) (stripeIDs []uint64) {
+	for _, stripe := range stripes {
+		stripeIDs = append(stripeIDs, stripe.Id)
+	}
+	return stripeIDs
+}
+
+func (c *compactor) unwrapSeeds(ctx context.Context, sources []*pb.Stripe) (map[uint64]pack.Seed, error) {
+	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	defer cancel()
+	epoch, err := pb.NewKeysClient(c.Runtime.Core).GetKeyEpoch(ctx, &pb.KeyEpochRequest{KeyId: sources[0].KeyId})
+	if err != nil {
+		return nil, err
+	}
+	keys := keyclient.New(c.Runtime.Dialer, c.Runtime.Trust)
+	return keys.GetPackSeeds(ctx, epoch, c.Collection.Name, listStripeIDs(sources))
+}
+
+// readRanges is a rangeReader that keeps within the repair budget.
+func (c *compactor) readRanges(
+	ctx context.Context, stripe *pb.Stripe, ranges []stripereader.Range, visit func(*stripereader.Batch) error,
+) error {
+	byteCount := 0
+	for _, current := range ranges {
+		byteCount += current.Size
+	}
+	if err := c.limiter.WaitToReceive(ctx, byteCount); err != nil {
+		return err
+	}
+	err := c.getEngine().ReadPayload(ctx, c.Collection.Name, stripe, ranges, visit)
+	if err == nil {
+		c.ReportWork()
+	}
+	return err
+}
+
+// replaceSources writes the targets of plan, and switches to them.
+func (c *compactor) replaceSources(
+	ctx context.Context, pipeline *jobPipeline, plan *pb.CompactionPlan, copied *copiedContent,
+) error {
+	command := &pb.SwitchStripesCommand{SourceStripeIds: listStripeIDs(plan.Sources)}
+	var targets []*pb.Stripe
+	for targetIndex, target := range plan.Targets {
+		pipeline.session.mayBeOpen.Store(true)
+		reservation, err := CallCore(ctx, pipeline.session.durability.ReserveStripes, &pb.ReserveStripesRequest{
+			SessionId: pipeline.session.template.SessionId, RequestId: []byte(rand.Text()),
+			CollectionId: c.Collection.Id, Region: target.Region, RegionVersion: plan.RegionVersion,
+			Purpose: pb.SessionPurpose_SESSION_PURPOSE_COMPACTION, SourceStripeIds: command.SourceStripeIds,
+			FormatVersion: plan.Sources[0].FormatVersion, PayloadSizes: []uint64{target.PayloadSize},
+		})
+		if err != nil {
+			return fmt.Errorf("reserve a stripe of %d bytes: %w", target.PayloadSize, err)
+		}
+		if err := c.writeTarget(ctx, pipeline, reservation, copied, targetIndex); err != nil {
+			return err
+		}
+		targets = append(targets, reservation.Stripes[0])
+	}
+	command.TargetStripeIds = slices.Sorted(slices.Values(listStripeIDs(targets)))
+	position, err := CallCore(ctx, c.core.SwitchStripes,
+		&pb.SwitchStripesRequest{SessionId: pipeline.session.template.SessionId, Command: command})
+	if err == nil && c.ReportSwitch != nil {
+		c.ReportSwitch(&pb.CompactProgress{
+			ReplacedStripeCount: uint64(len(plan.Sources)), ReplacedBytes: getStoredSize(plan.Sources...),
+			WrittenStripeCount: uint64(len(targets)), WrittenBytes: getStoredSize(targets...),
+			Position: &pb.Position{Group: raftgroup.Durability, Index: position.Index},
+		})
+	}
+	return err
+}
+
+// getStoredSize requires stripes that have been read or written, and so have a valid geometry.
+func getStoredSize(stripes ...*pb.Stripe) (size uint64) {
+	for _, stripe := range stripes {
+		geometry, _ := erasure.GetStripeGeometry(stripe)
+		size += geometry.GetStoredSize()
+	}
+	return size
+}
+
+func (c *compactor) writeTarget(
+	ctx context.Context, pipeline *jobPipeline, reservation *pb.ReserveStripesResponse, copied *copiedContent,
+	targetIndex int,
+) error {
+	if len(reservation.GetStripes()) != 1 {
+		return errcode.New(errcode.Other, "the core reserved %d stripes, expected one", len(reservation.GetStripes()))
+	}
+	stripe := reservation.Stripes[0]
+	payload, err := copied.newPayload(targetIndex, stripe.Id, reservation.FederationPublicKey)
+	if err != nil {
+		return err
+	}
+	paced := pacedPayload{payload, func(ctx context.Context, byteCount uint64) error {
+		share := min(byteCount, stripe.PayloadSize) * getStoredSize(stripe) / stripe.PayloadSize
+		return c.limiter.WaitToSend(ctx, int(share))
+	}}
+	commit := func(request *pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
+		request.PackCapsule, request.Items = payload.sealer.GetPackCapsule(), payload.items
+		return pipeline.session.commitStripe(ctx, request)
+	}
+	return pipeline.sendStripe(ctx, reservation, paced, newStripeSignals(), commit)
+}
+
+// pacedPayload delays the encoder, so that the upload's monitors do not take the delay for a slow store.
+type pacedPayload struct {
+	rangeFiller
+	waitToSend func(ctx context.Context, payloadBytes uint64) error
+}
+
+func (p pacedPayload) fillRange(ctx context.Context, target []byte, offset uint64) error {
+	if err := p.waitToSend(ctx, uint64(len(target))); err != nil {
+		return err
+	}
+	return p.rangeFiller.fillRange(ctx, target, offset)
+}

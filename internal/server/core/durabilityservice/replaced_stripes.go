@@ -1,0 +1,145 @@
+package durabilityservice
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/compactiontime"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// backupRequestTimeout bounds one request to another core, which answers within about a second.
+const backupRequestTimeout = 3 * time.Second
+
+// runReplacedDeletions deletes replaced stripes while this core leads the durability group.
+func (s *service) runReplacedDeletions(ctx context.Context) {
+	for range timing.Repeat(ctx, retentionInterval, timing.FixedDelay) {
+		if !s.replica.IsLeader(raftgroup.Durability) {
+			continue
+		}
+		dueNanos := s.replica.GetUnixNanos() - int64(compactiontime.GetBackupDelay(s.trust.GetDirectory()))
+		var switchIndex uint64
+		err := durability.ScanReplacedStripes(s.replica.GetReader(raftgroup.Durability),
+			func(logIndex uint64, oldest *pb.ReplacedStripe) error {
+				if oldest.ReplacedNs <= dueNanos {
+					switchIndex = logIndex
+				}
+				return kv.ErrStopScan
+			})
+		if err == nil && switchIndex != 0 {
+			_, err = s.deleteReplacedStripes(ctx, switchIndex)
+		}
+		if err != nil && ctx.Err() == nil {
+			s.logger.Warn("deleting replaced stripes failed", "error", err)
+		}
+	}
+}
+
+// deleteReplacedStripes requests backups that include switchIndex, and deletes every stripe whose switch enough
+// backups include. If those up to switchIndex must stay, it returns the sites that have no such backup yet.
+func (s *service) deleteReplacedStripes(ctx context.Context, switchIndex uint64) (laggingSites []string, _ error) {
+	indexBySite := s.requestBackups(ctx, switchIndex)
+	if durability.GetBackedUpIndex(indexBySite) < switchIndex {
+		maps.DeleteFunc(indexBySite, func(_ string, logIndex uint64) bool { return logIndex >= switchIndex })
+		if len(indexBySite) == 0 {
+			return nil, errcode.New(errcode.Placement, "replaced stripes stay until %d sites hold a later backup, and "+
+				"fewer are left", durability.RequiredBackupCount)
+		}
+		return slices.Sorted(maps.Keys(indexBySite)), nil
+	}
+	for {
+		batchContext, cancel := context.WithTimeout(ctx, passTimeout)
+		result, logIndex, err := s.proposeCommand(batchContext, &pb.DurabilityCommand{
+			Command: &pb.DurabilityCommand_DeleteReplacedStripes{
+				DeleteReplacedStripes: &pb.DeleteReplacedStripesCommand{BackupLogIndexes: indexBySite},
+			},
+		})
+		if err == nil {
+			err = s.replica.WaitApplied(batchContext, raftgroup.Durability, logIndex)
+		}
+		cancel()
+		if err != nil || result.AcceptedCount == 0 {
+			return nil, err
+		}
+	}
+}
+
+// requestBackups returns, for each site that is not lost, a log index that its newest backup includes, or 0.
+func (s *service) requestBackups(ctx context.Context, minLogIndex uint64) map[string]uint64 {
+	ctx, cancel := context.WithTimeout(ctx, backupRequestTimeout)
+	defer cancel()
+	indexBySite := map[string]uint64{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, site := range s.trust.GetDirectory().GetSites() {
+		if site.State == pb.SiteState_SITE_STATE_LOST {
+			continue
+		}
+		calls.Go(func() {
+			logIndex := s.requestSiteBackup(ctx, site, minLogIndex)
+			mutex.Lock()
+			defer mutex.Unlock()
+			indexBySite[site.Name] = logIndex
+		})
+	}
+	calls.Wait()
+	return indexBySite
+}
+
+func (s *service) requestSiteBackup(ctx context.Context, site *pb.Site, minLogIndex uint64) uint64 {
+	if site.Name == s.site {
+		return s.requestBackup(ctx, minLogIndex)
+	}
+	var position *pb.BackupPosition
+	connection, err := s.dialer.GetConnection(transport.GetCoreTarget(site), "")
+	if err == nil && placement.IsOnline(site.State) {
+		position, _ = pb.NewBackupsClient(connection).RequestBackup(ctx, &pb.BackupPosition{LogIndex: minLogIndex})
+	}
+	return position.GetLogIndex()
+}
+
+// FinishCompaction implements pb.CompactionsServer.
+func (s *service) FinishCompaction(
+	ctx context.Context, request *pb.FinishCompactionRequest,
+) (*pb.FinishCompactionResponse, error) {
+	collection, err := s.requireAgentCollection(ctx, request.CollectionId)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.replica.WaitLinearizable(ctx, raftgroup.Durability); err != nil {
+		return nil, err
+	}
+	var lastSwitchIndex uint64
+	err = durability.ScanReplacedStripes(s.replica.GetReader(raftgroup.Durability),
+		func(logIndex uint64, replaced *pb.ReplacedStripe) error {
+			if replaced.CollectionId == collection.Id {
+				lastSwitchIndex = logIndex
+			}
+			return nil
+		})
+	response := &pb.FinishCompactionResponse{}
+	if err == nil && lastSwitchIndex != 0 {
+		response.SitesWithoutBackup, err = s.deleteReplacedStripes(ctx, lastSwitchIndex)
+	}
+	if err != nil {
+		return nil, err
+	}
+	state, err := s.openSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer state.Close()
+	response.UnconfirmedSites, response.UnconfirmedGroupCount, err = durability.ListSitesWithReplacedFragments(
+		state, state.table, collection.Id)
+	return response, err
+}

@@ -1,0 +1,88 @@
+package durability
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// A backup from before a switch knows only the replaced stripes. They stay until RequiredBackupCount sites hold
+// a later one, so that one of those survives the loss of any two sites.
+
+const (
+	// RequiredBackupCount is the number of sites that must hold a backup which includes a switch.
+	RequiredBackupCount = placement.ParityGroupCount + 1
+	// maxDeletedReplacedCount bounds one entry. Each stripe queues up to 90 fragments.
+	maxDeletedReplacedCount = 256
+)
+
+// ScanReplacedStripes calls visit for each replaced stripe, in the order of their switches. visit may return
+// kv.ErrStopScan.
+func ScanReplacedStripes(reader kv.Reader, visit func(switchIndex uint64, replaced *pb.ReplacedStripe) error) error {
+	return scanMessages(reader, []byte{prefixReplaced}, []byte{prefixReplaced + 1},
+		func(key []byte, replaced *pb.ReplacedStripe) error { return visit(decodeNumber(key, 0), replaced) })
+}
+
+// GetBackedUpIndex returns the highest log index that the backups of enough sites include, or 0.
+func GetBackedUpIndex(indexBySite map[string]uint64) uint64 {
+	indexes := slices.Sorted(maps.Values(indexBySite))
+	if len(indexes) < RequiredBackupCount {
+		return 0
+	}
+	return indexes[len(indexes)-RequiredBackupCount]
+}
+
+// deleteReplacedStripes counts the deleted stripes in the result.
+func (t *transaction) deleteReplacedStripes(command *pb.DeleteReplacedStripesCommand) error {
+	backedUpIndex := GetBackedUpIndex(command.BackupLogIndexes)
+	return kv.ScanPrefix(t.tx, encodeKey(prefixReplaced), func(key, _ []byte) error {
+		if decodeNumber(key, 0) > backedUpIndex || t.result.AcceptedCount == maxDeletedReplacedCount {
+			return kv.ErrStopScan
+		}
+		t.result.AcceptedCount++
+		stripe, _, err := loadCommittedStripe(t.tx, decodeNumber(key, 1))
+		if err != nil {
+			return err
+		}
+		if err := t.deleteStripe(stripe); err != nil {
+			return err
+		}
+		return t.deleteKey(key)
+	})
+}
+
+// ListSitesWithReplacedFragments returns the sites that have yet to confirm the deletion of a fragment of a
+// replaced stripe of a collection. Lost sites and failed disks, which confirm nothing, are left out, but
+// groupCount includes them.
+func ListSitesWithReplacedFragments(
+	reader kv.Reader, table *SiteTable, collectionID uint64,
+) (sites []string, groupCount uint64, _ error) {
+	hasFragments := map[string]bool{}
+	prefix := encodeKey(prefixDeletedStripe)
+	err := scanMessages(reader, prefix, kv.GetPrefixEnd(prefix), func(_ []byte, deleted *pb.Stripe) error {
+		if deleted.CollectionId != collectionID || deleted.ReplacedLogIndex == 0 {
+			return nil
+		}
+		groupCount += uint64(len(deleted.RetiredGroups))
+		for _, retired := range deleted.RetiredGroups {
+			group := retired.Group
+			if hasFragments[group.Site] || table.GetSite(group.Site).GetState() == pb.SiteState_SITE_STATE_LOST {
+				continue
+			}
+			store := table.GetStore(group.Site, group.Store)
+			group.Fragments = slices.DeleteFunc(group.Fragments, func(fragment *pb.Fragment) bool {
+				return placement.GetDisk(store, fragment.DiskId).GetFailed()
+			})
+			if isQueued, err := isDeletionQueued(reader, table, deleted.Id, group); err != nil {
+				return err
+			} else if isQueued {
+				hasFragments[group.Site] = true
+			}
+		}
+		return nil
+	})
+	return slices.Sorted(maps.Keys(hasFragments)), groupCount, err
+}
