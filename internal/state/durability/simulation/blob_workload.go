@@ -15,7 +15,7 @@ import (
 // blobStepDuration lets durability.ResumptionPeriod pass many times in one run.
 const blobStepDuration = 2 * time.Hour
 
-// blobWorkload protects, prunes, sweeps and reads the snapshots of one collection of blobs.
+// blobWorkload protects, prunes, sweeps, compacts and reads the snapshots of one collection of blobs.
 type blobWorkload struct {
 	*Workload
 	source      blobTree
@@ -23,6 +23,7 @@ type blobWorkload struct {
 	// segments is the content of all payloads.
 	segments   map[blob.Address]*segment
 	protectors []*protector
+	compactors []*compactor
 	// sweeper sends sweepCommands in order. They are the rest of a sweep that has begun.
 	sweeper       writer
 	sweepCommands []*pb.SnapshotCommand
@@ -42,7 +43,7 @@ func NewBlobWorkload(log Log, random *rand.Rand) *Workload {
 	w.stepDuration, w.directory.RepairGracePeriodNs = blobStepDuration, int64(graceStepCount*blobStepDuration)
 	w.blobs = &blobWorkload{
 		Workload: w, source: blobTree{}, treeByStage: map[uint64]blobTree{}, segments: map[blob.Address]*segment{},
-		protectors: []*protector{{}, {}},
+		protectors: []*protector{{}, {}}, compactors: []*compactor{{}, {}},
 	}
 	return w
 }
@@ -52,6 +53,12 @@ func (b *blobWorkload) stepActors() {
 		if b.hasFaults {
 			b.stepProtector(p)
 		}
+	}
+	for _, c := range b.compactors {
+		b.stepCompactor(c)
+	}
+	if b.random.IntN(15) == 0 {
+		b.deleteReplacedStripes()
 	}
 	b.stepSweeper()
 	b.stepReader()

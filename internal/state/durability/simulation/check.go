@@ -93,7 +93,7 @@ func (w *Workload) CheckConvergence() error {
 		err = fmt.Errorf("the disks hold %d fragments, and the manifests name %d", fileCount, expectedFileCount)
 	}
 	if err == nil && w.blobs != nil {
-		err = w.blobs.checkNothingLeft(view)
+		err = errors.Join(w.blobs.checkNothingLeft(view), w.blobs.checkNoGarbage(view))
 	}
 	return err
 }

@@ -172,7 +172,9 @@ func TestBlobSchedulesOnLossyLog(t *testing.T) {
 	runSchedules(t, true,
 		"blob: saved with reuse", "blob: part resumed", "blob: reuse refused", "blob: linked by a stage",
 		"blob: linked by a session", "blob: snapshot pruned", "blob: parts expired", "blob: file read",
-		"copy deleted", "repair committed",
+		"copy deleted", "repair committed", "compaction: switched in format 1", "compaction: switched in format 2",
+		"compaction: record omitted", "compaction: garbage mark cleared", "compaction: replaced stripe deleted",
+		"blob: read resolved again",
 	)
 }
 
