@@ -187,7 +187,9 @@ func testSharedBlobs(f fixture) {
 	require.NoError(f, os.Rename(filepath.Join(directory, "a"), filepath.Join(directory, "c")))
 	f.requireExit(0, "protect", "shared:")
 	require.Len(f, f.listStripes(), len(stripes))
-	require.Contains(f, f.requireExit(6, "protect", "shared:c", "--region", "north"), `"c/linked" is already saved`)
+	require.Zero(f, f.protectInRegion("shared:c", "north"))
+	f.requireRegion("north", "shared:c/linked")
+	require.False(f, f.hasStripe(stripes[len(stripes)-2].ID))
 
 	require.NoError(f, os.Rename(filepath.Join(directory, "b"), filepath.Join(directory, "d")))
 	f.requireExit(0, "protect", "shared:d", "--region", "north")
