@@ -38,6 +38,15 @@ var (
 	}}
 )
 
+// entropyTerms has, by the count of a byte value in the samples, what it adds to their entropy.
+var entropyTerms = func() (terms [sampleCount*sampleSize + 1]float64) {
+	for count := 1; count < len(terms); count++ {
+		probability := float64(count) / (sampleCount * sampleSize)
+		terms[count] = -probability * math.Log2(probability)
+	}
+	return terms
+}()
+
 // IsCompressible estimates whether compressing data saves at least a tenth of it.
 func IsCompressible(data []byte) bool {
 	if len(data) < minCompressedSegmentSize {
@@ -51,10 +60,7 @@ func IsCompressible(data []byte) bool {
 	}
 	entropyBits := 0.0
 	for _, count := range counts {
-		if count > 0 {
-			probability := float64(count) / (sampleCount * sampleSize)
-			entropyBits -= probability * math.Log2(probability)
-		}
+		entropyBits += entropyTerms[count]
 	}
 	return entropyBits < maxEntropyBits
 }

@@ -26,7 +26,7 @@ type segment struct {
 	recordOffset uint32
 	// children are those of a new page, until its stripe has finished.
 	children []*segment
-	// retained is nil, or the verified bytes that the segment of a block seals.
+	// retained is nil, or the verified bytes that the segment of a block seals. Their first use releases them.
 	retained atomic.Pointer[[]byte]
 }
 
@@ -148,7 +148,7 @@ func (s *blobSealer) sealSegment(ctx context.Context, encoder *recordEncoder, in
 	capsule, target := target[:len(target)-int(sealed.Size)], target[len(target)-int(sealed.Size):]
 	if sealed.Tier > 0 {
 		key.AppendPage(target[:0], sealed.Position, s.listEntries(sealed))
-	} else if retained := sealed.retained.Load(); retained != nil {
+	} else if retained := sealed.retained.Swap(nil); retained != nil {
 		sealVerifiedBytes(file, key, sealed.Node, *retained, target)
 	} else if reader, err := encoder.getReader(ctx); err != nil {
 		return err
