@@ -326,8 +326,6 @@ type BlobPlan struct {
 	DegradedOriginStripeIds []uint64 `protobuf:"varint,3,rep,packed,name=degraded_origin_stripe_ids,json=degradedOriginStripeIds,proto3" json:"degraded_origin_stripe_ids,omitempty"`
 	// The usable parts that earlier attempts have committed, by first block.
 	Parts []*BlobPart `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
-	// The number of the predecessor's ranges, for the writer's bound on fragmentation.
-	PredecessorRangeCount uint64 `protobuf:"varint,5,opt,name=predecessor_range_count,json=predecessorRangeCount,proto3" json:"predecessor_range_count,omitempty"`
 	// The file's hash has a blob that no upload in the file's region may replace, because neither region
 	// contains the other. The writer saves the file in format 1.
 	NeedsFormat_1 bool `protobuf:"varint,131,opt,name=needs_format_1,json=needsFormat1,proto3" json:"needs_format_1,omitempty"`
@@ -391,13 +389,6 @@ func (x *BlobPlan) GetParts() []*BlobPart {
 		return x.Parts
 	}
 	return nil
-}
-
-func (x *BlobPlan) GetPredecessorRangeCount() uint64 {
-	if x != nil {
-		return x.PredecessorRangeCount
-	}
-	return 0
 }
 
 func (x *BlobPlan) GetNeedsFormat_1() bool {
@@ -738,13 +729,12 @@ const file_fedstore_v1_blob_proto_rawDesc = "" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12\"\n" +
-	"\rmin_log_index\x18\x04 \x01(\x04R\vminLogIndex\"\xaa\x02\n" +
+	"\rmin_log_index\x18\x04 \x01(\x04R\vminLogIndex\"\xf2\x01\n" +
 	"\bBlobPlan\x12\x19\n" +
 	"\bis_saved\x18\x01 \x01(\bR\aisSaved\x12:\n" +
 	"\vpredecessor\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\vpredecessor\x12;\n" +
 	"\x1adegraded_origin_stripe_ids\x18\x03 \x03(\x04R\x17degradedOriginStripeIds\x12+\n" +
-	"\x05parts\x18\x04 \x03(\v2\x15.fedstore.v1.BlobPartR\x05parts\x126\n" +
-	"\x17predecessor_range_count\x18\x05 \x01(\x04R\x15predecessorRangeCount\x12%\n" +
+	"\x05parts\x18\x04 \x03(\v2\x15.fedstore.v1.BlobPartR\x05parts\x12%\n" +
 	"\x0eneeds_format_1\x18\x83\x01 \x01(\bR\fneedsFormat1\"\xa5\x01\n" +
 	"\x11PlanBlobsResponse\x12?\n" +
 	"\x05plans\x18\x01 \x03(\v2).fedstore.v1.PlanBlobsResponse.PlansEntryR\x05plans\x1aO\n" +

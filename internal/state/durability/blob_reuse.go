@@ -140,7 +140,7 @@ func (j *ReuseJudge) planPredecessor(plan *pb.BlobPlan, tree *TreeReader, file *
 	if isUsable, err := j.IsUsable(base, last.File, region); !isUsable {
 		return err
 	}
-	plan.Predecessor, plan.PredecessorRangeCount = last.File, base.RangeCount
+	plan.Predecessor = last.File
 	return base.ScanRanges(j.reader, func(ranges []*pb.BlobRange) error {
 		for _, stripeID := range listRangeStripeIDs(ranges) {
 			if canReuse, err := j.CanReuse(stripeID, region, true); !canReuse {
