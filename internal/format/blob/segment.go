@@ -42,7 +42,7 @@ var ErrAuthentication = errcode.New(errcode.Corrupt, "a segment failed authentic
 // CompressBlock appends the compressed form of block to destination. If that does not pay, it returns
 // destination and false.
 func CompressBlock(destination, block []byte) (_ []byte, isCompressed bool) {
-	extended := compression.AppendCompressed(destination, block)
+	extended := compression.AppendSmallest(destination, block)
 	if size := len(extended) - len(destination); size == 0 || size >= len(block)-len(block)/minSavingDivisor {
 		return extended[:len(destination)], false
 	}

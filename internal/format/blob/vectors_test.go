@@ -76,6 +76,9 @@ func TestCompressorOutputIsPinned(t *testing.T) {
 		"hexadecimal":     hex.AppendEncode(nil, generateRandom(6, content.BlockSize/2)),
 		"repeated 50 KiB": bytes.Repeat(generateRandom(7, 50<<10), 5), "zeros": make([]byte, 5000), "empty": nil,
 	}
+	for row := range 5000 {
+		inputs["numbered rows"] = fmt.Appendf(inputs["numbered rows"], "%d,control,baseline,%d\n", row, row%7)
+	}
 	// The map's order varies, so the output must not depend on what an encoder has compressed before.
 	for range 3 {
 		actual := map[string]string{}

@@ -17,19 +17,15 @@ const (
 	maxEntropyBits = 7.2
 	// minCompressedSegmentSize is the size in bytes below which a segment fits one packet anyway.
 	minCompressedSegmentSize = sampleCount * sampleSize
+	// minRegularRatio is the compression ratio from which AppendSmallest tries a second level.
+	minRegularRatio = 8
 )
 
 // Pools keep the number of codecs at the number in use, and release them when the node is idle.
 var (
-	encoderPool = sync.Pool{New: func() any {
-		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
-		if err != nil {
-			panic(err) // The options are constant.
-		}
-		return encoder
-	}}
-	decoderPool = sync.Pool{New: func() any {
+	fastEncoderPool   = newEncoderPool(zstd.SpeedFastest)
+	secondEncoderPool = newEncoderPool(zstd.SpeedDefault)
+	decoderPool       = sync.Pool{New: func() any {
 		decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(1<<20))
 		if err != nil {
 			panic(err) // The options are constant.
@@ -37,6 +33,18 @@ var (
 		return decoder
 	}}
 )
+
+func newEncoderPool(level zstd.EncoderLevel) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1),
+			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20),
+			zstd.WithLowerEncoderMem(true))
+		if err != nil {
+			panic(err) // The options are constant.
+		}
+		return encoder
+	}}
+}
 
 // entropyTerms has, by the count of a byte value in the samples, what it adds to their entropy.
 var entropyTerms = func() (terms [sampleCount*sampleSize + 1]float64) {
@@ -66,9 +74,27 @@ func IsCompressible(data []byte) bool {
 }
 
 // AppendCompressed appends one zstd frame. Its bytes depend only on data and on the library's release.
-func AppendCompressed(output, data []byte) []byte {
-	encoder := encoderPool.Get().(*zstd.Encoder)
-	defer encoderPool.Put(encoder)
+func AppendCompressed(output, data []byte) []byte { return appendFrame(fastEncoderPool, output, data) }
+
+// AppendSmallest is AppendCompressed for stored data. The size of very regular data varies threefold with the
+// matches that a level happens to find, so it also tries a second level for those, and keeps the shorter frame.
+func AppendSmallest(output, data []byte) []byte {
+	start := len(output)
+	output = AppendCompressed(output, data)
+	firstEnd := len(output)
+	if firstEnd-start > len(data)/minRegularRatio {
+		return output
+	}
+	output = appendFrame(secondEncoderPool, output, data)
+	if second := output[firstEnd:]; len(second) < firstEnd-start {
+		return append(output[:start], second...)
+	}
+	return output[:firstEnd]
+}
+
+func appendFrame(encoders *sync.Pool, output, data []byte) []byte {
+	encoder := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
 	return encoder.EncodeAll(data, output)
 }
 
