@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,8 +26,8 @@ func TestNetworkFileSystems(t *testing.T) {
 	}
 	federation := simtest.Start(t, sim.NewTopology(7))
 	// The last check loses a site.
-	for i, check := range []func(*collection){checkAttributeCache, checkCoarseClock, checkTape} {
-		name := []string{"cached", "coarse", "tape"}[i]
+	for i, check := range []func(*collection){checkAttributeCache, checkCoarseClock, checkChangedOwner, checkTape} {
+		name := []string{"cached", "coarse", "owner", "tape"}[i]
 		t.Run(name, func(t *testing.T) {
 			root := filepath.Join(federation.PublishRoot, name)
 			require.NoError(t, os.Mkdir(root, 0o755))
@@ -53,6 +54,35 @@ func checkCoarseClock(c *collection) {
 	for version := range 3 {
 		c.requireWriteIndexed(server, fmt.Sprint("version ", version))
 	}
+}
+
+// checkChangedOwner blocks the read of a file that is too small to pass as offline.
+func checkChangedOwner(c *collection) {
+	t, server := c.t, mountFileServer(c.t, c.root, false)
+	server.writeFile(t, "large", simtest.GenerateBytes(1, 100_000))
+	server.writeFile(t, "small", []byte("small"))
+	c.runPublish()
+	server.isOnTape.Store(true)
+	for _, path := range []string{"large", "small"} {
+		require.NoError(t, os.Chown(c.getPath(path), os.Getuid(), -1))
+	}
+	simtest.WaitUntil(t, func() error {
+		if server.recallCount.Load() == 0 {
+			return errors.New("the agent has not read a file again")
+		}
+		return nil
+	})
+	require.NoError(t, os.WriteFile(c.getPath("new"), nil, 0o644))
+	simtest.WaitUntil(t, func() error {
+		if listing := string(c.RunAsUser(t, owner, "ls", c.name+":").Stdout); !strings.Contains(listing, "new") {
+			return fmt.Errorf("the listing lacks the new file: %q", listing)
+		}
+		return nil
+	})
+	server.endRecall()
+	server.recallCount.Store(0)
+	c.runPublish()
+	require.Positive(t, server.recallCount.Load(), "the command must be the first to read the large file")
 }
 
 func checkTape(c *collection) {

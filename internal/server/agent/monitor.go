@@ -23,6 +23,9 @@ const (
 	rescanBurstFileCount     = 1024
 	// rescanRetryDelay is the longest pause after a scheduled scan that failed.
 	rescanRetryDelay = time.Minute
+	// orphanLifetime is how long the hash and the block tree of a file that has left its path wait for a
+	// scan to find its new one.
+	orphanLifetime = 24 * time.Hour
 	// A collection logs logBurstCount failures at once, and then one per logInterval.
 	logBurstCount = 20
 	logInterval   = time.Minute
@@ -39,8 +42,10 @@ type monitor struct {
 	watcher *dataset.Watcher
 	// rescanRequests holds a token when changes have been missed.
 	rescanRequests chan struct{}
-	cancelRound    atomic.Pointer[context.CancelFunc]
-	logLimiter     *rate.Limiter
+	// verificationRequests holds a token when files have been deferred.
+	verificationRequests chan struct{}
+	cancelRound          atomic.Pointer[context.CancelFunc]
+	logLimiter           *rate.Limiter
 }
 
 // setCollection records collection, and starts or stops its monitor. A new monitor makes its first
@@ -59,7 +64,10 @@ func (a *agent) setCollection(collection *pb.Collection, firstScanDelay time.Dur
 	if u.monitor != nil || collection.Unpublished || a.lifetime.Err() != nil {
 		return
 	}
-	m := &monitor{updater: u, queue: changequeue.New(), rescanRequests: make(chan struct{}, 1), logLimiter: rate.NewLimiter(rate.Every(logInterval), logBurstCount)}
+	m := &monitor{
+		updater: u, queue: changequeue.New(), logLimiter: rate.NewLimiter(rate.Every(logInterval), logBurstCount),
+		rescanRequests: make(chan struct{}, 1), verificationRequests: make(chan struct{}, 1),
+	}
 	var err error
 	if m.watcher, err = dataset.NewWatcher(); err != nil {
 		a.runtime.Logger.Warn("notifications are unavailable; only scheduled scans find changes", "collection", u.name, "error", err)
@@ -86,10 +94,14 @@ func (a *agent) queueChange(collectionName, path string, scope scan.Scope) {
 
 func (m *monitor) addChange(path string, scope scan.Scope) {
 	if path == "" && scope != 0 || len(path) > names.MaxPathSize || !m.queue.AddChange(path, scope) {
-		select {
-		case m.rescanRequests <- struct{}{}:
-		default:
-		}
+		addToken(m.rescanRequests)
+	}
+}
+
+func addToken(requests chan<- struct{}) {
+	select {
+	case requests <- struct{}{}:
+	default:
 	}
 }
 
@@ -108,6 +120,7 @@ func (m *monitor) runLoops(ctx context.Context, firstScanDelay time.Duration) {
 		goroutines.Go(func() { _ = m.watcher.ReadEvents(m.handleEvent) })
 	}
 	goroutines.Go(func() { m.runScheduledScans(ctx, firstScanDelay) })
+	goroutines.Go(func() { m.runVerifications(ctx) })
 	for {
 		targets, err := m.queue.TakeQuietPaths(ctx)
 		if err != nil {
@@ -169,32 +182,43 @@ func (m *monitor) runScheduledScans(ctx context.Context, delay time.Duration) {
 
 // detectChanges queues every path whose metadata differs from the cache, and watches every directory.
 func (m *monitor) detectChanges(ctx context.Context) error {
-	var job scan.Job
-	var release func()
-	err := m.runExclusive(ctx, func(current *epoch) (err error) {
-		job, release, err = m.prepareJob(ctx, m.newUpdate(current, scan.WholeTree))
-		return err
-	})
+	job, release, err := m.prepareUnlockedJob(ctx, scan.ModeDetect, 0)
 	if err != nil {
 		return err
 	}
 	defer release()
-	job.Mode, job.FileLimiter, job.WorkCount = scan.ModeDetect, m.agent.rescanLimiter, &atomic.Uint64{}
+	job.FileLimiter = m.agent.rescanLimiter
+	if err := scan.ScanPaths(ctx, job, scan.WholeTree); err != nil {
+		return err
+	}
+	return job.Cache.DeleteOrphans(ctx, time.Now().Add(-orphanLifetime))
+}
+
+// prepareUnlockedJob returns a job that runs beside the rounds, and queues the paths of its changes with scope.
+func (m *monitor) prepareUnlockedJob(
+	ctx context.Context, mode scan.Mode, scope scan.Scope,
+) (job scan.Job, release func(), err error) {
+	err = m.runExclusive(ctx, func(current *epoch) (err error) {
+		job, release, err = m.prepareJob(ctx, m.newUpdate(current, scan.WholeTree))
+		return err
+	})
+	job.Mode, job.WorkCount = mode, &atomic.Uint64{}
 	job.Submit = func(ctx context.Context, changes []statcache.Change) error {
 		for _, change := range changes {
-			if err := m.queue.AddSuspect(ctx, change.Path); err != nil {
+			if err := m.queue.AddSuspect(ctx, change.Path, scope); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
-	return scan.ScanPaths(ctx, job, scan.WholeTree)
+	return job, release, err
 }
 
 func (m *monitor) newUpdate(current *epoch, targets map[string]scan.Scope) indexUpdate {
 	return indexUpdate{epoch: current, collection: m.agent.findCollection(m.name), targets: targets, job: scan.Job{
 		IsBackground: true, Watcher: m.watcher, Counts: &scan.Counts{}, ReportFailure: m.reportFailure,
 		ReportUnstable: func(path string) { m.addChange(path, targets[path]&scan.ScopeContent) },
+		ReportDeferral: func() { addToken(m.verificationRequests) },
 	}}
 }
 

@@ -52,8 +52,9 @@ func (u *updater) copyEntries(entries iter.Seq2[*pb.Entry, error], cache statcac
 	entry, entryErr, hasEntry := nextEntry()
 	for (hasRecord || hasEntry) && recordErr == nil && entryErr == nil {
 		u.workCount.Add(1)
+		old := cached.Record
 		if path := entry.GetPath(); !hasEntry || hasRecord && cached.Path < string(path) {
-			changes = append(changes, statcache.Change{Path: cached.Path, OldSize: cached.Size})
+			changes = append(changes, statcache.Change{Path: cached.Path, Old: &old})
 			cached, recordErr, hasRecord = nextRecord()
 		} else {
 			indexed, isCached := statcache.NewRecord(entry.File), hasRecord && cached.Path == string(path)
@@ -61,7 +62,7 @@ func (u *updater) copyEntries(entries iter.Seq2[*pb.Entry, error], cache statcac
 				changes = append(changes, statcache.Change{Path: string(path), Record: &indexed})
 			} else {
 				if !cached.IsSameVersion(&indexed) {
-					changes = append(changes, statcache.Change{Path: cached.Path, Record: &indexed, OldSize: cached.Size})
+					changes = append(changes, statcache.Change{Path: cached.Path, Record: &indexed, Old: &old})
 				}
 				cached, recordErr, hasRecord = nextRecord()
 			}

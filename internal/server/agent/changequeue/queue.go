@@ -48,8 +48,8 @@ func (q *Queue) AddChange(path string, scope scan.Scope) bool {
 
 // AddSuspect notes that path changed at some earlier time. It waits while the queue is half full, so
 // that capacity remains for AddChange.
-func (q *Queue) AddSuspect(ctx context.Context, path string) error {
-	for !q.addPath(path, queuedPath{}, MaxPathCount/2) {
+func (q *Queue) AddSuspect(ctx context.Context, path string, scope scan.Scope) error {
+	for !q.addPath(path, queuedPath{scope: scope}, MaxPathCount/2) {
 		if err := timing.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}

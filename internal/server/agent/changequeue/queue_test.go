@@ -61,7 +61,7 @@ func TestQueueIsBounded(t *testing.T) {
 			pathCount++
 		}
 		require.Equal(t, MaxPathCount, pathCount)
-		go func() { _ = queue.AddSuspect(t.Context(), "suspect") }()
+		go func() { _ = queue.AddSuspect(t.Context(), "suspect", 0) }()
 		targets, err := queue.TakeQuietPaths(t.Context())
 		require.NoError(t, err)
 		require.Len(t, targets, MaxPathCount)

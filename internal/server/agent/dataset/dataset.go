@@ -25,7 +25,9 @@ type Stat struct {
 	MtimeNanos int64
 	CtimeNanos int64
 	Inode      uint64
-	Omissions  Omissions
+	// Device is not part of a stored record.
+	Device    uint64
+	Omissions Omissions
 }
 
 // Entry is a name in a directory.

@@ -32,7 +32,9 @@ var hasOpenat2 = sync.OnceValue(func() bool {
 type Directory struct {
 	descriptor int
 	// hasForeignFiles is set once O_NOATIME has been refused, which happens for other users' files.
-	hasForeignFiles atomic.Bool
+	hasForeignFiles     atomic.Bool
+	inodeCheck          sync.Once
+	hasPersistentInodes bool
 }
 
 func openAbsolute(path string) (*Directory, error) {

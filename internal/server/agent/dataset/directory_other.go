@@ -34,6 +34,7 @@ func (*Watcher) Close()                                     {}
 
 func (*Directory) GetFreshStat(string) (Stat, error)  { return Stat{}, errUnsupported }
 func (*Directory) GetAttributes() (Attributes, error) { return Attributes{}, errUnsupported }
+func (*Directory) HasPersistentInodes() bool          { return false }
 func (File) GetFreshStat() (Stat, error)              { return Stat{}, errUnsupported }
 func (File) GetAttributes() (Attributes, error)       { return Attributes{}, errUnsupported }
 func (File) ProtectMappings() bool                    { return false }

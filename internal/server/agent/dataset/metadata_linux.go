@@ -43,6 +43,7 @@ func getStat(descriptor int, name string) (Stat, error) {
 	seconds, nanos := stat.Mtim.Unix()
 	converted.setMtime(seconds, nanos)
 	converted.Inode, converted.CtimeNanos = stat.Ino, stat.Ctim.Nano()
+	converted.Device = uint64(stat.Dev) //nolint:unconvert // The type of Dev varies by platform.
 	return converted, err
 }
 
@@ -58,6 +59,7 @@ func getFreshStat(descriptor int, name string) (Stat, error) {
 	converted := convertStat(uint32(stat.Mode), uint64(stat.Nlink), stat.Size)
 	converted.setMtime(stat.Mtime.Sec, int64(stat.Mtime.Nsec))
 	converted.Inode, converted.CtimeNanos = stat.Ino, stat.Ctime.Sec*1e9+int64(stat.Ctime.Nsec)
+	converted.Device = unix.Mkdev(stat.Dev_major, stat.Dev_minor)
 	return converted, err
 }
 
@@ -78,6 +80,25 @@ func convertStat(mode uint32, linkCount, size uint64) Stat {
 func (s *Stat) setMtime(seconds, nanos int64) {
 	mtimeNanos, omissions := convertTime(seconds, nanos)
 	s.MtimeNanos, s.Omissions = mtimeNanos, s.Omissions|omissions
+}
+
+// HasPersistentInodes reports whether the file system of d is known to keep a file's inode number across
+// mounts. FUSE, SMB and FAT may not.
+func (d *Directory) HasPersistentInodes() bool {
+	const zfsMagic, lustreMagic, gpfsMagic, beegfsMagic = 0x2fc12fc1, 0x0bd00bd0, 0x47504653, 0x19830326
+	d.inodeCheck.Do(func() {
+		var fileSystem unix.Statfs_t
+		if unix.Fstatfs(d.descriptor, &fileSystem) != nil {
+			return
+		}
+		switch uint32(fileSystem.Type) {
+		case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC,
+			unix.OVERLAYFS_SUPER_MAGIC, unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC,
+			zfsMagic, lustreMagic, gpfsMagic, beegfsMagic:
+			d.hasPersistentInodes = true
+		}
+	})
+	return d.hasPersistentInodes
 }
 
 // GetAttributes examines the extended attributes of d.

@@ -31,13 +31,16 @@ type examiner struct {
 
 	// pending holds the paths that must be read.
 	pending []pendingPath
+	// deferred holds the paths that are read after all others.
+	deferred []string
 	// changes go to the index; refreshes only to the cache.
 	changes, refreshes                  []statcache.Change
 	fileCount, totalBytes, changedCount uint64
 }
 
-// examinePath handles path, whose record is old or nil, or adds it to e.pending.
-func (e *examiner) examinePath(path string, old *statcache.Record) {
+// examinePath handles path, whose record is old or nil, or adds it to e.pending or e.deferred. It
+// returns only errors of the cache.
+func (e *examiner) examinePath(path string, old *statcache.Record) error {
 	directoryPath, name := dataset.SplitPath(path)
 	var stat dataset.Stat
 	err := e.enterDirectory(directoryPath)
@@ -55,12 +58,37 @@ func (e *examiner) examinePath(path string, old *statcache.Record) {
 	case e.isUnchanged(path, old, stat) && old.IsInspected:
 		e.addResult(path, old, old)
 		e.countOmissions(path, old.CompleteStat(stat).Omissions)
+	default:
+		return e.examineChangedPath(path, old, stat)
+	}
+	return nil
+}
+
+// examineChangedPath handles a file or link that old does not prove unchanged.
+func (e *examiner) examineChangedPath(path string, old *statcache.Record, stat dataset.Stat) error {
+	entry, err := e.findInode(path, stat)
+	if err != nil {
+		return err
+	}
+	isHashKnown := e.canReuseHash(path, stat, entry)
+	switch {
+	case isHashKnown && e.Mode != ModeDetect:
+		return e.reuseHash(path, old, stat, entry)
+	case !isHashKnown && e.canDefer(path, old, stat, entry):
+		e.deferred = append(e.deferred, path)
 	case e.Mode == ModeDetect || e.Mode == ModeCount && !isReadForCount(stat, old):
 		e.addResult(path, old, &statcache.Record{Stat: stat})
 		e.countOmissions(path, stat.Omissions)
 	default:
 		e.pending = append(e.pending, pendingPath{knownPath{path, old}, stat})
 	}
+	return nil
+}
+
+// needsOnlyInspection selects the records of release 35c7da3 that keep their hash. It compared a ctime of whole
+// seconds with the agent's clock, so such a hash may be stale.
+func (s *scanner) needsOnlyInspection(path string, old *statcache.Record, stat dataset.Stat) bool {
+	return s.isUnchanged(path, old, stat) && getTick(stat) == fineTick
 }
 
 func (s *scanner) isUnchanged(path string, old *statcache.Record, stat dataset.Stat) bool {
@@ -146,12 +174,12 @@ func (e *examiner) addResult(path string, old, record *statcache.Record) {
 	if old == record {
 		return
 	}
-	change := statcache.Change{Path: path, Record: record}
-	if old != nil {
-		change.OldSize = old.Size
+	change := statcache.Change{Path: path, Record: record, Old: old}
+	if record != nil {
+		change.Device = e.getDeviceID(record.Stat)
 	}
-	// ModeDetect runs beside the writer of the records.
-	if old != nil && record != nil && old.IsSameVersion(record) && e.Mode != ModeDetect {
+	// ModeDetect and ModeVerify run beside the writer of the records.
+	if old != nil && record != nil && old.IsSameVersion(record) && e.Mode != ModeDetect && e.Mode != ModeVerify {
 		e.refreshes = append(e.refreshes, change)
 		return
 	}
@@ -175,6 +203,10 @@ func (e *examiner) flushResults(ctx context.Context) error {
 	if e.Mode == ModeCount {
 		return nil
 	}
+	if err := e.addDeferredPaths(e.deferred); err != nil {
+		return err
+	}
+	e.deferred = nil
 	if len(refreshes) > 0 {
 		if err := e.Cache.ApplyChanges(refreshes, nil); err != nil {
 			return err
@@ -182,6 +214,11 @@ func (e *examiner) flushResults(ctx context.Context) error {
 	}
 	if len(changes) == 0 {
 		return nil
+	}
+	if e.Mode == ModeVerify {
+		if err := e.Cache.StoreInodes(changes); err != nil {
+			return err
+		}
 	}
 	return e.Submit(ctx, changes)
 }

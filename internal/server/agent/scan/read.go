@@ -100,12 +100,11 @@ func (e *examiner) readPath(ctx context.Context, pending pendingPath, attempt in
 		e.countOmissions(path, dataset.OmitsCredential)
 		e.addResult(path, old, nil)
 		return nil
-	case errors.Is(err, errWithheld):
+	case errors.Is(err, errWithheld), errors.Is(err, errOffline):
 	case !errors.Is(err, errUnstable) && !dataset.IsAbsent(err):
 		e.ReportFailure(path, wrapReadError("read", err))
 	case attempt < maxAttemptCount && (isSmall || dataset.IsAbsent(err)):
-		e.examinePath(path, old)
-		return nil
+		return e.examinePath(path, old)
 	default:
 		e.Counts.SkippedCount.Add(1)
 		e.ReportUnstable(path)
@@ -135,6 +134,9 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath) (*statca
 		return nil, err
 	}
 	defer descriptor.Close()
+	if e.Mode == ModeVerify && pending.record != nil && descriptor.MayBeOffline() {
+		return nil, errOffline
+	}
 	file := &stableFile{File: descriptor, stat: pending.stat, allowsGrowth: !e.IsBackground}
 	if record.Size > maxSmallFileSize {
 		if err := file.checkStat(); err != nil {
@@ -146,9 +148,8 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath) (*statca
 		return nil, err
 	}
 	record.AddAttributes(attributes)
-	// Release 35c7da3 compared a ctime of whole seconds with the agent's clock, so such a hash may be stale.
-	if old := pending.record; e.isUnchanged(pending.path, old, pending.stat) && getTick(pending.stat) == fineTick {
-		record.Hash = old.Hash
+	if e.needsOnlyInspection(pending.path, pending.record, pending.stat) {
+		record.Hash = pending.record.Hash
 		return record, inspectFirstBlock(file)
 	}
 	record.IsTrusted = record.Size == 0 || file.ProtectMappings()
@@ -180,7 +181,7 @@ func (e *examiner) getHashOptions(ctx context.Context, path string, call *watchd
 		waitForTokens(ctx, e.ByteLimiter, byteCount)
 		call.BeginNext(path)
 	}}
-	if e.Mode == ModeIndex {
+	if e.Mode != ModeCount {
 		options.StorePage = func(id content.PageID, page []byte) error { return e.Cache.StorePage(path, id, page) }
 	}
 	return options

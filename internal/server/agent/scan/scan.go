@@ -3,6 +3,7 @@
 // A scan has two parallel passes over one snapshot of the records. The first examines every
 // recorded path, and the second lists and examines the directories and finds the paths without a record.
 // So each path is handled once, and memory depends on neither the number of files nor the size of a directory.
+// A third pass hashes the files that they have deferred.
 //
 // A deletion needs proof of absence. An error, or a file system that may be unmounted, leaves the
 // records as they are and is reported.
@@ -40,6 +41,8 @@ const (
 	namesPerToken = 16
 	// minWorkerCount hides the latency of cold disks and network file systems on small machines.
 	minWorkerCount = 16
+	// verifyReaderCount keeps the queue for ByteLimiter, in which new files wait too, short.
+	verifyReaderCount = 4
 	// maxReportedDirectoryCount bounds the memory that keeps a directory from being reported twice.
 	maxReportedDirectoryCount = 1 << 16
 )
@@ -64,6 +67,9 @@ const (
 	ModeCount
 	// ModeDetect reads no file, and submits the paths that may differ. Their records are meaningless.
 	ModeDetect
+	// ModeVerify hashes deferred files into the inode index, and submits their paths like ModeDetect. It
+	// skips an indexed file that may be on tape.
+	ModeVerify
 )
 
 // Job describes a scan. Its functions are called concurrently.
@@ -99,6 +105,8 @@ type Job struct {
 	ReportUnstable func(path string)
 	// ReportOmission, if set, names a path that the index does not describe completely.
 	ReportOmission func(path string, kind dataset.OmissionKind)
+	// ReportDeferral, if set, leaves deferred files to the caller. It follows each addition to the background's set.
+	ReportDeferral func()
 }
 
 // Scope extends the examination of a path. Its values combine as bits.
@@ -109,6 +117,8 @@ const (
 	ScopeSubtree Scope = 1 << iota
 	// ScopeContent hashes the file even if its metadata is unchanged.
 	ScopeContent
+	// ScopeVerified marks a file that ModeVerify has submitted, which is not deferred again.
+	ScopeVerified
 )
 
 type scanner struct {
@@ -120,11 +130,18 @@ type scanner struct {
 
 	snapshot   *statcache.Snapshot
 	hasRecords bool
+	rootDevice uint64
 	workers    *errgroup.Group
 	// readers hash the files of both passes. pendingSlots bounds their paths, and readerSlots those that run.
 	readers                   *errgroup.Group
 	readerContext             context.Context
 	pendingSlots, readerSlots *semaphore.Weighted
+
+	isDeferring      bool
+	deferredPaths    statcache.DeferredPaths
+	hasDeferredPaths atomic.Bool
+	// clearDeferredPaths removes, once, what an interrupted scan has left.
+	clearDeferredPaths func() error
 
 	mutex               sync.Mutex
 	reportedDirectories map[string]bool
@@ -140,6 +157,16 @@ func ScanPaths(ctx context.Context, job Job, targets map[string]Scope) error {
 	if err := s.checkMounts(); err != nil {
 		return err
 	}
+	call := s.FileCalls.BeginCall(".")
+	rootStat, err := s.Root.GetStat("")
+	call.End()
+	if err != nil {
+		return wrapReadError("read the metadata of the published directory", err)
+	}
+	s.rootDevice = rootStat.Device
+	s.isDeferring = s.Mode == ModeIndex || s.Mode == ModeDetect && s.ReportDeferral != nil
+	s.deferredPaths = s.Cache.GetDeferredPaths(s.ReportDeferral != nil)
+	s.clearDeferredPaths = sync.OnceValue(s.deferredPaths.RemoveAll)
 	for path := range targets {
 		for path != "" {
 			path, _ = dataset.SplitPath(path)
@@ -148,6 +175,9 @@ func ScanPaths(ctx context.Context, job Job, targets map[string]Scope) error {
 	}
 	s.pendingSlots = semaphore.NewWeighted(maxPendingPathCount)
 	s.readerSlots = semaphore.NewWeighted(int64(getWorkerCount()))
+	if s.Mode == ModeVerify {
+		s.readerSlots = semaphore.NewWeighted(verifyReaderCount)
+	}
 	s.readers, s.readerContext = errgroup.WithContext(ctx)
 	s.readers.Go(func() error { return s.runPasses(s.readerContext) })
 	return s.readers.Wait()
@@ -160,7 +190,7 @@ func (s *scanner) runPasses(ctx context.Context) error {
 	if err := s.runPass(ctx, func(ctx context.Context) error { return s.examineRecords(ctx, paths) }); err != nil {
 		return err
 	}
-	return s.runPass(ctx, func(ctx context.Context) error {
+	err := s.runPass(ctx, func(ctx context.Context) error {
 		for _, path := range paths {
 			if s.targets[path]&ScopeSubtree == 0 || s.Filter.IsSubtreeExcluded(path) {
 				continue
@@ -171,6 +201,10 @@ func (s *scanner) runPasses(ctx context.Context) error {
 		}
 		return nil
 	})
+	if err != nil || s.ReportDeferral != nil {
+		return err
+	}
+	return s.runPass(ctx, s.examineDeferredPaths)
 }
 
 // isBeneathTarget reports whether the subtree of another target covers path.
@@ -260,7 +294,10 @@ func (s *scanner) examineChunk(ctx context.Context, chunk []knownPath) error {
 	call := s.FileCalls.BeginCall(".")
 	for _, known := range chunk {
 		call.BeginNext(known.path)
-		examiner.examinePath(known.path, known.record)
+		if err := examiner.examinePath(known.path, known.record); err != nil {
+			call.End()
+			return err
+		}
 	}
 	call.End()
 	if err := s.startReading(ctx, examiner.pending); err != nil {

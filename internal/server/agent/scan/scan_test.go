@@ -43,6 +43,8 @@ type fixture struct {
 	failures, unstable []string
 	counts             *Counts
 	indexesParents     bool
+	// observeSubmission, if set, is called at each submission.
+	observeSubmission func()
 }
 
 func openDatabase(t *testing.T) *statcache.Database {
@@ -91,6 +93,12 @@ func (f *fixture) runScan(job Job, paths ...string) error {
 	job.Submit = func(_ context.Context, changes []statcache.Change) error {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
+		if job.Mode == ModeVerify {
+			return nil
+		}
+		if f.observeSubmission != nil {
+			f.observeSubmission()
+		}
 		for _, change := range changes {
 			delete(f.index, change.Path)
 			if change.Record != nil {

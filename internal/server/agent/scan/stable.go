@@ -21,6 +21,7 @@ var (
 	// errUnstable means that a file changed while it was being hashed.
 	errUnstable   = errors.New("the file is being written")
 	errCredential = errors.New("the file holds a credential")
+	errOffline    = errors.New("the file may be on tape")
 )
 
 // getTick returns how long after stat was observed every write gives another ctime. The file system's

@@ -1,5 +1,5 @@
 // Package statcache is the agent's state on disk: a copy of its part of the index with the file
-// system metadata of each entry, and the block trees of large files.
+// system metadata of each entry, an index of the files by inode, and the block trees of large files.
 //
 // Everything in it can be recomputed. It has no write-ahead log, so a crash loses a suffix of the
 // writes, and a database that fails is replaced by an empty one on the next usable disk.

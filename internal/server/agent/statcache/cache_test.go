@@ -58,7 +58,7 @@ func TestShrinkingAFileRemovesItsSurplusPages(t *testing.T) {
 		for id := range content.ListPageIDs(oldSize) {
 			require.NoError(t, collection.StorePage("file", id, []byte{1}))
 		}
-		require.NoError(t, collection.ApplyChanges([]Change{{Path: "file", Record: &Record{Stat: dataset.Stat{Size: 1 << 20}}, OldSize: oldSize}}, nil))
+		require.NoError(t, collection.ApplyChanges([]Change{{Path: "file", Record: &Record{Stat: dataset.Stat{Size: 1 << 20}}, Old: &Record{Stat: dataset.Stat{Size: oldSize}}}}, nil))
 		for id := range content.ListPageIDs(oldSize) {
 			page, err := collection.LoadPage("file", id)
 			require.NoError(t, err)

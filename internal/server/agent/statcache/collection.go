@@ -16,10 +16,13 @@ const (
 	keyCheckpoint     = 'c'
 	keyHash           = 'h' // then a prefix of the hash, and the path
 	keyHashCheckpoint = 'H'
+	keyInode          = 'i' // then the inode number and the device
 	keyMountPoint     = 'm' // then the path
 	keyRecord         = 'r' // then the path
 	keyReconciled     = 's'
 	keyPage           = 't' // then the path, a NUL byte, the tier and the page index
+	keyDeferred       = 'v' // then the set and the path
+	keyOrphan         = 'x' // then the time, the inode number and the path
 
 	keyPrefixSize = 9
 )
@@ -40,8 +43,10 @@ type Change struct {
 	Path string
 	// Record is nil for a deletion.
 	Record *Record
-	// OldSize is the size of the previous version, whose tree pages may become obsolete.
-	OldSize uint64
+	// Device tells apart the file systems of a collection. It is 0 for that of the root.
+	Device uint64
+	// Old is the previous record or nil. Its tree pages and its inode entry may become obsolete.
+	Old *Record
 }
 
 // Resume begins an epoch in which the index is at checkpoint. If the records are at any other, no
@@ -98,25 +103,40 @@ func (c Collection) ApplyChanges(changes []Change, checkpoint *Checkpoint) error
 		key := c.getKey(keyRecord, "")
 		for _, change := range changes {
 			key = append(key[:keyPrefixSize], change.Path...)
-			var newSize uint64
 			if change.Record == nil {
 				_ = batch.Delete(key, nil)
 			} else {
 				value := change.Record.encodeValue()
 				_ = batch.Set(key, value[:], nil)
-				newSize = change.Record.Size
+				c.setInode(batch, change)
 			}
-			for id := range content.ListPageIDs(change.OldSize) {
-				if !content.HasPage(newSize, id) {
-					_ = batch.Delete(c.getPageKey(change.Path, id), nil)
-					_ = batch.Delete(c.getPageKey(GetRebuiltTreePath(change.Path), id), nil)
-				}
+			if change.Old != nil {
+				c.releaseRecord(batch, change)
 			}
 		}
 		if checkpoint != nil {
 			_ = batch.Set([]byte{keyCheckpoint}, checkpoint.encodeValue(), nil)
 		}
 	})
+}
+
+// releaseRecord keeps the tree of a file that has left its path, since a later scan may find it at another.
+func (c Collection) releaseRecord(batch *pebble.Batch, change Change) {
+	if change.Old.hasInodeEntry() && (!change.Record.hasInodeEntry() || change.Record.Inode != change.Old.Inode) {
+		c.addOrphan(batch, change.Path, change.Old)
+	} else {
+		c.deleteSurplusPages(batch, change.Path, change.Old.Size, change.Record)
+	}
+}
+
+// deleteSurplusPages deletes the pages at path that a file of oldSize bytes has and current, which may be nil, lacks.
+func (c Collection) deleteSurplusPages(batch *pebble.Batch, path string, oldSize uint64, current *Record) {
+	for id := range content.ListPageIDs(oldSize) {
+		if current == nil || !content.HasPage(current.Size, id) {
+			_ = batch.Delete(c.getPageKey(path, id), nil)
+			_ = batch.Delete(c.getPageKey(GetRebuiltTreePath(path), id), nil)
+		}
+	}
 }
 
 // GetRebuiltTreePath returns the path under which readers keep a second tree of the file at path, so that

@@ -1,0 +1,64 @@
+package scan
+
+import (
+	"context"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
+)
+
+// A file with its recorded size and mtime but another ctime or inode has most likely met chown, a new hard
+// link or a remount. Only its content tells that from a write whose mtime was set back, so it is deferred:
+// hashed, but after every other file.
+
+// canDefer reports whether the file at path, which its record old does not prove unchanged, probably is.
+// entry is that of its inode. Both may be nil.
+func (s *scanner) canDefer(path string, old *statcache.Record, stat dataset.Stat, entry *statcache.PathRecord) bool {
+	if !s.isDeferring || stat.Type != pb.EntryType_ENTRY_TYPE_FILE || s.targets[path]&(ScopeContent|ScopeVerified) != 0 ||
+		s.needsOnlyInspection(path, old, stat) {
+		return false
+	}
+	if old == nil && entry != nil && stat.Omissions&dataset.OmitsHardLinks != 0 {
+		old = &entry.Record
+	}
+	return old != nil && old.Type == stat.Type && old.Size == stat.Size && old.MtimeNanos == stat.MtimeNanos
+}
+
+func (s *scanner) addDeferredPaths(paths []string) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	if s.ReportDeferral != nil {
+		defer s.ReportDeferral()
+	} else if err := s.clearDeferredPaths(); err != nil {
+		return err
+	}
+	s.hasDeferredPaths.Store(true)
+	return s.deferredPaths.AddPaths(paths)
+}
+
+// examineDeferredPaths is the third pass. It starts when the files of the others have been read.
+func (s *scanner) examineDeferredPaths(ctx context.Context) error {
+	if err := s.pendingSlots.Acquire(ctx, maxPendingPathCount); err != nil {
+		return err
+	}
+	s.pendingSlots.Release(maxPendingPathCount)
+	s.isDeferring = false
+	for firstPath := ""; s.hasDeferredPaths.Load() && ctx.Err() == nil; {
+		paths, err := s.deferredPaths.TakePaths(firstPath, chunkPathCount)
+		if err != nil || len(paths) == 0 {
+			return err
+		}
+		firstPath = paths[len(paths)-1]
+		chunk := make([]knownPath, len(paths))
+		for i, path := range paths {
+			chunk[i].path = path
+			if chunk[i].record, err = s.snapshot.GetRecord(path); err != nil {
+				return err
+			}
+		}
+		s.workers.Go(func() error { return s.examineChunk(ctx, chunk) })
+	}
+	return ctx.Err()
+}
