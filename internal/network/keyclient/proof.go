@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// ProofInterval is how long a holder delays the proofs of shares that have not changed.
+	// ProofInterval is the longest time for which a holder delays the proofs of shares that have not changed.
 	ProofInterval = 10 * time.Second
 	// proofTimeout is the further time that it may take.
 	proofTimeout = 10 * time.Second

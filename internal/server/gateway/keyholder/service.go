@@ -71,15 +71,20 @@ func (s *service) ProveShares(ctx context.Context, request *pb.ProveSharesReques
 	if size := len(request.GetChallenge()); size != threshold.SecretSize {
 		return nil, errcode.New(errcode.Invalid, "challenge has %d bytes, expected %d", size, threshold.SecretSize)
 	}
+	readAfter := time.Now()
 	if held := s.shares.held.Load(); held.changeCount == request.GetKnownChangeCount() {
+		// The delayed calls of all cores end together, so that one read of the disks serves them.
+		delay := keyclient.ProofInterval - readAfter.Sub(s.shares.loadTime)%keyclient.ProofInterval
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-held.replaced:
-		case <-time.After(keyclient.ProofInterval):
+			readAfter = time.Now()
+		case <-time.After(delay):
+			readAfter = readAfter.Add(delay)
 		}
 	}
-	held, err := s.shares.verifyFile()
+	held, err := s.shares.verifyFile(readAfter)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -42,9 +43,10 @@ type shareSet struct {
 
 // shareStore holds the site's shares of all keys. It is safe for concurrent use.
 type shareStore struct {
-	state  *statedir.Store
-	logger *slog.Logger
-	held   atomic.Pointer[shareSet]
+	state    *statedir.Store
+	logger   *slog.Logger
+	loadTime time.Time
+	held     atomic.Pointer[shareSet]
 	// keyState is the newest state that the holder has acted on, or nil.
 	keyState atomic.Pointer[pb.KeyState]
 
@@ -52,6 +54,8 @@ type shareStore struct {
 	mutex sync.Mutex
 	// fileData is the content of the file that has the shares of held.
 	fileData []byte
+	// verificationTime is the start of the last read that found fileData.
+	verificationTime time.Time
 	// hasWriteFailed makes the holder prove nothing until it can write to two disks again.
 	hasWriteFailed bool
 }
@@ -59,7 +63,7 @@ type shareStore struct {
 // loadShares drops a corrupt share, which a resharing then replaces. Any other failure is an error,
 // so that a share that may still be readable is never overwritten.
 func loadShares(state *statedir.Store, logger *slog.Logger) (_ *shareStore, err error) {
-	s := &shareStore{state: state, logger: logger}
+	s := &shareStore{state: state, logger: logger, loadTime: time.Now()}
 	if s.fileData, err = s.readFile(); err != nil {
 		return nil, err
 	}
@@ -97,14 +101,22 @@ func (s *shareStore) parseFile(data []byte) (shares []*heldShare, _ error) {
 	return shares, nil
 }
 
-// verifyFile returns the shares once the disks are known to have them. If the file has changed under
-// the process, it is written again with the shares of both.
-func (s *shareStore) verifyFile() (*shareSet, error) {
+// verifyFile returns the shares once a read that began after readAfter has found them on the disks. If the
+// file has changed under the process, it is written again with the shares of both.
+func (s *shareStore) verifyFile(readAfter time.Time) (*shareSet, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.verificationTime.After(readAfter) && !s.hasWriteFailed {
+		return s.held.Load(), nil
+	}
+	start := time.Now()
 	data, err := s.readFile()
-	if err != nil || bytes.Equal(data, s.fileData) && !s.hasWriteFailed {
-		return s.held.Load(), err
+	if err != nil {
+		return nil, err
+	}
+	if bytes.Equal(data, s.fileData) && !s.hasWriteFailed {
+		s.verificationTime = start
+		return s.held.Load(), nil
 	}
 	shares, err := s.parseFile(data)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -289,7 +290,7 @@ func TestShareFileIsRewrittenBeforeAProof(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, shares.addShare(thresholdtest.Generate(t, 2, "a", "b").Shares[0]))
 	require.NoError(t, state.Remove(sharesFileName))
-	_, err = shares.verifyFile()
+	_, err = shares.verifyFile(time.Now())
 	require.NoError(t, err)
 	shares, err = loadShares(state, logger)
 	require.NoError(t, err)
