@@ -61,12 +61,21 @@ func (n *Node) compareHashes(ctx context.Context, siteID uint32, connection grpc
 	}
 }
 
-// waitForDemand returns once a caller waits for the agreement of site, or after comparisonInterval.
+// waitForDemand returns once a caller waits for the agreement of site, or after comparisonInterval
+// without an announcement that agrees.
 func (n *Node) waitForDemand(ctx context.Context, site string) {
-	ctx, cancel := context.WithTimeout(ctx, comparisonInterval)
-	defer cancel()
 	c := &n.comparison
-	_ = c.waitUntil(ctx, &c.demanded, func() bool { return len(c.listAwaitedGroups(site)) > 0 })
+	for timeout := comparisonInterval; timeout > 0 && ctx.Err() == nil; {
+		waitContext, cancel := context.WithTimeout(ctx, timeout)
+		err := c.waitUntil(waitContext, &c.demanded, func() bool { return len(c.listAwaitedGroups(site)) > 0 })
+		cancel()
+		if err == nil {
+			return
+		}
+		c.mutex.Lock()
+		timeout = time.Until(c.getPeer(site).announcementTime.Add(comparisonInterval + announcementJitter))
+		c.mutex.Unlock()
+	}
 }
 
 // compareOnce reports whether site answered.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -36,6 +37,8 @@ func (b *broadcast) wakeWaiters() {
 
 type peerComparison struct {
 	hasFailed bool // the last comparison got no answer
+	// announcementTime is when the peer last announced hashes that were all equal to this replica's.
+	announcementTime time.Time
 	// agreedIndexes has the highest index of each group at which the hashes were equal.
 	agreedIndexes map[raftgroup.ID]uint64
 	// emptyGroups are those that the peer has not received, and so has no opinion about.

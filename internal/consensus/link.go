@@ -135,6 +135,7 @@ func (l *lane) runStream(ctx context.Context) error {
 	l.dropEnvelopes() // they are as old as the outage
 	l.reportLoss()
 	var bootTable *pb.CoreBootTable
+	var announcementTime time.Time
 	streamContext := stream.Context()
 	err = l.sends.consumeItems(ctx, func(sends []protocol.Send) (err error) {
 		err = l.node.checkReceiverVersion(streamContext)
@@ -144,6 +145,9 @@ func (l *lane) runStream(ctx context.Context) error {
 				send.Envelope.BootTable = nil
 			} else {
 				bootTable = send.Envelope.GetBootTable()
+			}
+			if l.number == protocol.ControlLane && time.Since(announcementTime) >= announcementInterval {
+				send.Envelope.Hashes, announcementTime = l.node.listAnnouncedHashes(), time.Now()
 			}
 			if err == nil {
 				l.node.traffic.sentBytes.Add(getWireSize(send.Envelope))

@@ -56,6 +56,9 @@ func (s server) SendEnvelopes(stream pb.Raft_SendEnvelopesServer) error {
 		}
 		n.traffic.receivedBytes.Add(getWireSize(envelope))
 		isControlLane = envelope.GetSentNs() != 0
+		if len(envelope.GetHashes()) > 0 {
+			n.compareAnnouncedHashes(n.getSiteName(siteID), envelope.GetHashes())
+		}
 		if err := n.submitEvent(ctx, func() { n.replica.Receive(siteID, envelope) }); err != nil {
 			return err
 		}

@@ -1052,7 +1052,9 @@ type RaftEnvelope struct {
 	// Appends of committed entries from a replica that need not lead; or, with reject, its refusal.
 	Relays []*RaftMessage `protobuf:"bytes,16,rep,name=relays,proto3" json:"relays,omitempty"`
 	// The sender's Unix time at sent_ns. Version 1 omits it.
-	UnixNs        int64 `protobuf:"varint,17,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
+	UnixNs int64 `protobuf:"varint,17,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
+	// The running hash of each group at its applied index, from a sender that knows no mismatch.
+	Hashes        []*RaftHash `protobuf:"bytes,190,rep,name=hashes,proto3" json:"hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1204,6 +1206,13 @@ func (x *RaftEnvelope) GetUnixNs() int64 {
 		return x.UnixNs
 	}
 	return 0
+}
+
+func (x *RaftEnvelope) GetHashes() []*RaftHash {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
 }
 
 // RaftTermStart is the first index of a run of entries with one term.
@@ -2163,7 +2172,7 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12!\n" +
-	"\fis_cancelled\x18\x04 \x01(\bR\visCancelled\"\xe0\x05\n" +
+	"\fis_cancelled\x18\x04 \x01(\bR\visCancelled\"\x90\x06\n" +
 	"\fRaftEnvelope\x12-\n" +
 	"\x06sender\x18\x01 \x01(\v2\x15.fedstore.v1.CoreBootR\x06sender\x12#\n" +
 	"\rreceiver_boot\x18\x02 \x01(\x04R\freceiverBoot\x129\n" +
@@ -2183,7 +2192,8 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\alineage\x18\x0e \x01(\x04R\alineage\x12+\n" +
 	"\x05pulls\x18\x0f \x03(\v2\x15.fedstore.v1.RaftPullR\x05pulls\x120\n" +
 	"\x06relays\x18\x10 \x03(\v2\x18.fedstore.v1.RaftMessageR\x06relays\x12\x17\n" +
-	"\aunix_ns\x18\x11 \x01(\x03R\x06unixNs\"9\n" +
+	"\aunix_ns\x18\x11 \x01(\x03R\x06unixNs\x12.\n" +
+	"\x06hashes\x18\xbe\x01 \x03(\v2\x15.fedstore.v1.RaftHashR\x06hashes\"9\n" +
 	"\rRaftTermStart\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\xac\x02\n" +
@@ -2324,31 +2334,32 @@ var file_fedstore_v1_consensus_proto_depIdxs = []int32{
 	10, // 13: fedstore.v1.RaftEnvelope.answers:type_name -> fedstore.v1.RaftAnswer
 	11, // 14: fedstore.v1.RaftEnvelope.pulls:type_name -> fedstore.v1.RaftPull
 	3,  // 15: fedstore.v1.RaftEnvelope.relays:type_name -> fedstore.v1.RaftMessage
-	13, // 16: fedstore.v1.RaftLogState.term_starts:type_name -> fedstore.v1.RaftTermStart
-	7,  // 17: fedstore.v1.RaftLogState.voter_sets:type_name -> fedstore.v1.RaftVoterSet
-	8,  // 18: fedstore.v1.RaftAppliedState.membership:type_name -> fedstore.v1.RaftMembership
-	15, // 19: fedstore.v1.RaftAppliedState.sessions:type_name -> fedstore.v1.RaftSession
-	0,  // 20: fedstore.v1.RaftSnapshotHeader.sender:type_name -> fedstore.v1.CoreBoot
-	16, // 21: fedstore.v1.RaftSnapshotHeader.state:type_name -> fedstore.v1.RaftAppliedState
-	17, // 22: fedstore.v1.RaftSnapshotChunk.header:type_name -> fedstore.v1.RaftSnapshotHeader
-	7,  // 23: fedstore.v1.RaftVoterSetReport.voter_set:type_name -> fedstore.v1.RaftVoterSet
-	26, // 24: fedstore.v1.RaftVoterSetReport.directory:type_name -> fedstore.v1.Directory
-	20, // 25: fedstore.v1.ReplicaMismatches.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	23, // 26: fedstore.v1.RaftHashResponse.hashes:type_name -> fedstore.v1.RaftHash
-	20, // 27: fedstore.v1.RaftHashResponse.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	12, // 28: fedstore.v1.Raft.SendEnvelopes:input_type -> fedstore.v1.RaftEnvelope
-	18, // 29: fedstore.v1.Raft.SendSnapshot:input_type -> fedstore.v1.RaftSnapshotChunk
-	22, // 30: fedstore.v1.Raft.GetHashes:input_type -> fedstore.v1.RaftHashRequest
-	19, // 31: fedstore.v1.Raft.ReportVoterSet:input_type -> fedstore.v1.RaftVoterSetReport
-	27, // 32: fedstore.v1.Raft.SendEnvelopes:output_type -> fedstore.v1.Empty
-	27, // 33: fedstore.v1.Raft.SendSnapshot:output_type -> fedstore.v1.Empty
-	24, // 34: fedstore.v1.Raft.GetHashes:output_type -> fedstore.v1.RaftHashResponse
-	27, // 35: fedstore.v1.Raft.ReportVoterSet:output_type -> fedstore.v1.Empty
-	32, // [32:36] is the sub-list for method output_type
-	28, // [28:32] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	23, // 16: fedstore.v1.RaftEnvelope.hashes:type_name -> fedstore.v1.RaftHash
+	13, // 17: fedstore.v1.RaftLogState.term_starts:type_name -> fedstore.v1.RaftTermStart
+	7,  // 18: fedstore.v1.RaftLogState.voter_sets:type_name -> fedstore.v1.RaftVoterSet
+	8,  // 19: fedstore.v1.RaftAppliedState.membership:type_name -> fedstore.v1.RaftMembership
+	15, // 20: fedstore.v1.RaftAppliedState.sessions:type_name -> fedstore.v1.RaftSession
+	0,  // 21: fedstore.v1.RaftSnapshotHeader.sender:type_name -> fedstore.v1.CoreBoot
+	16, // 22: fedstore.v1.RaftSnapshotHeader.state:type_name -> fedstore.v1.RaftAppliedState
+	17, // 23: fedstore.v1.RaftSnapshotChunk.header:type_name -> fedstore.v1.RaftSnapshotHeader
+	7,  // 24: fedstore.v1.RaftVoterSetReport.voter_set:type_name -> fedstore.v1.RaftVoterSet
+	26, // 25: fedstore.v1.RaftVoterSetReport.directory:type_name -> fedstore.v1.Directory
+	20, // 26: fedstore.v1.ReplicaMismatches.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	23, // 27: fedstore.v1.RaftHashResponse.hashes:type_name -> fedstore.v1.RaftHash
+	20, // 28: fedstore.v1.RaftHashResponse.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	12, // 29: fedstore.v1.Raft.SendEnvelopes:input_type -> fedstore.v1.RaftEnvelope
+	18, // 30: fedstore.v1.Raft.SendSnapshot:input_type -> fedstore.v1.RaftSnapshotChunk
+	22, // 31: fedstore.v1.Raft.GetHashes:input_type -> fedstore.v1.RaftHashRequest
+	19, // 32: fedstore.v1.Raft.ReportVoterSet:input_type -> fedstore.v1.RaftVoterSetReport
+	27, // 33: fedstore.v1.Raft.SendEnvelopes:output_type -> fedstore.v1.Empty
+	27, // 34: fedstore.v1.Raft.SendSnapshot:output_type -> fedstore.v1.Empty
+	24, // 35: fedstore.v1.Raft.GetHashes:output_type -> fedstore.v1.RaftHashResponse
+	27, // 36: fedstore.v1.Raft.ReportVoterSet:output_type -> fedstore.v1.Empty
+	33, // [33:37] is the sub-list for method output_type
+	29, // [29:33] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_consensus_proto_init() }
