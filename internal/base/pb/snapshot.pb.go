@@ -1427,8 +1427,10 @@ type StageScanProgress struct {
 	// A copy that the tree needs and that cannot be read now.
 	OfflinePath    []byte   `protobuf:"bytes,3,opt,name=offline_path,json=offlinePath,proto3" json:"offline_path,omitempty"`
 	DifferingPaths [][]byte `protobuf:"bytes,4,rep,name=differing_paths,json=differingPaths,proto3" json:"differing_paths,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Every path has been compared. Later messages list only files whose copies have gone since.
+	IsCompared    bool `protobuf:"varint,190,opt,name=is_compared,json=isCompared,proto3" json:"is_compared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageScanProgress) Reset() {
@@ -1487,6 +1489,13 @@ func (x *StageScanProgress) GetDifferingPaths() [][]byte {
 		return x.DifferingPaths
 	}
 	return nil
+}
+
+func (x *StageScanProgress) GetIsCompared() bool {
+	if x != nil {
+		return x.IsCompared
+	}
+	return false
 }
 
 type CommitSnapshotRequest struct {
@@ -1885,13 +1894,15 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	" \x01(\v2\x15.fedstore.v1.PathListR\n" +
 	"candidates\" \n" +
 	"\bPathList\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\fR\x05paths\"\xbd\x01\n" +
+	"\x05paths\x18\x01 \x03(\fR\x05paths\"\xdf\x01\n" +
 	"\x11StageScanProgress\x12=\n" +
 	"\runsaved_files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\funsavedFiles\x12\x1d\n" +
 	"\n" +
 	"path_count\x18\x02 \x01(\x04R\tpathCount\x12!\n" +
 	"\foffline_path\x18\x03 \x01(\fR\vofflinePath\x12'\n" +
-	"\x0fdiffering_paths\x18\x04 \x03(\fR\x0edifferingPaths\"W\n" +
+	"\x0fdiffering_paths\x18\x04 \x03(\fR\x0edifferingPaths\x12 \n" +
+	"\vis_compared\x18\xbe\x01 \x01(\bR\n" +
+	"isCompared\"W\n" +
 	"\x15CommitSnapshotRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\x04R\astageId\"\xc2\x01\n" +

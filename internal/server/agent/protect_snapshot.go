@@ -96,11 +96,22 @@ func (w *snapshotWriter) openStage(ctx context.Context) (*pb.OpenStageResponse, 
 
 func (w *snapshotWriter) writeStage(ctx context.Context, stage *pb.OpenStageResponse) error {
 	// The uploads take their files from a queue, so that the index is locked only while it is compared.
-	unsaved := newFileQueue(w.runtime.Config.StateDirectories)
-	defer unsaved.discardFile()
+	// The first ends with the comparison, so that its last stripe does not wait for the staging. The second
+	// has what turns up later, such as the targets of links.
+	queues := []*fileQueue{newFileQueue(w.runtime.Config.StateDirectories), newFileQueue(w.runtime.Config.StateDirectories)}
+	unsaved := queues[0]
+	for _, queue := range queues {
+		defer queue.discardFile()
+	}
 	uploads, uploadContext := errgroup.WithContext(ctx)
 	uploads.Go(func() error {
-		return w.saveFiles(ctx, w.target, w.regions, pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, unsaved.listFiles)
+		for _, queue := range queues {
+			err := w.saveFiles(ctx, w.target, w.regions, pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, queue.listFiles)
+			if err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	var offlinePath atomic.Pointer[[]byte]
 	checkProgress := func(progress *pb.StageScanProgress) {
@@ -121,10 +132,16 @@ func (w *snapshotWriter) writeStage(ctx context.Context, stage *pb.OpenStageResp
 		request.StageId, request.OmittedPaths, request.RetainUntilNs = stage.StageId, stage.ReleasedPaths, w.request.RetainUntilNs
 		return w.stageScan(ctx, request, func(progress *pb.StageScanProgress) error {
 			checkProgress(progress)
+			if progress.IsCompared {
+				queues[0].closeQueue(nil)
+				unsaved = queues[1]
+			}
 			return unsaved.addFiles(progress.UnsavedFiles)
 		})
 	})
-	unsaved.closeQueue(scanErr)
+	for _, queue := range queues {
+		queue.closeQueue(scanErr)
+	}
 	if err := cmp.Or(uploads.Wait(), scanErr); err != nil {
 		return err
 	}

@@ -77,6 +77,9 @@ func (s *service) StageScan(request *pb.StageScanRequest, stream grpc.ServerStre
 	proposals.SetLimit(maxStagingBatchCount)
 	d.proposals = proposals
 	err = d.stageScopes(proposalContext, listScopes(request.Paths))
+	if err == nil {
+		err = d.sendProgress(&pb.StageScanProgress{IsCompared: true}, 0)
+	}
 	if err := cmp.Or(proposals.Wait(), err); err != nil {
 		return err
 	}
