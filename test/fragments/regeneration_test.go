@@ -47,9 +47,6 @@ func (f *federation) measureRepair(owner string, groupIndex int) (agentRatio, st
 }
 
 func TestRegenerationReadsOnlyWhatTheOriginalsLack(t *testing.T) {
-	if os.Getenv("FEDSTORE_WRITE_BLOBS") == "" {
-		t.Skip("needs blobs")
-	}
 	const owner, parityGroupIndex = "site02", 4
 	f := startFederation(t, 7)
 	files := map[string][]byte{

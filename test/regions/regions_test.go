@@ -175,9 +175,6 @@ func testRefusal(f fixture) {
 }
 
 func testSharedBlobs(f fixture) {
-	if os.Getenv("FEDSTORE_WRITE_BLOBS") != "1" {
-		f.Skip("needs FEDSTORE_WRITE_BLOBS=1")
-	}
 	directory := f.publishFiles("shared", "a/linked", "b/moved")
 	f.requireExit(0, "protect", "shared:a")
 	f.requireExit(0, "protect", "shared:b")

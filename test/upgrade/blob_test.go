@@ -16,9 +16,6 @@ import (
 )
 
 func TestBlobsAreReadByThisReleaseAndTellTheReleasedClientToUpgrade(t *testing.T) {
-	if os.Getenv("FEDSTORE_WRITE_BLOBS") == "" {
-		t.Skip("FEDSTORE_WRITE_BLOBS is not set")
-	}
 	const owner, reader = "site01", "site02"
 	released, f := getReleasedExecutable(t), simtest.Start(t, newTopology(5, 3))
 	random := simtest.GenerateBytes(1, 5*content.BlockSize+3)

@@ -60,9 +60,6 @@ func (c *collection) requireStoredAtMost(maxPayloadBytes int, files map[string][
 }
 
 func TestOnlyNewContentIsStored(t *testing.T) {
-	if os.Getenv("FEDSTORE_WRITE_BLOBS") != "1" {
-		t.Skip("needs FEDSTORE_WRITE_BLOBS=1")
-	}
 	federation := simtest.Start(t, sim.NewTopology(5))
 	for name, run := range map[string]func(*collection){
 		"duplicates": testDuplicates, "compression": testCompression, "holes": testHoles, "edits": testEdits,

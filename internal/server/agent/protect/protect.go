@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
-	"os"
 	"sync"
 	"sync/atomic"
 
@@ -64,8 +63,7 @@ type Job struct {
 // the others are saved. An error means that the job stopped early; the counted files are saved.
 func Run(ctx context.Context, job Job) error {
 	p := newPipeline(job, pb.NewDurabilityClient(job.Runtime.Core), defaultLimits)
-	hasBlobs := version.Decode(job.Runtime.Trust.GetDirectory().GetFederationVersion()) >= version.Hashed
-	if hasBlobs && os.Getenv("FEDSTORE_WRITE_BLOBS") == "1" {
+	if version.Decode(job.Runtime.Trust.GetDirectory().GetFederationVersion()) >= version.Hashed {
 		p.blobs, p.saved = pb.NewBlobsClient(job.Runtime.Core), newOwnerReader(job.Runtime, job.Collection.GetName())
 	}
 	return p.runJob(ctx)
