@@ -34,7 +34,7 @@ type ProtectOptions struct {
 // ProtectResult counts what a call has newly saved.
 type ProtectResult struct {
 	FileCount, TotalBytes, StripeCount uint64
-	// StoredBytes is the size of the fragments on disk, with parity.
+	// StoredBytes is the disk space that the fragments allocate, with parity.
 	StoredBytes uint64
 	FailedCount uint64
 	// UnresolvedLinkCount links were saved without their targets.

@@ -373,8 +373,10 @@ type Stripe struct {
 	IsCompacted bool `protobuf:"varint,160,opt,name=is_compacted,json=isCompacted,proto3" json:"is_compacted,omitempty"`
 	// Not 0 once a compaction has moved all references away: the log index of that switch.
 	ReplacedLogIndex uint64 `protobuf:"varint,161,opt,name=replaced_log_index,json=replacedLogIndex,proto3" json:"replaced_log_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Each fragment is charged in whole disk blocks. A stripe of version 1 stays charged by its file sizes.
+	CountsAllocatedBytes bool `protobuf:"varint,180,opt,name=counts_allocated_bytes,json=countsAllocatedBytes,proto3" json:"counts_allocated_bytes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Stripe) Reset() {
@@ -531,6 +533,13 @@ func (x *Stripe) GetReplacedLogIndex() uint64 {
 		return x.ReplacedLogIndex
 	}
 	return 0
+}
+
+func (x *Stripe) GetCountsAllocatedBytes() bool {
+	if x != nil {
+		return x.CountsAllocatedBytes
+	}
+	return false
 }
 
 // GroupPlacement is a former or future placement of one group of a stripe.
@@ -1438,7 +1447,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\rstore_address\x18\x05 \x01(\tR\fstoreAddress\x12 \n" +
 	"\vunavailable\x18\x06 \x01(\bR\vunavailable\x12\x18\n" +
 	"\adamaged\x18\a \x01(\bR\adamaged\x12&\n" +
-	"\vunconfirmed\x18x \x01(\bB\x04\x88\xb5\x18\x02R\vunconfirmed\"\xe7\x05\n" +
+	"\vunconfirmed\x18x \x01(\bB\x04\x88\xb5\x18\x02R\vunconfirmed\"\xa4\x06\n" +
 	"\x06Stripe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x12.\n" +
@@ -1459,7 +1468,8 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x0epending_groups\x18\x0f \x03(\v2\x1b.fedstore.v1.GroupPlacementR\rpendingGroups\x12\x1b\n" +
 	"\x06key_id\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x02R\x05keyId\x12(\n" +
 	"\fis_compacted\x18\xa0\x01 \x01(\bB\x04\x88\xb5\x18\x02R\visCompacted\x123\n" +
-	"\x12replaced_log_index\x18\xa1\x01 \x01(\x04B\x04\x88\xb5\x18\x02R\x10replacedLogIndex\"\xfc\x01\n" +
+	"\x12replaced_log_index\x18\xa1\x01 \x01(\x04B\x04\x88\xb5\x18\x02R\x10replacedLogIndex\x12;\n" +
+	"\x16counts_allocated_bytes\x18\xb4\x01 \x01(\bB\x04\x88\xb5\x18\x02R\x14countsAllocatedBytes\"\xfc\x01\n" +
 	"\x0eGroupPlacement\x12\x1f\n" +
 	"\vgroup_index\x18\x01 \x01(\rR\n" +
 	"groupIndex\x12(\n" +

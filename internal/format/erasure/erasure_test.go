@@ -146,7 +146,7 @@ func TestGeometryBounds(t *testing.T) {
 	_, err := GetStripeGeometry(&pb.Stripe{FormatVersion: MaxStripeFormatVersion + 1})
 	require.ErrorContains(t, err, "upgrade")
 	for _, size := range []uint64{6_000_000, 64 << 20, MaxPayloadSize} {
-		require.Less(t, float64(newTestGeometry(t, 8, 8, size).GetStoredSize())/float64(size), 1.415)
+		require.Less(t, float64(90*newTestGeometry(t, 8, 8, size).GetFragmentFileSize())/float64(size), 1.415)
 	}
 }
 

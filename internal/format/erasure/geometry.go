@@ -143,11 +143,6 @@ func (g Geometry) GetFragmentFileSize() uint64 {
 	return uint64(g.GetHeaderSize()) + g.GetFragmentSize()
 }
 
-// GetStoredSize returns the total size of the stripe's fragment files.
-func (g Geometry) GetStoredSize() uint64 {
-	return g.GetFragmentFileSize() * uint64(g.GetGroupCount()*g.GetFragmentCount())
-}
-
 // GetRow returns row rowIndex, which must be below the row count.
 func (g Geometry) GetRow(rowIndex int) Row {
 	row := Row{FragmentOffset: uint64(rowIndex) * MaxCellSize, CellSize: MaxCellSize}

@@ -14,7 +14,7 @@ func addKeyUsage(header *pb.DurabilityHeader, stripe *pb.Stripe, sign int64) err
 	if stripe.KeyId == 0 {
 		return nil
 	}
-	fragmentBytes, err := placement.GetFragmentBytes(stripe)
+	storedBytes, err := placement.GetStoredBytes(stripe)
 	if err != nil {
 		return err
 	}
@@ -23,10 +23,8 @@ func addKeyUsage(header *pb.DurabilityHeader, stripe *pb.Stripe, sign int64) err
 		usage = &pb.KeyUsage{KeyId: stripe.KeyId}
 		header.KeyUsages = append(header.KeyUsages, usage)
 	}
-	groupCount := uint64(stripe.Layout.DataGroupCount + placement.ParityGroupCount)
-	fragmentCount := groupCount * uint64(stripe.Layout.DataFragmentCount+1)
 	usage.StripeCount += uint64(sign)
-	usage.StoredBytes += uint64(sign) * fragmentCount * fragmentBytes
+	usage.StoredBytes += uint64(sign) * storedBytes
 	return nil
 }
 

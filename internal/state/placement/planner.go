@@ -50,7 +50,8 @@ func compareCandidates(a, b candidate) int {
 
 // PlanStripe sets the layout and the groups of stripe, whose regions and payload size are given,
 // and charges them to the table. It chooses the layout with the least overhead that the partners
-// can hold. After an error the table must be discarded.
+// can hold, counted in disk blocks for a small payload with CountsAllocatedBytes. After an error the
+// table must be discarded.
 func (p *Planner) PlanStripe(stripe *pb.Stripe) error {
 	_, err := p.planStripe(stripe)
 	return err
@@ -76,6 +77,12 @@ func (p *Planner) planStripe(stripe *pb.Stripe) (layoutChoice, error) {
 	}
 	if best.layout == nil {
 		return best, p.explainRefusal(stripe)
+	}
+	if stripe.CountsAllocatedBytes && stripe.PayloadSize < minWidePayloadSize {
+		var err error
+		if best, err = p.selectSmallLayout(stripe, best); err != nil {
+			return best, err
+		}
 	}
 	// Data groups serve the reads, so every site gets its share of each position.
 	p.Random.Shuffle(len(best.candidates), func(i, j int) { best.candidates[i], best.candidates[j] = best.candidates[j], best.candidates[i] })
@@ -104,18 +111,28 @@ type layoutChoice struct {
 	unselected []candidate
 }
 
-func compareLayouts(a, b layoutChoice) int {
-	getPenalty := func(choice layoutChoice) (penalty int) {
-		for _, candidate := range choice.candidates {
-			penalty += candidate.penalty
-		}
-		return penalty
+// newLayoutChoice returns a choice that has no candidates yet.
+func newLayoutChoice(stripe *pb.Stripe, groupCount, dataFragmentCount int) (layoutChoice, error) {
+	layout := &pb.Layout{DataGroupCount: uint32(groupCount - ParityGroupCount), DataFragmentCount: uint32(dataFragmentCount)}
+	fragmentBytes, err := GetFragmentBytes(&pb.Stripe{
+		Layout: layout, PayloadSize: stripe.PayloadSize, CountsAllocatedBytes: stripe.CountsAllocatedBytes,
+	})
+	return layoutChoice{layout: layout, fragmentBytes: fragmentBytes}, err
+}
+
+func (c layoutChoice) getPenalty() (penalty int) {
+	for _, candidate := range c.candidates {
+		penalty += candidate.penalty
 	}
+	return penalty
+}
+
+func compareLayouts(a, b layoutChoice) int {
 	getOverhead := func(choice layoutChoice) float64 {
 		groups, fragments := float64(choice.layout.DataGroupCount), float64(choice.layout.DataFragmentCount)
 		return (groups + ParityGroupCount) / groups * (fragments + 1) / fragments
 	}
-	return cmp.Or(cmp.Compare(getPenalty(a), getPenalty(b)), cmp.Compare(getOverhead(a), getOverhead(b)))
+	return cmp.Or(cmp.Compare(a.getPenalty(), b.getPenalty()), cmp.Compare(getOverhead(a), getOverhead(b)))
 }
 
 // selectWidestLayout returns the widest layout with dataFragmentCount that leaves spare sites,
@@ -123,35 +140,17 @@ func compareLayouts(a, b layoutChoice) int {
 // minFastGroupCount, if that keeps the stripe off links that are declared slow. AvoidSites costs no
 // group: it is one writer's estimate, and a layout is permanent.
 func (p *Planner) selectWidestLayout(stripe *pb.Stripe, groupCountLimit, dataFragmentCount int) (layoutChoice, error) {
-	// A group leaves a spare disk for local repair, unless the store has only two.
-	requiredDiskCount := dataFragmentCount + 2
-	if dataFragmentCount == 1 {
-		requiredDiskCount = 2
-	}
 	var widest layoutChoice
 	for groupCount := groupCountLimit; groupCount >= minGroupCount; groupCount-- {
 		if widest.layout != nil && groupCount < minFastGroupCount {
 			break
 		}
-		layout := &pb.Layout{DataGroupCount: uint32(groupCount - ParityGroupCount), DataFragmentCount: uint32(dataFragmentCount)}
-		fragmentBytes, err := GetFragmentBytes(&pb.Stripe{Layout: layout, PayloadSize: stripe.PayloadSize})
+		choice, err := newLayoutChoice(stripe, groupCount, dataFragmentCount)
 		if err != nil {
 			return layoutChoice{}, err
 		}
-		var candidates []candidate
-		for _, site := range p.Table.Sites {
-			if store := selectStore(site, requiredDiskCount, fragmentBytes); store != nil {
-				if candidate, ok := p.newCandidate(stripe, site, store, fragmentBytes*uint64(dataFragmentCount+1)); ok {
-					candidates = append(candidates, candidate)
-				}
-			}
-		}
-		p.estimateDelays(candidates, fragmentBytes*uint64(dataFragmentCount), groupCount)
-		slices.SortFunc(candidates, compareCandidates)
-		hasSpares := len(candidates) >= groupCount+spareSiteCount
-		if hasSpares || groupCount == minGroupCount && len(candidates) >= groupCount {
-			choice := layoutChoice{layout: layout, fragmentBytes: fragmentBytes, candidates: candidates[:groupCount], unselected: candidates[groupCount:]}
-			if candidates[groupCount-1].delaySeconds == 0 {
+		if p.selectCandidates(stripe, &choice) && (len(choice.unselected) >= spareSiteCount || groupCount == minGroupCount) {
+			if choice.candidates[groupCount-1].delaySeconds == 0 {
 				return choice, nil
 			}
 			if widest.layout == nil {
@@ -160,6 +159,32 @@ func (p *Planner) selectWidestLayout(stripe *pb.Stripe, groupCountLimit, dataFra
 		}
 	}
 	return widest, nil
+}
+
+// selectCandidates sets the candidates of choice, and reports whether each of its groups has one.
+func (p *Planner) selectCandidates(stripe *pb.Stripe, choice *layoutChoice) bool {
+	groupCount := int(choice.layout.DataGroupCount) + ParityGroupCount
+	dataFragmentCount, fragmentBytes := int(choice.layout.DataFragmentCount), choice.fragmentBytes
+	// A group leaves a spare disk for local repair, unless the store has only two.
+	requiredDiskCount := dataFragmentCount + 2
+	if dataFragmentCount == 1 {
+		requiredDiskCount = 2
+	}
+	var candidates []candidate
+	for _, site := range p.Table.Sites {
+		if store := selectStore(site, requiredDiskCount, fragmentBytes); store != nil {
+			if candidate, ok := p.newCandidate(stripe, site, store, fragmentBytes*uint64(dataFragmentCount+1)); ok {
+				candidates = append(candidates, candidate)
+			}
+		}
+	}
+	if len(candidates) < groupCount {
+		return false
+	}
+	p.estimateDelays(candidates, stripe.PayloadSize/uint64(choice.layout.DataGroupCount), groupCount)
+	slices.SortFunc(candidates, compareCandidates)
+	choice.candidates, choice.unselected = candidates[:groupCount], candidates[groupCount:]
+	return true
 }
 
 // estimateDelays sets delaySeconds of the candidates whose declared link would still be receiving
@@ -260,11 +285,11 @@ func newGroup(target candidate, diskIDs []uint64) *pb.Group {
 
 // explainRefusal names the first requirement of the narrowest layout that too few sites meet.
 func (p *Planner) explainRefusal(stripe *pb.Stripe) error {
-	layout := &pb.Layout{DataGroupCount: minGroupCount - ParityGroupCount, DataFragmentCount: 1}
-	fragmentBytes, err := GetFragmentBytes(&pb.Stripe{Layout: layout, PayloadSize: stripe.PayloadSize})
+	narrowest, err := newLayoutChoice(stripe, minGroupCount, 1)
 	if err != nil {
 		return err
 	}
+	fragmentBytes := narrowest.fragmentBytes
 	var legalSites, upSites, sitesWithDisks, sitesWithPledge []string
 	for _, site := range p.Table.Sites {
 		if !isInRegion(site, stripe) || site.State == pb.SiteState_SITE_STATE_LOST {

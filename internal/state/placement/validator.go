@@ -33,7 +33,22 @@ func GetFragmentBytes(stripe *pb.Stripe) (uint64, error) {
 	if err != nil {
 		return 0, errcode.New(errcode.Invalid, "stripe %d: %w", stripe.Id, err)
 	}
-	return geometry.GetFragmentFileSize(), nil
+	size := geometry.GetFragmentFileSize()
+	if stripe.CountsAllocatedBytes {
+		size = (size + diskBlockSize - 1) / diskBlockSize * diskBlockSize
+	}
+	return size, nil
+}
+
+// GetFragmentCount returns the number of fragment files of a stripe with layout.
+func GetFragmentCount(layout *pb.Layout) uint64 {
+	return uint64(layout.GetDataGroupCount()+ParityGroupCount) * uint64(layout.GetDataFragmentCount()+1)
+}
+
+// GetStoredBytes returns the number of bytes that all fragments of stripe take from pledges.
+func GetStoredBytes(stripe *pb.Stripe) (uint64, error) {
+	fragmentBytes, err := GetFragmentBytes(stripe)
+	return fragmentBytes * GetFragmentCount(stripe.Layout), err
 }
 
 // Validate returns an errcode.Placement error unless stripe has a layout of full tolerance, each

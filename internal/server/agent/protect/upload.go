@@ -17,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/peerhealth"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 const (
@@ -95,8 +96,9 @@ func (p *jobPipeline) sendStripe(
 			return fmt.Errorf("commit stripe %d: %w", stripe.GetId(), err)
 		}
 		if len(response.GetStaleGroupIndexes()) == 0 {
-			p.progress.addStripe(geometry.GetStoredSize(), response.GetLogIndex())
-			return nil
+			storedBytes, err := placement.GetStoredBytes(stripe)
+			p.progress.addStripe(storedBytes, response.GetLogIndex())
+			return err
 		}
 		if err := upload.resendGroups(ctx, response.GetStaleGroupIndexes()); err != nil {
 			return err

@@ -76,11 +76,12 @@ func (s *service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 		return nil, err
 	}
 	stripes, logIndex, err := s.proposePlan(ctx, func(state snapshot) (*pb.DurabilityCommand, error) {
-		command, err := planReservation(state, publisher, collection, request)
+		activeVersion := s.replica.GetVersion(raftgroup.Durability)
+		command, err := planReservation(state, activeVersion, publisher, collection, request)
 		if err != nil {
 			return nil, err
 		}
-		if s.replica.GetVersion(raftgroup.Durability) >= version.Hashed {
+		if activeVersion >= version.Hashed {
 			reservation := command.GetReserveStripes()
 			reservation.RegionVersion, reservation.Paths = request.RegionVersion, request.Paths
 		}
@@ -107,7 +108,10 @@ func (s *service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 	return &pb.ReserveStripesResponse{Stripes: stripes, LogIndex: logIndex, FederationPublicKey: key.PublicKey}, nil
 }
 
-func planReservation(state snapshot, publisher *pb.Publisher, collection *pb.Collection, request *pb.ReserveStripesRequest) (*pb.DurabilityCommand, error) {
+func planReservation(
+	state snapshot, activeVersion uint32, publisher *pb.Publisher, collection *pb.Collection,
+	request *pb.ReserveStripesRequest,
+) (*pb.DurabilityCommand, error) {
 	reservation := &pb.ReserveStripesCommand{RequestId: request.RequestId, RetainUntilNs: request.RetainUntilNs, Purpose: request.Purpose}
 	command := &pb.DurabilityCommand{
 		SessionId: request.SessionId, PublisherId: publisher.Id, Command: &pb.DurabilityCommand_ReserveStripes{ReserveStripes: reservation},
@@ -125,6 +129,7 @@ func planReservation(state snapshot, publisher *pb.Publisher, collection *pb.Col
 		stripe := &pb.Stripe{
 			FormatVersion: cmp.Or(request.FormatVersion, erasure.FormatVersion),
 			CollectionId:  collection.Id, Region: cmp.Or(request.Region, collectionRegion), PayloadSize: payloadSize,
+			CountsAllocatedBytes: activeVersion >= version.Hashed,
 		}
 		if stripe.Region != collectionRegion {
 			stripe.CollectionRegion = collectionRegion
