@@ -132,6 +132,9 @@ func (f *federation) requireRestorable(site, name string, expected map[string][]
 	}
 }
 
+// diskBlockSize is the unit in bytes in which a fragment is charged.
+const diskBlockSize = 4096
+
 // waitUntilConsistent waits for a clean fsck, with no open reservation and exact pledge usage.
 func (f *federation) waitUntilConsistent() {
 	simtest.WaitUntil(f.t, func() error {
@@ -141,7 +144,7 @@ func (f *federation) waitUntilConsistent() {
 				return fmt.Errorf("stripe %d is %s", listed.ID, listed.State)
 			}
 			for _, stored := range listed.Fragments {
-				expectedBytes[stored.Site] += stored.Size
+				expectedBytes[stored.Site] += (stored.Size + diskBlockSize - 1) / diskBlockSize * diskBlockSize
 			}
 		}
 		for _, site := range simtest.DecodeLines[struct {

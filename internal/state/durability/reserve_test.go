@@ -2,12 +2,14 @@ package durability_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
@@ -27,5 +29,35 @@ func TestConcurrentReservationsKeepRoomAtLegalSites(t *testing.T) {
 		command.PublisherId = durabilitytest.PublisherID
 		_, err = durability.ApplyCommands(f.state, kv.LogEntry{Index: 1000, Version: logVersion}, command)
 		require.Equal(t, expected, errcode.Get(err), "version %d: %v", logVersion, err)
+	}
+}
+
+func TestStripesKeepTheirChargeAcrossTheActivation(t *testing.T) {
+	f := newRegionFixture(t, version.Initial)
+	oldFile, newerFile := newFile("old", 1000), newFile("new", 1000)
+	_, err := f.SaveFiles(oldFile)
+	require.NoError(t, err)
+	oldBytes := f.getUsedBytes()
+	require.Less(t, oldBytes, uint64(8*1000))
+
+	f.entry.Version = version.Hashed
+	items, payloadSize := durabilitytest.NewItems(newerFile)
+	command, err := f.PlanReservation(f.state, sessionID, collectionID, payloadSize)
+	require.NoError(t, err)
+	command.GetReserveStripes().Stripes[0].CountsAllocatedBytes = true
+	f.requireApplied(durabilitytest.NewCommitCommand(f.requireApplied(command).Stripes[0], items))
+	require.Equal(t, oldBytes+8*4096, f.getUsedBytes())
+	require.Empty(t, f.listViolations())
+
+	require.NoError(t, f.EndSession(sessionID))
+	for _, test := range []struct {
+		file      *pb.FileVersion
+		usedBytes uint64
+	}{{oldFile, 8 * 4096}, {newerFile, 0}} {
+		f.updateCopies(pb.CopyAction_COPY_ACTION_RELEASE, test.file)
+		f.entry.TimeNanos += int64(time.Hour)
+		f.updateCopies(pb.CopyAction_COPY_ACTION_DELETE, test.file)
+		require.Equal(t, test.usedBytes, f.getUsedBytes())
+		require.Empty(t, f.listViolations())
 	}
 }
