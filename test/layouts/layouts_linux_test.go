@@ -17,7 +17,7 @@ const owner = "site01"
 
 func TestMain(m *testing.M) { simtest.RunTests(m) }
 
-// measureDisks returns the number of files on all fragment disks, and the bytes that they allocate.
+// measureDisks returns the number of fragment files on all disks, and the bytes that they allocate.
 func measureDisks(t *testing.T, federation *simtest.Federation) (fileCount, allocatedBytes int64) {
 	status, err := federation.GetStatus()
 	require.NoError(t, err)
@@ -34,7 +34,7 @@ func measureDisks(t *testing.T, federation *simtest.Federation) (fileCount, allo
 	for _, site := range status.Sites {
 		for _, disk := range site.Disks {
 			if disk.Holds == sim.HoldsFragments {
-				require.NoError(t, filepath.WalkDir(disk.Path, addFile))
+				require.NoError(t, filepath.WalkDir(filepath.Join(disk.Path, "fragments"), addFile))
 			}
 		}
 	}
