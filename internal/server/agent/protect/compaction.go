@@ -13,11 +13,11 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/fetch"
 	"github.com/fedstore/fedstore/internal/fetch/stripereader"
-	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/network/bandwidth"
 	"github.com/fedstore/fedstore/internal/network/keyclient"
 	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 const (
@@ -206,8 +206,8 @@ func (c *compactor) replaceSources(
 // getStoredSize requires stripes that have been read or written, and so have a valid geometry.
 func getStoredSize(stripes ...*pb.Stripe) (size uint64) {
 	for _, stripe := range stripes {
-		geometry, _ := erasure.GetStripeGeometry(stripe)
-		size += geometry.GetStoredSize()
+		storedBytes, _ := placement.GetStoredBytes(stripe)
+		size += storedBytes
 	}
 	return size
 }
