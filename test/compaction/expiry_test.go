@@ -1,7 +1,11 @@
 package compaction
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +19,7 @@ import (
 func TestAutomaticCompaction(t *testing.T) {
 	federation := startFederation(t, "2s")
 	t.Run("small stripes merge", func(t *testing.T) { testAutomaticMerge(fixture{t, federation}) })
+	t.Run("a read follows a large stripe", func(t *testing.T) { testLargeStripe(fixture{t, federation}) })
 	t.Run("a released file is gone", func(t *testing.T) { testErasure(fixture{t, federation}) })
 }
 
@@ -36,6 +41,31 @@ func testAutomaticMerge(f fixture) {
 	files := f.protectSeparately("small", 16, 1000)
 	f.waitForReplacement(listStripeIDs)
 	f.requireRestorable(ownerSite, "small:", files)
+}
+
+// The stripe is too large for the agent to keep, and the file too large for the reader to read ahead.
+func testLargeStripe(f fixture) {
+	listStripeIDs, expected := f.trackStripes(), simtest.GenerateBytes(1, 70<<20)
+	f.protectFiles("large", map[string][]byte{"kept": expected, "released": {1}})
+	originalID := f.waitForReplacement(listStripeIDs)
+	ctx, cancel := context.WithTimeout(f.Context(), simtest.Timeout)
+	defer cancel()
+	read := f.federation.NewCommand(ctx, f.federation.GetUserProfile(ownerSite),
+		"cat", "large:kept", "--source", "durable", "--timeout", simtest.Timeout.String())
+	output, err := read.StdoutPipe()
+	require.NoError(f, err)
+	read.Stderr = os.Stderr
+	require.NoError(f, read.Start())
+	firstByte := make([]byte, 1)
+	_, err = io.ReadFull(output, firstByte)
+	require.NoError(f, err)
+
+	f.requireExit(0, "unprotect", "large:released")
+	f.waitForReplacement(listStripeIDs, originalID)
+	rest, err := io.ReadAll(output)
+	require.NoError(f, errors.Join(err, read.Wait()))
+	require.True(f, bytes.Equal(expected, append(firstByte, rest...)))
+	f.requireRestorable(ownerSite, "large:kept", map[string][]byte{"kept": expected})
 }
 
 func testErasure(f fixture) {

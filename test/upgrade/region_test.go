@@ -38,8 +38,6 @@ func TestRegionsHoldBeforeAndAfterTheActivation(t *testing.T) {
 
 	checkRegions := func() {
 		require.Contains(t, requireExit(6, "protect", "narrowed:"), `"wide" is already saved in region "valley"`)
-		requireExit(6, "publish", mixed, "--name", "mixed", "--region", "north")
-		requireExit(6, "protect", "mixed:wide", "--region", "north")
 		// A version that is saved again stays in its narrower region.
 		for _, content := range [][]byte{{3}, {1}} {
 			publishFiles("mixed", map[string][]byte{"narrow": content})
@@ -49,6 +47,9 @@ func TestRegionsHoldBeforeAndAfterTheActivation(t *testing.T) {
 	}
 	f.restartNodes(t, simtest.GetExecutable(), site, "agent")
 	checkRegions()
+	requireExit(6, "publish", mixed, "--name", "mixed", "--region", "north")
+	requireExit(6, "protect", "mixed:wide", "--region", "north")
+	require.Contains(t, requireExit(4, "compact", "mixed", "--timeout", "2s"), "needs federation version 2")
 
 	// The narrowing waits for the wider upload of its file, and then finds the wider copy.
 	publishFiles("race", map[string][]byte{"large": simtest.GenerateBytes(1, 100<<20), "small": {1}})
@@ -80,7 +81,17 @@ func TestRegionsHoldBeforeAndAfterTheActivation(t *testing.T) {
 		return nil
 	})
 	checkRegions()
-	requireExit(0, "unprotect", "narrowed:")
 	requireExit(0, "protect", "narrowed:", "--region", "north")
 	requireExit(0, "protect", "narrowed:")
+
+	// The released client reads what a compaction has moved.
+	requireExit(0, "compact", "mixed")
+	requireExit(0, "publish", mixed, "--name", "mixed", "--region", "north")
+	require.Contains(t, string(f.RunAsUser(t, site, "stat", "mixed:wide", "--json").Stdout), `"region":"north"`)
+	for target, expected := range map[string][]byte{"narrowed:wide": {1}, "mixed:narrow": {1}, "mixed:wide": {2}} {
+		result, err := f.WithExecutable(released).RunCommand(t.Context(), f.GetUserProfile(site),
+			"cat", target, "--source", "durable")
+		require.NoError(t, err)
+		require.Equal(t, expected, result.Stdout)
+	}
 }

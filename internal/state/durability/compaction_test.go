@@ -329,3 +329,18 @@ func TestCompactionNeverWidensARegion(t *testing.T) {
 	_, err := f.WriteTargets(sessionID, plan)
 	require.ErrorContains(t, err, `a region inside "north"`)
 }
+
+func TestCompactionKeepsEachCapsuleUnderItsKey(t *testing.T) {
+	f := newBlobFixture(t)
+	for i, keyID := range []uint64{0, 1, 1} {
+		file := newFile(fmt.Sprint(i), 10)
+		reservation := f.planUpload(wideRegion, file)
+		reservation.GetReserveStripes().Stripes[0].KeyId = keyID
+		require.NoError(t, f.commitFiles(f.requireApplied(reservation).Stripes[0], file))
+	}
+	plan := f.planRequested()
+	require.Len(t, plan.Sources, 2)
+	plan.Sources[0].KeyId = 0
+	_, err := f.WriteTargets(sessionID, plan)
+	require.ErrorContains(t, err, "format and key")
+}
