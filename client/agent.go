@@ -122,5 +122,8 @@ func (a agentCall[Progress]) attemptCall(ctx context.Context, c *Client, failure
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
+	if errcode.IsUnimplemented(err) {
+		return errcode.New(errcode.Unavailable, "agent %s@%s lacks this command; upgrade it", a.name, a.site)
+	}
 	return errcode.New(errcode.Get(err), "%s", transport.GetRPCMessage(err))
 }

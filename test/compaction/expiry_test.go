@@ -101,6 +101,9 @@ func testErasure(f fixture) {
 				"cat", expected, "--source", "durable", "--timeout", "10s")
 			return err
 		})
+		if backup == newBackup {
+			f.waitUntilConsistent()
+		}
 	}
 	f.requireExit(0, "ls", "trial:participant", "--snapshot", "1")
 	result, _ := f.federation.RunCommand(f.Context(), f.federation.GetUserProfile(ownerSite),

@@ -45,6 +45,7 @@ func TestRegionsHoldBeforeAndAfterTheActivation(t *testing.T) {
 		}
 		require.Contains(t, string(f.RunAsUser(t, site, "stat", "mixed:narrow", "--json").Stdout), `"region":"north"`)
 	}
+	require.Contains(t, requireExit(4, "compact", "mixed", "--timeout", "2s"), "upgrade it")
 	f.restartNodes(t, simtest.GetExecutable(), site, "agent")
 	checkRegions()
 	requireExit(6, "publish", mixed, "--name", "mixed", "--region", "north")

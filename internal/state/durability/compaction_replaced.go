@@ -35,11 +35,14 @@ func GetBackedUpIndex(indexBySite map[string]uint64) uint64 {
 	return indexes[len(indexes)-RequiredBackupCount]
 }
 
-// deleteReplacedStripes counts the deleted stripes in the result.
 func (t *transaction) deleteReplacedStripes(command *pb.DeleteReplacedStripesCommand) error {
-	backedUpIndex := GetBackedUpIndex(command.BackupLogIndexes)
+	return t.deleteReplacedUpTo(GetBackedUpIndex(command.BackupLogIndexes), maxDeletedReplacedCount)
+}
+
+// deleteReplacedUpTo deletes at most maxCount stripes that were replaced by logIndex, and counts them in the result.
+func (t *transaction) deleteReplacedUpTo(logIndex uint64, maxCount uint32) error {
 	return kv.ScanPrefix(t.tx, encodeKey(prefixReplaced), func(key, _ []byte) error {
-		if decodeNumber(key, 0) > backedUpIndex || t.result.AcceptedCount == maxDeletedReplacedCount {
+		if decodeNumber(key, 0) > logIndex || t.result.AcceptedCount == maxCount {
 			return kv.ErrStopScan
 		}
 		t.result.AcceptedCount++

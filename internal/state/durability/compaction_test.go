@@ -344,3 +344,18 @@ func TestCompactionKeepsEachCapsuleUnderItsKey(t *testing.T) {
 	_, err := f.WriteTargets(sessionID, plan)
 	require.ErrorContains(t, err, "format and key")
 }
+
+func TestRestoreDropsReplacedStripesAndKeepsTheirFragments(t *testing.T) {
+	f := newBlobFixture(t)
+	file := newFile("a", 10)
+	sourceID := f.saveBlobs(wideRegion, file)
+	f.saveBlobs(wideRegion, newFile("b", 10))
+	f.runCompaction(newCompactionRequest())
+	backupIndex := f.entry.Index
+	f.entry.Index += 1000
+	require.NoError(t, durability.PrepareRestore(f.state, f.entry, backupIndex, 1))
+	require.Nil(t, f.getStripe(sourceID))
+	require.NotNil(t, f.getStripe(f.listStripeIDs(file)[0]))
+	require.Zero(t, f.countKeys('W')+f.countKeys('x'))
+	f.checkState()
+}

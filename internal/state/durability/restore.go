@@ -27,8 +27,8 @@ func GetRestoreLogIndex(restores []*pb.MetadataRestore) uint64 {
 
 // PrepareRestore adapts the state of a backup taken at backupIndex to a new history that starts at
 // entry, whose index must exceed every log index and stripe ID of the lost one. It ends all sessions
-// and repairs without deleting their fragments, postpones each release by retentionPeriodNanos, and makes
-// every disk unconfirmed.
+// and repairs and drops the replaced stripes, without deleting their fragments. It postpones each release by
+// retentionPeriodNanos, and makes every disk unconfirmed.
 func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64, retentionPeriodNanos int64) error {
 	t, err := beginTransaction(tx, entry)
 	if err != nil {
@@ -45,6 +45,10 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64, retenti
 		return t.endSession(sessionCaller{sessionID, session.PublisherId}, &pb.EndSessionCommand{})
 	})
 	if err != nil {
+		return err
+	}
+	// The lost entries have probably deleted their fragments, and this backup does not need them.
+	if err := t.deleteReplacedUpTo(math.MaxUint64, math.MaxUint32); err != nil {
 		return err
 	}
 	err = kv.ScanPrefix(tx, encodeKey(prefixRepair), func(key, _ []byte) error {

@@ -27,7 +27,7 @@ func (s *service) PlanCompaction(
 		}
 	}
 	if request.IsRequested {
-		if hasDeleted, err := s.deleteExpiredCopies(ctx); hasDeleted || err != nil {
+		if hasDeleted, err := s.expireDueData(ctx, collection.Id); hasDeleted || err != nil {
 			return &pb.PlanCompactionResponse{HasMore: true}, err
 		}
 	}
@@ -39,6 +39,20 @@ func (s *service) PlanCompaction(
 	return response, s.proposeAndApply(ctx, &pb.DurabilityCommand{
 		Command: &pb.DurabilityCommand_ClearGarbageMarks{ClearGarbageMarks: clearance},
 	})
+}
+
+// expireDueData does what the leader would do within seconds, and reports whether it has deleted copies.
+func (s *service) expireDueData(ctx context.Context, collectionID uint64) (bool, error) {
+	dueID, err := durability.FindDueSweep(s.replica.GetReader(raftgroup.Durability), s.replica.GetUnixNanos())
+	if err != nil {
+		return false, err
+	}
+	if dueID == collectionID {
+		if err := s.sweepCollection(ctx, collectionID); err != nil {
+			return false, err
+		}
+	}
+	return s.deleteExpiredCopies(ctx)
 }
 
 func (s *service) planCompaction(
