@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"maps"
@@ -13,6 +14,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -150,9 +152,49 @@ func TestPagesOfAJobAreBatched(t *testing.T) {
 		f.protectBlobs(1 << 30)
 		f.requireFetched(t, t.TempDir(), SourceDurable)
 		require.LessOrEqual(t, f.callCounts["group"], 2*int(f.layout.DataGroupCount), "one request for pages, one for blocks")
-		require.Equal(t, 1, f.callCounts["seeds"])
+		require.LessOrEqual(t, f.callCounts["seeds"], 2)
 		require.Zero(t, f.callCounts["locate"])
 	})
+}
+
+// distantStores answers each request after one second.
+type distantStores struct{ *fakeFederation }
+
+func (d distantStores) OpenGroup(ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error) {
+	time.Sleep(time.Second)
+	return d.fakeFederation.OpenGroup(ctx, group, request)
+}
+
+func TestBlocksOfAPlainRecordAreReadWithItsPages(t *testing.T) {
+	for _, testCase := range []struct {
+		name               string
+		expectedRoundCount int
+		// prepare precedes the writing of the blob of file.
+		prepare func(w *blobWriter, file *pb.FileVersion, data []byte)
+	}{
+		{"plain", 1, func(*blobWriter, *pb.FileVersion, []byte) {}},
+		{"two records", 2, func(w *blobWriter, _ *pb.FileVersion, _ []byte) { w.stripeSize = 2 * content.BlockSize }},
+		{"blocks in another order", 2, func(w *blobWriter, file *pb.FileVersion, data []byte) {
+			w.writeSubtree(file, data, blob.Position{Index: 1})
+		}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFakeFederation()
+			file, w := f.addFile(1, "a", 2*content.BlockSize).File, f.newBlobWriter(1<<30)
+			testCase.prepare(w, file, f.data["a"])
+			w.writeSubtree(file, f.data["a"], blob.GetRoot(file.Size))
+			w.flushStripe()
+			if stored := f.blobs[string(file.Hash)]; len(f.stripes) == 1 {
+				stored.Ranges = []*pb.BlobRange{{OriginStripeId: 1, Size: uint32(len(f.payloads[1]))}}
+			}
+			f.listBlobs()
+			engine, start := NewEngine(distantStores{f}, testTimeout), time.Now()
+			actual, err := readRange(t, engine, resolveFile(t, engine, "a"), 0, math.MaxUint64)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(f.data["a"], actual))
+			require.EqualValues(t, testCase.expectedRoundCount, time.Since(start)/time.Second, testCase.name)
+		})
+	}
 }
 
 // modelledFile is a blob of which only one block exists. Its other entries have random chaining values, each

@@ -7,6 +7,7 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -65,6 +66,8 @@ type stripeTask struct {
 	segments []segment
 	// getSeed waits for the pack seed, which is nil unless the reader is entitled to all records.
 	getSeed func() (*pack.Seed, error)
+	// waitForPages returns when the predicted segments have been confirmed, or cannot be.
+	waitForPages func()
 	// announced is the request for the key of the only record, until it is used.
 	announced atomic.Pointer[announcedKey]
 	// bypassesWindow and reportAdmission are those of the stripereader.Request.
@@ -85,7 +88,10 @@ func (p *stripePlan) getTask(stripeID uint64, manifests map[uint64]*pb.Stripe) *
 		if p.tasksByStripe == nil {
 			p.tasksByStripe = map[uint64]*stripeTask{}
 		}
-		task = &stripeTask{job: p.job, stripeID: stripeID, stripe: manifests[stripeID], bypassesWindow: p.bypassesWindows}
+		task = &stripeTask{
+			job: p.job, stripeID: stripeID, stripe: manifests[stripeID], bypassesWindow: p.bypassesWindows,
+			waitForPages: func() {},
+		}
 		p.tasksByStripe[stripeID], p.tasks = task, append(p.tasks, task)
 	}
 	return task
@@ -105,11 +111,12 @@ func (p *stripePlan) addRoot(root *nodeRead) {
 // readStripes is the fragment phase of a pass. It reads the pages of each plan while the blocks of the
 // previous ones arrive.
 func (j *job) readStripes() {
+	var walks sync.WaitGroup
 	var stripeTasks, holeTasks errgroup.Group
 	stripeTasks.SetLimit(maxConcurrentStripeCount)
 	holeTasks.SetLimit(runtime.GOMAXPROCS(0))
 	for runs := range j.splitRuns() {
-		tasks, holes := j.planStripes(runs)
+		tasks, holes := j.planStripes(runs, &walks)
 		for i, task := range tasks {
 			if j.ctx.Err() != nil {
 				break
@@ -117,7 +124,11 @@ func (j *job) readStripes() {
 			if j.reportAdmission != nil {
 				task.reportAdmission = func() {}
 				if i == len(tasks)-1 {
-					task.reportAdmission = j.reportAdmission
+					// The next part then finds the pages in the cache.
+					task.reportAdmission = func() {
+						task.waitForPages()
+						j.reportAdmission()
+					}
 				}
 			}
 			stripeTasks.Go(task.runTask)
@@ -136,13 +147,18 @@ func (j *job) readStripes() {
 		}
 	}
 	_, _ = stripeTasks.Wait(), holeTasks.Wait()
+	walks.Wait()
 	j.suspendFiles()
 }
 
 // planStripes groups the missing blocks of runs by stripe. Those of small and large files share their task, so a
-// whole stripe is read once and in order.
-func (j *job) planStripes(runs []blockRun) (tasks []*stripeTask, holes []*nodeRead) {
-	blocks, holes := j.walkTables(runs)
+// whole stripe is read once and in order. If it can predict the blocks, it leaves the reading of pages to walks.
+func (j *job) planStripes(runs []blockRun, walks *sync.WaitGroup) (tasks []*stripeTask, holes []*nodeRead) {
+	blocks := predictBlocks(runs)
+	isPredicted := len(blocks) > 0
+	if !isPredicted {
+		blocks, holes = j.walkTables(runs)
+	}
 	plan := &stripePlan{job: j}
 	for _, run := range runs {
 		if entry := run.file.entry; entry.GetBlob() == nil {
@@ -155,6 +171,16 @@ func (j *job) planStripes(runs []blockRun) (tasks []*stripeTask, holes []*nodeRe
 	}
 	plan.addNodes(blocks)
 	j.planSeedRequests(plan.tasks)
+	if isPredicted {
+		confirmed := make(chan struct{})
+		walks.Go(func() {
+			defer close(confirmed)
+			j.confirmBlocks(runs, blocks)
+		})
+		for _, task := range plan.tasks {
+			task.waitForPages = func() { <-confirmed }
+		}
+	}
 	return plan.tasks, holes
 }
 
@@ -288,11 +314,11 @@ func (e *Engine) newStripeRequest(name string, entitled *pb.FileVersion, stripe 
 	}
 }
 
-// getKey returns false if the key of s has been refused, or its capsule is damaged.
+// getKey returns false if the key of s has been refused, or its capsule or its page could not be read.
 func (s *segment) getKey(seed *pack.Seed) (key pack.Key, isKnown bool) {
 	switch {
 	case s.record == nil:
-		return s.node.Key, true
+		return s.node.Key, !s.node.isPredicted
 	case seed != nil && s.record.root != nil:
 		return s.record.getRootKey(*seed), true
 	case seed != nil:
@@ -313,6 +339,7 @@ func (t *stripeTask) decryptBatch(batch *stripereader.Batch, segments []segment)
 	if err != nil {
 		return err
 	}
+	t.waitForPages()
 	buffer := bufferpool.Get(max(content.MaxFrameSize, blob.BlockBufferSize))
 	defer bufferpool.Put(buffer)
 	for i := range segments {

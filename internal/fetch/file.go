@@ -46,6 +46,8 @@ type file struct {
 	hasRestarted bool
 	// isUnlisted is set if the entry was absent when the job's listing was refreshed.
 	isUnlisted bool
+	// isMispredicted is set once the pages of the blob have not confirmed the predicted offset of a block.
+	isMispredicted bool
 }
 
 var (

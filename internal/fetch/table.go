@@ -38,6 +38,8 @@ type nodeRead struct {
 	children []blob.Node
 	// isOptional marks a page that is read ahead for a later job.
 	isOptional bool
+	// isPredicted marks a block whose page has yet to give its key and chaining value.
+	isPredicted bool
 }
 
 func (f *file) getSize() uint64 { return f.entry.GetFile().GetSize() }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/format/pack"
 )
 
 // GetRootRecordID returns the ID of the record that ends with the root of header.
@@ -64,4 +65,19 @@ func GetStripeIDs(entry *pb.Entry) iter.Seq[uint64] {
 			}
 		}
 	}
+}
+
+// IsPlainRecord reports whether header, of a blob of size bytes, is one whole record in which no block is compressed
+// or a hole. Either would make the record shorter.
+func IsPlainRecord(header *pb.Blob, size uint64) bool {
+	ranges := header.GetRanges()
+	if header.GetHasMoreRanges() || len(ranges) != 1 || GetRangeOrigin(ranges[0]) != GetRootRecordID(header) {
+		return false
+	}
+	recordSize := pack.CapsuleSize + size + SegmentOverhead
+	// Each segment but the root has an entry.
+	for count := content.GetBlockCount(size); count > 1; count = (count-1)/content.PageWidth + 1 {
+		recordSize += count * uint64(SegmentOverhead+EntrySize)
+	}
+	return uint64(ranges[0].GetSize()) == recordSize
 }
