@@ -1,8 +1,7 @@
 package fragments
 
 import (
-	"os"
-	"path/filepath"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,38 +11,50 @@ import (
 )
 
 func TestWriterIsKilledWithPartOfAFileCommitted(t *testing.T) {
-	const writer = "site02"
-	f := startFederation(t, 5)
+	const writer, tailSize = "site02", 256 << 20
+	// With nine sites, an agent sends one stripe after the other.
+	f := startFederation(t, 9)
 	background := f.startBackgroundReads()
 	known := f.listStripes()
 
-	// The file is sparse. Its short second stripe commits while the first needs minutes on the link.
-	directory := f.WriteFiles(t, "data", map[string][]byte{"large": simtest.GenerateBytes(2, 1<<20)})
-	require.NoError(t, os.Truncate(filepath.Join(directory, "large"), erasure.MaxPayloadSize))
-	f.RunAsUser(t, writer, "publish", directory, "--name", "data")
-	require.NoError(t, f.SetLinkRate(writer, 100))
+	large := simtest.GenerateBytes(2, erasure.MaxPayloadSize+tailSize)
+	f.RunAsUser(t, writer, "publish", f.WriteFiles(t, "data", map[string][]byte{"large": large}), "--name", "data")
+	require.NoError(t, f.SetLinkRate(writer, 600))
 	command := f.NewCommand(t.Context(), f.GetUserProfile(writer), "protect", "data:", "--timeout", "30s")
 	require.NoError(t, command.Start())
-	f.waitForNewStripe(known, "committed")
+	simtest.WaitUntil(t, func() error {
+		if len(f.listStripes()) < len(known)+2 {
+			return errors.New("the second stripe is not reserved")
+		}
+		return nil
+	})
+	require.NoError(t, f.SetLinkRate(writer, 100))
+	part := f.waitForNewStripe(known, "committed")
 	agent := f.getProcess(writer, "agent").Name
 	require.NoError(t, f.KillTarget(t.Context(), agent))
 
 	stripes := f.listStripes()[len(known):]
 	require.Len(t, stripes, 2)
-	require.ElementsMatch(t, []string{"reserved", "committed"}, []string{stripes[0].State, stripes[1].State})
+	require.Equal(t, []string{"committed", "reserved"}, []string{stripes[0].State, stripes[1].State})
 	requireUnsaved := func() { f.RequireExit(t, 3, f.GetUserProfile(writer), "cat", "data:large", "--source", "durable") }
 	requireUnsaved()
 	require.Error(t, command.Wait())
 
-	// The session expires, which deletes the committed stripe too.
+	// The session expires, which deletes the reservation and keeps the part.
 	f.waitUntilConsistent()
-	require.Equal(t, known, f.listStripes())
-	for _, removed := range stripes {
-		for _, stored := range removed.Fragments {
-			require.NoFileExists(t, f.getFragmentPath(removed.ID, stored))
-		}
+	require.Equal(t, append(known, part), f.listStripes())
+	for _, stored := range stripes[1].Fragments {
+		require.NoFileExists(t, f.getFragmentPath(stripes[1].ID, stored))
 	}
 	require.NoError(t, f.StartTarget(t.Context(), agent))
 	requireUnsaved()
+
+	require.NoError(t, f.SetLinkRate(writer, 0))
+	var result struct {
+		StoredBytes int `json:"stored_bytes"`
+	}
+	require.NoError(t, f.RunAsUser(t, writer, "protect", "data:", "--json").DecodeJSON(&result))
+	require.Less(t, result.StoredBytes, 2*tailSize, "the part was sent again")
+	f.requireRestorable(writer, "data", map[string][]byte{"large": large})
 	f.requireRestorable(origin, "background", background)
 }

@@ -71,7 +71,7 @@ func TestProtectAndStatusDoNotOverstate(t *testing.T) {
 	// Each file is about a hundredth of the pledges, so a byte still fits when the next one does not.
 	for index, exitCode := 0, 0; exitCode == 0; index++ {
 		name := fmt.Sprint(index)
-		federation.RunAsUser(t, origin, "publish", federation.WriteFiles(t, "data", map[string][]byte{name: simtest.GenerateBytes(1, 50<<10)}), "--name", "data")
+		federation.RunAsUser(t, origin, "publish", federation.WriteFiles(t, "data", map[string][]byte{name: simtest.GenerateBytes(1, 50<<10+index)}), "--name", "data")
 		result, _ := federation.RunCommand(t.Context(), federation.GetUserProfile(origin), "protect", "data:"+name)
 		exitCode = result.ExitCode
 		require.Contains(t, []int{0, 6}, exitCode, "%s", result.Stderr)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -127,7 +128,14 @@ func (r *traffic) runJob(number int) error {
 	for _, runStep := range []func() error{
 		func() error { return current.shareDirectory(owner) },
 		func() error { return current.fetchProject(reader, "origin") },
-		func() error { return current.fetchProject(reader, "durable") },
+		func() error {
+			err := current.fetchProject(reader, "durable")
+			if err != nil && number/2%2 == 0 && strings.Contains(err.Error(), "has format version 2") {
+				// The released client refuses record format 2.
+				return current.fetchProject(r.newRetryingRunner(r.executables[1], current.readerSite), "durable")
+			}
+			return err
+		},
 		func() error { return current.revokeGrant(owner) },
 		func() error { return current.checkDenied(reader) },
 	} {
