@@ -4,6 +4,7 @@ package uploads
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +21,8 @@ const (
 	mebibyte  = 1 << 20
 	// maxOverhead is slightly above the 2.25 stored bytes per payload byte of 2+2 groups of 8+1 fragments.
 	maxOverhead = 2.3
+	// allocationStep is one disk block for each of those 36 fragments.
+	allocationStep = 36 * 4096
 )
 
 func TestMain(m *testing.M) { simtest.RunTests(m) }
@@ -56,7 +59,8 @@ func (c *collection) requireRestored(files map[string][]byte, arguments ...strin
 
 func (c *collection) requireStoredAtMost(maxPayloadBytes int, files map[string][]byte) {
 	c.t.Helper()
-	require.LessOrEqual(c.t, c.saveFiles(files), int(maxOverhead*float64(maxPayloadBytes)))
+	stepCount := int(math.Ceil(maxOverhead * float64(maxPayloadBytes) / allocationStep))
+	require.LessOrEqual(c.t, c.saveFiles(files), stepCount*allocationStep)
 }
 
 func TestOnlyNewContentIsStored(t *testing.T) {
