@@ -23,7 +23,19 @@ with a load average of 110 on 32 cores:
 | 2 | 9.5, 13.3, 14.3 µs | 53 |
 
 A small file has one more key, at a random position. Headers are read through one iterator per command, and each
-is written once per command however many copies change.
+is written once per command however many copies change. Keys of fixed size then cut the allocations per file from
+28 to 23 (format 1: 12), and the time to 8.8, 10.1 and 10.8 µs, beside 4.2 to 4.5 µs for format 1.
+
+Before that change, a `protect` of 30,000 random files of 1 KB on five sites, in alternate runs at a load average
+above 120:
+
+| Record format | Wall time | CPU of the five cores |
+|---|---|---|
+| 1 | 1.4, 2.6, 1.9 s | 1.7, 1.8, 1.8 s |
+| 2 | 1.8, 2.4, 2.2 s | 3.5, 3.0, 3.2 s |
+
+So the index by hash costs each core about 10 µs per file. The wall times are too noisy to tell how much of that a
+user waits for.
 
 For a blob of 41,000 stripes, one run on the same machine applied the root in 0.83 s, a successor that reuses all
 of it in 0.90 s, the deletion of the base in 0.87 s, and a link in 0.3 ms. The first three update every manifest,

@@ -3,6 +3,7 @@ package durability
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -39,6 +40,16 @@ func decodeBlob(collectionID uint64, hash, value []byte) (*Blob, error) {
 		return nil, fmt.Errorf("decode blob %x of collection %d: %w", hash, collectionID, err)
 	}
 	return blob, nil
+}
+
+// blobKey is the key of a header. Unlike a slice, it takes no allocation for each small file.
+type blobKey [9 + hashSize]byte
+
+func newBlobKey(collectionID uint64, hash []byte) (key blobKey) {
+	key[0] = prefixBlob
+	binary.BigEndian.PutUint64(key[1:], collectionID)
+	copy(key[9:], hash)
+	return key
 }
 
 func (b *Blob) encodeKey(originStripeIDs ...uint64) []byte {
@@ -232,6 +243,7 @@ type BlobCursor struct {
 	reader kv.Reader
 	// iterator is opened at first use.
 	iterator kv.Iterator
+	key      blobKey
 }
 
 // NewBlobCursor returns a cursor that the caller must close.
@@ -244,11 +256,11 @@ func (c *BlobCursor) GetBlob(collectionID uint64, hash []byte) (_ *Blob, err err
 			return nil, err
 		}
 	}
-	key := encodeHashKey(prefixBlob, collectionID, hash)
-	if len(hash) != hashSize || !c.iterator.SeekGE(key) || !bytes.Equal(c.iterator.Key(), key) {
+	c.key = newBlobKey(collectionID, hash)
+	if len(hash) != hashSize || !c.iterator.SeekGE(c.key[:]) || !bytes.Equal(c.iterator.Key(), c.key[:]) {
 		return nil, c.iterator.GetError()
 	}
-	return decodeBlob(collectionID, key[9:], c.iterator.Value())
+	return decodeBlob(collectionID, bytes.Clone(hash), c.iterator.Value())
 }
 
 // Close releases the iterator. GetBlob has already reported its errors.

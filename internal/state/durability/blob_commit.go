@@ -44,6 +44,8 @@ type blobPlan struct {
 	existing *Blob
 	// ranges are those of the new blob, which replaces existing. Without them, existing is kept.
 	ranges []*pb.BlobRange
+	// record is the one of ranges that has the root.
+	record *pb.BlobRange
 	parts  []*pb.BlobPart
 }
 
@@ -134,7 +136,8 @@ func newRecordRange(extent *pb.Extent, record *pb.BlobRecord) *pb.BlobRange {
 // planRanges sets the ranges of the new blob, and reports whether all of them may be used.
 func (w *copyWriter) planRanges(plan *blobPlan, stripe *pb.Stripe, item *pb.PackItem) (bool, error) {
 	record := item.Record
-	plan.ranges = []*pb.BlobRange{newRecordRange(item.Extent, record)}
+	plan.record = newRecordRange(item.Extent, record)
+	plan.ranges = []*pb.BlobRange{plan.record}
 	dropped := slices.Clone(record.DroppedRanges)
 	for _, part := range plan.parts {
 		// The session's own parts were fully redundant when they committed, as the extents of format 1 are.
@@ -214,7 +217,7 @@ func (w *copyWriter) saveRecord(stripe *pb.Stripe, item *pb.PackItem, plan *blob
 
 // createBlob stores the blob whose root is in item. It replaces an existing one for all its copies.
 func (w *copyWriter) createBlob(stripe *pb.Stripe, item *pb.PackItem, plan *blobPlan) (*Blob, error) {
-	record := newRecordRange(item.Extent, item.Record)
+	record := plan.record
 	end := getOriginEnd(record)
 	created := &Blob{CollectionID: w.collectionID, Hash: item.File.Hash, StoredBlob: &pb.StoredBlob{
 		Size: item.File.Size, Region: stripe.Region,

@@ -1,10 +1,14 @@
 package durability
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
@@ -15,24 +19,26 @@ type blobWriter struct {
 	*transaction
 	cursor *BlobCursor
 	// changedByKey has the headers that flushBlobs stores.
-	changedByKey map[string]*Blob
+	changedByKey map[blobKey]*Blob
 	references   referenceChanges
 }
 
 // newBlobWriter returns a writer whose cursor the caller must close.
 func (t *transaction) newBlobWriter() *blobWriter {
-	return &blobWriter{t, NewBlobCursor(t.tx), map[string]*Blob{}, referenceChanges{}}
+	return &blobWriter{t, NewBlobCursor(t.tx), map[blobKey]*Blob{}, referenceChanges{}}
 }
 
 // findBlob returns the header with the changes of this command, or nil.
 func (w *blobWriter) findBlob(collectionID uint64, hash []byte) (*Blob, error) {
-	if blob := w.changedByKey[string(encodeHashKey(prefixBlob, collectionID, hash))]; blob != nil {
+	if blob := w.changedByKey[newBlobKey(collectionID, hash)]; blob != nil {
 		return blob, nil
 	}
 	return w.cursor.GetBlob(collectionID, hash)
 }
 
-func (w *blobWriter) markChanged(blob *Blob) { w.changedByKey[string(blob.encodeKey())] = blob }
+func (w *blobWriter) markChanged(blob *Blob) {
+	w.changedByKey[newBlobKey(blob.CollectionID, blob.Hash)] = blob
+}
 
 // attachCopy makes durableCopy, which has no content yet, a copy of blob. The caller saves it.
 func (w *blobWriter) attachCopy(durableCopy *pb.DurableCopy, blob *Blob) {
@@ -142,12 +148,17 @@ func (w *blobWriter) removeRanges(blob *Blob) error {
 // flushBlobs stores the changed headers, and deletes the blobs that have no copy. The caller then
 // applies references.
 func (w *blobWriter) flushBlobs() error {
-	for _, key := range slices.Sorted(maps.Keys(w.changedByKey)) {
+	blobs := slices.SortedFunc(maps.Values(w.changedByKey), func(a, b *Blob) int {
+		return cmp.Or(cmp.Compare(a.CollectionID, b.CollectionID), bytes.Compare(a.Hash, b.Hash))
+	})
+	var key blobKey
+	var value []byte
+	for _, blob := range blobs {
 		var err error
-		if blob := w.changedByKey[key]; blob.CopyCount == 0 {
-			err = errors.Join(w.removeRanges(blob), w.deleteKey([]byte(key)))
-		} else {
-			err = w.setMessage([]byte(key), blob.StoredBlob)
+		if key = newBlobKey(blob.CollectionID, blob.Hash); blob.CopyCount == 0 {
+			err = errors.Join(w.removeRanges(blob), w.deleteKey(key[:]))
+		} else if value, err = (proto.MarshalOptions{Deterministic: true}).MarshalAppend(value[:0], blob.StoredBlob); err == nil {
+			err = w.setValue(key[:], value)
 		}
 		if err != nil {
 			return err
