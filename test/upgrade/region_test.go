@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -32,7 +33,8 @@ func TestRegionsHoldBeforeAndAfterTheActivation(t *testing.T) {
 	narrowed := publishFiles("narrowed", map[string][]byte{"wide": {1}})
 	requireExit(0, "protect", "narrowed:")
 	requireExit(0, "publish", narrowed, "--name", "narrowed", "--region", "north")
-	mixed := publishFiles("mixed", map[string][]byte{"narrow": {1}, "wide": {2}})
+	severalBlocks := simtest.GenerateBytes(2, 600<<10)
+	mixed := publishFiles("mixed", map[string][]byte{"narrow": {1}, "wide": severalBlocks})
 	requireExit(0, "protect", "mixed:narrow", "--region", "north")
 	requireExit(0, "protect", "mixed:")
 
@@ -89,10 +91,11 @@ func TestRegionsHoldBeforeAndAfterTheActivation(t *testing.T) {
 	requireExit(0, "compact", "mixed")
 	requireExit(0, "publish", mixed, "--name", "mixed", "--region", "north")
 	require.Contains(t, string(f.RunAsUser(t, site, "stat", "mixed:wide", "--json").Stdout), `"region":"north"`)
-	for target, expected := range map[string][]byte{"narrowed:wide": {1}, "mixed:narrow": {1}, "mixed:wide": {2}} {
+	contents := map[string][]byte{"narrowed:wide": {1}, "mixed:narrow": {1}, "mixed:wide": severalBlocks}
+	for target, expected := range contents {
 		result, err := f.WithExecutable(released).RunCommand(t.Context(), f.GetUserProfile(site),
 			"cat", target, "--source", "durable")
 		require.NoError(t, err)
-		require.Equal(t, expected, result.Stdout)
+		require.True(t, bytes.Equal(expected, result.Stdout), target)
 	}
 }
