@@ -23,11 +23,12 @@ type hashIndexer struct {
 	nextTimes sync.Map
 }
 
-// locateOriginal returns file under a path at which the last scan found its hash. If there is none it returns
-// file, whose own path may have a later version with some of its blocks.
+// locateOriginal returns file under a path at which the last scan found its hash. If there is none, it returns
+// a path that may have a later version with some of its blocks: its own, or the only one with the same name.
 func (a *agent) locateOriginal(ctx context.Context, file *pb.FileVersion) *pb.FileVersion {
 	hash := statcache.NewRecord(file).Hash
-	if record := a.findRecord(file); record != nil && record.Hash == hash {
+	current := a.findRecord(file)
+	if current != nil && current.Hash == hash {
 		return file
 	}
 	a.indexHashes(ctx, file.CollectionId)
@@ -36,7 +37,11 @@ func (a *agent) locateOriginal(ctx context.Context, file *pb.FileVersion) *pb.Fi
 		return file
 	}
 	defer database.Release()
-	path, _ := database.GetCollection(file.CollectionId).FindPathByHash(hash)
+	cache := database.GetCollection(file.CollectionId)
+	path, _ := cache.FindPathByHash(hash)
+	if path == "" && current == nil {
+		path, _ = cache.FindPathByName(string(file.Path))
+	}
 	if path == "" {
 		return file
 	}

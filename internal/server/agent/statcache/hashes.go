@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 )
 
 const (
@@ -18,8 +19,8 @@ const (
 	hashBatchBytes = 4 << 20
 )
 
-// IndexHashes brings the index of FindPathByHash up to date. It writes a key for each file. Scans do not
-// maintain the index, since only repair uses it, and only after a file has changed.
+// IndexHashes brings the index of FindPathByHash and FindPathByName up to date, with two keys for each file.
+// Scans do not maintain it, since only repair uses it, and only after a file has changed.
 func (c Collection) IndexHashes(ctx context.Context) error {
 	checkpoint, err := c.database.getValue([]byte{keyCheckpoint})
 	if err != nil {
@@ -52,8 +53,10 @@ func (c Collection) IndexHashes(ctx context.Context) error {
 			return err
 		}
 		if record.Type == pb.EntryType_ENTRY_TYPE_FILE || record.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
-			key := c.getKey(keyHash, string(record.Hash[:hashPrefixSize])+record.Path)
-			keys, keyBytes = append(keys, key), keyBytes+len(key)
+			for _, hash := range [...]content.Hash{record.Hash, hashName(record.Path)} {
+				key := c.getKey(keyHash, string(hash[:hashPrefixSize])+record.Path)
+				keys, keyBytes = append(keys, key), keyBytes+len(key)
+			}
 		}
 	}
 	if err := writeKeys(); err != nil {
@@ -64,15 +67,35 @@ func (c Collection) IndexHashes(ctx context.Context) error {
 	})
 }
 
+// hashName returns the key of the last component of path. Its NUL byte separates it from a link's target.
+func hashName(path string) content.Hash {
+	_, name := dataset.SplitPath(path)
+	return content.Sum([]byte("\x00name " + name))
+}
+
 // FindPathByHash returns a path that had hash at the last IndexHashes, or "".
 func (c Collection) FindPathByHash(hash content.Hash) (string, error) {
-	iterator, err := c.newIterator(c.database.db, keyHash, string(hash[:hashPrefixSize]))
-	if err != nil {
+	path, _, err := c.findPath(hash)
+	return path, err
+}
+
+// FindPathByName returns the only path that had the last component of formerPath at the last IndexHashes, or "".
+func (c Collection) FindPathByName(formerPath string) (string, error) {
+	path, isUnique, err := c.findPath(hashName(formerPath))
+	if !isUnique {
 		return "", err
 	}
-	var path string
+	return path, err
+}
+
+func (c Collection) findPath(hash content.Hash) (path string, isUnique bool, _ error) {
+	iterator, err := c.newIterator(c.database.db, keyHash, string(hash[:hashPrefixSize]))
+	if err != nil {
+		return "", false, err
+	}
 	if iterator.First() {
 		path = string(iterator.Key()[keyPrefixSize+hashPrefixSize:])
+		isUnique = !iterator.Next()
 	}
-	return path, c.database.recordError(iterator.Close())
+	return path, isUnique, c.database.recordError(iterator.Close())
 }

@@ -30,3 +30,18 @@ func TestHashIndexFollowsRenamesAndOmitsDirectories(t *testing.T) {
 		}
 	})
 }
+
+func TestNameIsFoundOnlyIfItIsUnique(t *testing.T) {
+	useCache(t, []string{t.TempDir()}, func(_ *Cache, database *Database) {
+		collection, file := database.GetCollection(1), &Record{}
+		changes := []Change{{Path: "a/common", Record: file}, {Path: "b/common", Record: file},
+			{Path: "b/unique", Record: file}}
+		require.NoError(t, collection.ApplyChanges(changes, nil))
+		require.NoError(t, collection.IndexHashes(t.Context()))
+		for formerPath, expected := range map[string]string{"old/unique": "b/unique", "old/common": "", "absent": ""} {
+			path, err := collection.FindPathByName(formerPath)
+			require.NoError(t, err)
+			require.Equal(t, expected, path, formerPath)
+		}
+	})
+}
