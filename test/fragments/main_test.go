@@ -30,9 +30,10 @@ type fragment struct {
 }
 
 type stripe struct {
-	ID        uint64
-	State     string
-	Fragments []fragment
+	ID           uint64
+	State        string
+	Fragments    []fragment
+	PayloadBytes uint64 `json:"payload_bytes"`
 }
 
 // federation adds inspection of manifests and disks.

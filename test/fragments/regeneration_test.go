@@ -1,11 +1,14 @@
 package fragments
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,8 +24,10 @@ func generateCSV(seed byte, size int) (data []byte) {
 	return data[:size]
 }
 
-// measureRepair rebuilds one group of the first stripe. It returns what the agent and what the other stores have
-// written, per byte of the group's stream.
+var readBytesPattern = regexp.MustCompile(`read_bytes=(\d+)`)
+
+// measureRepair rebuilds one group of the first stripe. It returns what the agent has written and what it has
+// requested from stores, per byte of the group's stream. A store's own writes include its probes of disks.
 func (f *federation) measureRepair(owner string, groupIndex int) (agentRatio, storeRatio float64) {
 	listed := f.listStripes()[0]
 	lost := listed.getGroup(groupIndex)
@@ -30,10 +35,12 @@ func (f *federation) measureRepair(owner string, groupIndex int) (agentRatio, st
 	require.NoError(f.t, err)
 	getRatios := func() (agentRatio, storeRatio float64) {
 		groupSize := float64(len(cells) * (len(lost) - 1))
-		for _, stored := range listed.Fragments {
-			if stored.Index == 0 && stored.Group != groupIndex {
-				storeRatio += float64(f.getWrittenBytes(stored.Site, "store")) / groupSize
-			}
+		log, err := os.ReadFile(filepath.Join(f.Directory, "logs", owner+"-agent.log"))
+		require.NoError(f.t, err)
+		for _, match := range readBytesPattern.FindAllSubmatch(log, -1) {
+			readBytes, err := strconv.ParseFloat(string(match[1]), 64)
+			require.NoError(f.t, err)
+			storeRatio += readBytes / groupSize
 		}
 		return float64(f.getWrittenBytes(owner, "agent")) / groupSize, storeRatio
 	}
@@ -41,8 +48,8 @@ func (f *federation) measureRepair(owner string, groupIndex int) (agentRatio, st
 	agentBefore, storeBefore := getRatios()
 	f.removeGroup(listed, groupIndex)
 	waitUntilCorrected()
-	agentRatio, storeRatio = getRatios()
 	f.waitUntilConsistent()
+	agentRatio, storeRatio = getRatios()
 	return agentRatio - agentBefore, storeRatio - storeBefore
 }
 
@@ -50,9 +57,10 @@ func TestRegenerationReadsOnlyWhatTheOriginalsLack(t *testing.T) {
 	const owner, parityGroupIndex = "site02", 4
 	f := startFederation(t, 7)
 	files := map[string][]byte{
-		"old/table.csv": generateCSV(1, 20<<20), "old/empty": {}, "log": generateCSV(2, 3<<20+100), "short-log": generateCSV(3, 90_000),
-		"image":  simtest.GenerateBytes(4, 6<<20),
-		"sparse": slices.Concat(make([]byte, 1<<20), simtest.GenerateBytes(5, 300_000), make([]byte, 1<<20)),
+		"old/table.csv": generateCSV(1, 20<<20), "old/empty": {}, "log": generateCSV(2, 3<<20+100),
+		"short-log": generateCSV(3, 90_000),
+		"image":     simtest.GenerateBytes(4, 6<<20),
+		"sparse":    slices.Concat(make([]byte, 1<<20), simtest.GenerateBytes(5, 300_000), make([]byte, 1<<20)),
 	}
 	for i := range 40 {
 		files[fmt.Sprintf("old/small-%02d", i)] = generateCSV(byte(10+i), 10_000*(i+1))
@@ -62,7 +70,8 @@ func TestRegenerationReadsOnlyWhatTheOriginalsLack(t *testing.T) {
 	// requireRegeneration returns the bytes that have moved per lost byte.
 	requireRegeneration := func(name string, groupIndex int) float64 {
 		agentRatio, storeRatio := f.measureRepair(owner, groupIndex)
-		t.Logf("%s, group %d: %.3f from the agent and %.3f from stores per lost byte", name, groupIndex, agentRatio, storeRatio)
+		t.Logf("%s, group %d: %.3f from the agent and %.3f from stores per lost byte", name, groupIndex, agentRatio,
+			storeRatio)
 		require.InDelta(t, 1, agentRatio, 0.1, name)
 		return agentRatio + storeRatio
 	}
@@ -79,17 +88,46 @@ func TestRegenerationReadsOnlyWhatTheOriginalsLack(t *testing.T) {
 	require.Less(t, requireRegeneration("unchanged", 0), 1.1, "the group is right, but its repair moved too much")
 
 	require.NoError(t, os.Rename(filepath.Join(directory, "old"), filepath.Join(directory, "new")))
+	writeFile("new/table.csv", slices.Concat(files["old/table.csv"], []byte("appended")))
 	writeFile("log", slices.Concat(files["log"], generateCSV(6, 1<<20)))
 	writeFile("short-log", slices.Concat(files["short-log"], generateCSV(7, 1<<20)))
 	f.RunAsUser(t, owner, "protect", "data:")
 	require.Less(t, requireRegeneration("renamed and appended", 1), 1.1)
 	require.Less(t, requireRegeneration("renamed and appended", parityGroupIndex), 1.1)
 
-	// A read of a slow store is hedged, so only the agent's tests can bound the remainder.
+	// A group has 4.6 MB, so a block is 0.057 of it.
 	files["image"][1<<20]++
 	writeFile("image", files["image"])
-	requireRegeneration("one block edited", parityGroupIndex)
+	require.InDelta(t, 1.07, requireRegeneration("one block edited", parityGroupIndex), 0.02)
 
 	require.NoError(t, os.Remove(filepath.Join(directory, "image")))
-	require.Greater(t, requireRegeneration("6 of 14 MB removed", 0), 1.5)
+	require.InDelta(t, 1+3*6.3/14, requireRegeneration("6.3 of 14 MB removed", 0), 0.15)
+}
+
+func TestRegenerationFindsBlocksWhosePageHasBeenCompactedAway(t *testing.T) {
+	const owner = "site02"
+	topology := newTopology(7)
+	topology.RetentionPeriod = "1s"
+	f := startTopology(t, topology)
+	files := map[string][]byte{"table.csv": generateCSV(1, 40<<20)}
+	path := filepath.Join(f.protectFiles(owner, "data", files), "table.csv")
+	firstBytes := f.listStripes()[0].PayloadBytes
+	files["table.csv"][0]++
+	files["table.csv"] = append(files["table.csv"], "appended"...)
+	require.NoError(t, os.WriteFile(path, files["table.csv"], 0o600))
+	f.RunAsUser(t, owner, "protect", "data:")
+	f.RunAsUser(t, owner, "snapshot", "prune", "data", "--keep-last", "1")
+	// One stripe remains once the first version's first block has gone, and the rest has been merged with the second.
+	simtest.WaitUntil(t, func() error {
+		err := f.RunJSON(t.Context(), f.GetUserProfile(owner), &struct{}{}, "compact", "data")
+		if listed := f.listStripes(); len(listed) != 1 || listed[0].PayloadBytes > firstBytes+10_000 {
+			return errors.Join(err, fmt.Errorf("%d stripes remain, expected one of about %d bytes", len(listed), firstBytes))
+		}
+		return err
+	})
+	agentRatio, storeRatio := f.measureRepair(owner, 4)
+	t.Logf("%.3f from the agent and %.3f from stores per lost byte", agentRatio, storeRatio)
+	require.InDelta(t, 1, agentRatio, 0.1)
+	require.Less(t, agentRatio+storeRatio, 1.1)
+	f.requireRestorable(owner, "data", files)
 }

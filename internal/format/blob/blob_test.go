@@ -33,7 +33,8 @@ func generateRandom(seed byte, size int) []byte {
 func generateCSV(seed byte, size int) (data []byte) {
 	random := rand.NewChaCha8([32]byte{seed})
 	for rowIndex := 0; len(data) < size; rowIndex++ {
-		data = fmt.Appendf(data, "%d,station-%d,%d.%d,ok\n", rowIndex, random.Uint64()%20, random.Uint64()%40, random.Uint64()%10)
+		data = fmt.Appendf(data, "%d,station-%d,%d.%d,ok\n", rowIndex, random.Uint64()%20, random.Uint64()%40,
+			random.Uint64()%10)
 	}
 	return data[:size]
 }
@@ -109,7 +110,8 @@ func TestEveryByteOfARecordIsReadBackOrDetected(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var data []byte
 		for _, kind := range rapid.SliceOfN(rapid.IntRange(0, 2), 1, 3).Draw(t, "kinds of blocks") {
-			generate := []func(byte, int) []byte{generateRandom, generateCSV, func(_ byte, n int) []byte { return make([]byte, n) }}
+			generate := []func(byte, int) []byte{generateRandom, generateCSV,
+				func(_ byte, n int) []byte { return make([]byte, n) }}
 			data = append(data, generate[kind](byte(kind), content.BlockSize)...)
 		}
 		data = data[:len(data)-rapid.SampledFrom([]int{0, 1, 5000, content.BlockSize - 1, content.BlockSize}).Draw(t, "cut")]
@@ -148,7 +150,8 @@ func TestAuthenticSegmentsOfOtherContentAreRefused(t *testing.T) {
 		"oversized block": func(e []Entry) []Entry { e[2].Size = 101 + SegmentOverhead; return e },
 		"empty block":     func(e []Entry) []Entry { e[0].Size = SegmentOverhead; return e },
 	} {
-		segment := testKey.AppendPage(nil, root.Position, change([]Entry{children[0].Entry, children[1].Entry, children[2].Entry}))
+		segment := testKey.AppendPage(nil, root.Position,
+			change([]Entry{children[0].Entry, children[1].Entry, children[2].Entry}))
 		root.Size = uint32(len(segment))
 		opened, err := OpenPage(size, root, segment)
 		requireMismatch(name, err)
@@ -162,7 +165,8 @@ func TestAuthenticSegmentsOfOtherContentAreRefused(t *testing.T) {
 		"other compressed block": testKey.AppendCompressedBlock(nil, 1, otherBlock),
 		"short block":            testKey.AppendCompressedBlock(nil, 1, shortBlock),
 		"no zstd frame":          testKey.AppendCompressedBlock(nil, 1, []byte("text")),
-		"unknown codec":          testKey.appendSegment(nil, block.Position, 2, content.Hash{}, generateCSV(2, content.BlockSize)),
+		"unknown codec": testKey.appendSegment(nil, block.Position, 2, content.Hash{},
+			generateCSV(2, content.BlockSize)),
 	} {
 		block.Size = uint32(len(segment))
 		data, err := OpenBlock(make([]byte, BlockBufferSize), size, block, segment)
@@ -185,7 +189,8 @@ func TestHolesAreVerifiedUpToTheHash(t *testing.T) {
 	})
 	require.NoError(t, err)
 	hash, segment := content.Sum(make([]byte, size)), testKey.AppendPage(nil, GetRoot(size), pages[:])
-	root := NewRootNode(&pb.FileVersion{Size: size, Hash: hash[:]}, testKey.DeriveKey(GetRoot(size)), Address{}, uint32(len(segment)))
+	root := NewRootNode(&pb.FileVersion{Size: size, Hash: hash[:]}, testKey.DeriveKey(GetRoot(size)), Address{},
+		uint32(len(segment)))
 	children, err := OpenPage(size, root, segment)
 	require.NoError(t, err)
 	for i, expectedCount := range []int{PageBlockCount, 2} {
@@ -227,7 +232,8 @@ func TestDecompressionIsBoundedByTheBlockSize(t *testing.T) {
 func TestNoKeyAndNonceSealTwoByteStrings(t *testing.T) {
 	data := generateCSV(1, content.BlockSize)
 	compressed, _ := CompressBlock(nil, data)
-	segments := [][]byte{testKey.AppendBlock(nil, 3, data, content.HashBlock(3, data)), testKey.AppendCompressedBlock(nil, 3, compressed)}
+	segments := [][]byte{testKey.AppendBlock(nil, 3, data, content.HashBlock(3, data)),
+		testKey.AppendCompressedBlock(nil, 3, compressed)}
 	for _, level := range []zstd.EncoderLevel{zstd.SpeedDefault, zstd.SpeedBetterCompression, zstd.SpeedBestCompression} {
 		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1))
 		require.NoError(t, err)
@@ -236,7 +242,8 @@ func TestNoKeyAndNonceSealTwoByteStrings(t *testing.T) {
 	// The next two have the size of compressed, and the last also its bytes.
 	changed := slices.Clone(compressed)
 	changed[len(changed)-1]++
-	segments = append(segments, testKey.AppendCompressedBlock(nil, 3, changed), testKey.AppendBlock(nil, 3, compressed, content.Sum(compressed)))
+	segments = append(segments, testKey.AppendCompressedBlock(nil, 3, changed),
+		testKey.AppendBlock(nil, 3, compressed, content.Sum(compressed)))
 	nonces := map[string]bool{}
 	for i, segment := range segments {
 		nonce := string(segment[1:headerSize])
@@ -306,7 +313,8 @@ func FuzzOpenBlock(f *testing.F) {
 	buffer := make([]byte, BlockBufferSize)
 	f.Fuzz(func(t *testing.T, codec byte, sealed []byte) {
 		segment := testKey.appendSegment(nil, Position{}, codec, content.Hash{}, sealed)
-		block := Node{Entry: Entry{ChainingValue: content.Sum(expected), Key: testKey.DeriveKey(Position{}), Size: uint32(len(segment))}}
+		block := Node{Entry: Entry{ChainingValue: content.Sum(expected), Key: testKey.DeriveKey(Position{}),
+			Size: uint32(len(segment))}}
 		data, err := OpenBlock(buffer, uint64(len(expected)), block, segment)
 		if err == nil {
 			require.Equal(t, expected, data)
@@ -325,9 +333,11 @@ func FuzzListDescribedNodes(f *testing.F) {
 	f.Add(uint64(0), uint32(189), uint32(189), uint32(0), uint64(0), uint64(0))
 	f.Fuzz(func(t *testing.T, fileSize uint64, size, rootSize, tier uint32, firstIndex, pageCount uint64) {
 		record := &pb.BlobRecord{
-			Size: size % (1 << 30), RootSize: rootSize, Pages: []*pb.PageRun{{Tier: tier, FirstIndex: firstIndex, PageCount: pageCount}},
+			Size: size % (1 << 30), RootSize: rootSize,
+			Pages: []*pb.PageRun{{Tier: tier, FirstIndex: firstIndex, PageCount: pageCount}},
 		}
-		nodes, _ := testKey.ListDescribedNodes(&pb.PackItem{File: &pb.FileVersion{Size: fileSize}, Record: record}, testRecordID)
+		nodes, _ := testKey.ListDescribedNodes(&pb.PackItem{File: &pb.FileVersion{Size: fileSize}, Record: record},
+			testRecordID)
 		end := testRecordID.Offset
 		for _, node := range nodes {
 			require.GreaterOrEqual(t, node.Offset, end)

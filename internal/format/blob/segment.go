@@ -106,7 +106,9 @@ func (r RecordKey) AppendPage(destination []byte, position Position, entries []E
 
 // appendSegment derives the nonce from digest, which identifies sealed. So one key and nonce never seal
 // two byte strings, whatever a compressor returns.
-func (r RecordKey) appendSegment(destination []byte, position Position, codec byte, digest content.Hash, sealed []byte) []byte {
+func (r RecordKey) appendSegment(
+	destination []byte, position Position, codec byte, digest content.Hash, sealed []byte,
+) []byte {
 	nonce := computeMAC(r[:], append(append(position.encodeInput('N'), codec), digest[:]...))
 	destination = append(append(destination, codec), nonce[:nonceSize]...)
 	return pack.NewAEAD(r.DeriveKey(position)).Seal(destination, nonce[:nonceSize], sealed, []byte{codec})
@@ -120,7 +122,8 @@ func openSegment(destination []byte, node Node, segment []byte) ([]byte, error) 
 			return opened, nil
 		}
 	}
-	return nil, fmt.Errorf("segment %d of tier %d, written to stripe %d: %w", node.Index, node.Tier, node.StripeID, ErrAuthentication)
+	return nil, fmt.Errorf("segment %d of tier %d, written to stripe %d: %w", node.Index, node.Tier, node.StripeID,
+		ErrAuthentication)
 }
 
 // OpenPage returns the verified children of page, in a blob of size bytes. GCM does not commit to its key,
@@ -177,7 +180,10 @@ func AppendLabel(destination []byte, collectionID uint64, hash content.Hash, rec
 }
 
 // AppendCapsule appends the capsule of the root of file, which is in the record with recordID and key r.
-func (r RecordKey) AppendCapsule(destination []byte, publicKey *threshold.PublicKey, file *pb.FileVersion, recordID Address) []byte {
+func (r RecordKey) AppendCapsule(
+	destination []byte, publicKey *threshold.PublicKey, file *pb.FileVersion, recordID Address,
+) []byte {
 	rootKey := threshold.Secret(r.DeriveKey(GetRoot(file.GetSize())))
-	return publicKey.AppendCapsule(destination, &rootKey, AppendLabel(nil, file.GetCollectionId(), content.Hash(file.GetHash()), recordID))
+	return publicKey.AppendCapsule(destination, &rootKey,
+		AppendLabel(nil, file.GetCollectionId(), content.Hash(file.GetHash()), recordID))
 }

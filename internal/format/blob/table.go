@@ -131,14 +131,16 @@ func parsePage(size uint64, page Node, plaintext []byte) ([]Node, error) {
 	children := make([]Node, page.GetChildCount(size))
 	for i := range children {
 		child, encoded := &children[i], plaintext[i*EntrySize:]
-		child.Position, child.ChainingValue, child.Key = page.GetChild(i), content.Hash(encoded), pack.Key(encoded[content.HashSize:])
+		child.Position = page.GetChild(i)
+		child.ChainingValue, child.Key = content.Hash(encoded), pack.Key(encoded[content.HashSize:])
 		encoded = encoded[content.HashSize+len(child.Key):]
 		child.StripeID, child.Offset = binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint32(encoded[8:])
 		child.Size, child.Checksum = binary.BigEndian.Uint32(encoded[12:]), binary.BigEndian.Uint32(encoded[16:])
 		maxSize := uint32(child.GetPlainSize(size) + SegmentOverhead)
 		isValidSize := child.Size == maxSize || child.Tier == 0 && child.Size > SegmentOverhead && child.Size < maxSize
 		if !isValidSize && (!child.IsHole() || child.Tier > 1) {
-			return nil, newMismatchError(page, "gives entry %d a segment of %d bytes, expected at most %d", i, child.Size, maxSize)
+			return nil, newMismatchError(page, "gives entry %d a segment of %d bytes, expected at most %d", i, child.Size,
+				maxSize)
 		}
 	}
 	return children, nil

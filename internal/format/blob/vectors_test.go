@@ -49,7 +49,8 @@ func TestStoredFormatVectors(t *testing.T) {
 	file := &pb.FileVersion{CollectionId: 3, Path: []byte("path"), Size: 5, Hash: hash[:]}
 	blockKey, pageKey := testKey.DeriveKey(Position{Index: 258}), testKey.DeriveKey(Position{Tier: 1, Index: 258})
 	masked := testKey.ApplyMask(pack.Seed{1}, testRecordID)
-	entries := []Entry{{hash, blockKey, testRecordID, 1000, 0xc0ffee}, {ChainingValue: content.HashBlock(1, make([]byte, 5))}}
+	entries := []Entry{{hash, blockKey, testRecordID, 1000, 0xc0ffee},
+		{ChainingValue: content.HashBlock(1, make([]byte, 5))}}
 	actual := map[string]string{}
 	for name, value := range map[string][]byte{
 		"record key": testKey[:], "record key masked by the seed 01 00 ... 00": masked[:],
@@ -84,7 +85,8 @@ func TestCompressorOutputIsPinned(t *testing.T) {
 		actual := map[string]string{}
 		for name, input := range inputs {
 			compressed, _ := CompressBlock(nil, input)
-			actual[name] = fmt.Sprintf("%d bytes, CRC32C %08x, BLAKE3 %x", len(compressed), GetChecksum(compressed), content.Sum(compressed))
+			actual[name] = fmt.Sprintf("%d bytes, CRC32C %08x, BLAKE3 %x", len(compressed), GetChecksum(compressed),
+				content.Sum(compressed))
 		}
 		requireVectors(t, "testdata/compression.json", actual,
 			"the compressor's output has changed, so repair would read existing compressed blocks from other sites")
@@ -108,7 +110,8 @@ func TestSegmentFollowsTheSpecification(t *testing.T) {
 	require.NoError(t, err)
 	aead, err := cipher.NewGCM(block)
 	require.NoError(t, err)
-	require.Equal(t, slices.Concat([]byte{1}, nonce, aead.Seal(nil, nonce, sealed, []byte{1})), testKey.AppendCompressedBlock(nil, 258, sealed))
+	require.Equal(t, slices.Concat([]byte{1}, nonce, aead.Seal(nil, nonce, sealed, []byte{1})),
+		testKey.AppendCompressedBlock(nil, 258, sealed))
 	require.Equal(t, RecordKey(computeF(testSeed[:], "M", recordID)), RecordKey{}.ApplyMask(testSeed, testRecordID))
 }
 
@@ -119,7 +122,8 @@ func TestCapsuleOpensOnlyUnderItsLabel(t *testing.T) {
 	hash := content.Hash{1}
 	file := &pb.FileVersion{CollectionId: 3, Size: 2 * content.BlockSize, Hash: hash[:]}
 	capsule := testKey.AppendCapsule(nil, publicKey, file, testRecordID)
-	require.EqualValues(t, testKey.DeriveKey(Position{Tier: 1}), *keys.Open(t, capsule, AppendLabel(nil, 3, hash, testRecordID)))
+	require.EqualValues(t, testKey.DeriveKey(Position{Tier: 1}),
+		*keys.Open(t, capsule, AppendLabel(nil, 3, hash, testRecordID)))
 	for _, label := range [][]byte{
 		AppendLabel(nil, 4, hash, testRecordID), AppendLabel(nil, 3, content.Hash{2}, testRecordID),
 		AppendLabel(nil, 3, hash, Address{8, 11}), AppendLabel(nil, 3, hash, Address{7, 12}),

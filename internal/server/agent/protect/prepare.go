@@ -35,7 +35,8 @@ func (r *regenerator) handlePreparation(writer http.ResponseWriter, httpRequest 
 		return err
 	}
 	if count := len(request.Regenerations); count > storeclient.MaxPreparedCount {
-		return errcode.New(errcode.Invalid, "the request has %d regenerations; the maximum is %d", count, storeclient.MaxPreparedCount)
+		return errcode.New(errcode.Invalid, "the request has %d regenerations; the maximum is %d", count,
+			storeclient.MaxPreparedCount)
 	}
 	if err := r.preparations.Acquire(ctx, 1); err != nil {
 		return err
@@ -69,7 +70,8 @@ func (r *regenerator) checkOriginal(
 		return seedScope{}, false
 	}
 	defer opened.closeSource()
-	if err := probeOriginals(ctx, opened.source, opened.items, opened.geometry, int(regeneration.GetGroupIndex())); err != nil {
+	err = probeOriginals(ctx, opened.source, opened.items, opened.geometry, int(regeneration.GetGroupIndex()))
+	if err != nil {
 		r.logRefusal(regeneration.GetStripeId(), err)
 		return seedScope{}, true
 	}

@@ -54,7 +54,8 @@ type regenerator struct {
 // No byte leaves before the whole group has matched the manifest's hashes.
 func RegisterRegeneration(runtime *node.Runtime, openSource SourceOpener) {
 	r := &regenerator{
-		runtime: runtime, openSource: openSource, keys: keyclient.New(runtime.Dialer, runtime.Trust), limiter: bandwidth.NewLimiter(runtime.Core),
+		runtime: runtime, openSource: openSource, keys: keyclient.New(runtime.Dialer, runtime.Trust),
+		limiter:  bandwidth.NewLimiter(runtime.Core),
 		requests: semaphore.NewWeighted(maxRegenerationCount), memory: semaphore.NewWeighted(maxRegenerationBytes),
 		workers: semaphore.NewWeighted(int64(getWorkerCount())), preparations: semaphore.NewWeighted(maxPreparationCount),
 		engine:          fetch.NewEngine(fetch.NewRemote(runtime.Core, runtime.Dialer, runtime.Trust), coreTimeout),
@@ -80,12 +81,14 @@ func (r *regenerator) handleRequest(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	defer r.requests.Release(1)
-	opened, err := r.openStripe(ctx, peer, &pb.Regeneration{StripeId: stripeID, GroupIndex: groupIndex, LogIndex: numbers[2]})
+	opened, err := r.openStripe(ctx, peer,
+		&pb.Regeneration{StripeId: stripeID, GroupIndex: groupIndex, LogIndex: numbers[2]})
 	if err != nil {
 		return err
 	}
 	defer opened.closeSource()
-	regeneration, err := r.newRegeneration(ctx, opened, int(groupIndex))
+	stored := &storedStripeReader{regenerator: r, opened: opened, lostGroupIndex: int(groupIndex)}
+	regeneration, err := r.newRegeneration(ctx, stored)
 	if err != nil {
 		return err
 	}
@@ -99,6 +102,9 @@ func (r *regenerator) handleRequest(writer http.ResponseWriter, request *http.Re
 	err = regeneration.sendGroup(ctx, writer, r.limiter.WaitToSend)
 	if cause := regeneration.payload.firstFailure.Load(); cause != nil {
 		r.runtime.Logger.Info("a group depends on an original that has changed", "stripe_id", stripeID, "error", *cause)
+	}
+	if stored.readBytes > 0 {
+		r.runtime.Logger.Info("read from a stripe to regenerate it", "stripe_id", stripeID, "read_bytes", stored.readBytes)
 	}
 	if err != nil && ctx.Err() == nil {
 		r.logRefusal(stripeID, err)
@@ -118,15 +124,20 @@ type openedStripe struct {
 }
 
 // openStripe returns errcode.Denied unless peer is the target of regeneration.
-func (r *regenerator) openStripe(ctx context.Context, peer principal.Principal, regeneration *pb.Regeneration) (*openedStripe, error) {
+func (r *regenerator) openStripe(
+	ctx context.Context, peer principal.Principal, regeneration *pb.Regeneration,
+) (*openedStripe, error) {
 	stripeID, groupIndex := regeneration.GetStripeId(), regeneration.GetGroupIndex()
-	manifest, err := CallCore(ctx, pb.NewDurabilityClient(r.runtime.Core).GetStripe, &pb.GetStripeRequest{StripeId: stripeID, MinLogIndex: regeneration.GetLogIndex(), IncludeItems: true})
+	manifest, err := CallCore(ctx, pb.NewDurabilityClient(r.runtime.Core).GetStripe,
+		&pb.GetStripeRequest{StripeId: stripeID, MinLogIndex: regeneration.GetLogIndex(), IncludeItems: true})
 	if err != nil {
 		return nil, err
 	}
 	stripe := manifest.GetStripe()
-	if target := placement.GetPendingGroup(stripe, groupIndex).GetGroup(); target.GetSite() != peer.Site || target.GetStore() != peer.Name {
-		return nil, errcode.New(errcode.Denied, "store %s is not repairing group %d of stripe %d", peer.GetAddress(), groupIndex, stripeID)
+	target := placement.GetPendingGroup(stripe, groupIndex).GetGroup()
+	if target.GetSite() != peer.Site || target.GetStore() != peer.Name {
+		return nil, errcode.New(errcode.Denied, "store %s is not repairing group %d of stripe %d", peer.GetAddress(),
+			groupIndex, stripeID)
 	}
 	geometry, err := erasure.GetStripeGeometry(stripe)
 	if err != nil {
@@ -159,8 +170,8 @@ func (r *regenerator) unwrapSeeds(ctx context.Context, scope seedScope, stripeID
 }
 
 // newRegeneration obtains the stripe's seed.
-func (r *regenerator) newRegeneration(ctx context.Context, opened *openedStripe, groupIndex int) (*groupRegeneration, error) {
-	stripeID := opened.stripe.GetId()
+func (r *regenerator) newRegeneration(ctx context.Context, stored *storedStripeReader) (*groupRegeneration, error) {
+	opened, stripeID := stored.opened, stored.opened.stripe.GetId()
 	unwrapped, err := r.seeds.getSeeds(ctx, opened.scope, stripeID)
 	if err != nil {
 		return nil, err
@@ -170,10 +181,9 @@ func (r *regenerator) newRegeneration(ctx context.Context, opened *openedStripe,
 		return nil, errcode.New(errcode.Denied, "the key holders refused the seed of stripe %d", stripeID)
 	}
 	return &groupRegeneration{
-		stripe: opened.stripe, items: opened.items, geometry: opened.geometry, groupIndex: groupIndex,
+		stripe: opened.stripe, items: opened.items, geometry: opened.geometry, groupIndex: stored.lostGroupIndex,
 		seed: seed, publicKey: unwrapped.publicKey, source: opened.source,
-		stored:  &storedStripeReader{r, opened, groupIndex},
-		workers: r.workers, remainderMemory: r.remainderMemory,
+		stored: stored, workers: r.workers, remainderMemory: r.remainderMemory,
 	}, nil
 }
 

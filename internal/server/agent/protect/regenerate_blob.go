@@ -158,7 +158,9 @@ func (g *groupRegeneration) rebuildPages(ctx context.Context, r *storedRecord) {
 }
 
 // examinePage returns the children of a page of tier 1 as a writer would plan them, without keys and addresses.
-func examinePage(ctx context.Context, reader content.BlockReader, file *pb.FileVersion, page blob.Position) ([]blob.Node, error) {
+func examinePage(
+	ctx context.Context, reader content.BlockReader, file *pb.FileVersion, page blob.Position,
+) ([]blob.Node, error) {
 	values, err := reader.ReadChainingValues(content.PageID{Index: page.Index})
 	if err != nil {
 		return nil, err
@@ -265,7 +267,9 @@ func (r *storedRecord) addUnits(payload *regeneratedPayload, publicKey *threshol
 }
 
 // resealBlock verifies the block by its own chaining value, so the rest of the file may have changed.
-func resealBlock(reader content.BlockReader, file *pb.FileVersion, key blob.RecordKey, block blob.Node, target []byte) error {
+func resealBlock(
+	reader content.BlockReader, file *pb.FileVersion, key blob.RecordKey, block blob.Node, target []byte,
+) error {
 	data := bufferpool.Get(block.GetPlainSize(file.GetSize()))
 	defer bufferpool.Put(data)
 	if err := reader.ReadSample(block.Index*content.BlockSize, data); err != nil {

@@ -101,7 +101,8 @@ func (s *blobStripe) moveRecord(source *blobStripe, recordIndex int, runs ...*pb
 	item := proto.CloneOf(source.template.items[recordIndex])
 	id := blob.Address{StripeID: item.Extent.StripeId, Offset: uint32(item.Extent.Offset)}
 	masked := blob.DeriveRecordKey(source.template.seed, id).ApplyMask(s.template.seed, id)
-	item.Record.Moved = &pb.MovedRecord{OriginStripeId: id.StripeID, OriginOffset: id.Offset, MaskedKey: masked[:], Runs: runs}
+	item.Record.Moved = &pb.MovedRecord{OriginStripeId: id.StripeID, OriginOffset: id.Offset, MaskedKey: masked[:],
+		Runs: runs}
 	item.Extent.StripeId, item.Extent.Offset = s.template.stripe.Id, uint64(len(s.payload))
 	for _, run := range runs {
 		s.payload = append(s.payload, source.payload[uint64(id.Offset)+run.Offset:][:run.Length]...)
@@ -144,7 +145,8 @@ func getPageSize(entryCount int) int { return entryCount*blob.EntrySize + blob.S
 
 func TestRegenerationReadsOnlyTheBlocksThatHaveChanged(t *testing.T) {
 	s := newBlobStripe(t, 1)
-	mixed := slices.Concat(generateNoise(1, 2*content.BlockSize), make([]byte, content.BlockSize), generateTable(1, 300_000))
+	mixed := slices.Concat(generateNoise(1, 2*content.BlockSize), make([]byte, content.BlockSize),
+		generateTable(1, 300_000))
 	small := generateTable(2, 5000)
 	s.addRecord("empty", nil)
 	s.addRecord("mixed", mixed)
@@ -199,7 +201,8 @@ func TestRegenerationReadsBlocksThatAnotherCompressorWrote(t *testing.T) {
 			require.NotEmpty(t, s.regenerateGroups(t))
 			// A parity group came last, and an attempt that rebuilt the page may have read the small file too.
 			var readBytes int
-			for _, read := range slices.CompactFunc(sortRanges(s.readRanges), func(a, b stripereader.Range) bool { return a == b }) {
+			for _, read := range slices.CompactFunc(sortRanges(s.readRanges),
+				func(a, b stripereader.Range) bool { return a == b }) {
 				readBytes += read.Size
 			}
 			require.Equal(t, getPageSize(3)+int(s.blocks[0][2].Size+s.blocks[1][0].Size), readBytes)
@@ -208,7 +211,8 @@ func TestRegenerationReadsBlocksThatAnotherCompressorWrote(t *testing.T) {
 }
 
 func sortRanges(ranges []stripereader.Range) []stripereader.Range {
-	return slices.SortedFunc(slices.Values(ranges), func(a, b stripereader.Range) int { return cmp.Compare(a.Offset, b.Offset) })
+	return slices.SortedFunc(slices.Values(ranges),
+		func(a, b stripereader.Range) int { return cmp.Compare(a.Offset, b.Offset) })
 }
 
 func TestRegenerationOfACompactedStripeUsesTheOriginAddresses(t *testing.T) {
@@ -224,7 +228,8 @@ func TestRegenerationOfACompactedStripeUsesTheOriginAddresses(t *testing.T) {
 	blocks := source.blocks[1]
 	s := newBlobStripe(t, 2)
 	s.moveRecord(source, 1, &pb.ByteRange{Length: uint64(blocks[0].Size)},
-		&pb.ByteRange{Offset: uint64(blocks[2].Offset - blocks[0].Offset), Length: uint64(blocks[5].Offset - blocks[2].Offset)})
+		&pb.ByteRange{Offset: uint64(blocks[2].Offset - blocks[0].Offset),
+			Length: uint64(blocks[5].Offset - blocks[2].Offset)})
 	logBytes := len(s.payload)
 	for _, recordIndex := range []int{2, 3} {
 		s.moveRecord(source, recordIndex, &pb.ByteRange{Length: uint64(source.template.items[recordIndex].Record.Size)})

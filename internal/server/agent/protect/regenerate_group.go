@@ -26,7 +26,8 @@ import (
 // maxRemainderBytes bounds the remainders in memory. A larger one, of at most a group, excludes all others.
 const maxRemainderBytes = 256 << 20
 
-var errDecodingIsCheaper = errcode.New(errcode.Corrupt, "so many originals have changed that decoding moves fewer bytes")
+var errDecodingIsCheaper = errcode.New(errcode.Corrupt,
+	"so many originals have changed that decoding moves fewer bytes")
 
 // storedReader reads what the originals cannot supply.
 type storedReader interface {

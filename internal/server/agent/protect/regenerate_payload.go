@@ -108,7 +108,9 @@ func (p *regeneratedPayload) fillRange(ctx context.Context, target []byte, offse
 }
 
 // fillUnits writes the parts of units that lie within target, which starts at targetOffset.
-func (p *regeneratedPayload) fillUnits(ctx context.Context, units []*payloadUnit, target []byte, targetOffset uint64) error {
+func (p *regeneratedPayload) fillUnits(
+	ctx context.Context, units []*payloadUnit, target []byte, targetOffset uint64,
+) error {
 	builder := unitBuilder{source: p.source}
 	defer builder.closeReader()
 	for _, unit := range units {

@@ -20,6 +20,8 @@ type storedStripeReader struct {
 	*regenerator
 	opened         *openedStripe
 	lostGroupIndex int
+	// readBytes is the traffic of all calls of readCiphertext, without hedged requests.
+	readBytes uint64
 }
 
 func (s *storedStripeReader) readCiphertext(
@@ -36,6 +38,7 @@ func (s *storedStripeReader) readCiphertext(
 		if err := pacer.WaitForBytes(ctx, int(readBytes)); err != nil {
 			return err
 		}
+		s.readBytes += readBytes
 		visitBatch := func(batch *stripereader.Batch) error {
 			for _, index := range batch.Indexes {
 				if !visit(first+index, batch.GetData(index)) {
@@ -44,7 +47,8 @@ func (s *storedStripeReader) readCiphertext(
 			}
 			return nil
 		}
-		if err := s.engine.ReadPayload(ctx, s.opened.scope.collectionName, stripe, ranges[first:end], visitBatch); err != nil {
+		if err := s.engine.ReadPayload(ctx, s.opened.scope.collectionName, stripe, ranges[first:end],
+			visitBatch); err != nil {
 			return err
 		}
 	}

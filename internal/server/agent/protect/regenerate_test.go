@@ -33,7 +33,9 @@ type memoryStripe struct {
 	readRanges []stripereader.Range
 }
 
-func (m *memoryStripe) readCiphertext(_ context.Context, ranges []stripereader.Range, visit func(int, []byte) bool) error {
+func (m *memoryStripe) readCiphertext(
+	_ context.Context, ranges []stripereader.Range, visit func(int, []byte,
+	) bool) error {
 	for i, requested := range ranges {
 		if m.readError != nil || !visit(i, m.payload[requested.Offset:][:requested.Size]) {
 			return errors.Join(m.readError, errors.New("unreadable range"))
@@ -92,7 +94,8 @@ func TestRegenerationOfFormat1SendsTheSameGroupOrNoByte(t *testing.T) {
 	items := storetest.Query(f.core, func(state *storetest.State) []*pb.PackItem { return state.Items[stripe.Id] })
 	seed := pack.Seed(*f.keys.Open(t, stripe.PackCapsule, pack.AppendPackLabel(nil, stripe.Id)))
 	m := &memoryStripe{payload: f.readPayload(stripe), streams: f.readStreams(stripe), template: groupRegeneration{
-		stripe: stripe, items: items, geometry: geometry, seed: seed, publicKey: f.keys.Epoch.GetPublicKey(), source: f.source,
+		stripe: stripe, items: items, geometry: geometry, seed: seed, publicKey: f.keys.Epoch.GetPublicKey(),
+		source: f.source,
 	}}
 	require.Equal(t, []int{smallRecordSize, 0, 0, smallRecordSize, smallRecordSize}, m.regenerateGroups(t))
 
