@@ -47,8 +47,8 @@ func (s *storedStripeReader) readCiphertext(
 			}
 			return nil
 		}
-		if err := s.engine.ReadPayload(ctx, s.opened.scope.collectionName, stripe, ranges[first:end],
-			visitBatch); err != nil {
+		err := s.engine.ReadPayload(ctx, s.opened.scope.collectionName, stripe, ranges[first:end], visitBatch)
+		if err != nil {
 			return err
 		}
 	}
