@@ -64,7 +64,9 @@ func (w *blobWriter) addRange(address blob.Address, size uint32) {
 		w.ranges[last].OriginOffset+w.ranges[last].Size == address.Offset {
 		w.ranges[last].Size += size
 	} else {
-		w.ranges = append(w.ranges, &pb.BlobRange{OriginStripeId: address.StripeID, OriginOffset: address.Offset, Size: size})
+		w.ranges = append(w.ranges, &pb.BlobRange{
+			OriginStripeId: address.StripeID, OriginOffset: address.Offset, Size: size,
+		})
 	}
 }
 
@@ -99,7 +101,9 @@ func (w *blobWriter) sealNode(file *pb.FileVersion, node blob.Node, data []byte,
 		slices.SortFunc(w.ranges, func(a, b *pb.BlobRange) int {
 			return cmp.Or(cmp.Compare(a.OriginStripeId, b.OriginStripeId), cmp.Compare(a.OriginOffset, b.OriginOffset))
 		})
-		root := &pb.BlobRange{OriginStripeId: start.StripeID, OriginOffset: start.Offset, Size: node.Size + pack.CapsuleSize}
+		root := &pb.BlobRange{
+			OriginStripeId: start.StripeID, OriginOffset: start.Offset, Size: node.Size + pack.CapsuleSize,
+		}
 		w.blobs[string(file.Hash)] = &pb.Blob{Root: root, RecordOffset: w.recordID.Offset, Ranges: w.ranges}
 		w.recordID, w.ranges = blob.Address{}, nil
 	}
@@ -198,7 +202,9 @@ func (f *fakeFederation) moveStripes() {
 			moveRange(next)
 		}
 		recordID := blob.GetRootRecordID(stored)
-		key := blob.DeriveRecordKey(f.getSeed(recordID.StripeID), recordID).ApplyMask(f.getSeed(stored.Root.StripeId), recordID)
+		key := blob.DeriveRecordKey(f.getSeed(recordID.StripeID), recordID).ApplyMask(
+			f.getSeed(stored.Root.StripeId), recordID,
+		)
 		stored.MaskedRecordKey = key[:]
 	}
 	f.listBlobs()
@@ -228,7 +234,9 @@ func (f *fakeFederation) listManifests(entries ...*pb.Entry) (manifests []*pb.St
 
 var fakeKeyEpochs = []*pb.KeyEpoch{{KeyId: 0}, {KeyId: 1}}
 
-func (f *fakeFederation) LocateRanges(_ context.Context, request *pb.LocateRangesRequest) (*pb.LocateRangesResponse, error) {
+func (f *fakeFederation) LocateRanges(
+	_ context.Context, request *pb.LocateRangesRequest,
+) (*pb.LocateRangesResponse, error) {
 	if err := f.beginCall("locate", request.File); err != nil {
 		return nil, err
 	}

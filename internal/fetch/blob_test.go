@@ -151,7 +151,9 @@ func TestPagesOfAJobAreBatched(t *testing.T) {
 		}
 		f.protectBlobs(1 << 30)
 		f.requireFetched(t, t.TempDir(), SourceDurable)
-		require.LessOrEqual(t, f.callCounts["group"], 2*int(f.layout.DataGroupCount), "one request for pages, one for blocks")
+		require.LessOrEqual(
+			t, f.callCounts["group"], 2*int(f.layout.DataGroupCount), "one request for pages, one for blocks",
+		)
 		require.LessOrEqual(t, f.callCounts["seeds"], 2)
 		require.Zero(t, f.callCounts["locate"])
 	})
@@ -160,7 +162,9 @@ func TestPagesOfAJobAreBatched(t *testing.T) {
 // distantStores answers each request after one second.
 type distantStores struct{ *fakeFederation }
 
-func (d distantStores) OpenGroup(ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error) {
+func (d distantStores) OpenGroup(
+	ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest,
+) (io.ReadCloser, error) {
 	time.Sleep(time.Second)
 	return d.fakeFederation.OpenGroup(ctx, group, request)
 }
@@ -311,7 +315,8 @@ func TestSegmentOutsideTheRangesOfItsBlobIsNotRead(t *testing.T) {
 		only := f.blobs[string(entry.File.Hash)].Ranges[0]
 		only.OriginOffset, only.Size = 1, only.Size-1
 		f.listBlobs()
-		require.Equal(t, map[string]errcode.Code{"large": errcode.Corrupt}, f.fetchAll(t, t.TempDir(), SourceDurable).failures)
+		result := f.fetchAll(t, t.TempDir(), SourceDurable)
+		require.Equal(t, map[string]errcode.Code{"large": errcode.Corrupt}, result.failures)
 	})
 }
 

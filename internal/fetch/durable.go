@@ -218,7 +218,8 @@ func (r *record) appendSegments(segments []segment, hasKey bool) []segment {
 			current := segment{file: r.file, record: r, blockIndex: nextBlock, hasContent: true}
 			current.Offset, current.Size = pack.GetSegmentRange(r.file.getSize(), r.extent, nextBlock)
 			if nextBlock == r.extent.GetFirstBlock() {
-				current.hasCapsule, current.Offset, current.Size = true, r.extent.GetOffset(), current.Size+pack.CapsuleSize
+				current.hasCapsule = true
+				current.Offset, current.Size = r.extent.GetOffset(), current.Size+pack.CapsuleSize
 			}
 			segments = append(segments, current)
 		}
@@ -255,7 +256,9 @@ func (t *stripeTask) restoreSegments() error {
 	// The seed is requested in parallel with the fragments. Each batch handles its error.
 	go func() { _, _ = t.getSeed() }()
 
-	segments := slices.DeleteFunc(slices.Clone(t.segments), func(s segment) bool { return !s.file.canUse(&s.file.durableErr) })
+	segments := slices.DeleteFunc(slices.Clone(t.segments), func(s segment) bool {
+		return !s.file.canUse(&s.file.durableErr)
+	})
 	hasKeys := t.seeds.getSeed(t.stripeID) != nil || t.loadFileKey()
 	for _, next := range t.records {
 		if next.file.canUse(&next.file.durableErr) {
@@ -276,7 +279,9 @@ func (t *stripeTask) restoreSegments() error {
 }
 
 // newRequest returns the request for segments, which it sorts. visit receives those that are in its batch.
-func (t *stripeTask) newRequest(segments []segment, visit func(*stripereader.Batch, []segment) error) stripereader.Request {
+func (t *stripeTask) newRequest(
+	segments []segment, visit func(*stripereader.Batch, []segment) error,
+) stripereader.Request {
 	slices.SortStableFunc(segments, func(a, b segment) int { return cmp.Compare(a.Offset, b.Offset) })
 	// A store authorizes the read through one file, which should be one that is still listed.
 	entitled := segments[max(0, slices.IndexFunc(segments, func(s segment) bool { return !s.file.isUnlisted }))].file

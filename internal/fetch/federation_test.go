@@ -46,7 +46,7 @@ type fakeFederation struct {
 	payloads map[uint64][]byte
 	// compressesBlocks must be unset in a synctest bubble, because the pooled codecs have channels.
 	compressesBlocks bool
-	// hidesEntries empties the listing.
+	// hidesEntries refuses the listing, as after a deletion of its path.
 	hidesEntries bool
 	layout       *pb.Layout
 	seed         pack.Seed
@@ -191,7 +191,10 @@ func (s *fakePageStream) Recv() (*pb.FetchPage, error) {
 			page.Entries, request.StartAfter = append(page.Entries, entry), entry.Path
 		}
 	}
-	if len(page.Entries) == 0 || f.hidesEntries {
+	if f.hidesEntries {
+		return nil, errcode.New(errcode.NotFound, "the path is no longer published")
+	}
+	if len(page.Entries) == 0 {
 		return nil, io.EOF
 	}
 	page.Stripes, page.OtherKeyEpochs = f.listManifests(page.Entries...), fakeKeyEpochs
@@ -280,7 +283,9 @@ func (f *fakeFederation) GetPackSeeds(_ context.Context, _ *pb.KeyEpoch, _ strin
 	return seeds, nil
 }
 
-func (f *fakeFederation) GetFileKeys(_ context.Context, epoch *pb.KeyEpoch, _ string, capsules []keyclient.FileCapsule) ([]keyclient.KeyResult, error) {
+func (f *fakeFederation) GetFileKeys(
+	_ context.Context, epoch *pb.KeyEpoch, _ string, capsules []keyclient.FileCapsule,
+) ([]keyclient.KeyResult, error) {
 	if err := f.beginCall("keys", nil); err != nil {
 		return nil, err
 	}
@@ -303,7 +308,9 @@ func (f *fakeFederation) GetFileKeys(_ context.Context, epoch *pb.KeyEpoch, _ st
 	return results, nil
 }
 
-func (f *fakeFederation) GetAnnouncedFileKey(ctx context.Context, epoch *pb.KeyEpoch, name string, file keyclient.FileCapsule, capsule <-chan []byte) (keyclient.KeyResult, error) {
+func (f *fakeFederation) GetAnnouncedFileKey(
+	ctx context.Context, epoch *pb.KeyEpoch, name string, file keyclient.FileCapsule, capsule <-chan []byte,
+) (keyclient.KeyResult, error) {
 	err := f.beginCall("announcement", nil)
 	var results []keyclient.KeyResult
 	if err == nil {

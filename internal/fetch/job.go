@@ -131,6 +131,19 @@ func (f *file) needsRefresh() bool {
 	return errcode.IsRefusal(f.originErr) || errcode.Get(f.durableErr) == errcode.Unavailable || errcode.IsRefusal(f.durableErr) && !errors.Is(f.durableErr, errNoDurableCopy)
 }
 
+func (f *file) needsRelocation() bool { return len(f.entry.GetExtents()) > 0 && f.needsRefresh() }
+
+// classifyAbsence returns listingErr, which is errcode.NotFound, if the reader may have lost access. It returns
+// nil if only the path has been deleted, since the owner still reads its durable copies.
+func (j *job) classifyAbsence(listingErr error) error {
+	if i := slices.IndexFunc(j.files, (*file).needsRelocation); i >= 0 {
+		if _, err := j.locateRanges(j.files[i], nil); isRetryable(err) {
+			return err
+		}
+	}
+	return listingErr
+}
+
 var errEndOfRange = errors.New("end of the requested part of the listing")
 
 // refreshListing resolves the job's paths again. It takes the current copies, manifests and key epochs, which
@@ -160,6 +173,9 @@ func (j *job) refreshListing() {
 		}
 		return nil
 	})
+	if errcode.Get(err) == errcode.NotFound {
+		err = j.classifyAbsence(err)
+	}
 	if errcode.IsRefusal(err) || isOvertaken(err) {
 		j.abort(err)
 	}
@@ -168,7 +184,7 @@ func (j *job) refreshListing() {
 	}
 	// The owner still reads a version whose path has changed.
 	unlisted := slices.DeleteFunc(slices.Clone(j.files), func(f *file) bool {
-		return listed[f] || len(f.entry.GetExtents()) == 0 || !f.needsRefresh()
+		return listed[f] || !f.needsRelocation()
 	})
 	for i, err := range j.relocateCopies(unlisted) {
 		listed[unlisted[i]] = err == nil

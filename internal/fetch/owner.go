@@ -17,7 +17,8 @@ import (
 // ReadPayload reads ranges of the payload of stripe, also unreferenced ones, as the agent of the collection name.
 // stripereader.Request documents ranges and visit.
 func (e *Engine) ReadPayload(
-	ctx context.Context, name string, stripe *pb.Stripe, ranges []stripereader.Range, visit func(*stripereader.Batch) error,
+	ctx context.Context, name string, stripe *pb.Stripe, ranges []stripereader.Range,
+	visit func(*stripereader.Batch) error,
 ) error {
 	request := e.newStripeRequest(name, &pb.FileVersion{CollectionId: stripe.GetCollectionId()}, stripe)
 	request.Ranges, request.Visit = ranges, visit
@@ -80,7 +81,8 @@ func (t *Table) ReadPages(ctx context.Context, pages []blob.Node) ([][]blob.Node
 // loadPages returns the result of listPages with its children, and the job that has read them.
 func (t *Table) loadPages(ctx context.Context, listPages func(blockRun) []*nodeRead) (*job, []*nodeRead, error) {
 	j := &job{ctx: ctx, manifests: t.manifests, transfer: &transfer{
-		Engine: t.engine, query: &pb.ResolveFetchRequest{Name: t.name}, progress: &watchdog.Clock{}, tables: &tableCache{},
+		Engine: t.engine, query: &pb.ResolveFetchRequest{Name: t.name},
+		progress: &watchdog.Clock{}, tables: &tableCache{},
 	}}
 	for attemptIndex := 0; ; attemptIndex++ {
 		f := &file{entry: t.entry}
@@ -100,7 +102,8 @@ func (t *Table) loadPages(ctx context.Context, listPages func(blockRun) []*nodeR
 			}
 		}
 		if attemptIndex+1 == maxTableAttemptCount || ctx.Err() != nil || !f.needsRefresh() {
-			return nil, nil, fmt.Errorf("read the pages of %q: %w", t.entry.GetFile().GetPath(), cmp.Or(f.durableErr, ctx.Err()))
+			cause := cmp.Or(f.durableErr, ctx.Err())
+			return nil, nil, fmt.Errorf("read the pages of %q: %w", t.entry.GetFile().GetPath(), cause)
 		}
 	}
 }

@@ -52,7 +52,9 @@ func (e *Engine) Resolve(ctx context.Context, query *pb.ResolveFetchRequest) (*V
 		}
 		collections, stripes := indexPage(page)
 		version.Entry = page.GetEntries()[0]
-		version.latest.Store(&resolvedCopy{entry: version.Entry, manifests: stripes, keyEpochs: keyEpochs{}.addPage(page)})
+		version.latest.Store(&resolvedCopy{
+			entry: version.Entry, manifests: stripes, keyEpochs: keyEpochs{}.addPage(page),
+		})
 		version.collection = collections[version.Entry.GetFile().GetCollectionId()]
 		return errEndOfRange
 	})

@@ -28,7 +28,9 @@ type remote struct {
 
 // NewRemote returns the Federation that a user or an agent reaches through core and dialer.
 func NewRemote(core grpc.ClientConnInterface, dialer *transport.Dialer, trust *identity.Trust) Federation {
-	return &remote{Client: keyclient.New(dialer, trust), catalog: pb.NewCatalogClient(core), dialer: dialer, trust: trust}
+	return &remote{
+		Client: keyclient.New(dialer, trust), catalog: pb.NewCatalogClient(core), dialer: dialer, trust: trust,
+	}
 }
 
 func (r *remote) LocateRanges(ctx context.Context, request *pb.LocateRangesRequest) (*pb.LocateRangesResponse, error) {
@@ -49,7 +51,9 @@ func (r *remote) IsSiteDown(site string) bool {
 	return state == pb.SiteState_SITE_STATE_UNREACHABLE || state == pb.SiteState_SITE_STATE_LOST
 }
 
-func (r *remote) OpenOrigin(ctx context.Context, collection *pb.Collection, failureCount int, request *pb.ReadOriginRequest) (io.ReadCloser, error) {
+func (r *remote) OpenOrigin(
+	ctx context.Context, collection *pb.Collection, failureCount int, request *pb.ReadOriginRequest,
+) (io.ReadCloser, error) {
 	target, err := GetAgentTarget(ctx, r.trust, collection.GetAgentSite(), collection.GetAgentName(), failureCount)
 	if err != nil {
 		return nil, err
@@ -66,7 +70,9 @@ func (r *remote) OpenGroup(ctx context.Context, group *pb.Group, request *pb.Rea
 }
 
 // GetAgentTarget returns a route to an agent. Each failure moves to the site's next gateway.
-func GetAgentTarget(ctx context.Context, trust *identity.Trust, siteName, agentName string, failureCount int) (transport.Target, error) {
+func GetAgentTarget(
+	ctx context.Context, trust *identity.Trust, siteName, agentName string, failureCount int,
+) (transport.Target, error) {
 	site, err := trust.WaitForSite(ctx, siteName)
 	if err != nil {
 		return transport.Target{}, err

@@ -74,7 +74,8 @@ func (j *job) splitRuns() iter.Seq[[]blockRun] {
 		var runs []blockRun
 		var weight uint64
 		for _, f := range j.files {
-			for run := (blockRun{file: f, endBlock: f.firstBlock}); run.endBlock < f.endBlock && f.canUse(&f.durableErr); {
+			run := blockRun{file: f, endBlock: f.firstBlock}
+			for run.endBlock < f.endBlock && f.canUse(&f.durableErr) {
 				run.firstBlock, run.endBlock = run.endBlock, f.endBlock
 				if f.hasPages() {
 					pageIndex := (run.firstBlock + maxPlanBlockCount - weight - 1) / blob.PageBlockCount
@@ -247,7 +248,8 @@ func (j *job) restoreHole(hole *nodeRead) {
 func validateBlob(header *pb.Blob) error {
 	const minSize, maxSize = pack.CapsuleSize + blob.SegmentOverhead, pack.CapsuleSize + blob.MaxSegmentSize
 	if size := header.GetRoot().GetSize(); header != nil && (size < minSize || size > maxSize) {
-		return errcode.New(errcode.Corrupt, "the root of the blob has %d bytes, expected %d to %d", size, minSize, maxSize)
+		return errcode.New(errcode.Corrupt, "the root of the blob has %d bytes, expected %d to %d",
+			size, minSize, maxSize)
 	}
 	return nil
 }

@@ -24,6 +24,7 @@ func TestCompactCommand(t *testing.T) {
 	}{
 		{"small stripes merge", testMerge},
 		{"every version of an appended file", testAppendedFile},
+		{"open files follow the move", testOpenFiles},
 		{"damaged fragments are not copied", testDamage},
 		{"replaced stripes await three backups", testBackups},
 	} {

@@ -37,7 +37,8 @@ func TestBlobsAreReadByThisReleaseAndTellTheReleasedClientToUpgrade(t *testing.T
 	// The owner uses the seed. The private file makes the reader use capsules.
 	for site, prefix := range map[string]string{owner: "data:", reader: "study:data/"} {
 		for path, expected := range files {
-			require.True(t, bytes.Equal(expected, f.RunAsUser(t, site, "cat", prefix+path, "--source", "durable").Stdout), path)
+			actual := f.RunAsUser(t, site, "cat", prefix+path, "--source", "durable").Stdout
+			require.True(t, bytes.Equal(expected, actual), path)
 		}
 		f.RunAsUser(t, site, "fetch", prefix, t.TempDir(), "--source", "durable")
 	}

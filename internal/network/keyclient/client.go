@@ -83,7 +83,9 @@ func (c *Client) GetFileKeys(ctx context.Context, epoch *pb.KeyEpoch, name strin
 
 // GetAnnouncedFileKey is GetFileKeys for one record whose capsule is still being read, and will be
 // received from capsule. The holders authorize the reader meanwhile, which saves a round trip.
-func (c *Client) GetAnnouncedFileKey(ctx context.Context, epoch *pb.KeyEpoch, name string, file FileCapsule, capsule <-chan []byte) (KeyResult, error) {
+func (c *Client) GetAnnouncedFileKey(
+	ctx context.Context, epoch *pb.KeyEpoch, name string, file FileCapsule, capsule <-chan []byte,
+) (KeyResult, error) {
 	announced := newFileItem(file)
 	announced.pendingCapsule = capsule
 	if err := c.openItems(ctx, epoch, name, []*item{announced}, 1); err != nil {

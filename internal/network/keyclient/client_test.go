@@ -181,7 +181,9 @@ func TestAnnouncedKeyFromHoldersOfAnEarlierVersion(t *testing.T) {
 	f := newFixture(t, 2, 5, failWith(errcode.Unavailable))
 	file, extent, capsule := &pb.FileVersion{Path: []byte("file")}, &pb.Extent{StripeId: stripeID}, make(chan []byte, 1)
 	capsule <- f.sealer.AppendCapsule(nil, file, extent)
-	result, err := f.newClient().GetAnnouncedFileKey(t.Context(), f.epoch, "name", keyclient.FileCapsule{File: file, Extent: extent}, capsule)
+	result, err := f.newClient().GetAnnouncedFileKey(
+		t.Context(), f.epoch, "name", keyclient.FileCapsule{File: file, Extent: extent}, capsule,
+	)
 	require.NoError(t, err)
 	require.Equal(t, keyclient.KeyResult{Key: pack.DeriveKey(f.seed, file, extent)}, result)
 }

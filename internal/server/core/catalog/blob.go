@@ -147,7 +147,8 @@ func (r *request) locateRanges(ctx context.Context, message *pb.LocateRangesRequ
 	if durableCopy.IsBlob {
 		stored, err := setHeader(reader, entry)
 		if err == nil {
-			err = loadRanges(reader, entry.File, stored, slices.Compact(slices.Sorted(slices.Values(message.OriginStripeIds))))
+			slices.Sort(message.OriginStripeIds)
+			err = loadRanges(reader, entry.File, stored, slices.Compact(slices.Clone(message.OriginStripeIds)))
 		}
 		if err != nil {
 			return nil, err

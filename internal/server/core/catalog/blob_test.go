@@ -53,7 +53,8 @@ func (f *fixture) locateRanges(
 func TestBlobIsReadOnlyThroughAPinnedPath(t *testing.T) {
 	f := newFixture(t)
 	id := f.registerCollection("data")
-	original, neighbor, renamed, other := newFile(id, "a", 1), newFile(id, "b", 2), newFile(id, "c", 1), newFile(id, "d", 3)
+	original, renamed := newFile(id, "a", 1), newFile(id, "c", 1)
+	neighbor, other := newFile(id, "b", 2), newFile(id, "d", 3)
 	f.publishFiles(original, neighbor, renamed, other)
 	stripeID, otherStripeID := f.saveBlobs(original, neighbor), f.saveBlobs(other)
 	f.linkCopy(renamed)
@@ -88,7 +89,9 @@ func TestReaderOfReusedRangesGetsTheirStripeButNotItsSeed(t *testing.T) {
 	firstID := f.saveRecords(durabilitytest.NewBlobItem(first, 1000))
 	item := durabilitytest.NewBlobItem(second, 1000)
 	item.Record.BaseHash = first.Hash
-	item.Record.DroppedRanges = []*pb.BlobRange{{OriginStripeId: firstID, OriginOffset: 1000, Size: durabilitytest.RootSize}}
+	item.Record.DroppedRanges = []*pb.BlobRange{
+		{OriginStripeId: firstID, OriginOffset: 1000, Size: durabilitytest.RootSize},
+	}
 	secondID := f.saveRecords(item)
 	f.publishFiles(second)
 	f.shareFiles("study", "data/a")
@@ -163,7 +166,9 @@ func TestAuditFollowsASeedToTheOtherPathsOfItsBlobs(t *testing.T) {
 		// A manager of the project must not learn a path that it lacks.
 		{"study", "data"}: {"[data/old]"}, {"study", "data/new"}: nil,
 	} {
-		pages, err := f.connectClients(alice).ReadAudit(f.ctx, &pb.ReadAuditRequest{Name: target[0], Path: []byte(target[1])})
+		pages, err := f.connectClients(alice).ReadAudit(f.ctx, &pb.ReadAuditRequest{
+			Name: target[0], Path: []byte(target[1]),
+		})
 		require.NoError(t, err)
 		var actual []string
 		require.NoError(t, receivePages(pages, func(page *pb.AuditPage) error {

@@ -239,10 +239,13 @@ func TestCapsuleOfABlobOpensThroughAnyGrantedPathOfItsHash(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, recordKey.DeriveKey(blob.Position{}), results[0].Key)
-	for i, expected := range []errcode.Code{errcode.OK, errcode.Denied, errcode.Corrupt, errcode.Corrupt, errcode.Corrupt} {
+	for i, expected := range []errcode.Code{
+		errcode.OK, errcode.Denied, errcode.Corrupt, errcode.Corrupt, errcode.Corrupt,
+	} {
 		require.Equal(t, expected, errcode.Get(results[i].Err), "capsule %d", i)
 	}
-	_, err = client.GetFileKeys(t.Context(), epoch, projectName, []keyclient.FileCapsule{present("granted", []byte{1}, 0)})
+	_, err = client.GetFileKeys(t.Context(), epoch, projectName,
+		[]keyclient.FileCapsule{present("granted", []byte{1}, 0)})
 	require.ErrorContains(t, err, "has 1 bytes")
 }
 
@@ -343,7 +346,8 @@ func TestAnnouncementCoversOnlyItsFileAndExpires(t *testing.T) {
 	for _, file := range []keyclient.FileCapsule{granted, private} {
 		capsule := make(chan []byte, 1)
 		capsule <- file.Capsule
-		result, err := f.newClient(reader).GetAnnouncedFileKey(t.Context(), epoch, projectName, keyclient.FileCapsule{File: file.File, Extent: file.Extent}, capsule)
+		result, err := f.newClient(reader).GetAnnouncedFileKey(t.Context(), epoch, projectName,
+			keyclient.FileCapsule{File: file.File, Extent: file.Extent}, capsule)
 		require.NoError(t, err)
 		if file.File == granted.File {
 			require.Equal(t, keyclient.KeyResult{Key: pack.DeriveKey(f.seed, file.File, file.Extent)}, result)
