@@ -218,9 +218,7 @@ func (b *blobPlanner) packUnit(ctx context.Context, unit *planUnit) error {
 	if !hasOpenRecord() {
 		cost.pathBytes += len(file.version.GetPath())
 	}
-	limits := b.pipeline.limits
-	isFull := b.cost.add(cost).exceedsLimits(limits) || !hasOpenRecord() && len(b.files) == limits.maxRecordCount
-	if isFull && len(b.files) > 0 {
+	if len(b.files) > 0 && b.cost.add(cost).exceedsLimits(b.pipeline.limits) {
 		if err := b.closePlan(ctx); err != nil {
 			return err
 		}
@@ -238,6 +236,9 @@ func (b *blobPlanner) packUnit(ctx context.Context, unit *planUnit) error {
 	file.droppedRanges, b.cost = nil, b.cost.add(cost)
 	if unit.hasRoot() {
 		record.parts, record.resumedParts = file.records[:len(file.records)-1], file.resumedParts
+	}
+	if len(b.files) == b.pipeline.limits.maxRecordCount {
+		return b.closePlan(ctx)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package protect
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/blob"
+	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
@@ -271,4 +273,28 @@ func TestInterruptedFileResumesFromItsParts(t *testing.T) {
 		require.Less(t, f.payloadBytes, 3*blockSize)
 		require.Equal(t, hasBase, len(f.rootItems[string(f.versions["file"].Hash)].Record.BaseHash) > 0)
 	}
+}
+
+// offlineSource reports every block as a hole, as a file system may for a file on tape.
+type offlineSource struct{ content.Source }
+
+type offlineReader struct{ content.BlockReader }
+
+func (s offlineSource) OpenFile(ctx context.Context, file *pb.FileVersion) (content.BlockReader, error) {
+	reader, err := s.Source.OpenFile(ctx, file)
+	return offlineReader{reader}, err
+}
+
+func (offlineReader) IsHole(uint64) bool { return true }
+
+func TestReportedHolesAreVerifiedAndNotRead(t *testing.T) {
+	f := newBlobFixture(t)
+	f.source = offlineSource{failingSource{f.memory, func(_ string, blockIndex uint64) error {
+		if blockIndex != 1 {
+			return errcode.New(errcode.Unavailable, "the hole at block %d was read", blockIndex)
+		}
+		return nil
+	}}}
+	f.setFile("file", slices.Concat(make([]byte, blockSize), generateBytes(1, blockSize), make([]byte, blockSize)))
+	f.requireBlobsSaved()
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/fedstore/fedstore/internal/fetch/stripereader"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/network/bandwidth"
-	"github.com/fedstore/fedstore/internal/network/keyclient"
 	"github.com/fedstore/fedstore/internal/server/node"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
@@ -140,14 +139,7 @@ func listStripeIDs(stripes []*pb.Stripe) (stripeIDs []uint64) {
 }
 
 func (c *compactor) unwrapSeeds(ctx context.Context, sources []*pb.Stripe) (map[uint64]pack.Seed, error) {
-	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
-	defer cancel()
-	epoch, err := pb.NewKeysClient(c.Runtime.Core).GetKeyEpoch(ctx, &pb.KeyEpochRequest{KeyId: sources[0].KeyId})
-	if err != nil {
-		return nil, err
-	}
-	keys := keyclient.New(c.Runtime.Dialer, c.Runtime.Trust)
-	return keys.GetPackSeeds(ctx, epoch, c.Collection.Name, listStripeIDs(sources))
+	return newOwnerReader(c.Runtime, c.Collection.Name).getSeeds(ctx, sources[0].KeyId, listStripeIDs(sources))
 }
 
 // readRanges is a rangeReader that keeps within the repair budget.
