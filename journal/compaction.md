@@ -45,6 +45,19 @@ so there is no new setting, and tests with a short period run the automatic path
 Every core takes the requested backup, not only three, because a restore is needed only after the loss of most
 voters. A requested backup replaces the previous one; otherwise seven compactions would displace the week's daily backups.
 
+## Results
+
+One run each on real processes, on a machine with other load.
+
+| Case | Before `compact` | After | It took |
+|---|---|---|---|
+| 10,000 protects of 1,000 bytes, 11 sites: allocated by fragments | 328 MB in 80,000 files | 17.6 MB in 162 files | 19 s |
+| A file appended to 1,000 times by 128 KiB, 5 sites: stripes | 1,000 | 9 | 69 s |
+| Its last version's restore, three times; the same bytes saved at once took 1.17 to 1.23 s | 1.26 to 1.29 s | 1.24 to 1.25 s | |
+
+The merge was expected to speed up that restore. The writer already bounds a blob's ranges, and the link of 1 Gbit/s
+sets the time in both cases.
+
 ## Mistakes
 
 - A narrowing skipped stripes with a later ID than its rule, because those were reserved under it. A merge writes old
