@@ -136,6 +136,7 @@ func (u *rollingUpgrade) activateVersion(t *testing.T) {
 		return s.FederationVersion == 1
 	})
 	start := time.Now()
+	u.traffic.mayBeActivated.Store(true)
 	u.traffic.restartNodes(u.current, u.rollbackSite, serverRoles...)
 	for _, site := range u.listSites(u.lostSite) {
 		u.waitForStatus(t, site, isActivated)
