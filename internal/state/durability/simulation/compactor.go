@@ -97,6 +97,20 @@ func (b *blobWorkload) copySegments(target *pb.CompactionTarget, stripeID uint64
 	}
 }
 
+// countRepair counts the races of a repair of stripe with the blobs and with a compaction in progress.
+func (b *blobWorkload) countRepair(stripe *pb.Stripe) {
+	if stripe.CollectionId != blobCollectionID {
+		return
+	}
+	b.Counts["blob: stripe repaired"]++
+	isSource := func(record *pb.CompactedRecord) bool { return record.SourceStripeId == stripe.Id }
+	for _, c := range b.compactors {
+		if c.sessionID != 0 && c.plan != nil && slices.ContainsFunc(c.plan.Targets[0].Records, isSource) {
+			b.Counts["compaction: source repaired"]++
+		}
+	}
+}
+
 // deleteReplacedStripes takes three replicas for the sites' backups.
 func (b *blobWorkload) deleteReplacedStripes() {
 	command := durabilitytest.NewDeleteReplacedCommand(

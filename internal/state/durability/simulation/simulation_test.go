@@ -174,7 +174,7 @@ func TestBlobSchedulesOnLossyLog(t *testing.T) {
 		"blob: linked by a session", "blob: snapshot pruned", "blob: parts expired", "blob: file read",
 		"copy deleted", "repair committed", "compaction: switched in format 1", "compaction: switched in format 2",
 		"compaction: record omitted", "compaction: garbage mark cleared", "compaction: replaced stripe deleted",
-		"blob: read resolved again",
+		"blob: read resolved again", "blob: stripe repaired", "compaction: source repaired",
 	)
 }
 

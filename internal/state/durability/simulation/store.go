@@ -239,6 +239,9 @@ func (w *Workload) runRepairs(s *store) {
 			if acknowledgement != nil {
 				outcome.AcknowledgementDigest = durability.DigestAcknowledgement(acknowledgement)
 				methods = append(methods, placed.Method)
+				if w.blobs != nil {
+					w.blobs.countRepair(stripe)
+				}
 			}
 		}
 		return nil
