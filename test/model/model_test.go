@@ -50,10 +50,11 @@ func TestMain(m *testing.M) { simtest.RunTests(m) }
 // run is the state of one seed. Only the test's goroutine uses random and changes the fields.
 type run struct {
 	*simtest.Federation
-	t         *testing.T
-	random    *rand.Rand
-	startTime time.Time
-	editor    filetree.Editor
+	t           *testing.T
+	random      *rand.Rand
+	startTime   time.Time
+	editor      filetree.Editor
+	blockEditor filetree.BlockEditor
 	// source is the owner's tree, which is constant while commands run.
 	source filetree.Tree
 	// A snapshot records the root as an ancestor, although a restore leaves its output directory alone.
@@ -97,6 +98,9 @@ func startRun(t *testing.T, seed uint64) *run {
 	r.random = rand.New(rand.NewPCG(seed, 0))
 	r.editor = filetree.Editor{Root: filepath.Join(r.PublishRoot, collection), Random: rand.New(rand.NewPCG(seed, 1))}
 	require.NoError(t, r.editor.CreateTree(25))
+	r.blockEditor.Directory = filepath.Join(r.editor.Root, filetree.TopDirectories[0])
+	r.blockEditor.Random = rand.New(rand.NewPCG(seed, 2))
+	require.NoError(t, r.blockEditor.CreateFiles())
 	reader, err := client.Open(r.GetUserProfile(readerSite), client.Options{})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, reader.Close()) })
@@ -128,6 +132,9 @@ func (r *run) runRound(round int) {
 	if round%3 == 2 {
 		tasks = append(tasks, r.publishSource)
 	}
+	if round%2 == 1 {
+		tasks = append(tasks, r.compactCollection)
+	}
 	r.runConcurrently(append(tasks, r.drawCrashTask()))
 	if plan.unprotectPath != nil {
 		r.unpinOldVersions(*plan.unprotectPath)
@@ -147,6 +154,9 @@ func (r *run) editSource(editCount int) {
 		require.NoError(r.t, err, description)
 		r.logEvent("%s", description)
 	}
+	for range editCount / 3 {
+		require.NoError(r.t, r.blockEditor.ApplyEdit())
+	}
 	var err error
 	r.source, err = filetree.Read(r.editor.Root)
 	require.NoError(r.t, err)
@@ -156,6 +166,10 @@ func (r *run) editSource(editCount int) {
 
 func (r *run) publishSource(killDelay time.Duration) error {
 	return r.retryCommand(killDelay, []string{"publish", r.editor.Root, "--name", collection}, isSuccess)
+}
+
+func (r *run) compactCollection(killDelay time.Duration) error {
+	return r.retryCommand(killDelay, []string{"compact", collection}, isSuccess)
 }
 
 // runConcurrently starts each task after a random delay, and has a quarter of them killed once.
