@@ -33,6 +33,8 @@ const (
 	bulkRoleIndex, delayedRoleIndex, largeRoleIndex = collectionCount, collectionCount + 1, collectionCount + 2
 	// treeOwnerCount sites from treeRoleIndex on each have a treeOwner, a holdOwner and a regionOwner.
 	treeRoleIndex, treeOwnerCount = collectionCount + 3, 3
+	// The sites from blobRoleIndex on have the blobOwners.
+	blobRoleIndex = treeRoleIndex + 1
 	// The first northSiteCount sites of the shuffled order are also in region north.
 	northSiteCount = 8
 	// smallPledgeBytes is reached in mid-run, so that concurrent writers compete for the remainder.
@@ -69,6 +71,7 @@ type campaign struct {
 	largePublisher   *largePublisher
 	treeOwners       []*treeOwner
 	holdOwners       []*holdOwner
+	blobOwners       []*blobOwner
 	regionFileCount  atomic.Uint64
 	mountPoints      []string
 	damage           damage

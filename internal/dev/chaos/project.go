@@ -51,6 +51,11 @@ func (c *campaign) createProjects(ctx context.Context) error {
 		c.holdOwners = append(c.holdOwners, &holdOwner{campaign: c, site: site, roundCount: index})
 		group.Go(func() error { return owner.createProject(ctx) })
 	}
+	for index, region := range blobRegions {
+		owner := c.newBlobOwner(c.sites[blobRoleIndex+index], region)
+		c.blobOwners = append(c.blobOwners, owner)
+		group.Go(func() error { return owner.createCollection(ctx) })
+	}
 	return group.Wait()
 }
 

@@ -43,6 +43,9 @@ func (c *campaign) awaitRecovery(ctx context.Context, faultEndTime time.Duration
 			c.awaitCondition(ctx, history.Event{Kind: history.AwaitRecovery, Start: faultEndTime, Detail: detail, Name: name}, limit, condition)
 		})
 	}
+	var reclamation sync.WaitGroup
+	defer reclamation.Wait()
+	reclamation.Go(func() { c.reclaimBlobs(ctx, faultEndTime) })
 	c.awaitService(await)
 	for key, value := range c.damage.failedDisks.Range {
 		site, disk := key.(string), value.(sim.Disk)

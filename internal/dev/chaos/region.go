@@ -34,6 +34,9 @@ func getSiteRegions(roleIndex int) []string {
 	if roleIndex >= 2 && roleIndex < northSiteCount+2 {
 		regions = append(regions, narrowRegion)
 	}
+	if roleIndex != siteCount-2 {
+		regions = append(regions, blobRegions...)
+	}
 	return regions
 }
 

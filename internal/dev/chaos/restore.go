@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,7 +29,13 @@ func (c *campaign) restoreSavedData(ctx context.Context) {
 		group.Go(func() { c.runRestores(ctx, owner.listRestores(ctx, failureTime), failureTime) })
 	}
 	for _, owner := range c.treeOwners {
-		group.Go(func() { c.runRestores(ctx, owner.getRestores(), failureTime) })
+		group.Go(func() { c.runRestores(ctx, owner.getRestores(owner.listFetches()), failureTime) })
+	}
+	for _, owner := range c.blobOwners {
+		// The latest snapshots go first, since a read of a pruned one may take until the deadline.
+		fetches := owner.listSnapshotFetches()
+		slices.Reverse(fetches)
+		group.Go(func() { c.runRestores(ctx, owner.getRestores(fetches), failureTime) })
 	}
 	for _, owner := range c.holdOwners {
 		group.Go(func() { c.runRestores(ctx, owner.restores, failureTime) })

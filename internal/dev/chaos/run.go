@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -119,10 +120,9 @@ func CheckHistory(path string) (Summary, error) {
 		switch event.Kind {
 		case history.Fault:
 			summary.Faults[event.Detail]++
-		case history.AwaitGrant:
-			event.Detail = "grant visibility"
-			fallthrough
-		case history.AwaitRecovery:
+		case history.AwaitGrant, history.Reclaim, history.AwaitRecovery:
+			names := map[history.Kind]string{history.AwaitGrant: "grant visibility", history.Reclaim: "reclamation"}
+			event.Detail = cmp.Or(names[event.Kind], event.Detail)
 			summary.MaxSeconds[event.Detail] = max(summary.MaxSeconds[event.Detail], float64((event.End-event.Start).Milliseconds())/1000)
 		}
 	}

@@ -2,14 +2,7 @@ package chaos
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
-	"strconv"
-	"sync"
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/dev/chaos/history"
@@ -19,20 +12,17 @@ import (
 
 // treeOwner edits the structure and metadata of a tree, commits snapshots, and mirrors it in a project.
 type treeOwner struct {
-	*campaign
-	site, collection, project string
-	editor                    filetree.Editor
+	snapshotOwner
+	project string
+	editor  filetree.Editor
 	// isMirrored is set while the project is known to equal the tree, which is edited only then.
 	isMirrored bool
-
-	mutex sync.Mutex
-	// fetches has a FetchTree event for each acknowledged snapshot.
-	fetches []history.Event
 }
 
 func (c *campaign) newTreeOwner(site string) *treeOwner {
-	owner := &treeOwner{campaign: c, site: site, collection: "tree-" + site, project: "mirror-" + site}
-	owner.editor.Root = filepath.Join(c.getDataRoot(), owner.collection)
+	owner := &treeOwner{snapshotOwner: snapshotOwner{campaign: c, site: site, collection: "tree-" + site}}
+	owner.project = "mirror-" + site
+	owner.editor.Root = owner.getDirectory()
 	owner.editor.Random = c.newRandom(owner.collection)
 	return owner
 }
@@ -47,15 +37,6 @@ func (o *treeOwner) createProject(ctx context.Context) error {
 		func() error { return o.runUserCommand(ctx, o.site, "project", "create", o.project) },
 		func() error { return o.runUserCommand(ctx, o.site, "grant", o.project, sim.GetUser(o.sites[0])) },
 		func() error { return o.mirrorTree(ctx, "add", o.project, o.collection+":") })
-}
-
-// describeTree returns the Files of an event. It quotes the paths, because JSON is UTF-8.
-func describeTree(tree filetree.Tree) map[string]string {
-	files := map[string]string{}
-	for path, entry := range tree {
-		files[strconv.Quote(path)] = entry.String()
-	}
-	return files
 }
 
 // runRound never runs publish, so only the scan of protect can find the edits in time.
@@ -75,32 +56,6 @@ func (o *treeOwner) runRound(ctx context.Context, random *rand.Rand) error {
 	return o.mirrorTree(ctx, "update", o.project)
 }
 
-func (o *treeOwner) protectTree(ctx context.Context, path string) error {
-	tree, err := filetree.Read(o.editor.Root)
-	if err != nil {
-		return err
-	}
-	event := newClientEvent(history.Snapshot, o.site, client.Target{Name: o.collection, Path: path})
-	event.Files = describeTree(tree.SelectSubtree(path))
-	return o.recordOperation(event, func(event *history.Event) error {
-		output, err := o.runCommand(ctx, o.federation.GetUserProfile(o.site), "protect", o.collection+":"+path)
-		if err != nil {
-			return err
-		}
-		var result struct {
-			SnapshotID uint64 `json:"snapshot_id"`
-		}
-		err = json.Unmarshal(output, &result)
-		event.SnapshotID = result.SnapshotID
-		fetch := newClientEvent(history.FetchTree, o.site, client.Target{Name: o.collection, Path: path})
-		fetch.SnapshotID = result.SnapshotID
-		o.mutex.Lock()
-		defer o.mutex.Unlock()
-		o.fetches = append(o.fetches, fetch)
-		return err
-	})
-}
-
 func (o *treeOwner) mirrorTree(ctx context.Context, arguments ...string) error {
 	tree, err := filetree.Read(o.editor.Root)
 	if err != nil {
@@ -116,10 +71,8 @@ func (o *treeOwner) mirrorTree(ctx context.Context, arguments ...string) error {
 
 // listFetches returns a FetchTree event for the project, followed by those of the snapshots.
 func (o *treeOwner) listFetches() []history.Event {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
 	projectFetch := newClientEvent(history.FetchTree, o.sites[0], client.Target{Name: o.project})
-	return append([]history.Event{projectFetch}, o.fetches...)
+	return append([]history.Event{projectFetch}, o.listSnapshotFetches()...)
 }
 
 // runReadRound may run concurrently with runRound.
@@ -128,30 +81,4 @@ func (o *treeOwner) runReadRound(ctx context.Context, random *rand.Rand) error {
 	event := drawItem(random, []history.Event{fetches[0], drawItem(random, fetches)})
 	event.Source = string(drawItem(random, []client.Source{client.SourceAuto, client.SourceDurable}))
 	return o.recordOperation(event, func(event *history.Event) error { return o.fetchTree(ctx, event) })
-}
-
-// fetchTree sets event.Files to everything that the fetch wrote.
-func (o *treeOwner) fetchTree(ctx context.Context, event *history.Event) error {
-	outputDirectory, err := os.MkdirTemp(o.directory, "tree-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(outputDirectory)
-	root, flag := outputDirectory, fmt.Sprint("--snapshot=", event.SnapshotID)
-	if event.Name == o.project {
-		root, flag = filepath.Join(outputDirectory, o.collection), "--preserve-modes"
-	}
-	target := event.Name + ":" + event.Path
-	err = o.runUserCommand(ctx, event.Site, "fetch", target, outputDirectory, flag, "--source", event.Source)
-	tree, readError := filetree.Read(root)
-	event.Files = describeTree(tree)
-	return errors.Join(err, readError)
-}
-
-func (o *treeOwner) getRestores() (restores []restoreTask) {
-	for _, event := range o.listFetches() {
-		event.Kind, event.Source = history.RestoreTree, string(client.SourceDurable)
-		restores = append(restores, restoreTask{event, o.fetchTree})
-	}
-	return restores
 }

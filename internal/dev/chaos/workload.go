@@ -14,16 +14,23 @@ const maxOpenedFileCount = 8
 
 var sources = []client.Source{client.SourceAuto, client.SourceAuto, client.SourceOrigin, client.SourceDurable}
 
+// newLoop returns a task that repeats runRound, with the random stream name.
+func (c *campaign) newLoop(
+	name string, meanInterval time.Duration, runRound func(*rand.Rand) error,
+) func(context.Context) {
+	return func(loopContext context.Context) {
+		for random := c.newRandom(name); sleepFor(loopContext, drawDuration(random, 0, 2*meanInterval)); {
+			_ = runRound(random)
+		}
+	}
+}
+
 // getClientTasks returns the concurrent clients. A task's own context only ends its loop: requests
 // use ctx, so the last ones run to completion. The history has the error of every round.
 func (c *campaign) getClientTasks(ctx context.Context) []func(context.Context) {
 	var tasks []func(context.Context)
 	addLoop := func(name string, meanInterval time.Duration, runRound func(*rand.Rand) error) {
-		tasks = append(tasks, func(loopContext context.Context) {
-			for random := c.newRandom(name); sleepFor(loopContext, drawDuration(random, 0, 2*meanInterval)); {
-				_ = runRound(random)
-			}
-		})
+		tasks = append(tasks, c.newLoop(name, meanInterval, runRound))
 	}
 	for _, shared := range c.projects {
 		addLoop("owner "+shared.name, 500*time.Millisecond, func(*rand.Rand) error { return shared.runOwnerRound(ctx) })
@@ -57,6 +64,9 @@ func (c *campaign) getClientTasks(ctx context.Context) []func(context.Context) {
 		addLoop("region owner "+tree.site, 2*time.Second, func(random *rand.Rand) error {
 			return narrowed.runRound(ctx, random)
 		})
+	}
+	for _, owner := range c.blobOwners {
+		tasks = append(tasks, owner.getTasks(ctx, "faults")...)
 	}
 	site := c.sites[bulkRoleIndex]
 	bulk := &bulkPublisher{publisher: publisher{campaign: c, site: site, collection: "bulk-" + site}}

@@ -34,6 +34,8 @@ var checkers = []struct {
 	{"grant-visibility", checkGrantVisibility},
 	{"restore", checkRestore},
 	{"snapshots", checkSnapshots},
+	{"snapshot-reads", checkSnapshotReads},
+	{"reclamation", checkReclamation},
 	{"project-trees", checkProjectTrees},
 	{"regions", checkRegions},
 	{"holds", checkHolds},

@@ -91,6 +91,17 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 	snapshot, treeRestore := newTreeEvent(history.Snapshot, "a"), newTreeEvent(history.RestoreTree, "a")
 	mirrorA, mirrorB := newTreeEvent(history.Mirror, "a"), newTreeEvent(history.Mirror, "b")
 	fetchA, mixedFetch := newTreeEvent(history.FetchTree, "a"), newTreeEvent(history.FetchTree, "a", "b")
+	laterSnapshot := newTreeEvent(history.Snapshot, "b")
+	laterSnapshot.SnapshotID = 2
+	laterRestore := laterSnapshot
+	laterRestore.Kind = history.RestoreTree
+	prune := history.Event{Kind: history.Prune, Name: "tree", Count: 1}
+	lostPrune := withOutcome(prune, history.Unavailable)
+	refusedRead := withOutcome(newTreeEvent(history.ReadSnapshot), history.Refused)
+	unavailableRead := withOutcome(refusedRead, history.Unavailable)
+	wrongRead := unavailableRead
+	wrongRead.ActualDigest = "other"
+	treeRelease, reclamation := newTreeEvent(history.ReleaseTree), history.Event{Kind: history.Reclaim}
 	narrowing := history.Event{Kind: history.Narrow, Name: "data", Regions: []string{"cape"}}
 	newRegionListing := func(regions string) history.Event {
 		return history.Event{Kind: history.ListRegions, Files: map[string]string{"data": regions}}
@@ -131,6 +142,27 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 		"lost snapshot": {checkSnapshots,
 			events{withOutcome(snapshot, history.Failed)},
 			events{snapshot, fetchA}},
+		"lost snapshot after a prune": {checkSnapshots,
+			events{snapshot, laterSnapshot, prune, laterRestore},
+			events{snapshot, prune, laterSnapshot, laterRestore}},
+		"lost last snapshot": {checkSnapshots,
+			events{snapshot, laterSnapshot, treeRelease},
+			events{snapshot, laterSnapshot, prune, treeRestore}},
+		"refused read of a snapshot": {checkSnapshotReads,
+			events{snapshot, unavailableRead},
+			events{snapshot, refusedRead}},
+		"refused read before a prune": {checkSnapshotReads,
+			events{snapshot, laterSnapshot, prune, refusedRead},
+			events{snapshot, laterSnapshot, refusedRead, prune}},
+		"delayed prune": {checkSnapshotReads,
+			events{snapshot, lostPrune, laterSnapshot, refusedRead},
+			events{snapshot, lostPrune, snapshot, refusedRead}},
+		"wrong bytes of a released snapshot": {checkSnapshotReads,
+			events{snapshot, treeRelease, refusedRead},
+			events{snapshot, treeRelease, wrongRead}},
+		"data left behind": {checkReclamation,
+			events{reclamation},
+			events{withOutcome(reclamation, history.Failed)}},
 		"mixed versions": {checkProjectTrees,
 			events{mirrorA, mirrorB, withInterval(fetchA, 2, 9)},
 			events{mirrorA, mirrorB, withInterval(mixedFetch, 2, 9)}},

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/dev/chaos/history"
@@ -24,12 +25,13 @@ func findDifference(expected, actual map[string]string) string {
 }
 
 // checkSnapshots requires every successful fetch of a snapshot to give the tree that was protected, and
-// one such fetch of each after the promised failure.
+// one such fetch of each retained snapshot after the promised failure.
 func checkSnapshots(events []history.Event) []Violation {
 	fetches := map[string][]history.Event{}
 	for event := range selectEvents(events, history.FetchTree, history.RestoreTree) {
 		fetches[getSnapshotKey(event)] = append(fetches[getSnapshotKey(event)], event)
 	}
+	retention := newRetentionHistory(events)
 	var violations []Violation
 	for protect := range selectEvents(events, history.Snapshot) {
 		if protect.Outcome != history.OK {
@@ -45,7 +47,7 @@ func checkSnapshots(events []history.Event) []Violation {
 				violations = append(violations, newViolation([]history.Event{protect, fetch}, "%s: %s", key, difference))
 			}
 		}
-		if restore.Outcome != history.OK {
+		if restore.Outcome != history.OK && retention.isRetained(protect.Name, protect.SnapshotID, math.MaxInt64) {
 			violations = append(violations, newViolation([]history.Event{protect, restore}, "%s was not restored", key))
 		}
 	}

@@ -49,6 +49,15 @@ const (
 	RestoreTree Kind = "restore-tree" // the same after the promised failure
 )
 
+// Operations on blobs.
+const (
+	ReadSnapshot Kind = "read-snapshot" // a range of Name:Path in SnapshotID, the version Hash, was read from fragments
+	Prune        Kind = "prune"         // the snapshots of Name were pruned, except the last Count
+	Compact      Kind = "compact"       // a compaction of Name replaced Count stripes
+	ReleaseTree  Kind = "release-tree"  // all of Name was released
+	Reclaim      Kind = "reclaim"       // from the end of the faults until Name's pruned or released data was gone
+)
+
 // Operations on regions and holds.
 const (
 	Narrow      Kind = "narrow"       // the only file of collection Name was protected in Regions
@@ -102,6 +111,7 @@ type Event struct {
 	Hash       string            `json:"hash,omitempty"`
 	Files      map[string]string `json:"files,omitempty"`
 	SnapshotID uint64            `json:"snapshot_id,omitempty"`
+	Count      int               `json:"count,omitempty"`
 	// The digests of the bytes that a read returned, and of those that were written at that range.
 	ActualDigest   string `json:"actual_digest,omitempty"`
 	ExpectedDigest string `json:"expected_digest,omitempty"`
