@@ -31,6 +31,9 @@ func (t *transaction) commitStripe(caller sessionCaller, command *pb.CommitStrip
 	if len(command.PackCapsule) == 0 || len(command.PackCapsule) > maxPackCapsuleSize {
 		return errcode.New(errcode.Invalid, "pack_capsule of stripe %d has %d bytes; expected 1 to %d", stripe.Id, len(command.PackCapsule), maxPackCapsuleSize)
 	}
+	if command, err = restoreStagedHashes(t.tx, stripe, command); err != nil {
+		return err
+	}
 	items, err := parseItems(stripe, command.Items)
 	if err != nil {
 		return err

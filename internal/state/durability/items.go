@@ -111,6 +111,11 @@ func decodeRecord(encoded []byte) (_ *pb.BlobRecord, remainder []byte) {
 
 // decodeItems calls visit with each item of encoded. visit may keep the item.
 func decodeItems(encoded []byte, stripeID uint64, visit func(*pb.PackItem) error) error {
+	return scanEncodedItems(encoded, stripeID, func(item *pb.PackItem, _ []byte) error { return visit(item) })
+}
+
+// scanEncodedItems is decodeItems, and also passes the slice of encoded that holds each item's hash.
+func scanEncodedItems(encoded []byte, stripeID uint64, visit func(_ *pb.PackItem, encodedHash []byte) error) error {
 	encoded, hasRecords := bytes.CutPrefix(encoded, []byte(recordMarker))
 	collectionID, length := binary.Uvarint(encoded)
 	if length <= 0 {
@@ -137,6 +142,7 @@ func decodeItems(encoded []byte, stripeID uint64, visit func(*pb.PackItem) error
 		pathLength := sharedLength + suffixLength
 		pathAndHash := append(make([]byte, 0, pathLength+hashSize), path[:sharedLength]...)
 		pathAndHash = append(pathAndHash, encoded[:suffixLength+hashSize]...)
+		encodedHash := encoded[suffixLength : suffixLength+hashSize]
 		encoded = encoded[suffixLength+hashSize:]
 		path = pathAndHash[:pathLength:pathLength]
 		mtimeNanos += int64(fields[fieldMtimeDifference]>>1) ^ -int64(fields[fieldMtimeDifference]&1)
@@ -155,7 +161,7 @@ func decodeItems(encoded []byte, stripeID uint64, visit func(*pb.PackItem) error
 			Extent:    &pb.Extent{StripeId: stripeID, Offset: offset, FirstBlock: fields[fieldFirstBlock], BlockCount: fields[fieldBlockCount]},
 			Abandoned: fields[fieldTypeAndAbandoned]%2 == 1,
 			Record:    record,
-		})
+		}, encodedHash)
 		if err != nil {
 			return err
 		}

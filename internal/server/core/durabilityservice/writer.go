@@ -227,13 +227,7 @@ func (s *service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 	if err := s.waitUntilReady(ctx, func() error { return s.checkLossTolerance(stripe.KeyId) }); err != nil {
 		return nil, err
 	}
-	result, logIndex, err := s.proposeCommand(ctx, &pb.DurabilityCommand{
-		SessionId: request.SessionId, PublisherId: publisher.Id,
-		Command: &pb.DurabilityCommand_CommitStripe{CommitStripe: &pb.CommitStripeCommand{
-			StripeId: stripe.Id, PackCapsule: request.PackCapsule, Items: durability.EncodeItems(stripe.CollectionId, request.Items),
-			FragmentHashes: request.FragmentHashes, Acknowledgements: request.Acknowledgements,
-		}},
-	})
+	result, logIndex, err := s.proposeCommit(ctx, publisher, stripe, request)
 	if err == nil && len(result.StaleGroupIndexes)+len(result.RefusedIndexes) == 0 {
 		err = errors.Join(s.recordProtect(ctx, publisher, stripe, request.Items), s.confirmCommit(ctx, stripe.Id, logIndex))
 	}
@@ -243,6 +237,31 @@ func (s *service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 	return &pb.CommitStripeResponse{
 		LogIndex: logIndex, StaleGroupIndexes: result.StaleGroupIndexes, RefusedItemIndexes: result.RefusedIndexes,
 	}, nil
+}
+
+// proposeCommit omits the hashes that a stage has replicated. If that is refused, it sends them all.
+func (s *service) proposeCommit(
+	ctx context.Context, publisher *pb.Publisher, stripe *pb.Stripe, request *pb.CommitStripeRequest,
+) (*pb.DurabilityResult, uint64, error) {
+	proposeCommand := func(command *pb.CommitStripeCommand) (*pb.DurabilityResult, uint64, error) {
+		return s.proposeCommand(ctx, &pb.DurabilityCommand{
+			SessionId: request.SessionId, PublisherId: publisher.Id,
+			Command: &pb.DurabilityCommand_CommitStripe{CommitStripe: command},
+		})
+	}
+	complete := &pb.CommitStripeCommand{
+		StripeId: stripe.Id, PackCapsule: request.PackCapsule, FragmentHashes: request.FragmentHashes,
+		Items: durability.EncodeItems(stripe.CollectionId, request.Items), Acknowledgements: request.Acknowledgements,
+	}
+	command, err := durability.OmitStagedHashes(s.replica.GetReader(raftgroup.Durability), stripe, complete)
+	if err != nil {
+		return nil, 0, err
+	}
+	result, logIndex, err := proposeCommand(command)
+	if command != complete && errcode.Get(err) == errcode.Conflict {
+		return proposeCommand(complete)
+	}
+	return result, logIndex, err
 }
 
 // recordProtect names each file once, with the stripe that holds its root or, in format 1, its beginning.
