@@ -24,8 +24,8 @@ func (f *fakeFederation) getSeed(stripeID uint64) pack.Seed {
 	return seed
 }
 
-func newBlobCapsule(file *pb.FileVersion, recordID blob.Address) []byte {
-	hash := content.Sum(blob.AppendLabel(nil, file.CollectionId, content.Hash(file.Hash), recordID))
+func newBlobCapsule(file *pb.FileVersion, recordID blob.Address, salt []byte) []byte {
+	hash := content.Sum(blob.AppendLabel(nil, file.CollectionId, content.Hash(file.Hash), recordID, salt))
 	return bytes.Repeat(hash[:], pack.CapsuleSize)[:pack.CapsuleSize]
 }
 
@@ -79,10 +79,10 @@ func (w *blobWriter) sealNode(file *pb.FileVersion, node blob.Node, data []byte,
 	if w.recordID.StripeID != start.StripeID {
 		w.recordID = start
 	}
-	if isRoot {
-		w.payload = append(w.payload, newBlobCapsule(file, w.recordID)...)
-	}
 	key := blob.DeriveRecordKey(w.getSeed(start.StripeID), w.recordID)
+	if isRoot {
+		w.payload = append(w.payload, newBlobCapsule(file, w.recordID, key.DeriveLabelSalt())...)
+	}
 	node.Key, node.Address = key.DeriveKey(node.Position), w.getAddress()
 	var compressed []byte
 	if w.compressesBlocks {
@@ -104,7 +104,9 @@ func (w *blobWriter) sealNode(file *pb.FileVersion, node blob.Node, data []byte,
 		root := &pb.BlobRange{
 			OriginStripeId: start.StripeID, OriginOffset: start.Offset, Size: node.Size + pack.CapsuleSize,
 		}
-		w.blobs[string(file.Hash)] = &pb.Blob{Root: root, RecordOffset: w.recordID.Offset, Ranges: w.ranges}
+		w.blobs[string(file.Hash)] = &pb.Blob{
+			Root: root, RecordOffset: w.recordID.Offset, Ranges: w.ranges, LabelSalt: key.DeriveLabelSalt(),
+		}
 		w.recordID, w.ranges = blob.Address{}, nil
 	}
 	return node.Entry
@@ -162,7 +164,7 @@ func (f *fakeFederation) locateBlob(file *pb.FileVersion, originStripeIDs ...uin
 	stored := f.blobs[string(file.Hash)]
 	header := &pb.Blob{
 		Root: proto.CloneOf(stored.Root), RecordOffset: stored.RecordOffset, MaskedRecordKey: stored.MaskedRecordKey,
-		KeyId: stored.KeyId, HasMoreRanges: len(stored.Ranges) > 2,
+		KeyId: stored.KeyId, HasMoreRanges: len(stored.Ranges) > 2, LabelSalt: stored.LabelSalt,
 	}
 	for _, next := range stored.Ranges {
 		if !header.HasMoreRanges || slices.Contains(originStripeIDs, next.OriginStripeId) {

@@ -295,7 +295,7 @@ func (f *fakeFederation) GetFileKeys(
 		key := pack.DeriveKey(f.getSeed(capsule.Extent.GetStripeId()), capsule.File, capsule.Extent)
 		if capsule.Blob != nil {
 			recordID := blob.GetRootRecordID(capsule.Blob)
-			expected = newBlobCapsule(capsule.File, recordID)
+			expected = newBlobCapsule(capsule.File, recordID, capsule.Blob.LabelSalt)
 			key = blob.DeriveRecordKey(f.getSeed(recordID.StripeID), recordID).DeriveKey(blob.GetRoot(capsule.File.Size))
 		}
 		// Every capsule is under the first key.

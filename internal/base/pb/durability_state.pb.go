@@ -1399,7 +1399,9 @@ type CommitStripeCommand struct {
 	Acknowledgements []*GroupAcknowledgement `protobuf:"bytes,5,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
 	// Only for record format 2. If set, a hash of zeros in items stands for that of the last tree entry of its
 	// path, and this is the SHA-256 of items with those hashes restored.
-	ItemsDigest   []byte `protobuf:"bytes,6,opt,name=items_digest,json=itemsDigest,proto3" json:"items_digest,omitempty"`
+	ItemsDigest []byte `protobuf:"bytes,6,opt,name=items_digest,json=itemsDigest,proto3" json:"items_digest,omitempty"`
+	// Output of durability.ListLabelSalts. Unlike items, it is not stored with the stripe.
+	LabelSalts    [][]byte `protobuf:"bytes,7,rep,name=label_salts,json=labelSalts,proto3" json:"label_salts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1472,6 +1474,13 @@ func (x *CommitStripeCommand) GetAcknowledgements() []*GroupAcknowledgement {
 func (x *CommitStripeCommand) GetItemsDigest() []byte {
 	if x != nil {
 		return x.ItemsDigest
+	}
+	return nil
+}
+
+func (x *CommitStripeCommand) GetLabelSalts() [][]byte {
+	if x != nil {
+		return x.LabelSalts
 	}
 	return nil
 }
@@ -2934,14 +2943,16 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\tstripe_id\x18\x02 \x01(\x04R\bstripeId\x12;\n" +
 	"\n" +
 	"placements\x18\x03 \x03(\v2\x1b.fedstore.v1.GroupPlacementR\n" +
-	"placements\"\x8c\x02\n" +
+	"placements\"\xb3\x02\n" +
 	"\x13CommitStripeCommand\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12!\n" +
 	"\fpack_capsule\x18\x02 \x01(\fR\vpackCapsule\x12\x14\n" +
 	"\x05items\x18\x03 \x01(\fR\x05items\x12'\n" +
 	"\x0ffragment_hashes\x18\x04 \x03(\fR\x0efragmentHashes\x12M\n" +
 	"\x10acknowledgements\x18\x05 \x03(\v2!.fedstore.v1.GroupAcknowledgementR\x10acknowledgements\x12'\n" +
-	"\fitems_digest\x18\x06 \x01(\fB\x04\x88\xb5\x18\x02R\vitemsDigest\"1\n" +
+	"\fitems_digest\x18\x06 \x01(\fB\x04\x88\xb5\x18\x02R\vitemsDigest\x12%\n" +
+	"\vlabel_salts\x18\a \x03(\fB\x04\x88\xb5\x18\x02R\n" +
+	"labelSalts\"1\n" +
 	"\x12AbortStripeCommand\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\"\x15\n" +
 	"\x13RenewSessionCommand\"G\n" +

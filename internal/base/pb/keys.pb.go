@@ -1088,7 +1088,9 @@ type FileCapsuleRequest struct {
 	FirstBlock   uint64                 `protobuf:"varint,5,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
 	Capsule      []byte                 `protobuf:"bytes,6,opt,name=capsule,proto3" json:"capsule,omitempty"`
 	// Set for the capsule of a blob, whose record ID is stripe_id and this offset. path is then not in the label.
-	RecordOffset  *uint32 `protobuf:"varint,150,opt,name=record_offset,json=recordOffset,proto3,oneof" json:"record_offset,omitempty"`
+	RecordOffset *uint32 `protobuf:"varint,150,opt,name=record_offset,json=recordOffset,proto3,oneof" json:"record_offset,omitempty"`
+	// Blob.label_salt, if record_offset is set.
+	LabelSalt     []byte `protobuf:"bytes,151,opt,name=label_salt,json=labelSalt,proto3" json:"label_salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1170,6 +1172,13 @@ func (x *FileCapsuleRequest) GetRecordOffset() uint32 {
 		return *x.RecordOffset
 	}
 	return 0
+}
+
+func (x *FileCapsuleRequest) GetLabelSalt() []byte {
+	if x != nil {
+		return x.LabelSalt
+	}
+	return nil
 }
 
 // PartialsRequest has either files or stripe_ids.
@@ -1735,7 +1744,7 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\x06scalar\x18\x03 \x01(\fR\x06scalar\"m\n" +
 	"\x0fStoredKeyShares\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x123\n" +
-	"\x06shares\x18\x02 \x03(\v2\x1b.fedstore.v1.StoredKeyShareR\x06shares\"\xf6\x01\n" +
+	"\x06shares\x18\x02 \x03(\v2\x1b.fedstore.v1.StoredKeyShareR\x06shares\"\x96\x02\n" +
 	"\x12FileCapsuleRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x12\n" +
@@ -1744,7 +1753,9 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\vfirst_block\x18\x05 \x01(\x04R\n" +
 	"firstBlock\x12\x18\n" +
 	"\acapsule\x18\x06 \x01(\fR\acapsule\x12)\n" +
-	"\rrecord_offset\x18\x96\x01 \x01(\rH\x00R\frecordOffset\x88\x01\x01B\x10\n" +
+	"\rrecord_offset\x18\x96\x01 \x01(\rH\x00R\frecordOffset\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"label_salt\x18\x97\x01 \x01(\fR\tlabelSaltB\x10\n" +
 	"\x0e_record_offset\"\xbe\x01\n" +
 	"\x0fPartialsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +

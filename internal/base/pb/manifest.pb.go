@@ -854,6 +854,8 @@ type BlobRecord struct {
 	DroppedRanges []*BlobRange `protobuf:"bytes,6,rep,name=dropped_ranges,json=droppedRanges,proto3" json:"dropped_ranges,omitempty"`
 	// For a root: the stripes and offsets of the blob's other records, which have committed.
 	Parts []*Extent `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
+	// For a root, in a commit: the salt of the capsule's label. Only the Blob stores it, so a stored item has none.
+	LabelSalt []byte `protobuf:"bytes,8,opt,name=label_salt,json=labelSalt,proto3" json:"label_salt,omitempty"`
 	// Set in a stripe that a compaction wrote. The item's offset is then that of the first run. Its other
 	// fields are those of the record as it was first written, without dropped_ranges and parts.
 	Moved         *MovedRecord `protobuf:"bytes,160,opt,name=moved,proto3" json:"moved,omitempty"`
@@ -936,6 +938,13 @@ func (x *BlobRecord) GetDroppedRanges() []*BlobRange {
 func (x *BlobRecord) GetParts() []*Extent {
 	if x != nil {
 		return x.Parts
+	}
+	return nil
+}
+
+func (x *BlobRecord) GetLabelSalt() []byte {
+	if x != nil {
+		return x.LabelSalt
 	}
 	return nil
 }
@@ -1113,6 +1122,8 @@ type Blob struct {
 	// has_more_ranges tells that some are absent.
 	Ranges        []*BlobRange `protobuf:"bytes,5,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	HasMoreRanges bool         `protobuf:"varint,6,opt,name=has_more_ranges,json=hasMoreRanges,proto3" json:"has_more_ranges,omitempty"`
+	// Part of the capsule's label. With it, the capsule confirms a guess of the hash, so only the blob's readers get it.
+	LabelSalt     []byte `protobuf:"bytes,7,opt,name=label_salt,json=labelSalt,proto3" json:"label_salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1187,6 +1198,13 @@ func (x *Blob) GetHasMoreRanges() bool {
 		return x.HasMoreRanges
 	}
 	return false
+}
+
+func (x *Blob) GetLabelSalt() []byte {
+	if x != nil {
+		return x.LabelSalt
+	}
+	return nil
 }
 
 // DurableCopy is a saved file version.
@@ -1496,7 +1514,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x1d\n" +
 	"\n" +
-	"page_count\x18\x03 \x01(\x04R\tpageCount\"\xbd\x02\n" +
+	"page_count\x18\x03 \x01(\x04R\tpageCount\"\xdc\x02\n" +
 	"\n" +
 	"BlobRecord\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x1b\n" +
@@ -1505,7 +1523,9 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x05pages\x18\x04 \x03(\v2\x14.fedstore.v1.PageRunR\x05pages\x12\x1b\n" +
 	"\tbase_hash\x18\x05 \x01(\fR\bbaseHash\x12=\n" +
 	"\x0edropped_ranges\x18\x06 \x03(\v2\x16.fedstore.v1.BlobRangeR\rdroppedRanges\x12)\n" +
-	"\x05parts\x18\a \x03(\v2\x13.fedstore.v1.ExtentR\x05parts\x12/\n" +
+	"\x05parts\x18\a \x03(\v2\x13.fedstore.v1.ExtentR\x05parts\x12\x1d\n" +
+	"\n" +
+	"label_salt\x18\b \x01(\fR\tlabelSalt\x12/\n" +
 	"\x05moved\x18\xa0\x01 \x01(\v2\x18.fedstore.v1.MovedRecordR\x05moved\"\xa7\x01\n" +
 	"\vMovedRecord\x12(\n" +
 	"\x10origin_stripe_id\x18\x01 \x01(\x04R\x0eoriginStripeId\x12#\n" +
@@ -1518,14 +1538,16 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\rorigin_offset\x18\x02 \x01(\rR\foriginOffset\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12\x1b\n" +
 	"\tstripe_id\x18\x04 \x01(\x04R\bstripeId\x12\x16\n" +
-	"\x06offset\x18\x05 \x01(\rR\x06offset\"\xf2\x01\n" +
+	"\x06offset\x18\x05 \x01(\rR\x06offset\"\x91\x02\n" +
 	"\x04Blob\x12*\n" +
 	"\x04root\x18\x01 \x01(\v2\x16.fedstore.v1.BlobRangeR\x04root\x12#\n" +
 	"\rrecord_offset\x18\x02 \x01(\rR\frecordOffset\x12\x15\n" +
 	"\x06key_id\x18\x03 \x01(\x04R\x05keyId\x12*\n" +
 	"\x11masked_record_key\x18\x04 \x01(\fR\x0fmaskedRecordKey\x12.\n" +
 	"\x06ranges\x18\x05 \x03(\v2\x16.fedstore.v1.BlobRangeR\x06ranges\x12&\n" +
-	"\x0fhas_more_ranges\x18\x06 \x01(\bR\rhasMoreRanges\"\xfd\x03\n" +
+	"\x0fhas_more_ranges\x18\x06 \x01(\bR\rhasMoreRanges\x12\x1d\n" +
+	"\n" +
+	"label_salt\x18\a \x01(\fR\tlabelSalt\"\xfd\x03\n" +
 	"\vDurableCopy\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12-\n" +
 	"\aextents\x18\x02 \x03(\v2\x13.fedstore.v1.ExtentR\aextents\x12!\n" +

@@ -173,10 +173,20 @@ func OpenBlock(buffer []byte, size uint64, block Node, segment []byte) ([]byte, 
 	return data, nil
 }
 
+// LabelSaltSize is the size in bytes of the salt of a blob's label.
+const LabelSaltSize = 12
+
+// DeriveLabelSalt returns the salt of the label of the record's capsule. Anyone can verify a capsule against a
+// label, so without a secret in the label the capsule would confirm a guess of the content.
+func (r RecordKey) DeriveLabelSalt() []byte {
+	salt := computeMAC(r[:], []byte{'L'})
+	return salt[:LabelSaltSize]
+}
+
 // AppendLabel appends the label of a blob's capsule, which precedes its root segment in the record with recordID.
-func AppendLabel(destination []byte, collectionID uint64, hash content.Hash, recordID Address) []byte {
+func AppendLabel(destination []byte, collectionID uint64, hash content.Hash, recordID Address, salt []byte) []byte {
 	destination = binary.BigEndian.AppendUint64(append(destination, "fedstore blob v2"...), collectionID)
-	return recordID.appendTo(append(destination, hash[:]...))
+	return append(recordID.appendTo(append(destination, hash[:]...)), salt...)
 }
 
 // AppendCapsule appends the capsule of the root of file, which is in the record with recordID and key r.
@@ -185,5 +195,5 @@ func (r RecordKey) AppendCapsule(
 ) []byte {
 	rootKey := threshold.Secret(r.DeriveKey(GetRoot(file.GetSize())))
 	return publicKey.AppendCapsule(destination, &rootKey,
-		AppendLabel(nil, file.GetCollectionId(), content.Hash(file.GetHash()), recordID))
+		AppendLabel(nil, file.GetCollectionId(), content.Hash(file.GetHash()), recordID, r.DeriveLabelSalt()))
 }

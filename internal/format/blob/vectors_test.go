@@ -55,7 +55,7 @@ func TestStoredFormatVectors(t *testing.T) {
 	for name, value := range map[string][]byte{
 		"record key": testKey[:], "record key masked by the seed 01 00 ... 00": masked[:],
 		"key of block 258": blockKey[:], "key of page 258 of tier 1": pageKey[:],
-		"label of hello in collection 3":       AppendLabel(nil, 3, hash, testRecordID),
+		"label of hello in collection 3":       AppendLabel(nil, 3, hash, testRecordID, testKey.DeriveLabelSalt()),
 		"capsule of hello in collection 3":     testKey.AppendCapsule(nil, publicKey, file, testRecordID),
 		"segment of the empty blob":            testKey.AppendBlock(nil, 0, nil, content.Sum(nil)),
 		"segment of hello":                     testKey.AppendBlock(nil, 0, hello, hash),
@@ -113,6 +113,7 @@ func TestSegmentFollowsTheSpecification(t *testing.T) {
 	require.Equal(t, slices.Concat([]byte{1}, nonce, aead.Seal(nil, nonce, sealed, []byte{1})),
 		testKey.AppendCompressedBlock(nil, 258, sealed))
 	require.Equal(t, RecordKey(computeF(testSeed[:], "M", recordID)), RecordKey{}.ApplyMask(testSeed, testRecordID))
+	require.Equal(t, computeF(recordKey, "L")[:12], testKey.DeriveLabelSalt())
 }
 
 func TestCapsuleOpensOnlyUnderItsLabel(t *testing.T) {
@@ -121,13 +122,19 @@ func TestCapsuleOpensOnlyUnderItsLabel(t *testing.T) {
 	require.NoError(t, err)
 	hash := content.Hash{1}
 	file := &pb.FileVersion{CollectionId: 3, Size: 2 * content.BlockSize, Hash: hash[:]}
-	capsule := testKey.AppendCapsule(nil, publicKey, file, testRecordID)
+	capsule, salt := testKey.AppendCapsule(nil, publicKey, file, testRecordID), testKey.DeriveLabelSalt()
 	require.EqualValues(t, testKey.DeriveKey(Position{Tier: 1}),
-		*keys.Open(t, capsule, AppendLabel(nil, 3, hash, testRecordID)))
-	for _, label := range [][]byte{
-		AppendLabel(nil, 4, hash, testRecordID), AppendLabel(nil, 3, content.Hash{2}, testRecordID),
-		AppendLabel(nil, 3, hash, Address{8, 11}), AppendLabel(nil, 3, hash, Address{7, 12}),
+		*keys.Open(t, capsule, AppendLabel(nil, 3, hash, testRecordID, salt)))
+	neighborSalt := DeriveRecordKey(testSeed, Address{7, 12}).DeriveLabelSalt()
+	for name, label := range map[string][]byte{
+		"other collection": AppendLabel(nil, 4, hash, testRecordID, salt),
+		"other hash":       AppendLabel(nil, 3, content.Hash{2}, testRecordID, salt),
+		"other stripe":     AppendLabel(nil, 3, hash, Address{8, 11}, salt),
+		"other offset":     AppendLabel(nil, 3, hash, Address{7, 12}, salt),
+		"no salt":          AppendLabel(nil, 3, hash, testRecordID, nil),
+		"zero salt":        AppendLabel(nil, 3, hash, testRecordID, make([]byte, LabelSaltSize)),
+		"neighbor's salt":  AppendLabel(nil, 3, hash, testRecordID, neighborSalt),
 	} {
-		require.Nil(t, keys.Open(t, capsule, label))
+		require.Nil(t, keys.Open(t, capsule, label), name)
 	}
 }

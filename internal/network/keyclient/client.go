@@ -138,6 +138,7 @@ func newFileItem(capsule FileCapsule) *item {
 	if capsule.Blob != nil {
 		recordID := blob.GetRootRecordID(capsule.Blob)
 		request.StripeId, request.RecordOffset = recordID.StripeID, &recordID.Offset
+		request.LabelSalt = capsule.Blob.GetLabelSalt()
 	}
 	return &item{label: GetLabel(request), file: request}
 }
@@ -152,7 +153,7 @@ func GetLabel(request *pb.FileCapsuleRequest) []byte {
 		return nil
 	}
 	recordID := blob.Address{StripeID: request.StripeId, Offset: *request.RecordOffset}
-	return blob.AppendLabel(nil, request.CollectionId, content.Hash(request.Hash), recordID)
+	return blob.AppendLabel(nil, request.CollectionId, content.Hash(request.Hash), recordID, request.LabelSalt)
 }
 
 func (i *item) getKeyResult() KeyResult {

@@ -223,7 +223,7 @@ func (w *copyWriter) createBlob(stripe *pb.Stripe, item *pb.PackItem, plan *blob
 		Size: item.File.Size, Region: stripe.Region,
 		Blob: &pb.Blob{
 			Root: SliceRange(record, end-uint64(item.Record.RootSize), end), RecordOffset: record.OriginOffset,
-			KeyId: stripe.KeyId, HasMoreRanges: len(plan.ranges) > 1,
+			KeyId: stripe.KeyId, HasMoreRanges: len(plan.ranges) > 1, LabelSalt: item.Record.LabelSalt,
 		},
 	}}
 	if plan.existing != nil {

@@ -68,6 +68,7 @@ func (t *transaction) commitStripe(caller sessionCaller, command *pb.CommitStrip
 		return err
 	}
 	defer writer.Close()
+	setLabelSalts(items, command.LabelSalts)
 	plans, err := writer.planBlobs(stripe, items)
 	if err != nil || len(t.result.RefusedIndexes) > 0 {
 		return err

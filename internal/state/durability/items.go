@@ -80,14 +80,33 @@ func EncodeItems(collectionID uint64, items []*pb.PackItem) []byte {
 }
 
 // appendRecord appends the size of record, the offset of its root, and the length and the protobuf of its
-// other fields, of which a small file has at most one.
+// other fields but the salt, of which a small file has at most one.
 func appendRecord(encoded []byte, record *pb.BlobRecord) []byte {
 	encoded = binary.AppendUvarint(encoded, uint64(record.GetSize()))
 	encoded = binary.AppendUvarint(encoded, uint64(record.GetSize()-record.GetRootSize()))
 	rest := proto.CloneOf(cmp.Or(record, &pb.BlobRecord{}))
-	rest.Size, rest.RootSize = 0, 0
+	rest.Size, rest.RootSize, rest.LabelSalt = 0, 0, nil
 	value, _ := proto.MarshalOptions{Deterministic: true}.Marshal(rest) // It has no string, so this cannot fail.
 	return protowire.AppendBytes(encoded, value)
+}
+
+// ListLabelSalts returns what EncodeItems omits: the salts by item index, up to the last item that has one.
+func ListLabelSalts(items []*pb.PackItem) (salts [][]byte) {
+	for i, item := range items {
+		if salt := item.GetRecord().GetLabelSalt(); len(salt) > 0 {
+			salts = append(append(salts, make([][]byte, i-len(salts))...), salt)
+		}
+	}
+	return salts
+}
+
+// setLabelSalts adds the output of ListLabelSalts to the decoded items.
+func setLabelSalts(items []*pb.PackItem, salts [][]byte) {
+	for i, item := range items {
+		if i < len(salts) && item.Record.GetRootSize() > 0 {
+			item.Record.LabelSalt = salts[i]
+		}
+	}
 }
 
 // decodeRecord returns nil if encoded does not start with a record.

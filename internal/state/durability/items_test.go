@@ -42,6 +42,24 @@ func TestItemsRoundTrip(t *testing.T) {
 	})
 }
 
+func TestLabelSaltsAreEncodedOnlyBesideTheItems(t *testing.T) {
+	var expected []*pb.PackItem
+	for _, salt := range []string{"", "second salt!", "", "fourth salt!", ""} {
+		expected = append(expected, &pb.PackItem{
+			File: &pb.FileVersion{Hash: make([]byte, hashSize)}, Extent: &pb.Extent{},
+			Record: &pb.BlobRecord{Size: 300, RootSize: uint32(len(salt)), LabelSalt: []byte(salt)},
+		})
+	}
+	var actual []*pb.PackItem
+	require.NoError(t, decodeItems(EncodeItems(0, expected), 0, func(item *pb.PackItem) error {
+		require.Empty(t, item.Record.LabelSalt)
+		actual = append(actual, item)
+		return nil
+	}))
+	setLabelSalts(actual, ListLabelSalts(expected))
+	require.True(t, proto.Equal(&pb.CommitStripeRequest{Items: expected}, &pb.CommitStripeRequest{Items: actual}))
+}
+
 func FuzzDecodeItems(f *testing.F) {
 	item := &pb.PackItem{File: &pb.FileVersion{Path: []byte("a/b"), Hash: make([]byte, hashSize)}}
 	f.Add(EncodeItems(1, []*pb.PackItem{item, item}))

@@ -176,7 +176,7 @@ func (f *blobFixture) openRoot(file *pb.FileVersion) (blob.Node, *pb.BlobRange) 
 	id := blob.Address{StripeID: item.Extent.StripeId, Offset: uint32(item.Extent.Offset)}
 	end := id.Offset + item.Record.Size
 	start := end - item.Record.RootSize
-	label := blob.AppendLabel(nil, 1, content.Hash(file.Hash), id)
+	label := blob.AppendLabel(nil, 1, content.Hash(file.Hash), id, item.Record.LabelSalt)
 	key := f.keys.Open(f, f.payloads[id.StripeID][start:][:pack.CapsuleSize], label)
 	address := blob.Address{StripeID: id.StripeID, Offset: start + pack.CapsuleSize}
 	return blob.NewRootNode(file, pack.Key(*key), address, end-address.Offset), newRange(id.StripeID, start, end)

@@ -120,6 +120,9 @@ func (s *blobSealer) hasCurrentParts() bool {
 // describeRecord returns the record of the commit's item.
 func (s *blobSealer) describeRecord() *pb.BlobRecord {
 	description := s.record.description
+	if description.RootSize > 0 {
+		description.LabelSalt = s.attempt.key.DeriveLabelSalt()
+	}
 	description.Parts = slices.Clone(s.record.resumedParts)
 	for _, part := range s.record.parts {
 		if attempt := s.partAttempts[part]; attempt != nil {

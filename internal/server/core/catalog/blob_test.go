@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -192,5 +194,44 @@ func TestFetchPagesHaveABoundedNumberOfManifests(t *testing.T) {
 	require.Equal(t, entries, slices.Concat(runs...))
 	for _, run := range runs {
 		require.LessOrEqual(t, len(run), maxPageBytes/stripeBytes)
+	}
+}
+
+func TestReaderIsNeverSentTheSaltOrTheHashOfANeighbor(t *testing.T) {
+	f := newFixture(t)
+	id := f.registerCollection("data")
+	granted := durabilitytest.NewBlobItem(newFile(id, "a", 1), 0)
+	neighbor := durabilitytest.NewBlobItem(newFile(id, "b", 2), 0)
+	f.publishFiles(granted.File, neighbor.File)
+	stripeID := f.saveRecords(neighbor, granted)
+	f.shareFiles("study", "data/a")
+
+	client := f.connectClients(bob)
+	pages, err := client.ResolveFetch(f.ctx, &pb.ResolveFetchRequest{Name: "study"})
+	require.NoError(t, err)
+	page, err := pages.Recv()
+	require.NoError(t, err)
+	require.Len(t, page.Entries, 1)
+	require.Equal(t, granted.Record.LabelSalt, page.Entries[0].Blob.LabelSalt)
+	located, err := f.locateRanges(bob, "study", granted.File, stripeID)
+	require.NoError(t, err)
+	require.Equal(t, granted.Record.LabelSalt, located.Blob.LabelSalt)
+	stat, err := client.Stat(f.ctx, &pb.StatRequest{Name: "study", Path: []byte("data/a")})
+	require.NoError(t, err)
+	for _, response := range []proto.Message{page, located, stat} {
+		encoded, err := proto.Marshal(response)
+		require.NoError(t, err)
+		require.False(t, bytes.Contains(encoded, neighbor.Record.LabelSalt), "%T has the neighbor's salt", response)
+		require.False(t, bytes.Contains(encoded, neighbor.File.Hash), "%T has the neighbor's hash", response)
+	}
+
+	// A right guess of the neighbor's hash returns no salt, at its own path or at the granted one.
+	for _, path := range []string{"a", "b"} {
+		guess := &pb.FileVersion{CollectionId: id, Path: []byte(path), Hash: neighbor.File.Hash}
+		_, actualErr := f.locateRanges(bob, "study", guess, stripeID)
+		guess.Hash = make([]byte, content.HashSize)
+		_, expectedErr := f.locateRanges(bob, "study", guess, stripeID)
+		require.Error(t, actualErr)
+		require.Equal(t, errcode.Get(expectedErr), errcode.Get(actualErr), "the refusal of %q confirms the guess", path)
 	}
 }

@@ -217,6 +217,9 @@ func (s *service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 			return nil, errcode.New(errcode.Invalid, "item %q has a hash of %d bytes and collection %d; expected %d bytes and collection %d",
 				file.GetPath(), len(file.GetHash()), file.GetCollectionId(), len(content.Hash{}), stripe.CollectionId)
 		}
+		if err := checkLabelSalt(stripe, item); err != nil {
+			return nil, err
+		}
 	}
 	for _, acknowledgement := range request.Acknowledgements {
 		acknowledgement.Signature = nil
@@ -252,6 +255,7 @@ func (s *service) proposeCommit(
 	complete := &pb.CommitStripeCommand{
 		StripeId: stripe.Id, PackCapsule: request.PackCapsule, FragmentHashes: request.FragmentHashes,
 		Items: durability.EncodeItems(stripe.CollectionId, request.Items), Acknowledgements: request.Acknowledgements,
+		LabelSalts: durability.ListLabelSalts(request.Items),
 	}
 	command, err := durability.OmitStagedHashes(s.replica.GetReader(raftgroup.Durability), stripe, complete)
 	if err != nil {
@@ -262,6 +266,19 @@ func (s *service) proposeCommit(
 		return proposeCommand(complete)
 	}
 	return result, logIndex, err
+}
+
+// checkLabelSalt requires a salt of exactly the items that have a new root.
+func checkLabelSalt(stripe *pb.Stripe, item *pb.PackItem) error {
+	expectedSize := 0
+	if item.GetRecord().GetRootSize() > 0 && !stripe.IsCompacted {
+		expectedSize = blob.LabelSaltSize
+	}
+	if size := len(item.GetRecord().GetLabelSalt()); size != expectedSize {
+		return errcode.New(errcode.Invalid, "label_salt of item %q has %d bytes; expected %d",
+			item.GetFile().GetPath(), size, expectedSize)
+	}
+	return nil
 }
 
 // recordProtect names each file once, with the stripe that holds its root or, in format 1, its beginning.

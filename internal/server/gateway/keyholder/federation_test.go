@@ -227,20 +227,25 @@ func TestCapsuleOfABlobOpensThroughAnyGrantedPathOfItsHash(t *testing.T) {
 	present := func(path string, hash []byte, recordOffset uint32) keyclient.FileCapsule {
 		return keyclient.FileCapsule{
 			File: &pb.FileVersion{CollectionId: 1, Path: []byte(path), Hash: hash}, Capsule: capsule,
-			Blob: &pb.Blob{Root: &pb.BlobRange{OriginStripeId: 1, StripeId: 2}, RecordOffset: recordOffset},
+			Blob: &pb.Blob{
+				Root: &pb.BlobRange{OriginStripeId: 1, StripeId: 2}, RecordOffset: recordOffset,
+				LabelSalt: recordKey.DeriveLabelSalt(),
+			},
 		}
 	}
 	// A capsule of format 1 binds its path, also where the reader presents it as a blob's.
 	ofFormat1 := present("granted", creator.Hash, 0)
 	ofFormat1.Capsule = f.sealFile(epoch, "private").Capsule
+	withoutSalt := present("granted", creator.Hash, 0)
+	withoutSalt.Blob.LabelSalt = nil
 	results, err := client.GetFileKeys(t.Context(), epoch, projectName, []keyclient.FileCapsule{
 		present("granted", creator.Hash, 0), present("private", creator.Hash, 0), present("granted", creator.Hash, 1),
-		present("granted", bytes.Repeat([]byte{1}, len(creator.Hash)), 0), ofFormat1,
+		present("granted", bytes.Repeat([]byte{1}, len(creator.Hash)), 0), ofFormat1, withoutSalt,
 	})
 	require.NoError(t, err)
 	require.Equal(t, recordKey.DeriveKey(blob.Position{}), results[0].Key)
 	for i, expected := range []errcode.Code{
-		errcode.OK, errcode.Denied, errcode.Corrupt, errcode.Corrupt, errcode.Corrupt,
+		errcode.OK, errcode.Denied, errcode.Corrupt, errcode.Corrupt, errcode.Corrupt, errcode.Corrupt,
 	} {
 		require.Equal(t, expected, errcode.Get(results[i].Err), "capsule %d", i)
 	}

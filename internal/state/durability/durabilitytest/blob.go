@@ -17,9 +17,10 @@ const RootSize = pack.CapsuleSize + blob.SegmentOverhead
 
 // NewBlobItem returns a record of file that has bodySize bytes and then the root.
 func NewBlobItem(file *pb.FileVersion, bodySize uint32) *pb.PackItem {
+	salt := content.Sum(file.Hash)
 	return &pb.PackItem{
 		File: file, Extent: &pb.Extent{BlockCount: content.GetBlockCount(file.Size)},
-		Record: &pb.BlobRecord{Size: bodySize + RootSize, RootSize: RootSize},
+		Record: &pb.BlobRecord{Size: bodySize + RootSize, RootSize: RootSize, LabelSalt: salt[:blob.LabelSaltSize]},
 	}
 }
 

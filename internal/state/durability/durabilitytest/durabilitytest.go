@@ -178,7 +178,10 @@ func NewAcknowledgement(stripeID uint64, groupIndex int, group *pb.Group) *pb.Gr
 func NewCommitCommand(stripe *pb.Stripe, items []*pb.PackItem) *pb.DurabilityCommand {
 	capsule := make([]byte, threshold.CapsuleSize)
 	_, _ = rand.NewChaCha8(content.Sum(binary.BigEndian.AppendUint64(nil, stripe.Id))).Read(capsule)
-	command := &pb.CommitStripeCommand{StripeId: stripe.Id, PackCapsule: capsule, Items: durability.EncodeItems(stripe.CollectionId, items)}
+	command := &pb.CommitStripeCommand{
+		StripeId: stripe.Id, PackCapsule: capsule, Items: durability.EncodeItems(stripe.CollectionId, items),
+		LabelSalts: durability.ListLabelSalts(items),
+	}
 	for groupIndex, group := range stripe.Groups {
 		acknowledgement := NewAcknowledgement(stripe.Id, groupIndex, group)
 		command.Acknowledgements = append(command.Acknowledgements, acknowledgement)
