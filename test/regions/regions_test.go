@@ -13,8 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/internal/network/profile"
 )
 
 const (
@@ -97,6 +99,8 @@ func TestRegions(t *testing.T) {
 		{"a narrowing moves copies", testMove},
 		{"a refused narrowing leaves no rule", testRefusal},
 		{"a narrowing follows shared blobs", testSharedBlobs},
+		{"a replaced blob narrows its other copies", testReplacedBlob},
+		{"equal content in unrelated regions", testUnrelatedRegions},
 		{"publish", testPublish},
 		{"project", testProject},
 		{"a narrowing overtakes an upload", testRace},
@@ -192,6 +196,77 @@ func testSharedBlobs(f fixture) {
 	f.requireExit(0, "protect", "shared:d", "--region", "north")
 	f.requireRegion("north", "shared:d/moved")
 	require.False(f, f.hasStripe(stripes[len(stripes)-1].ID))
+}
+
+func testReplacedBlob(f fixture) {
+	data := []byte("equal content")
+	f.federation.WriteFiles(f.T, "replaced", map[string][]byte{"wide/a": data})
+	f.publishFiles("replaced", "wide/neighbour")
+	f.requireExit(0, "protect", "replaced:")
+	f.requireExit(0, "project", "create", "replaced-project")
+	f.requireExit(0, "project", "add", "replaced-project", "replaced:wide/a")
+	f.requireRegion("valley", "replaced:wide/a")
+
+	f.federation.WriteFiles(f.T, "replaced", map[string][]byte{"narrow/a": data})
+	require.Equal(f, 1, f.protectInRegion("replaced:narrow", "north"))
+	f.requireRegion("north", "replaced:narrow/a", "replaced:wide/a", "replaced-project:replaced/wide/a")
+	f.requireRegion("valley", "replaced:wide/neighbour")
+}
+
+// requireStoredInRegion checks the stripes from which a fetch would read path, and the bytes that it reads.
+func (f fixture) requireStoredInRegion(region, name, path string, expected []byte) {
+	f.Helper()
+	f.requireRegion(region, name+":"+path)
+	owner, err := profile.Open(f.federation.GetUserProfile(ownerSite))
+	require.NoError(f, err)
+	defer owner.Close()
+	request := &pb.ResolveFetchRequest{Name: name, Path: []byte(path)}
+	pages, err := pb.NewCatalogClient(owner.Core).ResolveFetch(f.Context(), request)
+	require.NoError(f, err)
+	page, err := pages.Recv()
+	require.NoError(f, err)
+	require.NotEmpty(f, page.Stripes)
+	for _, stored := range page.Stripes {
+		for _, group := range stored.Groups {
+			require.Contains(f, sitesByRegion[region], group.Site, "stripe %d of %s", stored.Id, path)
+		}
+	}
+	actual := f.federation.RunAsUser(f.T, ownerSite, "cat", name+":"+path, "--source", "durable").Stdout
+	require.True(f, slices.Equal(expected, actual), "%s has other content", path)
+}
+
+func testUnrelatedRegions(f fixture) {
+	dataByName := map[string][]byte{"small": []byte("equal content"), "large": simtest.GenerateBytes(2, 1<<20)}
+	regionsByPath := map[string]string{}
+	// writeFiles writes each content below each of directories, whose first element is its region.
+	writeFiles := func(directories ...string) {
+		for _, directory := range directories {
+			for name, data := range dataByName {
+				regionsByPath[directory+"/"+name], _, _ = strings.Cut(directory, "/")
+				f.federation.WriteFiles(f.T, "equal", map[string][]byte{directory + "/" + name: data})
+			}
+		}
+	}
+	requireAllStored := func() {
+		for path, region := range regionsByPath {
+			f.requireStoredInRegion(region, "equal", path, dataByName[filepath.Base(path)])
+		}
+	}
+	writeFiles("north", "east", "east/duplicate")
+	f.publishFiles("equal", "east/unique")
+	f.requireExit(0, "protect", "equal:north", "--region", "north")
+	f.requireExit(0, "protect", "equal:east", "--region", "east")
+	requireAllStored()
+	f.requireContent("equal:east/unique")
+	require.Zero(f, f.protectInRegion("equal:east", "east"), "the copies of format 1 count as saved")
+
+	// One protect meets new content under both rules.
+	dataByName["new-small"], dataByName["new-large"] = []byte("new content"), simtest.GenerateBytes(3, 1<<20)
+	writeFiles("north", "east", "north/duplicate", "east/duplicate", "east/third")
+	f.requireExit(0, "protect", "equal:")
+	requireAllStored()
+	f.requireExit(0, "compact", "equal")
+	requireAllStored()
 }
 
 func testPublish(f fixture) {
