@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,15 +27,28 @@ func generateCSV(seed byte, size int) (data []byte) {
 
 var readBytesPattern = regexp.MustCompile(`read_bytes=(\d+)`)
 
+// A store writes probeSize bytes to each of its disks once in probeInterval.
+const probeSize, probeInterval = 64 << 10, 10 * time.Second
+
 // measureRepair rebuilds one group of the first stripe. It returns what the agent has written and what it has
-// requested from stores, per byte of the group's stream. A store's own writes include its probes of disks.
+// requested from stores, per byte of the group's stream. It fails if the other stores have sent more than that
+// request explains, as they do when the target rejects the agent's group and decodes.
 func (f *federation) measureRepair(owner string, groupIndex int) (agentRatio, storeRatio float64) {
 	listed := f.listStripes()[0]
 	lost := listed.getGroup(groupIndex)
 	cells, err := readCells(f.getFragmentPath(listed.ID, lost[0]))
 	require.NoError(f.t, err)
+	groupSize := float64(len(cells) * (len(lost) - 1))
+	getStoreWrites := func() (writtenBytes, diskCount int) {
+		for _, stored := range listed.Fragments {
+			if stored.Index == 0 && stored.Group != groupIndex {
+				writtenBytes += f.getWrittenBytes(stored.Site, "store")
+				diskCount += len(f.getSite(stored.Site).Disks)
+			}
+		}
+		return writtenBytes, diskCount
+	}
 	getRatios := func() (agentRatio, storeRatio float64) {
-		groupSize := float64(len(cells) * (len(lost) - 1))
 		log, err := os.ReadFile(filepath.Join(f.Directory, "logs", owner+"-agent.log"))
 		require.NoError(f.t, err)
 		for _, match := range readBytesPattern.FindAllSubmatch(log, -1) {
@@ -46,11 +60,19 @@ func (f *federation) measureRepair(owner string, groupIndex int) (agentRatio, st
 	}
 	waitUntilCorrected := f.recordFragments()
 	agentBefore, storeBefore := getRatios()
+	startTime := time.Now()
+	writtenBefore, diskCount := getStoreWrites()
 	f.removeGroup(listed, groupIndex)
 	waitUntilCorrected()
+	writtenAfter, _ := getStoreWrites()
+	maxProbeBytes := diskCount * probeSize * (int(time.Since(startTime)/probeInterval) + 1)
 	f.waitUntilConsistent()
 	agentRatio, storeRatio = getRatios()
-	return agentRatio - agentBefore, storeRatio - storeBefore
+	agentRatio, storeRatio = agentRatio-agentBefore, storeRatio-storeBefore
+	// A hedged read is sent twice.
+	require.Less(f.t, float64(writtenAfter-writtenBefore-maxProbeBytes)/groupSize, 2*storeRatio+0.1,
+		"the group is right, but its repair moved too much: the agent requested %.3f per lost byte", storeRatio)
+	return agentRatio, storeRatio
 }
 
 func TestRegenerationReadsOnlyWhatTheOriginalsLack(t *testing.T) {
@@ -102,6 +124,22 @@ func TestRegenerationReadsOnlyWhatTheOriginalsLack(t *testing.T) {
 
 	require.NoError(t, os.Remove(filepath.Join(directory, "image")))
 	require.InDelta(t, 1+3*6.3/14, requireRegeneration("6.3 of 14 MB removed", 0), 0.15)
+}
+
+// The target would reject a group with a cell of the changed block and then decode, which measureRepair detects.
+func TestRegenerationNoticesAChangeThatOnlyTheLastByteShows(t *testing.T) {
+	const owner, parityGroupIndex = "site02", 3
+	f := startFederation(t, 5)
+	files := map[string][]byte{"file": simtest.GenerateBytes(1, 12<<20)}
+	path := filepath.Join(f.protectFiles(owner, "data", files), "file")
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	f.flipBit(path, 1)
+	require.NoError(t, os.Chtimes(path, info.ModTime(), info.ModTime()))
+	agentRatio, storeRatio := f.measureRepair(owner, parityGroupIndex)
+	t.Logf("%.3f from the agent and %.3f from stores per lost byte", agentRatio, storeRatio)
+	require.InDelta(t, 1, agentRatio, 0.1)
+	require.InDelta(t, 0.05, storeRatio, 0.02, "a block is 0.042 of the group")
 }
 
 func TestRegenerationFindsBlocksWhosePageHasBeenCompactedAway(t *testing.T) {
