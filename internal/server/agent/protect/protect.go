@@ -168,7 +168,8 @@ func (p *jobPipeline) writeStripes(ctx context.Context) error {
 	startContext, stopStarting := context.WithCancelCause(ctx)
 	defer stopStarting(nil)
 	var running sync.WaitGroup
-	plans := make(chan *stripePlan, 1)
+	// The planner is one plan ahead while it waits to send. A buffer would retain the blocks of another.
+	plans := make(chan *stripePlan)
 	var planError error
 	running.Go(func() {
 		defer close(plans)
