@@ -101,6 +101,7 @@ func TestRegions(t *testing.T) {
 		{"a narrowing follows shared blobs", testSharedBlobs},
 		{"a replaced blob narrows its other copies", testReplacedBlob},
 		{"equal content in unrelated regions", testUnrelatedRegions},
+		{"a shared blob cannot move into two regions", testSharedBlobInTwoRegions},
 		{"publish", testPublish},
 		{"project", testProject},
 		{"a narrowing overtakes an upload", testRace},
@@ -267,6 +268,17 @@ func testUnrelatedRegions(f fixture) {
 	requireAllStored()
 	f.requireExit(0, "compact", "equal")
 	requireAllStored()
+}
+
+func testSharedBlobInTwoRegions(f fixture) {
+	data := []byte("equal content")
+	f.federation.WriteFiles(f.T, "split", map[string][]byte{"n/a": data, "e/a": data})
+	f.publishFiles("split", "neighbour")
+	f.requireExit(0, "protect", "split:")
+	f.requireExit(0, "protect", "split:n", "--region", "north")
+	require.Contains(f, f.requireExit(6, "protect", "split:e", "--region", "east"), `saved in region "north"`)
+	f.requireStoredInRegion("north", "split", "n/a", data)
+	f.requireStoredInRegion("north", "split", "e/a", data)
 }
 
 func testPublish(f fixture) {
