@@ -49,7 +49,36 @@ func createSnapshotLog(t *testing.T, state *pb.RaftAppliedState) *recordedLog {
 	apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_SweepPaths{SweepPaths: &pb.SweepPathsCommand{Paths: [][]byte{file.Path}}}})
 	apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_FinishSweep{FinishSweep: finish}})
 	apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_SweepBlobs{SweepBlobs: recordBlobs(t, driver)}})
+	recordOmittedHashes(t, driver, apply)
 	return log
+}
+
+// recordOmittedHashes commits a stripe whose items omit the hashes of staged entries.
+func recordOmittedHashes(
+	t *testing.T, driver *durabilitytest.Driver, applyCommand func(*pb.SnapshotCommand) *pb.SnapshotResult,
+) {
+	var batch durability.EntryBatch
+	var items []*pb.PackItem
+	for number := byte('A'); number <= 'z'; number++ {
+		file := &pb.FileVersion{CollectionId: 1, Path: []byte{'s', number}, Hash: bytes.Repeat([]byte{number}, 32)}
+		items = append(items, durabilitytest.NewBlobItem(file, 0))
+	}
+	for _, item := range items[:2] {
+		batch.AddEntry(item.File.Path, durability.AppendTreeEntry(nil, index.AppendVersion(nil, item.File), false))
+	}
+	opening := &pb.SnapshotCommand_OpenStage{OpenStage: &pb.OpenStageRequest{RequestId: []byte("omitted")}}
+	stageID := applyCommand(&pb.SnapshotCommand{Command: opening}).Opened.StageId
+	entries := &pb.StageEntriesCommand{StageId: stageID, PackedEntries: batch.Packed}
+	applyCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}})
+	stripe, err := driver.ReserveRecords(2, pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, "", items...)
+	require.NoError(t, err)
+	command := durabilitytest.NewCommitCommand(stripe, items)
+	shortened, err := durability.OmitStagedHashes(driver.Reader, stripe, command.GetCommitStripe())
+	require.NoError(t, err)
+	require.NotEmpty(t, shortened.ItemsDigest)
+	command.Command = &pb.DurabilityCommand_CommitStripe{CommitStripe: shortened}
+	_, err = driver.Execute(command)
+	require.NoError(t, err)
 }
 
 // recordBlobs saves a blob from a part, a successor that reuses it, and a link. It returns the sweep of another
