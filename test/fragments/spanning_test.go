@@ -12,8 +12,8 @@ import (
 
 func TestWriterIsKilledWithPartOfAFileCommitted(t *testing.T) {
 	const writer, tailSize = "site02", 256 << 20
-	// With nine sites, an agent sends one stripe after the other.
-	f := startFederation(t, 9)
+	// With ten sites, an agent sends one stripe after the other.
+	f := startFederation(t, 10)
 	background := f.startBackgroundReads()
 	known := f.listStripes()
 
@@ -54,7 +54,8 @@ func TestWriterIsKilledWithPartOfAFileCommitted(t *testing.T) {
 		StoredBytes int `json:"stored_bytes"`
 	}
 	require.NoError(t, f.RunAsUser(t, writer, "protect", "data:", "--json").DecodeJSON(&result))
-	require.Less(t, result.StoredBytes, 2*tailSize, "the part was sent again")
+	// A part ends at a multiple of 64 MiB, and the layout stores 1.78 bytes per byte.
+	require.Less(t, result.StoredBytes, 2*(tailSize+64<<20), "the part was sent again")
 	f.requireRestorable(writer, "data", map[string][]byte{"large": large})
 	f.requireRestorable(origin, "background", background)
 }

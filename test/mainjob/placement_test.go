@@ -55,7 +55,7 @@ func TestImpossiblePlacementIsRefused(t *testing.T) {
 	require.Contains(t, string(federation.RunAsUser(t, origin, "stat", "data:file", "--json").Stdout), `"region":"north"`)
 }
 
-func TestProtectDoesNotConfirmARegionThatAnEarlierCopyExceeds(t *testing.T) {
+func TestNarrowingACollectionMovesAnEarlierCopy(t *testing.T) {
 	t.Parallel()
 	topology := sim.NewTopology(6)
 	for index := range 4 {
@@ -66,15 +66,13 @@ func TestProtectDoesNotConfirmARegionThatAnEarlierCopyExceeds(t *testing.T) {
 	federation.RunAsUser(t, origin, "publish", source, "--name", "data")
 	federation.RunAsUser(t, origin, "protect", "data:narrow", "--region", "north")
 	federation.RunAsUser(t, origin, "protect", "data:", "--region", "valley")
+	listStripes := func() string { return string(federation.RunAsAdmin(t, origin, "stripe", "list", "--json").Stdout) }
+	require.Contains(t, listStripes(), `"region":"valley"`)
 
-	federation.RequireExit(t, 6, federation.GetUserProfile(origin), "publish", source, "--name", "data", "--region", "north")
-	federation.RunAsUser(t, origin, "protect", "data:narrow", "--region", "north")
-	result := federation.RequireExit(t, 6, federation.GetUserProfile(origin), "protect", "data:", "--region", "north")
-	require.Contains(t, string(result.Stderr), `"wide" is already saved in region "valley"`)
-
-	federation.RunAsUser(t, origin, "unprotect", "data:wide")
+	federation.RunAsUser(t, origin, "publish", source, "--name", "data", "--region", "north")
+	require.NotContains(t, listStripes(), `"region":"valley"`)
+	require.Equal(t, []byte{1}, federation.RunAsUser(t, origin, "cat", "data:wide", "--source", "durable").Stdout)
 	federation.RunAsUser(t, origin, "protect", "data:", "--region", "north")
-	require.NotContains(t, string(federation.RunAsAdmin(t, origin, "stripe", "list", "--json").Stdout), `"region":"valley"`)
 }
 
 func TestSmallFederationRefusesDurableWrites(t *testing.T) {
