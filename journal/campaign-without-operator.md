@@ -62,3 +62,17 @@ Those two changes did not close the gap: 4 of 38 finished runs of seeds 1 and 2 
 two at a time on 8 cores. The counts follow the CPU. Seed 1 released 1 to 7 copies there, and 5 to 12 with the
 machine to itself, where 35c7da3 released 8 to 16. A federation uses 36% to 65% more CPU than at 35c7da3,
 mostly in cores and gateways, and that has not been profiled. The limits of the check are unchanged.
+
+## Blobs in the campaign
+
+- No listing names the collection of a stripe, so each owner of blobs has a region of its own.
+- The first workload ran only under faults, and gave 15 snapshots and 4 compactions that replaced a stripe: `compact`
+  waited for the deletions of stopped stores, and one owner's site was down for most of the run. Compactions are now
+  interrupted within 4 s, and the owners continue for 20 s beside the repairs. Two seeds then had 73 and 99 snapshots,
+  and 26 and 29 such compactions.
+- An owner edits only after an acknowledged protect. Otherwise an interrupted one would leave copies that rightly stay
+  for 7 days, and pruning could not be required to reclaim everything.
+- `ignored-wider-copy` still applied and compiled under record format 2, but had no effect: the blob's record had its
+  stripe moved by another path. Only running it showed that.
+- Seed 37 had 23 of the 25 saves that coverage requires. The guess was that the new owners starve the others. In one
+  interrupted run each, on 4 busy cores, it had 19 with them and 15 without, so that is not shown. The limit is unchanged.
