@@ -132,6 +132,29 @@ func TestReadFollowsMoreMovesThanItRetriesADenial(t *testing.T) {
 	})
 }
 
+func TestDenialIsNotFinalWhileNoCoreAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakeFederation()
+		f.addFile(1, "file", 1000)
+		f.protectBlobs(1 << 20)
+		f.setFault(stripetest.Denying, 0, 1, 2, 3, 4, 5)
+		start, listingCount := time.Now(), 0
+		f.authorize = func(call string, _ *pb.FileVersion) error {
+			if call != "resolve" {
+				return nil
+			}
+			if listingCount++; listingCount > 1 && time.Since(start) < testTimeout*2/3 {
+				return errcode.New(errcode.Unavailable, "no leader")
+			}
+			if listingCount > 1 {
+				f.setFault(0, 0, 1, 2, 3, 4, 5)
+			}
+			return nil
+		}
+		f.requireFetched(t, t.TempDir(), SourceDurable)
+	})
+}
+
 func TestCompressedSharedAndSparseBlobs(t *testing.T) {
 	for _, refusesSeeds := range []bool{false, true} {
 		f := newBlobDataset()

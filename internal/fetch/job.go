@@ -133,6 +133,13 @@ func (f *file) needsRefresh() bool {
 
 func (f *file) needsRelocation() bool { return len(f.entry.GetExtents()) > 0 && f.needsRefresh() }
 
+// postponeDenial makes a store's denial retryable if no core could tell whether the copy has moved.
+func (f *file) postponeDenial(refreshErr error) {
+	if errcode.Get(refreshErr) == errcode.Unavailable && f.needsRelocation() && errcode.Get(f.durableErr) == errcode.Denied {
+		f.durableErr = errcode.New(errcode.Unavailable, "look up the copy after a store's denial: %w", refreshErr)
+	}
+}
+
 // classifyAbsence returns listingErr, which is errcode.NotFound, if the reader may have lost access. It returns
 // nil if only the path has been deleted, since the owner still reads its durable copies.
 func (j *job) classifyAbsence(listingErr error) error {
@@ -180,6 +187,9 @@ func (j *job) refreshListing() {
 		j.abort(err)
 	}
 	if err != nil && !errors.Is(err, errEndOfRange) {
+		for _, f := range j.files {
+			f.postponeDenial(err)
+		}
 		return
 	}
 	// The owner still reads a version whose path has changed.
@@ -188,6 +198,7 @@ func (j *job) refreshListing() {
 	})
 	for i, err := range j.relocateCopies(unlisted) {
 		listed[unlisted[i]] = err == nil
+		unlisted[i].postponeDenial(err)
 	}
 	hasRetried := false
 	for _, f := range j.files {
