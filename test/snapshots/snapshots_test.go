@@ -186,7 +186,7 @@ func testSubtree(c *collection) {
 	require.Equal(t, []string{"a/b/c", "other/x", "other/y"}, c.listPaths(c.name+":", "--snapshot", "2"))
 	restored, _ := c.restoreTree(0, "--snapshot", "2")
 	require.Equal(t, readTree(t, c.directory)["a"], restored["a"])
-	require.EqualValues(t, 3, c.protectPath(0, "other/x").SnapshotID)
+	require.Contains(t, string(c.runCommand(3, "protect", c.name+":other/x").Stderr), "records its removal")
 	require.Equal(t, []string{"a/b/c", "other/y"}, c.listPaths(c.name+":", "--snapshot", "3"))
 	c.runCommand(3, "protect", c.name+":other/x")
 }
@@ -253,10 +253,13 @@ func testPrune(c *collection) {
 
 	c.runCommand(2, "snapshot", "prune", c.name)
 	require.Len(t, c.listSnapshots("prune", c.name, "--keep-last", "1", "--dry-run"), 1)
-	require.Len(t, c.listSnapshots("list", c.name), 3)
+	snapshots := c.listSnapshots("list", c.name)
+	require.Len(t, snapshots, 3)
 	require.EqualValues(t, 2, c.listSnapshots("prune", c.name, "--keep-daily", "1")[0].ID)
 	c.waitForVersions("changing", "constant", "held", "held", "pinned", "pinned")
 	c.runCommand(3, "ls", c.name+":", "--snapshot", "2")
+	require.Equal(t, "held", string(c.runCommand(0, "cat", c.name+":held", "--at", snapshots[0].Time).Stdout))
+	require.Contains(t, string(c.runCommand(3, "cat", c.name+":held", "--at", snapshots[1].Time).Stderr), "has been pruned")
 	c.requireSnapshot(3, readTree(t, c.directory))
 	require.Equal(t, "held", string(c.runCommand(0, "cat", c.name+":held", "--snapshot", "1").Stdout))
 	require.Equal(t, "pinned", string(c.runCommand(0, "cat", c.name+":pinned", "--snapshot", "0").Stdout))

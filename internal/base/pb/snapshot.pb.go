@@ -151,6 +151,8 @@ type Snapshot struct {
 	RetainUntilNs int64 `protobuf:"varint,6,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
 	// Set once it has been pruned.
 	DeleteAfterNs int64 `protobuf:"varint,7,opt,name=delete_after_ns,json=deleteAfterNs,proto3" json:"delete_after_ns,omitempty"`
+	// The time of the next snapshot, which may have been deleted.
+	SupersededNs  int64 `protobuf:"varint,8,opt,name=superseded_ns,json=supersededNs,proto3" json:"superseded_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *Snapshot) GetRetainUntilNs() int64 {
 func (x *Snapshot) GetDeleteAfterNs() int64 {
 	if x != nil {
 		return x.DeleteAfterNs
+	}
+	return 0
+}
+
+func (x *Snapshot) GetSupersededNs() int64 {
+	if x != nil {
+		return x.SupersededNs
 	}
 	return 0
 }
@@ -352,8 +361,10 @@ type SnapshotState struct {
 	DroppedReleaseIndex uint64 `protobuf:"varint,7,opt,name=dropped_release_index,json=droppedReleaseIndex,proto3" json:"dropped_release_index,omitempty"`
 	// The last stage that committed, with or without entries.
 	LastCommittedStageId uint64 `protobuf:"varint,8,opt,name=last_committed_stage_id,json=lastCommittedStageId,proto3" json:"last_committed_stage_id,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The time of snapshot 1, which may have been deleted.
+	FirstSnapshotNs int64 `protobuf:"varint,9,opt,name=first_snapshot_ns,json=firstSnapshotNs,proto3" json:"first_snapshot_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SnapshotState) Reset() {
@@ -438,6 +449,13 @@ func (x *SnapshotState) GetDroppedReleaseIndex() uint64 {
 func (x *SnapshotState) GetLastCommittedStageId() uint64 {
 	if x != nil {
 		return x.LastCommittedStageId
+	}
+	return 0
+}
+
+func (x *SnapshotState) GetFirstSnapshotNs() int64 {
+	if x != nil {
+		return x.FirstSnapshotNs
 	}
 	return 0
 }
@@ -1788,7 +1806,7 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"file_count\x18\x01 \x01(\x03R\tfileCount\x12\x1f\n" +
 	"\vtotal_bytes\x18\x02 \x01(\x03R\n" +
 	"totalBytes\x12#\n" +
-	"\rmissing_count\x18\x03 \x01(\x03R\fmissingCount\"\xe3\x01\n" +
+	"\rmissing_count\x18\x03 \x01(\x03R\fmissingCount\"\x88\x02\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\x04R\astageId\x12\x17\n" +
@@ -1796,7 +1814,8 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\fR\x04path\x12/\n" +
 	"\x06counts\x18\x05 \x01(\v2\x17.fedstore.v1.TreeCountsR\x06counts\x12&\n" +
 	"\x0fretain_until_ns\x18\x06 \x01(\x03R\rretainUntilNs\x12&\n" +
-	"\x0fdelete_after_ns\x18\a \x01(\x03R\rdeleteAfterNs\"\x9c\x02\n" +
+	"\x0fdelete_after_ns\x18\a \x01(\x03R\rdeleteAfterNs\x12#\n" +
+	"\rsuperseded_ns\x18\b \x01(\x03R\fsupersededNs\"\x9c\x02\n" +
 	"\rSnapshotStage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1807,7 +1826,7 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\rpending_count\x18\x06 \x01(\x03R\fpendingCount\x12 \n" +
 	"\fsweep_due_ns\x18\a \x01(\x03R\n" +
 	"sweepDueNs\x12(\n" +
-	"\x10last_activity_ns\x18\b \x01(\x03R\x0elastActivityNs\"\xf8\x02\n" +
+	"\x10last_activity_ns\x18\b \x01(\x03R\x0elastActivityNs\"\xa4\x03\n" +
 	"\rSnapshotState\x12(\n" +
 	"\x10last_snapshot_id\x18\x01 \x01(\x04R\x0elastSnapshotId\x12\"\n" +
 	"\rlast_stage_id\x18\x02 \x01(\x04R\vlastStageId\x129\n" +
@@ -1817,7 +1836,8 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\bhas_base\x18\x05 \x01(\bR\ahasBase\x12,\n" +
 	"\x12last_release_index\x18\x06 \x01(\x04R\x10lastReleaseIndex\x122\n" +
 	"\x15dropped_release_index\x18\a \x01(\x04R\x13droppedReleaseIndex\x125\n" +
-	"\x17last_committed_stage_id\x18\b \x01(\x04R\x14lastCommittedStageId\"D\n" +
+	"\x17last_committed_stage_id\x18\b \x01(\x04R\x14lastCommittedStageId\x12*\n" +
+	"\x11first_snapshot_ns\x18\t \x01(\x03R\x0ffirstSnapshotNs\"D\n" +
 	"\vPathRelease\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
 	"\fis_overtaken\x18\x02 \x01(\bR\visOvertaken\"\xb8\x01\n" +

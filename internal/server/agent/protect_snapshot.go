@@ -40,6 +40,8 @@ type snapshotWriter struct {
 	snapshots      pb.SnapshotsClient
 	firstStageID   uint64
 	hasLinkTargets bool
+	// isTargetAbsent is set if the last scan found nothing at the path of target.
+	isTargetAbsent bool
 }
 
 // saveSnapshot scans target, saves the content that has no copy, and commits a snapshot. If another command
@@ -76,7 +78,14 @@ func (j *protectJob) saveSnapshot(ctx context.Context, target *protectTarget, re
 			err = policy.cancelIfRefused(ctx, err)
 		}
 	}
+	if err == nil && w.isTargetAbsent {
+		return errcode.New(errcode.NotFound, "%w; the new snapshot records its removal", w.newAbsenceError())
+	}
 	return err
+}
+
+func (w *snapshotWriter) newAbsenceError() error {
+	return errcode.New(errcode.NotFound, "%q does not exist, or is excluded", w.request.Name+":"+string(w.target.path))
 }
 
 func isSuperseded(err error) bool {
@@ -171,7 +180,10 @@ func (w *snapshotWriter) isScanned(path []byte) bool {
 // stageScan passes each unsaved file to visit, once unless a core fails.
 func (w *snapshotWriter) stageScan(ctx context.Context, request *pb.StageScanRequest, visit func(*pb.StageScanProgress) error) error {
 	isTarget := bytes.Equal(request.Paths[0], w.target.path)
-	if !isTarget {
+	if isTarget {
+		w.isTargetAbsent = len(w.target.path) > 0 && len(request.FailedPaths) == 0 &&
+			w.findRecord(&pb.FileVersion{CollectionId: w.target.collection.Id, Path: w.target.path}) == nil
+	} else {
 		w.hasLinkTargets = true
 		if err := w.narrowLinkTargets(ctx, request.Paths); err != nil {
 			return err
@@ -196,7 +208,7 @@ func (w *snapshotWriter) stageScan(ctx context.Context, request *pb.StageScanReq
 		return visit(progress)
 	})
 	if err == nil && isTarget && pathCount == 0 && request.Candidates == nil && len(w.target.path) > 0 {
-		return errcode.New(errcode.NotFound, "%q does not exist, or is excluded", w.request.Name+":"+string(w.target.path))
+		return w.newAbsenceError()
 	}
 	return err
 }

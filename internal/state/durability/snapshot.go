@@ -63,6 +63,30 @@ func ListSnapshots(reader kv.Reader, collectionID uint64) (snapshots []*pb.Snaps
 	return snapshots, err
 }
 
+// FindSnapshotAt returns the ID of the snapshot that was the last at atNanos, or 0 before the first. It fails
+// with errcode.NotFound if that one has been deleted.
+func FindSnapshotAt(reader kv.Reader, collectionID uint64, atNanos int64) (uint64, error) {
+	snapshots, err := ListSnapshots(reader, collectionID)
+	if err != nil {
+		return 0, err
+	}
+	state, err := GetSnapshotState(reader, collectionID)
+	if err != nil {
+		return 0, err
+	}
+	selected := &pb.Snapshot{SupersededNs: state.FirstSnapshotNs}
+	for _, snapshot := range snapshots {
+		if snapshot.TimeNs <= atNanos {
+			selected = snapshot
+		}
+	}
+	if selected.SupersededNs != 0 && selected.SupersededNs <= atNanos {
+		return 0, errcode.New(errcode.NotFound,
+			"the last snapshot of that time has been pruned: choose one from snapshot list, and pass it to --snapshot")
+	}
+	return selected.Id, nil
+}
+
 func (t *transaction) saveSnapshot(collectionID uint64, snapshot *pb.Snapshot) error {
 	return t.setMessage(encodeKey(prefixSnapshot, collectionID, snapshot.Id), snapshot)
 }

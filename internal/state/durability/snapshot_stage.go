@@ -262,9 +262,18 @@ func (u *collectionUpdate) commitStage(stageID uint64) error {
 			return err
 		}
 		if hadEntries || snapshot == nil {
+			timeNanos := max(u.entry.TimeNanos, snapshot.GetTimeNs())
+			if u.state.LastSnapshotId == 0 {
+				u.state.FirstSnapshotNs = timeNanos
+			}
+			if snapshot != nil {
+				snapshot.SupersededNs = timeNanos
+				if err := u.saveSnapshot(u.collectionID, snapshot); err != nil {
+					return err
+				}
+			}
 			snapshot = &pb.Snapshot{
-				Id: u.state.LastSnapshotId + 1, StageId: stage.Id, Path: stage.Path, Counts: stage.Counts,
-				TimeNs: max(u.entry.TimeNanos, snapshot.GetTimeNs()),
+				Id: u.state.LastSnapshotId + 1, StageId: stage.Id, Path: stage.Path, Counts: stage.Counts, TimeNs: timeNanos,
 			}
 		}
 		snapshot.RetainUntilNs = max(snapshot.RetainUntilNs, stage.RetainUntilNs)

@@ -30,16 +30,11 @@ func (s *server) pinSnapshot(resolved *resolution, q *query) error {
 		return errcode.New(errcode.Invalid, "a listing has either all versions or one snapshot")
 	}
 	if q.snapshotID = cmp.Or(q.snapshotID, q.version.SnapshotId); q.snapshotID == nil {
-		snapshots, err := durability.ListSnapshots(s.replica.GetReader(raftgroup.Durability), resolved.Collection.Id)
+		id, err := durability.FindSnapshotAt(s.replica.GetReader(raftgroup.Durability), resolved.Collection.Id, q.atNanos)
 		if err != nil {
 			return err
 		}
-		q.snapshotID = new(uint64)
-		for _, snapshot := range snapshots {
-			if snapshot.TimeNs <= q.atNanos {
-				q.snapshotID = &snapshot.Id
-			}
-		}
+		q.snapshotID = &id
 	}
 	q.version.SnapshotId = q.snapshotID
 	return nil
