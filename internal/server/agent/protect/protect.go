@@ -168,8 +168,7 @@ func (p *jobPipeline) writeStripes(ctx context.Context) error {
 	startContext, stopStarting := context.WithCancelCause(ctx)
 	defer stopStarting(nil)
 	var running sync.WaitGroup
-	// The planner is one plan ahead while it waits to send. A buffer would retain the blocks of another.
-	plans := make(chan *stripePlan)
+	plans := make(chan *stripePlan, 1)
 	var planError error
 	running.Go(func() {
 		defer close(plans)
