@@ -640,8 +640,10 @@ type PlanCompactionResponse struct {
 	// Without a plan: why a stripe with garbage or in a wider region cannot be replaced now.
 	Blocker string `protobuf:"bytes,2,opt,name=blocker,proto3" json:"blocker,omitempty"`
 	// The call has changed the state without a plan, so the next one may find more work.
-	HasMore       bool   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	LastStripeId  uint64 `protobuf:"varint,4,opt,name=last_stripe_id,json=lastStripeId,proto3" json:"last_stripe_id,omitempty"`
+	HasMore      bool   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	LastStripeId uint64 `protobuf:"varint,4,opt,name=last_stripe_id,json=lastStripeId,proto3" json:"last_stripe_id,omitempty"`
+	// Without a plan: a lost stripe that has garbage or is in a wider region, or 0.
+	LostStripeId  uint64 `protobuf:"varint,5,opt,name=lost_stripe_id,json=lostStripeId,proto3" json:"lost_stripe_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +702,13 @@ func (x *PlanCompactionResponse) GetHasMore() bool {
 func (x *PlanCompactionResponse) GetLastStripeId() uint64 {
 	if x != nil {
 		return x.LastStripeId
+	}
+	return 0
+}
+
+func (x *PlanCompactionResponse) GetLostStripeId() uint64 {
+	if x != nil {
+		return x.LostStripeId
 	}
 	return 0
 }
@@ -1167,12 +1176,13 @@ const file_fedstore_v1_compaction_proto_rawDesc = "" +
 	"\fis_requested\x18\x02 \x01(\bR\visRequested\x12>\n" +
 	"\tnarrowing\x18\x03 \x01(\v2 .fedstore.v1.NarrowRegionRequestR\tnarrowing\x12,\n" +
 	"\x12skipped_stripe_ids\x18\x04 \x03(\x04R\x10skippedStripeIds\x12$\n" +
-	"\x0elast_stripe_id\x18\x05 \x01(\x04R\flastStripeId\"\xa4\x01\n" +
+	"\x0elast_stripe_id\x18\x05 \x01(\x04R\flastStripeId\"\xca\x01\n" +
 	"\x16PlanCompactionResponse\x12/\n" +
 	"\x04plan\x18\x01 \x01(\v2\x1b.fedstore.v1.CompactionPlanR\x04plan\x12\x18\n" +
 	"\ablocker\x18\x02 \x01(\tR\ablocker\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12$\n" +
-	"\x0elast_stripe_id\x18\x04 \x01(\x04R\flastStripeId\"r\n" +
+	"\x0elast_stripe_id\x18\x04 \x01(\x04R\flastStripeId\x12$\n" +
+	"\x0elost_stripe_id\x18\x05 \x01(\x04R\flostStripeId\"r\n" +
 	"\x14SwitchStripesRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12;\n" +

@@ -67,8 +67,23 @@ func (l *compactionLock) runAutomatic(ctx context.Context, run func(context.Cont
 	return err
 }
 
+// failureFilter has the message of each collection whose last automatic compaction failed.
+type failureFilter map[uint64]string
+
+// recordResult reports whether err is a failure that differs from the collection's previous result.
+func (f failureFilter) recordResult(collectionID uint64, err error) (isNewFailure bool) {
+	previous := f[collectionID]
+	if err == nil {
+		delete(f, collectionID)
+		return false
+	}
+	f[collectionID] = err.Error()
+	return f[collectionID] != previous
+}
+
 // runCompactions compacts what is due, one collection at a time, until ctx ends.
 func (a *agent) runCompactions(ctx context.Context) {
+	failures := failureFilter{}
 	for timing.Sleep(ctx, compactiontime.GetPollInterval(a.runtime.Trust.GetDirectory())) == nil {
 		if version.Decode(a.runtime.Trust.GetDirectory().GetFederationVersion()) < version.Hashed {
 			continue
@@ -83,7 +98,7 @@ func (a *agent) runCompactions(ctx context.Context) {
 					ReportWork: func() {},
 				})
 			})
-			if err != nil {
+			if failures.recordResult(collection.Id, err) {
 				a.runtime.Logger.Warn("automatic compaction failed", "collection", collection.Name, "error", err)
 			}
 		}

@@ -58,10 +58,12 @@ type CompactionPlanner struct {
 	CleanStripeIDs []uint64
 	lastStripeID   uint64
 	// blocker tells why a stripe that must be replaced cannot be.
-	blocker   string
-	selection *WiderData
-	sources   []*compactionSource
-	load      compactionLoad
+	blocker string
+	// lostStripeID is the first stripe that must be replaced and is lost.
+	lostStripeID uint64
+	selection    *WiderData
+	sources      []*compactionSource
+	load         compactionLoad
 }
 
 // Plan returns a response without has_more.
@@ -88,11 +90,13 @@ func (p *CompactionPlanner) Plan() (*pb.PlanCompactionResponse, error) {
 			return &pb.PlanCompactionResponse{Plan: plan, LastStripeId: p.lastStripeID}, err
 		}
 	}
-	return &pb.PlanCompactionResponse{Blocker: p.blocker, LastStripeId: p.lastStripeID}, nil
+	return &pb.PlanCompactionResponse{
+		Blocker: p.blocker, LostStripeId: p.lostStripeID, LastStripeId: p.lastStripeID,
+	}, nil
 }
 
 // loadSource returns nil if the stripe cannot be replaced now, or not in this batch. With isRequired, it
-// records an obstacle in p.blocker.
+// records an obstacle in p.blocker or p.lostStripeID.
 func (p *CompactionPlanner) loadSource(stripeID uint64, isRequired bool) (*compactionSource, error) {
 	if slices.Contains(p.Request.SkippedStripeIds, stripeID) {
 		return nil, nil
@@ -108,7 +112,10 @@ func (p *CompactionPlanner) loadSource(stripeID uint64, isRequired bool) (*compa
 		}
 	}
 	obstacle := "is not readable"
-	if classifyStripe(p.table, stripe) == CopyReadable {
+	switch health := classifyStripe(p.table, stripe); {
+	case health == CopyLost && isRequired:
+		return p.loadLostSource(stripe)
+	case health == CopyReadable:
 		source, err := loadCompactionSource(p.reader, stripe, p.selection)
 		if err != nil || source.userCount == stripe.ReferenceCount {
 			return source, err
@@ -118,6 +125,18 @@ func (p *CompactionPlanner) loadSource(stripeID uint64, isRequired bool) (*compa
 	if isRequired {
 		p.blocker = fmt.Sprintf("stripe %d %s", stripeID, obstacle)
 	}
+	return nil, nil
+}
+
+// loadLostSource returns a source only if stripe needs no replacement, because its garbage mark is outdated.
+func (p *CompactionPlanner) loadLostSource(stripe *pb.Stripe) (*compactionSource, error) {
+	if p.selection == nil {
+		source, err := loadCompactionSource(p.reader, stripe, nil)
+		if err != nil || source.load.liveBytes >= stripe.PayloadSize {
+			return source, err
+		}
+	}
+	p.lostStripeID = cmp.Or(p.lostStripeID, stripe.Id)
 	return nil, nil
 }
 

@@ -200,6 +200,30 @@ func TestStripeWithAPartIsNotReplaced(t *testing.T) {
 	f.requireRejected(command, errcode.Conflict, "lack bytes")
 }
 
+func TestLostStripeIsReportedOnlyIfItMustBeReplaced(t *testing.T) {
+	f := newBlobFixture(t)
+	kept, released := newFile("m", 10), newFile("z", 10)
+	items := []*pb.PackItem{durabilitytest.NewBlobItem(kept, 10), durabilitytest.NewBlobItem(released, 10)}
+	stripe := f.reserveRecords(sessionID, wideRegion, items...)
+	require.Empty(t, f.commitRecords(stripe, items...))
+	requireResponse := func(request *pb.PlanCompactionRequest, state pb.SiteState, blocker string, lostID uint64) {
+		t.Helper()
+		for _, group := range stripe.Groups[:3] {
+			f.setSiteState(group.Site, state)
+		}
+		response, _ := f.planCompaction(request, 0)
+		require.Nil(t, response.Plan)
+		require.Equal(t, blocker, response.Blocker)
+		require.Equal(t, lostID, response.LostStripeId)
+	}
+	requireResponse(newCompactionRequest(), pb.SiteState_SITE_STATE_LOST, "", 0)
+	requireResponse(newNarrowingRequest("m"), pb.SiteState_SITE_STATE_LOST, "", stripe.Id)
+	f.deleteCopies(released)
+	requireResponse(newCompactionRequest(), pb.SiteState_SITE_STATE_LOST, "", stripe.Id)
+	requireResponse(newCompactionRequest(), pb.SiteState_SITE_STATE_UNREACHABLE,
+		fmt.Sprintf("stripe %d is not readable", stripe.Id), 0)
+}
+
 func TestGarbageMarkIsClearedUnlessItIsNewerThanThePlan(t *testing.T) {
 	f := newBlobFixture(t)
 	large, neighbour := newFile("large", largeSize), newFile("z", 10)

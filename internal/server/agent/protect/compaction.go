@@ -67,6 +67,9 @@ func Compact(ctx context.Context, job Compaction) error {
 		}
 		request.LastStripeId = cmp.Or(request.LastStripeId, response.LastStripeId)
 		if response.Plan == nil && !response.HasMore {
+			if response.LostStripeId != 0 {
+				return newLostStripeError(response.LostStripeId, job)
+			}
 			if response.Blocker != "" {
 				return cmp.Or(firstFailure, errcode.New(errcode.Unavailable, "cannot compact: %s", response.Blocker))
 			}
@@ -90,6 +93,17 @@ func Compact(ctx context.Context, job Compaction) error {
 		}
 	}
 	return firstFailure
+}
+
+// newLostStripeError is not errcode.Unavailable, which a client would retry until its timeout.
+func newLostStripeError(stripeID uint64, job Compaction) error {
+	remainder := "expired data"
+	if narrowing := job.Request.Narrowing; narrowing != nil {
+		remainder = fmt.Sprintf("data outside region %q", narrowing.Region)
+	}
+	return errcode.New(errcode.Corrupt, "stripe %d is lost, so its remaining fragments keep %s until no copy uses it; "+
+		"`fedstore ls -r -l --versions %s:` marks those copies with L: protect their originals again, or release them "+
+		"with `snapshot prune` or `unprotect`", stripeID, remainder, job.Collection.Name)
 }
 
 // sourceFailure tells why a stripe cannot be copied.
