@@ -26,12 +26,24 @@ func isSameVersion(a, b Entry) bool {
 		a.Missing == b.Missing
 }
 
+// omitDirectories keeps only those that a scan could not read. A recursive listing has any other directory only
+// while it is empty, so its presence does not tell whether the directory was added or removed.
+func omitDirectories(entries iter.Seq2[Entry, error]) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for entry, err := range entries {
+			if (err != nil || entry.Type != TypeDirectory || entry.Missing) && !yield(entry, err) {
+				return
+			}
+		}
+	}
+}
+
 // compareListings merges two recursive listings. An error is the last value.
 func compareListings(oldEntries, newEntries iter.Seq2[Entry, error]) iter.Seq2[Difference, error] {
 	return func(yield func(Difference, error) bool) {
-		nextOld, stopOld := iter.Pull2(oldEntries)
+		nextOld, stopOld := iter.Pull2(omitDirectories(oldEntries))
 		defer stopOld()
-		nextNew, stopNew := iter.Pull2(newEntries)
+		nextNew, stopNew := iter.Pull2(omitDirectories(newEntries))
 		defer stopNew()
 		oldEntry, oldErr, hasOld := nextOld()
 		newEntry, newErr, hasNew := nextNew()
