@@ -73,7 +73,7 @@ func (c commands) newFetchCommand() *cobra.Command {
 	addSourceFlags(fetch, &options.Source)
 	addSnapshotFlags(fetch, &options.At, &options.SnapshotID)
 	fetch.Flags().BoolVar(&options.Overwrite, "overwrite", false,
-		"replace existing entries that differ, also a directory with its contents")
+		"replace existing entries that differ, but no directory that holds a file")
 	fetch.Flags().BoolVar(&options.PreserveModes, "preserve-modes", false,
 		"ignore the umask, which otherwise applies to a project's files")
 	fetch.Flags().StringVar(&conditions.namePattern, "name", "", "only files that match `GLOB`, as for find")

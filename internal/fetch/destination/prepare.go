@@ -81,6 +81,11 @@ func (f *File) inspectExisting(ctx context.Context, parent *openDirectory) error
 		return err
 	}
 	if !f.tree.options.Overwrite {
+		if info.IsDir() {
+			if err := parent.requireEmptySubtree(f.path, info); err != nil {
+				return err
+			}
+		}
 		return errcode.New(errcode.Conflict,
 			"%s with other content is at this path of the output directory; --overwrite replaces it", describeType(info))
 	}

@@ -171,10 +171,33 @@ func (d *openDirectory) removeEmptySubtree(entryPath string) error {
 		},
 	})
 	if err == nil && keptPath != "" {
-		return errcode.New(errcode.Conflict, "a directory that holds %q is at this path of the output directory; "+
-			"move or remove it", keptPath)
+		return newOccupiedDirectoryError(keptPath)
 	}
 	return err
+}
+
+func newOccupiedDirectoryError(filePath string) error {
+	return errcode.New(errcode.Conflict,
+		"a directory that holds %q is at this path of the output directory; move or remove it", filePath)
+}
+
+// requireEmptySubtree fails as removeEmptySubtree would for a file beneath entryPath, a child directory of d, but
+// changes nothing. It ignores what it cannot read.
+func (d *openDirectory) requireEmptySubtree(entryPath string, info fs.FileInfo) (occupiedErr error) {
+	child, err := d.openChild(info)
+	if err != nil {
+		return nil //nolint:nilerr // The caller reports a conflict in any case.
+	}
+	defer child.closeDirectory()
+	_ = child.visitNames(func(name string) error {
+		if childInfo, err := child.root.Lstat(name); err == nil && childInfo.IsDir() {
+			occupiedErr = child.requireEmptySubtree(path.Join(entryPath, name), childInfo)
+		} else if err == nil {
+			occupiedErr = newOccupiedDirectoryError(path.Join(entryPath, name))
+		}
+		return occupiedErr
+	})
+	return occupiedErr
 }
 
 // removeEntry reports whether nothing remains at entryPath, a child of d. It follows no link, and

@@ -155,10 +155,17 @@ func TestOverwriteReplacesOnlyASubtreeWithoutFiles(t *testing.T) {
 			entry.requirePresent(t, directory)
 		}
 	}
-	_, err := fetchEntries(t, directory, Options{Overwrite: true}, newFileEntry("x", "3"))
-	require.ErrorContains(t, err, `holds "x/d/f"`)
-	subtree[2].requirePresent(t, directory)
+	for _, overwrite := range []bool{false, true} {
+		_, err := fetchEntries(t, directory, Options{Overwrite: overwrite}, newFileEntry("x", "3"))
+		require.ErrorContains(t, err, `holds "x/d/f"`)
+		require.NotContains(t, err.Error(), "--overwrite")
+		subtree[2].requirePresent(t, directory)
+	}
 	require.NoError(t, os.Chmod(filepath.Join(directory, "x/d"), 0o755))
+	require.NoError(t, os.Remove(filepath.Join(directory, "x/d/f")))
+	_, err := fetchEntries(t, directory, Options{}, newFileEntry("x", "3"))
+	require.ErrorContains(t, err, "--overwrite replaces it")
+	require.DirExists(t, filepath.Join(directory, "x/d"))
 }
 
 func TestStalePartialFilesAreRemoved(t *testing.T) {
