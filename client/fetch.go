@@ -81,8 +81,8 @@ type FetchResult struct {
 	FileCount, TotalBytes     uint64
 	SkippedCount, FailedCount uint64
 	// The verified bytes by where they came from. PresentBytes were already in the output directory,
-	// under the same name or another.
-	OriginBytes, DurableBytes, PresentBytes uint64
+	// and DuplicateBytes were copied from another file of the fetch.
+	OriginBytes, DurableBytes, PresentBytes, DuplicateBytes uint64
 	// The planned totals grow while the listing arrives.
 	PlannedFileCount, PlannedBytes uint64
 }
@@ -91,7 +91,8 @@ func toFetchResult(counters *fetch.Counters) FetchResult {
 	return FetchResult{
 		FileCount: counters.FileCount.Load(), TotalBytes: counters.TotalBytes.Load(),
 		SkippedCount: counters.SkippedCount.Load(), FailedCount: counters.FailedCount.Load(),
-		OriginBytes: counters.OriginBytes.Load(), DurableBytes: counters.DurableBytes.Load(), PresentBytes: counters.PresentBytes.Load(),
+		OriginBytes: counters.OriginBytes.Load(), DurableBytes: counters.DurableBytes.Load(),
+		PresentBytes: counters.PresentBytes.Load(), DuplicateBytes: counters.DuplicateBytes.Load(),
 		PlannedFileCount: counters.PlannedFileCount.Load(), PlannedBytes: counters.PlannedBytes.Load(),
 	}
 }

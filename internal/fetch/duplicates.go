@@ -70,6 +70,6 @@ func (d *directoryFetch) copyDuplicate(ctx context.Context, f *file) bool {
 		f.clearBlocks()
 		return false
 	}
-	d.counters.PresentBytes.Add(f.entry.GetFile().GetSize() - f.presentSize)
+	d.counters.DuplicateBytes.Add(f.entry.GetFile().GetSize() - f.presentSize)
 	return true
 }

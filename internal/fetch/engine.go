@@ -103,14 +103,15 @@ type Counters struct {
 	FileCount, TotalBytes     atomic.Uint64
 	SkippedCount, FailedCount atomic.Uint64
 	// The verified bytes by where they came from. PresentBytes were already in the output directory,
-	// under the same name or another.
-	OriginBytes, DurableBytes, PresentBytes atomic.Uint64
+	// and DuplicateBytes were copied from another file of the fetch.
+	OriginBytes, DurableBytes, PresentBytes, DuplicateBytes atomic.Uint64
 }
 
 // resetListing clears the totals that the next listing counts again.
 func (c *Counters) resetListing() {
 	for _, counter := range []*atomic.Uint64{
-		&c.PlannedFileCount, &c.PlannedBytes, &c.FileCount, &c.TotalBytes, &c.SkippedCount, &c.FailedCount, &c.PresentBytes,
+		&c.PlannedFileCount, &c.PlannedBytes, &c.FileCount, &c.TotalBytes, &c.SkippedCount, &c.FailedCount,
+		&c.PresentBytes, &c.DuplicateBytes,
 	} {
 		counter.Store(0)
 	}

@@ -337,7 +337,10 @@ func TestDuplicateContentIsTransferredOnce(t *testing.T) {
 				f.addFile(1, fmt.Sprintf("c%04d", i), 0)
 			}
 			f.addData(2, "d", f.data["a"])
-			require.EqualValues(t, size, f.requireFetched(t, t.TempDir(), SourceAuto).OriginBytes.Load())
+			result := f.requireFetched(t, t.TempDir(), SourceAuto)
+			require.EqualValues(t, size, result.OriginBytes.Load())
+			require.EqualValues(t, 2*size, result.DuplicateBytes.Load())
+			require.Zero(t, result.PresentBytes.Load())
 
 			// The duplicates of a file that fails, or that has other content here, are fetched.
 			f.served["a"][0]++

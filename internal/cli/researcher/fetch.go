@@ -47,7 +47,8 @@ func (c commands) newFetchCommand() *cobra.Command {
 			options.ReportFailure, options.ReportWarning = progress.messages.printFailure, progress.messages.printWarning
 			options.ReportFallback = func(err error) { progress.messages.PrintMessage("Reading durable copies instead of %v", err) }
 			options.ReportProgress = func(result client.FetchResult) {
-				progress.updateProgress(result.OriginBytes+result.DurableBytes+result.PresentBytes, result.PlannedBytes,
+				doneBytes := result.OriginBytes + result.DurableBytes + result.PresentBytes + result.DuplicateBytes
+				progress.updateProgress(doneBytes, result.PlannedBytes,
 					fmt.Sprintf("%s / %s", humanize.Comma(int64(result.FileCount)), formatCount(result.PlannedFileCount, "file")))
 			}
 			var leftoverCount atomic.Uint64
@@ -66,9 +67,7 @@ func (c commands) newFetchCommand() *cobra.Command {
 				"file_count": result.FileCount, "total_bytes": result.TotalBytes, "failed_count": result.FailedCount,
 				"skipped_count": result.SkippedCount, "origin_bytes": result.OriginBytes, "durable_bytes": result.DurableBytes,
 				"leftover_count": leftoverCount.Load(),
-			}, fmt.Sprintf("Fetched %s, %s: %s from the origin, %s from fragments, %s already here",
-				formatCount(result.FileCount, "file"), humanize.IBytes(result.TotalBytes),
-				humanize.IBytes(result.OriginBytes), humanize.IBytes(result.DurableBytes), humanize.IBytes(result.PresentBytes)))
+			}, formatFetchResult(result))
 		})
 	addSourceFlags(fetch, &options.Source)
 	addSnapshotFlags(fetch, &options.At, &options.SnapshotID)
@@ -79,6 +78,16 @@ func (c commands) newFetchCommand() *cobra.Command {
 	fetch.Flags().StringVar(&conditions.namePattern, "name", "", "only files that match `GLOB`, as for find")
 	fetch.Flags().BoolVar(&isDryRun, "dry-run", false, "list and count the selected files, and write nothing")
 	return command.AddFilesFromFlag(fetch, &listPath)
+}
+
+func formatFetchResult(result client.FetchResult) string {
+	text := fmt.Sprintf("Fetched %s, %s: %s from the origin, %s from fragments, %s already here",
+		formatCount(result.FileCount, "file"), humanize.IBytes(result.TotalBytes),
+		humanize.IBytes(result.OriginBytes), humanize.IBytes(result.DurableBytes), humanize.IBytes(result.PresentBytes))
+	if result.DuplicateBytes > 0 {
+		text += fmt.Sprintf(", %s copied from files with equal content", humanize.IBytes(result.DuplicateBytes))
+	}
+	return text
 }
 
 // printFetchPlan prints the selected paths, or with --json only their totals.
