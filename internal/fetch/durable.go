@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -111,6 +112,7 @@ func (p *stripePlan) addRoot(root *nodeRead) {
 // readStripes is the fragment phase of a pass. It reads the pages of each plan while the blocks of the
 // previous ones arrive.
 func (j *job) readStripes() {
+	j.restoreEmptyFiles()
 	var walks sync.WaitGroup
 	var stripeTasks, holeTasks errgroup.Group
 	stripeTasks.SetLimit(maxConcurrentStripeCount)
@@ -133,8 +135,9 @@ func (j *job) readStripes() {
 			}
 			stripeTasks.Go(task.runTask)
 		}
-		if len(tasks) == 0 {
-			holes = j.confirmAccess(holes)
+		// A range read has one file.
+		if len(tasks) == 0 && len(holes) > 0 && !j.confirmAccess(holes[0].file) {
+			holes = nil
 		}
 		for _, hole := range holes {
 			holeTasks.Go(func() error {
@@ -149,6 +152,19 @@ func (j *job) readStripes() {
 	_, _ = stripeTasks.Wait(), holeTasks.Wait()
 	walks.Wait()
 	j.suspendFiles()
+}
+
+// restoreEmptyFiles completes the empty files whose stripe is lost. They are authorized like holes.
+func (j *job) restoreEmptyFiles() {
+	for _, f := range j.files {
+		if !f.entry.GetIsCopyLost() || f.getSize() > 0 || !f.canUse(&f.durableErr) {
+			continue
+		}
+		hash := content.Sum(nil)
+		if bytes.Equal(hash[:], f.entry.GetFile().GetHash()) && j.confirmAccess(f) {
+			j.deliverBlock(f, 0, nil, &j.counters.DurableBytes)
+		}
+	}
 }
 
 // planStripes groups the missing blocks of runs by stripe. Those of small and large files share their task, so a

@@ -53,7 +53,10 @@ type file struct {
 var (
 	errSourceExcluded = errors.New("source excluded")
 	errNoDurableCopy  = errcode.New(errcode.NotFound, "no durable copy exists")
-	errSuperseded     = errcode.New(errcode.Corrupt, "content changed: the origin no longer has this version")
+	// errCopyLost is retried, because a lost site may return, and a protect may replace the copy.
+	errCopyLost = errcode.New(errcode.Unavailable,
+		"the durable copy is lost, unless a lost site returns or its owner protects the original again")
+	errSuperseded = errcode.New(errcode.Corrupt, "content changed: the origin no longer has this version")
 )
 
 func newFile(entry *pb.Entry, collection *pb.Collection, source Source, firstBlock, endBlock uint64) *file {
@@ -159,6 +162,9 @@ func (f *file) recordError(sourceErr *error, err error) {
 // getError explains why f is incomplete. It returns nil if no source has failed yet.
 func (f *file) getError() error {
 	primary, secondary := f.originErr, f.durableErr
+	if f.entry.GetIsCopyLost() && errcode.Get(secondary) == errcode.Unavailable {
+		secondary = errCopyLost
+	}
 	if getErrorRank(secondary) > getErrorRank(primary) {
 		primary, secondary = secondary, primary
 	}

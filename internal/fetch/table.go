@@ -202,18 +202,17 @@ func (j *job) openNode(read *nodeRead, key pack.Key, ciphertext, buffer []byte) 
 	return err
 }
 
-// confirmAccess stands for the stores' authorization of holes that are read without any block. Their pages may
-// have been cached before a revocation.
-func (j *job) confirmAccess(holes []*nodeRead) []*nodeRead {
-	if len(holes) == 0 || j.rangeEndBlock == 0 {
-		return holes
+// confirmAccess stands for the stores' authorization of a range read of f that needs no fragment. Its entry and
+// its pages may have been cached before a revocation.
+func (j *job) confirmAccess(f *file) (isAuthorized bool) {
+	if j.rangeEndBlock == 0 {
+		return true
 	}
-	f := holes[0].file // A range read has one file.
-	if _, err := j.locateRanges(f, nil); err != nil {
+	_, err := j.locateRanges(f, nil)
+	if err != nil {
 		f.recordError(&f.durableErr, err)
-		return nil
 	}
-	return holes
+	return err == nil
 }
 
 var zeroBlock [content.BlockSize]byte

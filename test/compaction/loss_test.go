@@ -57,6 +57,14 @@ func TestLostStripe(t *testing.T) {
 	})
 	require.Zero(t, f.compactCollection("lost"))
 
+	output := t.TempDir()
+	message := string(f.requireExit(4, "fetch", "lost:", output, "--source", "durable", "--timeout", "2s").Stderr)
+	require.Contains(t, message, "the durable copy is lost")
+	require.NotContains(t, message, "groups")
+	require.FileExists(t, filepath.Join(output, "empty"))
+	require.Empty(t, f.requireExit(0, "cat", "lost:empty", "--source", "durable").Stdout)
+	f.federation.RequireExit(t, 3, f.federation.GetUserProfile(readerSite), "cat", "lost:empty", "--source", "durable")
+
 	f.requireExit(0, "unprotect", "lost:released")
 	simtest.WaitUntil(t, func() error {
 		result, _ := f.federation.RunCommand(t.Context(), f.federation.GetUserProfile(ownerSite), "compact", "lost")

@@ -88,6 +88,11 @@ func (d *LossDetector) getStripeHealth(stripeID uint64) (CopyHealth, error) {
 	return classifyStripe(d.Table, stripe), nil
 }
 
+// IsStripeLost reports whether the copies in stripe are CopyLost.
+func IsStripeLost(table *SiteTable, stripe *pb.Stripe) bool {
+	return classifyStripe(table, stripe) == CopyLost
+}
+
 func classifyStripe(table *SiteTable, stripe *pb.Stripe) CopyHealth {
 	lostCount, unreadableCount := 0, 0
 	for _, group := range stripe.GetGroups() {

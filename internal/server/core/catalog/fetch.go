@@ -116,7 +116,7 @@ func (s *server) buildFetchPage(resolved *resolution, entries []*pb.Entry) (*pb.
 	return fetchPage, s.addStripes(fetchPage)
 }
 
-// addStripes adds the manifests that the entries of page name.
+// addStripes adds the manifests that the entries of page name, and marks the entries that name a lost one.
 func (s *server) addStripes(page *pb.FetchPage) error {
 	var stripeIDs []uint64
 	for _, entry := range page.Entries {
@@ -141,8 +141,17 @@ func (s *server) addStripes(page *pb.FetchPage) error {
 	if err != nil {
 		return err
 	}
+	isLost := map[uint64]bool{}
 	for _, stripe := range page.Stripes {
+		if durability.IsStripeLost(table, stripe) {
+			isLost[stripe.Id] = true
+		}
 		table.Annotate(stripe)
+	}
+	for _, entry := range page.Entries {
+		for stripeID := range blob.GetStripeIDs(entry) {
+			entry.IsCopyLost = entry.IsCopyLost || isLost[stripeID]
+		}
 	}
 	return nil
 }
