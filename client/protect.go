@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -80,6 +81,8 @@ type protectRun struct {
 	visitedCollections map[uint64]bool
 	// visitedAgents is by site and name.
 	visitedAgents map[[2]string]bool
+	// reportedWarnings has a hash of each warning's path and message.
+	reportedWarnings map[uint64]bool
 }
 
 // visitProject starts from localInfo, which may lack a collection that another profile has just
@@ -162,6 +165,22 @@ func (r *protectRun) checkForeignCopy(entry Entry, refusal error) error {
 }
 
 // callAgent saves the target's files in all collections of the agent of collection.
+// reportWarning reports each warning once, although a repeated scan or call sends it again.
+func (r *protectRun) reportWarning(warning *pb.FileFailure) {
+	if r.options.ReportWarning == nil {
+		return
+	}
+	if r.reportedWarnings == nil {
+		r.reportedWarnings = map[uint64]bool{}
+	}
+	path := string(warning.GetPath())
+	hash := xxhash.Sum64String(path + "\x00" + warning.GetFailure().GetMessage())
+	if !r.reportedWarnings[hash] {
+		r.reportedWarnings[hash] = true
+		r.options.ReportWarning(FileFailure{Path: path, Err: errcode.FromFailure(warning.GetFailure())})
+	}
+}
+
 func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection) error {
 	request := &pb.ProtectRequest{Name: r.target.Name, Path: []byte(r.target.Path), Region: r.options.Region, RetainUntilNs: toNanos(r.options.RetainUntil)}
 	earlierFailures := &failureSummary{count: r.failures.count, first: r.failures.first, code: r.failures.code}
@@ -181,9 +200,7 @@ func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection) e
 			}
 			warningCount += uint64(len(progress.GetWarnings()))
 			for _, warning := range slices.Concat(progress.GetWarnings(), progress.GetOmissions()) {
-				if r.options.ReportWarning != nil {
-					r.options.ReportWarning(FileFailure{Path: string(warning.GetPath()), Err: errcode.FromFailure(warning.GetFailure())})
-				}
+				r.reportWarning(warning)
 			}
 			r.result = ProtectResult{
 				FileCount: earlier.FileCount + progress.GetFileCount(), TotalBytes: earlier.TotalBytes + progress.GetTotalBytes(),

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
@@ -32,11 +34,13 @@ func formatCompaction(status *pb.CompactionStatus) string {
 	if status.IsTruncated {
 		qualifier = "at least "
 	}
-	text := fmt.Sprintf("Compaction:     %s%d stripes may hold expired data, %d replaced ones await backups\n",
-		qualifier, status.PendingStripeCount, status.ReplacedStripeCount)
+	text := fmt.Sprintf("Compaction:     %s%s may hold expired data, %s backups\n",
+		qualifier, english.Plural(int(status.PendingStripeCount), "stripe", "stripes"),
+		english.Plural(int(status.ReplacedStripeCount), "replaced one awaits", "replaced ones await"))
 	if status.OverdueStripeCount > 0 {
-		text += fmt.Sprintf("                %s%d are overdue, of %s; see \"Compaction is overdue\" in the runbooks\n",
-			qualifier, status.OverdueStripeCount, names.EscapeText(strings.Join(status.OverdueCollections, ", ")))
+		text += fmt.Sprintf("                %s%s overdue, of %s; see \"Compaction is overdue\" in the runbooks\n",
+			qualifier, english.Plural(int(status.OverdueStripeCount), "is", "are"),
+			names.EscapeText(strings.Join(status.OverdueCollections, ", ")))
 	}
 	return text
 }
