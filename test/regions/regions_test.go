@@ -276,9 +276,15 @@ func testSharedBlobInTwoRegions(f fixture) {
 	f.publishFiles("split", "neighbour")
 	f.requireExit(0, "protect", "split:")
 	f.requireExit(0, "protect", "split:n", "--region", "north")
-	require.Contains(f, f.requireExit(6, "protect", "split:e", "--region", "east"), `saved in region "north"`)
+	message := f.requireExit(6, "protect", "split:e", "--region", "east")
+	require.Contains(f, message, `saved in region "north"`)
+	require.Contains(f, message, "paths with equal content share their data")
+	require.NotContains(f, message, "protect it again")
 	f.requireStoredInRegion("north", "split", "n/a", data)
 	f.requireStoredInRegion("north", "split", "e/a", data)
+
+	f.requireExit(0, "unprotect", "split:e")
+	require.Contains(f, f.requireExit(6, "protect", "split:e", "--region", "east"), "another path still has the same")
 }
 
 func testPublish(f fixture) {

@@ -205,10 +205,17 @@ func (s *widerSearch) addStripe(stripe *pb.Stripe, path []byte, isSaved bool) {
 			s.found.MovableStripeIDs = append(s.found.MovableStripeIDs, stripe.Id)
 		}
 	case isSaved:
-		s.found.CopyError = region.NewWiderCopyError(path, stripe.Region, s.required)
+		if !s.canMove {
+			s.found.CopyError = region.NewWiderCopyError(path, stripe.Region, s.required)
+			return
+		}
+		s.found.CopyError = errcode.New(errcode.Placement, "%q is already saved in region %q and cannot move to region "+
+			"%q, which is not inside it; paths with equal content share their data, which stays until all of them "+
+			"have been unprotected and have expired", path, stripe.Region, s.required)
 	case s.found.RemnantError == nil:
 		s.found.RemnantError = errcode.New(errcode.Placement, "stripe %d in region %q still holds released or replaced "+
-			"data of %q, outside region %q; a compaction deletes it once it has expired",
+			"data of %q, outside region %q; a compaction deletes it once it has expired, unless another path "+
+			"still has the same content",
 			stripe.Id, stripe.Region, path, s.required)
 	}
 }
