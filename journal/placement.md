@@ -1,6 +1,6 @@
 # Placement
 
-Written from the commits and the code, by a helper that did not write them.
+Written afterwards from the commits and the code.
 
 **Problem.** A planner with a stale view of pledges or sites can put two groups of a stripe on one
 site, and so can a repair whose predecessor's fragments are still on disk.

@@ -15,7 +15,7 @@ destroyed one site, and timed from `site declare-lost` until no manifest named t
 | Case | Lost | Gather | Chain |
 |---|--:|---|---|
 | 14 sites, three at 10 Mbit/s, 42 stripes of 14 owners | 91 to 94 MB | 46.9, 48.4, 49.3 s | 62.8, 63.5 s |
-| The same, repeated by another helper with three at 5 Mbit/s and 28 stripes, both designs at once | 40 to 42 MB | 47.4, 52.5 s | 60.9, 66.6 s |
+| The same, repeated independently with three at 5 Mbit/s and 28 stripes, both designs at once | 40 to 42 MB | 47.4, 52.5 s | 60.9, 66.6 s |
 | 12 sites, 16 stripes of one owner | 44 and 47 MB | 6.9 s | 6.6 s |
 | 11 sites (7+2), 16 stripes of one owner | 54 MB | 6.7 s | 6.3 s |
 | 14 sites, one stripe | 26 MB | 17.2 s | 4.0 s |

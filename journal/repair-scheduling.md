@@ -1,6 +1,6 @@
 # Scheduling repairs
 
-The first two sections were written from the commits and the code, by a helper that did not write them.
+The first two sections were written afterwards from the commits and the code.
 The current figures are in `docs/performance/repair.md`.
 
 **Problem.** A lost site leaves a million stripes to repair over slow links. The scheduler must take

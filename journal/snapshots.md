@@ -40,3 +40,22 @@ keep adding to the base, which is what they did before, and are refused only whe
   "context canceled" in the first run on real processes.
 - A path that an `unprotect` made a protect leave out first carried over. The model test on real processes showed the
   result: a complete snapshot with the old tree under the scanned path. Its changes are now recorded as missing.
+- `--at` took the last snapshot that still existed, so after a prune it returned an older tree with exit code 0. A
+  user who had only the manual found that. Each snapshot now records when it was superseded.
+- The `protect` of a removed path recorded the removal and printed "Saved". With a link as an ancestor, the user's
+  file was then in no snapshot. It now exits with code 3 after the commit.
+
+## A million files, ten changed
+
+The target is 1.3 times `publish`, which took 0.8 to 1.0 s. Seconds for `protect`, on 8 cores with five sites:
+
+| Step | Seconds |
+|---|--:|
+| First version | 3.5 |
+| No survey of the regions of saved copies | 2.0 |
+| The core compares the index with the snapshot while the agent scans | 1.46 |
+| No search for links if the scan counted none | 1.30 |
+| The last stripe is reserved during the staging | 1.29 |
+
+What remains is about 0.35 s of round trips, which `publish` does not have: the stage, the reservation, the upload with
+its syncs, the stripe's commit and the snapshot's. It does not grow with the number of files.
