@@ -50,6 +50,7 @@ Three alternating runs each. "Format 1" is this release with snapshots and the o
 Most of that is there with format 1 too, and is probably the snapshot's entries, which the owner's core
 replicates. The rest of the time is before the first byte and after the last. The extra CPU is in copying the
 retained files, three HMACs per file instead of one, and the estimate of entropy; capsules still take half.
+[Small files](small-files.md) continues this.
 
 A wrong guess: that examining 512 files at a time made the planner wait for its slowest thread. With 2,048, the
 link was idle for 0.58 and 0.87 s, against 0.54 and 0.72 s, so that change was dropped.
