@@ -168,7 +168,7 @@ func main() {
 	historyPath := flag.String("check", "", "only check this history file, and print each violation with its events")
 	flag.StringVar(&options.OutputDirectory, "output", "bin/chaos-results", "directory for the summaries, and the histories and logs of failed seeds")
 	flag.StringVar(&options.WorkDirectory, "work", os.TempDir(), "directory for the running federations")
-	flag.DurationVar(&options.FaultDuration, "fault-duration", 50*time.Second, "time during which faults start")
+	flag.DurationVar(&options.FaultDuration, "fault-duration", 50*time.Second, "time during which faults start; up to twice that until the coverage is reached")
 	flag.BoolVar(&options.KeepsAll, "keep", false, "keep the histories and logs of passed seeds too")
 	flag.BoolVar(&options.MountsTmpfs, "mount-tmpfs", false, "add the fault fill-site (ENOSPC); without root, run this program under 'unshare -Urm'")
 	flag.BoolVar(&options.ExtendsFaults, "extended-faults", false,

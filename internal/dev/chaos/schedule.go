@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fedstore/fedstore/internal/dev/chaos/check"
 	"github.com/fedstore/fedstore/internal/dev/chaos/history"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 )
@@ -114,10 +115,23 @@ var extendedSequences = []faultSequence{
 	}},
 }
 
-// runFaultSchedule starts faults for Options.FaultDuration, and returns when all have ended.
+// waitForCoverage waits for Options.FaultDuration, and then until the load has its minimum of successful
+// operations, or ctx ends.
+func (c *campaign) waitForCoverage(ctx context.Context) {
+	delay := c.options.FaultDuration
+	for sleepFor(ctx, delay) && !check.HasLoadCoverage(c.recorder.ListSummaries()) {
+		delay = time.Second
+	}
+}
+
+// runFaultSchedule starts faults for one to two times Options.FaultDuration, and returns when all have ended.
 func (c *campaign) runFaultSchedule(ctx context.Context) error {
-	scheduleContext, cancel := context.WithTimeout(ctx, c.options.FaultDuration)
+	scheduleContext, cancel := context.WithTimeout(ctx, 2*c.options.FaultDuration)
 	defer cancel()
+	go func() {
+		c.waitForCoverage(scheduleContext)
+		cancel()
+	}()
 	var group errgroup.Group
 	sequences, skippedKinds := faultSequences, c.getSkippedKinds()
 	if c.options.ExtendsFaults {

@@ -109,11 +109,18 @@ func CountOutcomes(events []history.Event) map[history.Kind]map[history.Outcome]
 	return counts
 }
 
-func checkCoverage(events []history.Event) []Violation {
+// HasLoadCoverage reports whether events reach every minimum but those of the phases after the load.
+func HasLoadCoverage(events []history.Event) bool {
+	return len(findMissedMinimums(events, history.Restore, history.AwaitRecovery)) == 0
+}
+
+func checkCoverage(events []history.Event) []Violation { return findMissedMinimums(events) }
+
+func findMissedMinimums(events []history.Event, skippedKinds ...history.Kind) []Violation {
 	counts := CountOutcomes(classifyBlobEvents(events))
 	var violations []Violation
 	for _, kind := range slices.Sorted(maps.Keys(minSuccessCounts)) {
-		if count := counts[kind][history.OK]; count < minSuccessCounts[kind] {
+		if count := counts[kind][history.OK]; count < minSuccessCounts[kind] && !slices.Contains(skippedKinds, kind) {
 			violations = append(violations, newViolation(nil, "%d successful %s events, expected at least %d", count, kind, minSuccessCounts[kind]))
 		}
 	}

@@ -175,6 +175,7 @@ type Recorder struct {
 	file       *os.File
 	compressor *gzip.Writer
 	firstError error
+	summaries  []Event
 }
 
 // NewRecorder creates the history file at path.
@@ -195,6 +196,14 @@ func (r *Recorder) Record(event Event) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.firstError = cmp.Or(r.firstError, json.NewEncoder(r.compressor).Encode(event))
+	r.summaries = append(r.summaries, Event{Kind: event.Kind, Outcome: event.Outcome, Name: event.Name, Count: event.Count})
+}
+
+// ListSummaries returns the events so far, with only their Kind, Outcome, Name and Count.
+func (r *Recorder) ListSummaries() []Event {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.summaries)
 }
 
 // Close completes the file and returns the first write error.
