@@ -57,7 +57,9 @@ func (j *job) fetchFiles(ctx context.Context) {
 		if j.hasAdvanced.Swap(false) || passIndex == 0 {
 			advanceTime, j.denialRetryCount = time.Now(), 0
 		}
-		if slices.ContainsFunc(j.files, (*file).needsRefresh) && j.ctx.Err() == nil {
+		if j.ctx.Err() != nil {
+			j.postponeDenials(context.Cause(j.ctx))
+		} else if slices.ContainsFunc(j.files, (*file).needsRefresh) {
 			j.refreshListing()
 		}
 		j.removeFinishedFiles()
@@ -140,6 +142,12 @@ func (f *file) postponeDenial(refreshErr error) {
 	}
 }
 
+func (j *job) postponeDenials(refreshErr error) {
+	for _, f := range j.files {
+		f.postponeDenial(refreshErr)
+	}
+}
+
 // classifyAbsence returns listingErr, which is errcode.NotFound, if the reader may have lost access. It returns
 // nil if only the path has been deleted, since the owner still reads its durable copies.
 func (j *job) classifyAbsence(listingErr error) error {
@@ -187,9 +195,7 @@ func (j *job) refreshListing() {
 		j.abort(err)
 	}
 	if err != nil && !errors.Is(err, errEndOfRange) {
-		for _, f := range j.files {
-			f.postponeDenial(err)
-		}
+		j.postponeDenials(err)
 		return
 	}
 	// The owner still reads a version whose path has changed.
