@@ -155,34 +155,35 @@ func TestDenialIsNotFinalWhileNoCoreAnswers(t *testing.T) {
 	})
 }
 
-// stallingFederation delays each request for the fragments of "stalled" by 3 s.
+const stallTimeout = 200 * time.Millisecond
+
+// stallingFederation fails each request for the fragments of "stalled" long after stallTimeout.
 type stallingFederation struct{ *fakeFederation }
 
 func (f stallingFederation) OpenGroup(
 	ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest,
 ) (io.ReadCloser, error) {
-	if string(request.GetFile().GetPath()) == "stalled" {
-		time.Sleep(3 * time.Second)
+	if string(request.GetFile().GetPath()) != "stalled" {
+		return f.fakeFederation.OpenGroup(ctx, group, request)
 	}
-	return f.fakeFederation.OpenGroup(ctx, group, request)
+	time.Sleep(10 * stallTimeout)
+	return nil, errcode.New(errcode.Unavailable, "no answer")
 }
 
 func TestDenialIsNotFinalAfterAnotherStripeHasUsedUpTheTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFakeFederation()
-		f.addFile(1, "moved", 1000)
-		f.addFile(1, "stalled", 1000)
-		f.protectBlobs(1)
-		f.stripes[f.entries[0].Extents[0].StripeId].SetFault(stripetest.Denying, 0, 1, 2, 3, 4, 5)
-		codes := map[string]errcode.Code{}
-		err := NewEngine(stallingFederation{f}, time.Second).FetchDirectory(t.Context(), DirectoryRequest{
-			Query: &pb.ResolveFetchRequest{Name: "data"}, OutputDirectory: t.TempDir(), Counters: &Counters{},
-			Source:        SourceDurable,
-			ReportFailure: func(path []byte, err error) { codes[string(path)] = errcode.Get(err) },
-		})
-		require.NoError(t, err)
-		require.Equal(t, map[string]errcode.Code{"moved": errcode.Unavailable, "stalled": errcode.Unavailable}, codes)
-	})
+	t.Parallel()
+	f := newFakeFederation()
+	f.addFile(1, "moved", 1000)
+	f.addFile(1, "stalled", 1000)
+	f.protectBlobs(1)
+	f.setFault(stripetest.Denying, 0, 1, 2, 3, 4, 5)
+	codes := map[string]errcode.Code{}
+	require.NoError(t, NewEngine(stallingFederation{f}, stallTimeout).FetchDirectory(t.Context(), DirectoryRequest{
+		Query: &pb.ResolveFetchRequest{Name: "data"}, OutputDirectory: t.TempDir(), Counters: &Counters{},
+		Source:        SourceDurable,
+		ReportFailure: func(path []byte, err error) { codes[string(path)] = errcode.Get(err) },
+	}))
+	require.Equal(t, map[string]errcode.Code{"moved": errcode.Unavailable, "stalled": errcode.Unavailable}, codes)
 }
 
 func TestCompressedSharedAndSparseBlobs(t *testing.T) {
