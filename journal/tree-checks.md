@@ -42,3 +42,16 @@ Each failed a run, and the product was right.
 Links to entries of the tree, directories without write permission, edits during a scan, `unprotect --undo`,
 `project add --snapshot`, a second collection in a project, and file systems without locks. A snapshot with a
 released entry may fail for that entry; the test does not require it to.
+
+## Coverage as a speed limit
+
+With snapshots and blobs in the load, 3 of 34 default runs missed a `coverage` minimum: 23 and 24 of 25 protects, and 1
+of 2 releases. In the last, the owners had drawn only two releases, and a partition took one. A minimum in a run of
+fixed length is a speed target, and a `protect` now takes 11 round trips instead of 6. Lowering the minimums would test
+less, so the faults now continue until they are reached, for at most twice the duration. An independent review found
+the safety checks unchanged, and liveness weaker: a federation at half the speed passes. The summary therefore shows
+the extension as the wait for `coverage`.
+
+The same runs failed `snapshot-reads` three times. A store denied a stripe that a compaction had replaced, and the
+reader took that as final: once because no core could answer its second listing, and twice, it seems, because another
+stripe had used up the timeout. The first fix covered only the first path. Both now report the file as unavailable.

@@ -75,6 +75,8 @@ type campaign struct {
 	regionFileCount  atomic.Uint64
 	mountPoints      []string
 	damage           damage
+	// extensionSeconds is the time by which a lack of coverage has prolonged the faults.
+	extensionSeconds atomic.Int64
 	// siteLocks are held by the fault that has stopped a site's processes.
 	siteLocks map[string]*sync.Mutex
 	// mountMutex keeps a scan of the disks from overlapping an exchange of mount points.

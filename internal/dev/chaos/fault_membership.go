@@ -33,7 +33,7 @@ func (c *campaign) removeSite(ctx context.Context, _ *rand.Rand, event *history.
 	site := c.getLeavingSite()
 	event.Sites = []string{site}
 	c.backgroundTasks.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, c.options.FaultDuration+check.RedundancyRecoveryLimit)
+		ctx, cancel := context.WithTimeout(ctx, c.getMaxFaultDuration()+check.RedundancyRecoveryLimit)
 		defer cancel()
 		err := sim.RetryUntilSuccess(ctx, func() error {
 			_, err := c.federation.RunCommand(ctx, c.federation.GetAdminProfile(site), "site", "leave", site)
@@ -57,7 +57,7 @@ func (c *campaign) destroySite(ctx context.Context, random *rand.Rand, event *hi
 		c.damage.markGone(site)
 		if !c.options.HasNoOperator {
 			c.backgroundTasks.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, c.options.FaultDuration+check.RedundancyRecoveryLimit)
+				ctx, cancel := context.WithTimeout(ctx, c.getMaxFaultDuration()+check.RedundancyRecoveryLimit)
 				defer cancel()
 				_ = c.declareSiteLost(ctx, site) // If this never succeeds, the recovery check fails.
 			})

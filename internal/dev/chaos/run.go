@@ -55,7 +55,7 @@ type Summary struct {
 	Violations []check.Violation                        `json:"violations"`
 	Events     map[history.Kind]map[history.Outcome]int `json:"events"`
 	Faults     map[string]int                           `json:"faults"`
-	// MaxSeconds has the longest wait for a grant and for each recovery condition.
+	// MaxSeconds has the longest wait for a grant, for the coverage and for each recovery condition.
 	MaxSeconds map[string]float64 `json:"max_seconds"`
 }
 
@@ -93,6 +93,7 @@ func RunSeed(ctx context.Context, options Options, seed uint64) (Summary, error)
 		return summary, err
 	}
 	summary.Seed, summary.StartTime, summary.Seconds = seed, recorder.StartTime, recorder.GetTime().Seconds()
+	summary.MaxSeconds["coverage"] = float64(run.extensionSeconds.Load())
 	if runError != nil {
 		summary.Passed, summary.Error = false, runError.Error()
 	}

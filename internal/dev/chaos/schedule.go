@@ -115,18 +115,21 @@ var extendedSequences = []faultSequence{
 	}},
 }
 
+func (c *campaign) getMaxFaultDuration() time.Duration { return 2 * c.options.FaultDuration }
+
 // waitForCoverage waits for Options.FaultDuration, and then until the load has its minimum of successful
 // operations, or ctx ends.
 func (c *campaign) waitForCoverage(ctx context.Context) {
 	delay := c.options.FaultDuration
 	for sleepFor(ctx, delay) && !check.HasLoadCoverage(c.recorder.ListSummaries()) {
 		delay = time.Second
+		c.extensionSeconds.Add(1)
 	}
 }
 
 // runFaultSchedule starts faults for one to two times Options.FaultDuration, and returns when all have ended.
 func (c *campaign) runFaultSchedule(ctx context.Context) error {
-	scheduleContext, cancel := context.WithTimeout(ctx, 2*c.options.FaultDuration)
+	scheduleContext, cancel := context.WithTimeout(ctx, c.getMaxFaultDuration())
 	defer cancel()
 	go func() {
 		c.waitForCoverage(scheduleContext)
