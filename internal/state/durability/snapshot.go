@@ -43,6 +43,12 @@ func IsReferenced(state *pb.SnapshotState, durableCopy *pb.DurableCopy) bool {
 		isStageCommitted(state, durableCopy.StageId)
 }
 
+// IsKept reports whether durableCopy is referenced and not released. Otherwise a protect must claim it, even
+// for an unchanged entry: an interrupted protect may have saved it again after its deletion.
+func IsKept(state *pb.SnapshotState, durableCopy *pb.DurableCopy) bool {
+	return durableCopy.DeleteAfterNs == 0 && IsReferenced(state, durableCopy)
+}
+
 // GetSnapshot returns nil if the collection has no snapshot with id, or no longer has it.
 func GetSnapshot(reader kv.Reader, collectionID, id uint64) (*pb.Snapshot, error) {
 	snapshot := &pb.Snapshot{}

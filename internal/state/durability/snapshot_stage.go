@@ -144,7 +144,7 @@ func (w *copyWriter) stageEntry(path []byte, entry TreeEntry, collectionRegion s
 		return false, err
 	}
 	// A released entry never equals a scanned one.
-	if isEqual && (!needsCopy || durableCopy != nil && durableCopy.DeleteAfterNs == 0) {
+	if isEqual && (!needsCopy || durableCopy != nil && IsKept(u.state, durableCopy)) {
 		if durableCopy == nil || durableCopy.RetainUntilNs >= stage.RetainUntilNs {
 			return false, nil
 		}

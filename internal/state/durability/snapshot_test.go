@@ -392,6 +392,34 @@ func TestUnprotectAndProtectAreOrdered(t *testing.T) {
 	require.Equal(t, errcode.Conflict, errcode.Get(release("c", &pb.UpdateCopiesCommand{ReleaseIndex: releaseIndex})))
 }
 
+func TestProtectClaimsACopyThatAnInterruptedOneSavedAgain(t *testing.T) {
+	m := newSnapshotModel(t, 1)
+	commitTree := func(p *modelProtect) {
+		m.stageEntry(p, "a")
+		require.True(t, m.commitProtect(p))
+	}
+	first := m.beginProtect(modelTree{"a": 1})
+	m.saveFile(first, "a")
+	commitTree(first)
+	require.NoError(t, m.EndSession(first.sessionID))
+	_, err := m.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: &pb.UpdateCopiesCommand{
+		Action: pb.CopyAction_COPY_ACTION_RELEASE, RetentionPeriodNs: int64(modelRetention),
+		Files: []*pb.FileVersion{newModelFile("a", 1)}, BegunRelease: &pb.PathRelease{},
+	}}})
+	require.NoError(t, err)
+	for m.nowNanos += int64(2 * modelRetention); m.runMaintenance(); {
+	}
+	require.Nil(t, m.getCopy("a", 1))
+
+	interrupted := m.beginProtect(modelTree{"a": 1})
+	m.stageEntry(interrupted, "a")
+	m.saveFile(interrupted, "a")
+	commitTree(m.beginProtect(modelTree{"a": 1}))
+	state, err := durability.GetSnapshotState(m.state, modelCollectionID)
+	require.NoError(t, err)
+	require.True(t, durability.IsKept(state, m.getCopy("a", 1)))
+}
+
 func TestKeepRulesCountOnlyCompleteSnapshots(t *testing.T) {
 	var snapshots []*pb.Snapshot
 	for i, text := range []string{"01-05 10", "01-31 23", "02-01 00", "02-02 09", "02-02 10", "02-03 08", "02-03 09", "02-03 10"} {

@@ -422,7 +422,7 @@ func (p *diffPage) checkCopy(path []byte, isChanged bool) (needsClaim bool, _ er
 	if health == durability.CopyOffline {
 		p.progress.OfflinePath = file.Path
 	}
-	needsClaim = durableCopy.DeleteAfterNs != 0 || durableCopy.RetainUntilNs < p.request.RetainUntilNs
+	needsClaim = !durability.IsKept(p.tree.State, durableCopy) || durableCopy.RetainUntilNs < p.request.RetainUntilNs
 	if isChanged || needsClaim {
 		p.savedFiles[uint32(p.batch.Count)] = file
 	}
