@@ -58,7 +58,7 @@ func (j *job) fetchFiles(ctx context.Context) {
 			advanceTime, j.denialRetryCount = time.Now(), 0
 		}
 		if j.ctx.Err() != nil {
-			j.postponeDenials(context.Cause(j.ctx))
+			j.reviseDenials(context.Cause(j.ctx))
 		} else if slices.ContainsFunc(j.files, (*file).needsRefresh) {
 			j.refreshListing()
 		}
@@ -135,16 +135,20 @@ func (f *file) needsRefresh() bool {
 
 func (f *file) needsRelocation() bool { return len(f.entry.GetExtents()) > 0 && f.needsRefresh() }
 
-// postponeDenial makes a store's denial retryable if no core could tell whether the copy has moved.
-func (f *file) postponeDenial(refreshErr error) {
-	if errcode.Get(refreshErr) == errcode.Unavailable && f.needsRelocation() && errcode.Get(f.durableErr) == errcode.Denied {
-		f.durableErr = errcode.New(errcode.Unavailable, "look up the copy after a store's denial: %w", refreshErr)
+// reviseDenial replaces a store's denial, which a move may have caused, with refreshErr if no core could tell
+// where the copy is, or the project no longer has that version.
+func (f *file) reviseDenial(refreshErr error) {
+	if !f.needsRelocation() || errcode.Get(f.durableErr) != errcode.Denied {
+		return
+	}
+	if code := errcode.Get(refreshErr); code == errcode.Unavailable || code == errcode.Corrupt {
+		f.durableErr = errcode.New(code, "look up the copy after a store's denial: %w", refreshErr)
 	}
 }
 
-func (j *job) postponeDenials(refreshErr error) {
+func (j *job) reviseDenials(refreshErr error) {
 	for _, f := range j.files {
-		f.postponeDenial(refreshErr)
+		f.reviseDenial(refreshErr)
 	}
 }
 
@@ -195,7 +199,7 @@ func (j *job) refreshListing() {
 		j.abort(err)
 	}
 	if err != nil && !errors.Is(err, errEndOfRange) {
-		j.postponeDenials(err)
+		j.reviseDenials(err)
 		return
 	}
 	// The owner still reads a version whose path has changed.
@@ -204,7 +208,7 @@ func (j *job) refreshListing() {
 	})
 	for i, err := range j.relocateCopies(unlisted) {
 		listed[unlisted[i]] = err == nil
-		unlisted[i].postponeDenial(err)
+		unlisted[i].reviseDenial(err)
 	}
 	hasRetried := false
 	for _, f := range j.files {
