@@ -55,3 +55,8 @@ the extension as the wait for `coverage`.
 The same runs failed `snapshot-reads` three times. A store denied a stripe that a compaction had replaced, and the
 reader took that as final: once because no core could answer its second listing, and twice, it seems, because another
 stripe had used up the timeout. The first fix covered only the first path. Both now report the file as unavailable.
+
+The next 57 runs found two more faults. A project's item was pinned again during a read whose stripe had moved, and the
+reader reported the store's denial instead of the change. And twice a `protect` exited 0 while its file stayed listed as
+not durable: `unprotect` had deleted the copy, an interrupted protect had saved it again, and the next one saw an
+unchanged entry with a copy, so nothing claimed it. The snapshot model had no `unprotect` among its random steps.
