@@ -155,6 +155,16 @@ func TestDenialIsNotFinalWhileNoCoreAnswers(t *testing.T) {
 	})
 }
 
+func TestDenialYieldsToAnUnansweredLookupOrAChangedItem(t *testing.T) {
+	for lookupCode, expected := range map[errcode.Code]errcode.Code{
+		errcode.Unavailable: errcode.Unavailable, errcode.Corrupt: errcode.Corrupt, errcode.NotFound: errcode.Denied,
+	} {
+		f := &file{entry: &pb.Entry{Extents: []*pb.Extent{{}}}, durableErr: errcode.New(errcode.Denied, "moved")}
+		f.reviseDenial(errcode.New(lookupCode, "lookup"))
+		require.Equal(t, expected, errcode.Get(f.durableErr))
+	}
+}
+
 const stallTimeout = 200 * time.Millisecond
 
 // stallingFederation fails each request for the fragments of "stalled" long after stallTimeout.
