@@ -111,9 +111,12 @@ type Site struct {
 	// The expulsion has taken effect: the site is LOST for good, and all its certificates are refused.
 	Expelled bool `protobuf:"varint,62,opt,name=expelled,proto3" json:"expelled,omitempty"`
 	// Its recent periods as UNREACHABLE or LOST that have ended.
-	Outages       []*Outage `protobuf:"bytes,40,rep,name=outages,proto3" json:"outages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Outages []*Outage `protobuf:"bytes,40,rep,name=outages,proto3" json:"outages,omitempty"`
+	// Index of the access entry that last revoked all its administrators' credentials, or 0. An approval that
+	// was given under another value does not count.
+	AdminRevocationIndex uint64 `protobuf:"varint,63,opt,name=admin_revocation_index,json=adminRevocationIndex,proto3" json:"admin_revocation_index,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Site) Reset() {
@@ -284,6 +287,13 @@ func (x *Site) GetOutages() []*Outage {
 		return x.Outages
 	}
 	return nil
+}
+
+func (x *Site) GetAdminRevocationIndex() uint64 {
+	if x != nil {
+		return x.AdminRevocationIndex
+	}
+	return 0
 }
 
 // Outage is a period of unannounced downtime, in the time of the log.
@@ -536,8 +546,12 @@ type User struct {
 	AccountDigest []byte `protobuf:"bytes,4,opt,name=account_digest,json=accountDigest,proto3" json:"account_digest,omitempty"`
 	// The next sign-in sets account_digest: the user is new and has no profile, or an administrator said so.
 	MayBindAccount bool `protobuf:"varint,5,opt,name=may_bind_account,json=mayBindAccount,proto3" json:"may_bind_account,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The newest refresh token of the account, sealed by the site's authority; empty if none is known.
+	SealedSession []byte `protobuf:"bytes,20,opt,name=sealed_session,json=sealedSession,proto3" json:"sealed_session,omitempty"`
+	// When a sign-in or a rotation last set sealed_session.
+	SessionTimeNs int64 `protobuf:"varint,21,opt,name=session_time_ns,json=sessionTimeNs,proto3" json:"session_time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *User) Reset() {
@@ -603,6 +617,20 @@ func (x *User) GetMayBindAccount() bool {
 		return x.MayBindAccount
 	}
 	return false
+}
+
+func (x *User) GetSealedSession() []byte {
+	if x != nil {
+		return x.SealedSession
+	}
+	return nil
+}
+
+func (x *User) GetSessionTimeNs() int64 {
+	if x != nil {
+		return x.SessionTimeNs
+	}
+	return 0
 }
 
 // Publisher is an enrolled agent.
@@ -688,7 +716,7 @@ var File_fedstore_v1_directory_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\x96\x06\n" +
+	"\x1bfedstore/v1/directory.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\xd2\x06\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12%\n" +
@@ -710,7 +738,8 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\x0fexpulsion_index\x18< \x01(\x04B\x04\x88\xb5\x18\x02R\x0eexpulsionIndex\x125\n" +
 	"\x13expulsion_approvals\x18= \x03(\tB\x04\x88\xb5\x18\x02R\x12expulsionApprovals\x12 \n" +
 	"\bexpelled\x18> \x01(\bB\x04\x88\xb5\x18\x02R\bexpelled\x123\n" +
-	"\aoutages\x18( \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x02R\aoutages\":\n" +
+	"\aoutages\x18( \x03(\v2\x13.fedstore.v1.OutageB\x04\x88\xb5\x18\x02R\aoutages\x12:\n" +
+	"\x16admin_revocation_index\x18? \x01(\x04B\x04\x88\xb5\x18\x03R\x14adminRevocationIndex\":\n" +
 	"\x06Outage\x12\x19\n" +
 	"\bstart_ns\x18\x01 \x01(\x03R\astartNs\x12\x15\n" +
 	"\x06end_ns\x18\x02 \x01(\x03R\x05endNs\"e\n" +
@@ -730,13 +759,15 @@ const file_fedstore_v1_directory_proto_rawDesc = "" +
 	"\flast_site_id\x18\t \x01(\rR\n" +
 	"lastSiteId\x123\n" +
 	"\x12federation_version\x18\n" +
-	" \x01(\rB\x04\x88\xb5\x18\x02R\x11federationVersion\"\xa7\x01\n" +
+	" \x01(\rB\x04\x88\xb5\x18\x02R\x11federationVersion\"\x82\x02\n" +
 	"\x04User\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bdisabled\x18\x02 \x01(\bR\bdisabled\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12%\n" +
 	"\x0eaccount_digest\x18\x04 \x01(\fR\raccountDigest\x12(\n" +
-	"\x10may_bind_account\x18\x05 \x01(\bR\x0emayBindAccount\"o\n" +
+	"\x10may_bind_account\x18\x05 \x01(\bR\x0emayBindAccount\x12+\n" +
+	"\x0esealed_session\x18\x14 \x01(\fB\x04\x88\xb5\x18\x03R\rsealedSession\x12,\n" +
+	"\x0fsession_time_ns\x18\x15 \x01(\x03B\x04\x88\xb5\x18\x03R\rsessionTimeNs\"o\n" +
 	"\tPublisher\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +

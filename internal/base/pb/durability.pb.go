@@ -1173,8 +1173,10 @@ type MetadataRestore struct {
 	IsReleased bool `protobuf:"varint,120,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
 	// The sites that have approved that, each with the log time of its approval.
 	ReleaseApprovals map[string]int64 `protobuf:"bytes,121,rep,name=release_approvals,json=releaseApprovals,proto3" json:"release_approvals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The nonzero value of Site.admin_revocation_index at each of release_approvals.
+	AdminRevocationIndexes map[string]uint64 `protobuf:"bytes,130,rep,name=admin_revocation_indexes,json=adminRevocationIndexes,proto3" json:"admin_revocation_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *MetadataRestore) Reset() {
@@ -1238,6 +1240,13 @@ func (x *MetadataRestore) GetIsReleased() bool {
 func (x *MetadataRestore) GetReleaseApprovals() map[string]int64 {
 	if x != nil {
 		return x.ReleaseApprovals
+	}
+	return nil
+}
+
+func (x *MetadataRestore) GetAdminRevocationIndexes() map[string]uint64 {
+	if x != nil {
+		return x.AdminRevocationIndexes
 	}
 	return nil
 }
@@ -2099,17 +2108,21 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12+\n" +
 	"\x05items\x18\x03 \x03(\v2\x15.fedstore.v1.PackItemR\x05items\x12,\n" +
 	"\x06writer\x18\x04 \x01(\v2\x14.fedstore.v1.SubjectR\x06writer\x128\n" +
-	"\brestores\x18\x05 \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\"\xd2\x02\n" +
+	"\brestores\x18\x05 \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\"\x92\x04\n" +
 	"\x0fMetadataRestore\x12(\n" +
 	"\x10backup_log_index\x18\x01 \x01(\x04R\x0ebackupLogIndex\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x121\n" +
 	"\x15backup_last_stripe_id\x18\x03 \x01(\x04R\x12backupLastStripeId\x12\x1f\n" +
 	"\vis_released\x18x \x01(\bR\n" +
 	"isReleased\x12_\n" +
-	"\x11release_approvals\x18y \x03(\v22.fedstore.v1.MetadataRestore.ReleaseApprovalsEntryR\x10releaseApprovals\x1aC\n" +
+	"\x11release_approvals\x18y \x03(\v22.fedstore.v1.MetadataRestore.ReleaseApprovalsEntryR\x10releaseApprovals\x12s\n" +
+	"\x18admin_revocation_indexes\x18\x82\x01 \x03(\v28.fedstore.v1.MetadataRestore.AdminRevocationIndexesEntryR\x16adminRevocationIndexes\x1aC\n" +
 	"\x15ReleaseApprovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"5\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aI\n" +
+	"\x1bAdminRevocationIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"5\n" +
 	"\x12ListStripesRequest\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\x04R\n" +
 	"startAfter\";\n" +
@@ -2221,7 +2234,7 @@ func file_fedstore_v1_durability_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_durability_proto_rawDescData
 }
 
-var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_fedstore_v1_durability_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*DiskReport)(nil),             // 0: fedstore.v1.DiskReport
 	(*ReportStoreRequest)(nil),     // 1: fedstore.v1.ReportStoreRequest
@@ -2249,82 +2262,84 @@ var file_fedstore_v1_durability_proto_goTypes = []any{
 	(*RepairStatus)(nil),           // 23: fedstore.v1.RepairStatus
 	nil,                            // 24: fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
 	nil,                            // 25: fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
-	nil,                            // 26: fedstore.v1.FederationStatus.LeadersEntry
-	(SessionPurpose)(0),            // 27: fedstore.v1.SessionPurpose
-	(*PathRange)(nil),              // 28: fedstore.v1.PathRange
-	(*Stripe)(nil),                 // 29: fedstore.v1.Stripe
-	(*PackItem)(nil),               // 30: fedstore.v1.PackItem
-	(*GroupAcknowledgement)(nil),   // 31: fedstore.v1.GroupAcknowledgement
-	(*FileVersion)(nil),            // 32: fedstore.v1.FileVersion
-	(*Subject)(nil),                // 33: fedstore.v1.Subject
-	(SiteState)(0),                 // 34: fedstore.v1.SiteState
-	(*MaintenanceTimes)(nil),       // 35: fedstore.v1.MaintenanceTimes
-	(*KeyStatus)(nil),              // 36: fedstore.v1.KeyStatus
-	(*ReplicaMismatch)(nil),        // 37: fedstore.v1.ReplicaMismatch
-	(*Warning)(nil),                // 38: fedstore.v1.Warning
-	(*CompactionStatus)(nil),       // 39: fedstore.v1.CompactionStatus
-	(*Empty)(nil),                  // 40: fedstore.v1.Empty
-	(*Position)(nil),               // 41: fedstore.v1.Position
+	nil,                            // 26: fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
+	nil,                            // 27: fedstore.v1.FederationStatus.LeadersEntry
+	(SessionPurpose)(0),            // 28: fedstore.v1.SessionPurpose
+	(*PathRange)(nil),              // 29: fedstore.v1.PathRange
+	(*Stripe)(nil),                 // 30: fedstore.v1.Stripe
+	(*PackItem)(nil),               // 31: fedstore.v1.PackItem
+	(*GroupAcknowledgement)(nil),   // 32: fedstore.v1.GroupAcknowledgement
+	(*FileVersion)(nil),            // 33: fedstore.v1.FileVersion
+	(*Subject)(nil),                // 34: fedstore.v1.Subject
+	(SiteState)(0),                 // 35: fedstore.v1.SiteState
+	(*MaintenanceTimes)(nil),       // 36: fedstore.v1.MaintenanceTimes
+	(*KeyStatus)(nil),              // 37: fedstore.v1.KeyStatus
+	(*ReplicaMismatch)(nil),        // 38: fedstore.v1.ReplicaMismatch
+	(*Warning)(nil),                // 39: fedstore.v1.Warning
+	(*CompactionStatus)(nil),       // 40: fedstore.v1.CompactionStatus
+	(*Empty)(nil),                  // 41: fedstore.v1.Empty
+	(*Position)(nil),               // 42: fedstore.v1.Position
 }
 var file_fedstore_v1_durability_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.ReportStoreRequest.disks:type_name -> fedstore.v1.DiskReport
 	24, // 1: fedstore.v1.ReportStoreResponse.unconfirmed_log_indexes:type_name -> fedstore.v1.ReportStoreResponse.UnconfirmedLogIndexesEntry
 	3,  // 2: fedstore.v1.FragmentDeletions.deletions:type_name -> fedstore.v1.FragmentDeletion
-	27, // 3: fedstore.v1.ReserveStripesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
-	28, // 4: fedstore.v1.ReserveStripesRequest.paths:type_name -> fedstore.v1.PathRange
-	29, // 5: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
-	30, // 6: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
-	31, // 7: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	32, // 8: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
-	29, // 9: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
-	30, // 10: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
-	33, // 11: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
+	28, // 3: fedstore.v1.ReserveStripesRequest.purpose:type_name -> fedstore.v1.SessionPurpose
+	29, // 4: fedstore.v1.ReserveStripesRequest.paths:type_name -> fedstore.v1.PathRange
+	30, // 5: fedstore.v1.ReserveStripesResponse.stripes:type_name -> fedstore.v1.Stripe
+	31, // 6: fedstore.v1.CommitStripeRequest.items:type_name -> fedstore.v1.PackItem
+	32, // 7: fedstore.v1.CommitStripeRequest.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	33, // 8: fedstore.v1.ExtendRetentionRequest.files:type_name -> fedstore.v1.FileVersion
+	30, // 9: fedstore.v1.GetStripeResponse.stripe:type_name -> fedstore.v1.Stripe
+	31, // 10: fedstore.v1.GetStripeResponse.items:type_name -> fedstore.v1.PackItem
+	34, // 11: fedstore.v1.GetStripeResponse.writer:type_name -> fedstore.v1.Subject
 	15, // 12: fedstore.v1.GetStripeResponse.restores:type_name -> fedstore.v1.MetadataRestore
 	25, // 13: fedstore.v1.MetadataRestore.release_approvals:type_name -> fedstore.v1.MetadataRestore.ReleaseApprovalsEntry
-	29, // 14: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
-	34, // 15: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
-	35, // 16: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
-	18, // 17: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
-	19, // 18: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
-	26, // 19: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
-	36, // 20: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
-	23, // 21: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
-	37, // 22: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	38, // 23: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
-	22, // 24: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
-	21, // 25: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
-	39, // 26: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
-	1,  // 27: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
-	40, // 28: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
-	4,  // 29: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
-	5,  // 30: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
-	7,  // 31: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
-	8,  // 32: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
-	11, // 33: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
-	10, // 34: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
-	10, // 35: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
-	12, // 36: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
-	13, // 37: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
-	16, // 38: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
-	40, // 39: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
-	2,  // 40: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
-	4,  // 41: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
-	40, // 42: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
-	6,  // 43: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
-	14, // 44: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
-	9,  // 45: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
-	40, // 46: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
-	40, // 47: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
-	41, // 48: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
-	40, // 49: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
-	14, // 50: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
-	17, // 51: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
-	20, // 52: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
-	40, // [40:53] is the sub-list for method output_type
-	27, // [27:40] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	26, // 14: fedstore.v1.MetadataRestore.admin_revocation_indexes:type_name -> fedstore.v1.MetadataRestore.AdminRevocationIndexesEntry
+	30, // 15: fedstore.v1.StripePage.stripes:type_name -> fedstore.v1.Stripe
+	35, // 16: fedstore.v1.SiteStatus.state:type_name -> fedstore.v1.SiteState
+	36, // 17: fedstore.v1.SiteStatus.maintenance:type_name -> fedstore.v1.MaintenanceTimes
+	18, // 18: fedstore.v1.FederationStatus.stripes:type_name -> fedstore.v1.StripeCounts
+	19, // 19: fedstore.v1.FederationStatus.sites:type_name -> fedstore.v1.SiteStatus
+	27, // 20: fedstore.v1.FederationStatus.leaders:type_name -> fedstore.v1.FederationStatus.LeadersEntry
+	37, // 21: fedstore.v1.FederationStatus.keys:type_name -> fedstore.v1.KeyStatus
+	23, // 22: fedstore.v1.FederationStatus.repair:type_name -> fedstore.v1.RepairStatus
+	38, // 23: fedstore.v1.FederationStatus.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	39, // 24: fedstore.v1.FederationStatus.warnings:type_name -> fedstore.v1.Warning
+	22, // 25: fedstore.v1.FederationStatus.pending_deletions:type_name -> fedstore.v1.PendingDeletions
+	21, // 26: fedstore.v1.FederationStatus.restore:type_name -> fedstore.v1.RestoreRelease
+	40, // 27: fedstore.v1.FederationStatus.compaction:type_name -> fedstore.v1.CompactionStatus
+	1,  // 28: fedstore.v1.Durability.ReportStore:input_type -> fedstore.v1.ReportStoreRequest
+	41, // 29: fedstore.v1.Durability.ListDeletions:input_type -> fedstore.v1.Empty
+	4,  // 30: fedstore.v1.Durability.ConfirmDeletions:input_type -> fedstore.v1.FragmentDeletions
+	5,  // 31: fedstore.v1.Durability.ReserveStripes:input_type -> fedstore.v1.ReserveStripesRequest
+	7,  // 32: fedstore.v1.Durability.ReassignGroups:input_type -> fedstore.v1.ReassignGroupsRequest
+	8,  // 33: fedstore.v1.Durability.CommitStripe:input_type -> fedstore.v1.CommitStripeRequest
+	11, // 34: fedstore.v1.Durability.AbortStripe:input_type -> fedstore.v1.AbortStripeRequest
+	10, // 35: fedstore.v1.Durability.RenewSession:input_type -> fedstore.v1.SessionRequest
+	10, // 36: fedstore.v1.Durability.EndSession:input_type -> fedstore.v1.SessionRequest
+	12, // 37: fedstore.v1.Durability.ExtendRetention:input_type -> fedstore.v1.ExtendRetentionRequest
+	13, // 38: fedstore.v1.Durability.GetStripe:input_type -> fedstore.v1.GetStripeRequest
+	16, // 39: fedstore.v1.Durability.ListStripes:input_type -> fedstore.v1.ListStripesRequest
+	41, // 40: fedstore.v1.Durability.GetFederationStatus:input_type -> fedstore.v1.Empty
+	2,  // 41: fedstore.v1.Durability.ReportStore:output_type -> fedstore.v1.ReportStoreResponse
+	4,  // 42: fedstore.v1.Durability.ListDeletions:output_type -> fedstore.v1.FragmentDeletions
+	41, // 43: fedstore.v1.Durability.ConfirmDeletions:output_type -> fedstore.v1.Empty
+	6,  // 44: fedstore.v1.Durability.ReserveStripes:output_type -> fedstore.v1.ReserveStripesResponse
+	14, // 45: fedstore.v1.Durability.ReassignGroups:output_type -> fedstore.v1.GetStripeResponse
+	9,  // 46: fedstore.v1.Durability.CommitStripe:output_type -> fedstore.v1.CommitStripeResponse
+	41, // 47: fedstore.v1.Durability.AbortStripe:output_type -> fedstore.v1.Empty
+	41, // 48: fedstore.v1.Durability.RenewSession:output_type -> fedstore.v1.Empty
+	42, // 49: fedstore.v1.Durability.EndSession:output_type -> fedstore.v1.Position
+	41, // 50: fedstore.v1.Durability.ExtendRetention:output_type -> fedstore.v1.Empty
+	14, // 51: fedstore.v1.Durability.GetStripe:output_type -> fedstore.v1.GetStripeResponse
+	17, // 52: fedstore.v1.Durability.ListStripes:output_type -> fedstore.v1.StripePage
+	20, // 53: fedstore.v1.Durability.GetFederationStatus:output_type -> fedstore.v1.FederationStatus
+	41, // [41:54] is the sub-list for method output_type
+	28, // [28:41] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_proto_init() }
@@ -2347,7 +2362,7 @@ func file_fedstore_v1_durability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_proto_rawDesc), len(file_fedstore_v1_durability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1958,8 +1958,10 @@ type ApprovalRule struct {
 	EligibleSites []string               `protobuf:"bytes,1,rep,name=eligible_sites,json=eligibleSites,proto3" json:"eligible_sites,omitempty"`
 	RequiredCount uint32                 `protobuf:"varint,2,opt,name=required_count,json=requiredCount,proto3" json:"required_count,omitempty"`
 	LifetimeNs    int64                  `protobuf:"varint,3,opt,name=lifetime_ns,json=lifetimeNs,proto3" json:"lifetime_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The nonzero values of Site.admin_revocation_index, by site.
+	AdminRevocationIndexes map[string]uint64 `protobuf:"bytes,4,rep,name=admin_revocation_indexes,json=adminRevocationIndexes,proto3" json:"admin_revocation_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ApprovalRule) Reset() {
@@ -2011,6 +2013,13 @@ func (x *ApprovalRule) GetLifetimeNs() int64 {
 		return x.LifetimeNs
 	}
 	return 0
+}
+
+func (x *ApprovalRule) GetAdminRevocationIndexes() map[string]uint64 {
+	if x != nil {
+		return x.AdminRevocationIndexes
+	}
+	return nil
 }
 
 // ApproveReleaseCommand adds the approval of site to the last restore, which must be that at restore_log_index.
@@ -2981,12 +2990,16 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x11AdoptGroupCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\tR\x05store\x124\n" +
-	"\x05group\x18\x03 \x01(\v2\x1e.fedstore.v1.AdoptGroupRequestR\x05group\"}\n" +
+	"\x05group\x18\x03 \x01(\v2\x1e.fedstore.v1.AdoptGroupRequestR\x05group\"\xbf\x02\n" +
 	"\fApprovalRule\x12%\n" +
 	"\x0eeligible_sites\x18\x01 \x03(\tR\religibleSites\x12%\n" +
 	"\x0erequired_count\x18\x02 \x01(\rR\rrequiredCount\x12\x1f\n" +
 	"\vlifetime_ns\x18\x03 \x01(\x03R\n" +
-	"lifetimeNs\"\x86\x01\n" +
+	"lifetimeNs\x12u\n" +
+	"\x18admin_revocation_indexes\x18\x04 \x03(\v25.fedstore.v1.ApprovalRule.AdminRevocationIndexesEntryB\x04\x88\xb5\x18\x03R\x16adminRevocationIndexes\x1aI\n" +
+	"\x1bAdminRevocationIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x86\x01\n" +
 	"\x15ApproveReleaseCommand\x12*\n" +
 	"\x11restore_log_index\x18\x01 \x01(\x04R\x0frestoreLogIndex\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12-\n" +
@@ -3082,7 +3095,7 @@ func file_fedstore_v1_durability_state_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_durability_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_fedstore_v1_durability_state_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(DiskAction)(0),                      // 0: fedstore.v1.DiskAction
 	(CopyAction)(0),                      // 1: fedstore.v1.CopyAction
@@ -3116,99 +3129,101 @@ var file_fedstore_v1_durability_state_proto_goTypes = []any{
 	(*UpdateCopiesCommand)(nil),          // 29: fedstore.v1.UpdateCopiesCommand
 	(*DurabilityCommand)(nil),            // 30: fedstore.v1.DurabilityCommand
 	(*DurabilityResult)(nil),             // 31: fedstore.v1.DurabilityResult
-	nil,                                  // 32: fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	nil,                                  // 33: fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	(*MetadataRestore)(nil),              // 34: fedstore.v1.MetadataRestore
-	(*Outage)(nil),                       // 35: fedstore.v1.Outage
-	(SiteState)(0),                       // 36: fedstore.v1.SiteState
-	(*Stripe)(nil),                       // 37: fedstore.v1.Stripe
-	(SessionPurpose)(0),                  // 38: fedstore.v1.SessionPurpose
-	(*FragmentDeletion)(nil),             // 39: fedstore.v1.FragmentDeletion
-	(*PathRange)(nil),                    // 40: fedstore.v1.PathRange
-	(*Group)(nil),                        // 41: fedstore.v1.Group
-	(*GroupPlacement)(nil),               // 42: fedstore.v1.GroupPlacement
-	(*GroupAcknowledgement)(nil),         // 43: fedstore.v1.GroupAcknowledgement
-	(*DamagedGroup)(nil),                 // 44: fedstore.v1.DamagedGroup
-	(*AdoptGroupRequest)(nil),            // 45: fedstore.v1.AdoptGroupRequest
-	(*FileVersion)(nil),                  // 46: fedstore.v1.FileVersion
-	(*PathRelease)(nil),                  // 47: fedstore.v1.PathRelease
-	(*SnapshotCommand)(nil),              // 48: fedstore.v1.SnapshotCommand
-	(*NarrowRegionCommand)(nil),          // 49: fedstore.v1.NarrowRegionCommand
-	(*SummarizeStripesCommand)(nil),      // 50: fedstore.v1.SummarizeStripesCommand
-	(*HoldCommand)(nil),                  // 51: fedstore.v1.HoldCommand
-	(*LinkCopiesCommand)(nil),            // 52: fedstore.v1.LinkCopiesCommand
-	(*SwitchStripesCommand)(nil),         // 53: fedstore.v1.SwitchStripesCommand
-	(*ClearGarbageMarksCommand)(nil),     // 54: fedstore.v1.ClearGarbageMarksCommand
-	(*DeleteReplacedStripesCommand)(nil), // 55: fedstore.v1.DeleteReplacedStripesCommand
-	(*SnapshotResult)(nil),               // 56: fedstore.v1.SnapshotResult
-	(*HoldSet)(nil),                      // 57: fedstore.v1.HoldSet
+	nil,                                  // 32: fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
+	nil,                                  // 33: fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	nil,                                  // 34: fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	(*MetadataRestore)(nil),              // 35: fedstore.v1.MetadataRestore
+	(*Outage)(nil),                       // 36: fedstore.v1.Outage
+	(SiteState)(0),                       // 37: fedstore.v1.SiteState
+	(*Stripe)(nil),                       // 38: fedstore.v1.Stripe
+	(SessionPurpose)(0),                  // 39: fedstore.v1.SessionPurpose
+	(*FragmentDeletion)(nil),             // 40: fedstore.v1.FragmentDeletion
+	(*PathRange)(nil),                    // 41: fedstore.v1.PathRange
+	(*Group)(nil),                        // 42: fedstore.v1.Group
+	(*GroupPlacement)(nil),               // 43: fedstore.v1.GroupPlacement
+	(*GroupAcknowledgement)(nil),         // 44: fedstore.v1.GroupAcknowledgement
+	(*DamagedGroup)(nil),                 // 45: fedstore.v1.DamagedGroup
+	(*AdoptGroupRequest)(nil),            // 46: fedstore.v1.AdoptGroupRequest
+	(*FileVersion)(nil),                  // 47: fedstore.v1.FileVersion
+	(*PathRelease)(nil),                  // 48: fedstore.v1.PathRelease
+	(*SnapshotCommand)(nil),              // 49: fedstore.v1.SnapshotCommand
+	(*NarrowRegionCommand)(nil),          // 50: fedstore.v1.NarrowRegionCommand
+	(*SummarizeStripesCommand)(nil),      // 51: fedstore.v1.SummarizeStripesCommand
+	(*HoldCommand)(nil),                  // 52: fedstore.v1.HoldCommand
+	(*LinkCopiesCommand)(nil),            // 53: fedstore.v1.LinkCopiesCommand
+	(*SwitchStripesCommand)(nil),         // 54: fedstore.v1.SwitchStripesCommand
+	(*ClearGarbageMarksCommand)(nil),     // 55: fedstore.v1.ClearGarbageMarksCommand
+	(*DeleteReplacedStripesCommand)(nil), // 56: fedstore.v1.DeleteReplacedStripesCommand
+	(*SnapshotResult)(nil),               // 57: fedstore.v1.SnapshotResult
+	(*HoldSet)(nil),                      // 58: fedstore.v1.HoldSet
 }
 var file_fedstore_v1_durability_state_proto_depIdxs = []int32{
-	34, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
+	35, // 0: fedstore.v1.DurabilityHeader.restores:type_name -> fedstore.v1.MetadataRestore
 	3,  // 1: fedstore.v1.DurabilityHeader.key_usages:type_name -> fedstore.v1.KeyUsage
 	4,  // 2: fedstore.v1.StorageStore.disks:type_name -> fedstore.v1.StorageDisk
 	4,  // 3: fedstore.v1.StorageStore.removed_disks:type_name -> fedstore.v1.StorageDisk
 	6,  // 4: fedstore.v1.StorageStore.remote_repairs:type_name -> fedstore.v1.RepairLoad
 	6,  // 5: fedstore.v1.StorageStore.local_repairs:type_name -> fedstore.v1.RepairLoad
-	35, // 6: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
-	36, // 7: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
+	36, // 6: fedstore.v1.StorageStore.outages:type_name -> fedstore.v1.Outage
+	37, // 7: fedstore.v1.StorageSite.state:type_name -> fedstore.v1.SiteState
 	5,  // 8: fedstore.v1.StorageSite.stores:type_name -> fedstore.v1.StorageStore
-	37, // 9: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
-	38, // 10: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
+	38, // 9: fedstore.v1.StoredStripe.stripe:type_name -> fedstore.v1.Stripe
+	39, // 10: fedstore.v1.ProtectSession.purpose:type_name -> fedstore.v1.SessionPurpose
 	7,  // 11: fedstore.v1.SyncSitesCommand.sites:type_name -> fedstore.v1.StorageSite
 	5,  // 12: fedstore.v1.UpdateStoreCommand.store:type_name -> fedstore.v1.StorageStore
-	39, // 13: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
-	37, // 14: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
+	40, // 13: fedstore.v1.ConfirmDeletionsCommand.deletions:type_name -> fedstore.v1.FragmentDeletion
+	38, // 14: fedstore.v1.ReserveStripesCommand.stripes:type_name -> fedstore.v1.Stripe
 	14, // 15: fedstore.v1.ReserveStripesCommand.alternatives:type_name -> fedstore.v1.GroupAlternatives
-	38, // 16: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
-	40, // 17: fedstore.v1.ReserveStripesCommand.paths:type_name -> fedstore.v1.PathRange
-	41, // 18: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
-	42, // 19: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
-	43, // 20: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
-	42, // 21: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
+	39, // 16: fedstore.v1.ReserveStripesCommand.purpose:type_name -> fedstore.v1.SessionPurpose
+	41, // 17: fedstore.v1.ReserveStripesCommand.paths:type_name -> fedstore.v1.PathRange
+	42, // 18: fedstore.v1.GroupAlternatives.groups:type_name -> fedstore.v1.Group
+	43, // 19: fedstore.v1.ReassignGroupsCommand.placements:type_name -> fedstore.v1.GroupPlacement
+	44, // 20: fedstore.v1.CommitStripeCommand.acknowledgements:type_name -> fedstore.v1.GroupAcknowledgement
+	43, // 21: fedstore.v1.RepairProposal.placements:type_name -> fedstore.v1.GroupPlacement
 	20, // 22: fedstore.v1.ReserveRepairsCommand.proposals:type_name -> fedstore.v1.RepairProposal
 	22, // 23: fedstore.v1.FinishRepairsCommand.outcomes:type_name -> fedstore.v1.RepairResult
-	44, // 24: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
-	45, // 25: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
-	26, // 26: fedstore.v1.ApproveReleaseCommand.rule:type_name -> fedstore.v1.ApprovalRule
-	0,  // 27: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
-	1,  // 28: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
-	46, // 29: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
-	47, // 30: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
-	10, // 31: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
-	11, // 32: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
-	12, // 33: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
-	13, // 34: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
-	15, // 35: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
-	16, // 36: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
-	17, // 37: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
-	18, // 38: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
-	19, // 39: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
-	21, // 40: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
-	23, // 41: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
-	24, // 42: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
-	28, // 43: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
-	29, // 44: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
-	25, // 45: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
-	27, // 46: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
-	48, // 47: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
-	49, // 48: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
-	50, // 49: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
-	51, // 50: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
-	52, // 51: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
-	53, // 52: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
-	54, // 53: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
-	55, // 54: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
-	37, // 55: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
-	32, // 56: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
-	56, // 57: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
-	33, // 58: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
-	57, // 59: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	45, // 24: fedstore.v1.ReportDamageCommand.groups:type_name -> fedstore.v1.DamagedGroup
+	46, // 25: fedstore.v1.AdoptGroupCommand.group:type_name -> fedstore.v1.AdoptGroupRequest
+	32, // 26: fedstore.v1.ApprovalRule.admin_revocation_indexes:type_name -> fedstore.v1.ApprovalRule.AdminRevocationIndexesEntry
+	26, // 27: fedstore.v1.ApproveReleaseCommand.rule:type_name -> fedstore.v1.ApprovalRule
+	0,  // 28: fedstore.v1.ChangeDiskCommand.action:type_name -> fedstore.v1.DiskAction
+	1,  // 29: fedstore.v1.UpdateCopiesCommand.action:type_name -> fedstore.v1.CopyAction
+	47, // 30: fedstore.v1.UpdateCopiesCommand.files:type_name -> fedstore.v1.FileVersion
+	48, // 31: fedstore.v1.UpdateCopiesCommand.begun_release:type_name -> fedstore.v1.PathRelease
+	10, // 32: fedstore.v1.DurabilityCommand.sync_sites:type_name -> fedstore.v1.SyncSitesCommand
+	11, // 33: fedstore.v1.DurabilityCommand.update_store:type_name -> fedstore.v1.UpdateStoreCommand
+	12, // 34: fedstore.v1.DurabilityCommand.confirm_deletions:type_name -> fedstore.v1.ConfirmDeletionsCommand
+	13, // 35: fedstore.v1.DurabilityCommand.reserve_stripes:type_name -> fedstore.v1.ReserveStripesCommand
+	15, // 36: fedstore.v1.DurabilityCommand.reassign_groups:type_name -> fedstore.v1.ReassignGroupsCommand
+	16, // 37: fedstore.v1.DurabilityCommand.commit_stripe:type_name -> fedstore.v1.CommitStripeCommand
+	17, // 38: fedstore.v1.DurabilityCommand.abort_stripe:type_name -> fedstore.v1.AbortStripeCommand
+	18, // 39: fedstore.v1.DurabilityCommand.renew_session:type_name -> fedstore.v1.RenewSessionCommand
+	19, // 40: fedstore.v1.DurabilityCommand.end_session:type_name -> fedstore.v1.EndSessionCommand
+	21, // 41: fedstore.v1.DurabilityCommand.reserve_repairs:type_name -> fedstore.v1.ReserveRepairsCommand
+	23, // 42: fedstore.v1.DurabilityCommand.finish_repairs:type_name -> fedstore.v1.FinishRepairsCommand
+	24, // 43: fedstore.v1.DurabilityCommand.report_damage:type_name -> fedstore.v1.ReportDamageCommand
+	28, // 44: fedstore.v1.DurabilityCommand.change_disk:type_name -> fedstore.v1.ChangeDiskCommand
+	29, // 45: fedstore.v1.DurabilityCommand.update_copies:type_name -> fedstore.v1.UpdateCopiesCommand
+	25, // 46: fedstore.v1.DurabilityCommand.adopt_group:type_name -> fedstore.v1.AdoptGroupCommand
+	27, // 47: fedstore.v1.DurabilityCommand.approve_release:type_name -> fedstore.v1.ApproveReleaseCommand
+	49, // 48: fedstore.v1.DurabilityCommand.snapshot:type_name -> fedstore.v1.SnapshotCommand
+	50, // 49: fedstore.v1.DurabilityCommand.narrow_region:type_name -> fedstore.v1.NarrowRegionCommand
+	51, // 50: fedstore.v1.DurabilityCommand.summarize_stripes:type_name -> fedstore.v1.SummarizeStripesCommand
+	52, // 51: fedstore.v1.DurabilityCommand.change_holds:type_name -> fedstore.v1.HoldCommand
+	53, // 52: fedstore.v1.DurabilityCommand.link_copies:type_name -> fedstore.v1.LinkCopiesCommand
+	54, // 53: fedstore.v1.DurabilityCommand.switch_stripes:type_name -> fedstore.v1.SwitchStripesCommand
+	55, // 54: fedstore.v1.DurabilityCommand.clear_garbage_marks:type_name -> fedstore.v1.ClearGarbageMarksCommand
+	56, // 55: fedstore.v1.DurabilityCommand.delete_replaced_stripes:type_name -> fedstore.v1.DeleteReplacedStripesCommand
+	38, // 56: fedstore.v1.DurabilityResult.stripes:type_name -> fedstore.v1.Stripe
+	33, // 57: fedstore.v1.DurabilityResult.retain_until_ns:type_name -> fedstore.v1.DurabilityResult.RetainUntilNsEntry
+	57, // 58: fedstore.v1.DurabilityResult.snapshot:type_name -> fedstore.v1.SnapshotResult
+	34, // 59: fedstore.v1.DurabilityResult.holding_projects:type_name -> fedstore.v1.DurabilityResult.HoldingProjectsEntry
+	58, // 60: fedstore.v1.DurabilityResult.hold_set:type_name -> fedstore.v1.HoldSet
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_durability_state_proto_init() }
@@ -3260,7 +3275,7 @@ func file_fedstore_v1_durability_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_durability_state_proto_rawDesc), len(file_fedstore_v1_durability_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

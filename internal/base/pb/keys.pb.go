@@ -153,8 +153,10 @@ type KeyEpoch struct {
 	LowestThreshold uint32 `protobuf:"varint,8,opt,name=lowest_threshold,json=lowestThreshold,proto3" json:"lowest_threshold,omitempty"`
 	// The latest Site.expulsion_index when the key was generated.
 	ExpulsionIndex uint64 `protobuf:"varint,20,opt,name=expulsion_index,json=expulsionIndex,proto3" json:"expulsion_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A holder's gateway or authority was revoked, so its share may be stolen, and a resharing is due.
+	IsExposed     bool `protobuf:"varint,21,opt,name=is_exposed,json=isExposed,proto3" json:"is_exposed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyEpoch) Reset() {
@@ -248,6 +250,13 @@ func (x *KeyEpoch) GetExpulsionIndex() uint64 {
 		return x.ExpulsionIndex
 	}
 	return 0
+}
+
+func (x *KeyEpoch) GetIsExposed() bool {
+	if x != nil {
+		return x.IsExposed
+	}
+	return false
 }
 
 // KeyDealBundle is one dealer's polynomial: commitments, and a share encrypted to each other participant.
@@ -1400,8 +1409,10 @@ type ProveSharesRequest struct {
 	Challenge []byte `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// A change_count of an earlier response. The holder delays its response while it is still that.
 	KnownChangeCount uint64 `protobuf:"varint,2,opt,name=known_change_count,json=knownChangeCount,proto3" json:"known_change_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The first gateway address of the holder's site in the caller's directory, which the caller has dialled.
+	DialledAddress string `protobuf:"bytes,3,opt,name=dialled_address,json=dialledAddress,proto3" json:"dialled_address,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProveSharesRequest) Reset() {
@@ -1446,6 +1457,13 @@ func (x *ProveSharesRequest) GetKnownChangeCount() uint64 {
 		return x.KnownChangeCount
 	}
 	return 0
+}
+
+func (x *ProveSharesRequest) GetDialledAddress() string {
+	if x != nil {
+		return x.DialledAddress
+	}
+	return ""
 }
 
 // ShareProof is a holder's partial for the test capsule, with its proof of correctness.
@@ -1668,7 +1686,7 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
 	"\vshare_index\x18\x02 \x01(\rR\n" +
 	"shareIndex\x12#\n" +
-	"\rshare_missing\x18\x03 \x01(\bR\fshareMissing\"\xd5\x02\n" +
+	"\rshare_missing\x18\x03 \x01(\bR\fshareMissing\"\xfa\x02\n" +
 	"\bKeyEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -1679,7 +1697,9 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\factivated_ns\x18\x06 \x01(\x03R\vactivatedNs\x12\x1b\n" +
 	"\x06key_id\x18\a \x01(\x04B\x04\x88\xb5\x18\x02R\x05keyId\x12/\n" +
 	"\x10lowest_threshold\x18\b \x01(\rB\x04\x88\xb5\x18\x02R\x0flowestThreshold\x12-\n" +
-	"\x0fexpulsion_index\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x02R\x0eexpulsionIndex\"z\n" +
+	"\x0fexpulsion_index\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x02R\x0eexpulsionIndex\x12#\n" +
+	"\n" +
+	"is_exposed\x18\x15 \x01(\bB\x04\x88\xb5\x18\x03R\tisExposed\"z\n" +
 	"\rKeyDealBundle\x12 \n" +
 	"\vcommitments\x18\x01 \x03(\fR\vcommitments\x12)\n" +
 	"\x10encrypted_shares\x18\x02 \x03(\fR\x0fencryptedShares\x12\x1c\n" +
@@ -1773,10 +1793,11 @@ const file_fedstore_v1_keys_proto_rawDesc = "" +
 	"\x10PartialsResponse\x124\n" +
 	"\aresults\x18\x01 \x03(\v2\x1a.fedstore.v1.PartialResultR\aresults\x126\n" +
 	"\vnewer_epoch\x18\x02 \x01(\v2\x15.fedstore.v1.KeyEpochR\n" +
-	"newerEpoch\"`\n" +
+	"newerEpoch\"\x89\x01\n" +
 	"\x12ProveSharesRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12,\n" +
-	"\x12known_change_count\x18\x02 \x01(\x04R\x10knownChangeCount\"i\n" +
+	"\x12known_change_count\x18\x02 \x01(\x04R\x10knownChangeCount\x12'\n" +
+	"\x0fdialled_address\x18\x03 \x01(\tR\x0edialledAddress\"i\n" +
 	"\n" +
 	"ShareProof\x12+\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x15.fedstore.v1.KeyEpochR\x05epoch\x12\x18\n" +

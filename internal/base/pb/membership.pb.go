@@ -55,8 +55,10 @@ type MembershipCommand struct {
 	// The federation version that the caller's connection declared. A return or a request to join
 	// fails if it is below the active one.
 	DeclaredVersion uint32 `protobuf:"varint,21,opt,name=declared_version,json=declaredVersion,proto3" json:"declared_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For complete_leave: the version of the directory for which the proposer checked the site's fragments, or 0.
+	CheckedDirectoryVersion uint64 `protobuf:"varint,60,opt,name=checked_directory_version,json=checkedDirectoryVersion,proto3" json:"checked_directory_version,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *MembershipCommand) Reset() {
@@ -302,6 +304,13 @@ func (x *MembershipCommand) GetActor() *Subject {
 func (x *MembershipCommand) GetDeclaredVersion() uint32 {
 	if x != nil {
 		return x.DeclaredVersion
+	}
+	return 0
+}
+
+func (x *MembershipCommand) GetCheckedDirectoryVersion() uint64 {
+	if x != nil {
+		return x.CheckedDirectoryVersion
 	}
 	return 0
 }
@@ -1652,9 +1661,13 @@ type SignInUserRequest struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	AccountDigest []byte                 `protobuf:"bytes,2,opt,name=account_digest,json=accountDigest,proto3" json:"account_digest,omitempty"`
 	// Create the user if absent.
-	Create        bool `protobuf:"varint,3,opt,name=create,proto3" json:"create,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Create bool `protobuf:"varint,3,opt,name=create,proto3" json:"create,omitempty"`
+	// The new User.sealed_session.
+	SealedSession []byte `protobuf:"bytes,20,opt,name=sealed_session,json=sealedSession,proto3" json:"sealed_session,omitempty"`
+	// If set, this is no sign-in: it replaces User.sealed_session, provided that still has this value.
+	ReplacedSession []byte `protobuf:"bytes,21,opt,name=replaced_session,json=replacedSession,proto3,oneof" json:"replaced_session,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SignInUserRequest) Reset() {
@@ -1706,6 +1719,20 @@ func (x *SignInUserRequest) GetCreate() bool {
 		return x.Create
 	}
 	return false
+}
+
+func (x *SignInUserRequest) GetSealedSession() []byte {
+	if x != nil {
+		return x.SealedSession
+	}
+	return nil
+}
+
+func (x *SignInUserRequest) GetReplacedSession() []byte {
+	if x != nil {
+		return x.ReplacedSession
+	}
+	return nil
 }
 
 type RegisterPublisherRequest struct {
@@ -1874,7 +1901,7 @@ var File_fedstore_v1_membership_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/membership.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/instance.proto\x1a\x19fedstore/v1/options.proto\"\xf1\f\n" +
+	"\x1cfedstore/v1/membership.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\x1a\x1afedstore/v1/instance.proto\x1a\x19fedstore/v1/options.proto\"\xb3\r\n" +
 	"\x11MembershipCommand\x12\x1d\n" +
 	"\n" +
 	"actor_site\x18\x01 \x01(\tR\tactorSite\x12E\n" +
@@ -1908,7 +1935,8 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x0fselect_instance\x18) \x01(\v2\".fedstore.v1.SelectInstanceRequestB\x04\x88\xb5\x18\x02H\x00R\x0eselectInstance\x12M\n" +
 	"\rregister_node\x18* \x01(\v2 .fedstore.v1.RegisterNodeRequestB\x04\x88\xb5\x18\x02H\x00R\fregisterNode\x12*\n" +
 	"\x05actor\x18\x13 \x01(\v2\x14.fedstore.v1.SubjectR\x05actor\x12/\n" +
-	"\x10declared_version\x18\x15 \x01(\rB\x04\x88\xb5\x18\x02R\x0fdeclaredVersionB\t\n" +
+	"\x10declared_version\x18\x15 \x01(\rB\x04\x88\xb5\x18\x02R\x0fdeclaredVersion\x12@\n" +
+	"\x19checked_directory_version\x18< \x01(\x04B\x04\x88\xb5\x18\x03R\x17checkedDirectoryVersionB\t\n" +
 	"\acommand\"V\n" +
 	"\x16ActivateVersionCommand\x12<\n" +
 	"\x1aexpected_directory_version\x18\x01 \x01(\x04R\x18expectedDirectoryVersion\"\xc2\x01\n" +
@@ -2001,11 +2029,14 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12'\n" +
-	"\x0ftoken_signature\x18\x03 \x01(\fR\x0etokenSignature\"f\n" +
+	"\x0ftoken_signature\x18\x03 \x01(\fR\x0etokenSignature\"\xde\x01\n" +
 	"\x11SignInUserRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eaccount_digest\x18\x02 \x01(\fR\raccountDigest\x12\x16\n" +
-	"\x06create\x18\x03 \x01(\bR\x06create\"x\n" +
+	"\x06create\x18\x03 \x01(\bR\x06create\x12+\n" +
+	"\x0esealed_session\x18\x14 \x01(\fB\x04\x88\xb5\x18\x03R\rsealedSession\x124\n" +
+	"\x10replaced_session\x18\x15 \x01(\fB\x04\x88\xb5\x18\x03H\x00R\x0freplacedSession\x88\x01\x01B\x13\n" +
+	"\x11_replaced_session\"x\n" +
 	"\x18RegisterPublisherRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2214,6 +2245,7 @@ func file_fedstore_v1_membership_proto_init() {
 		(*MembershipCommand_RegisterNode)(nil),
 	}
 	file_fedstore_v1_membership_proto_msgTypes[14].OneofWrappers = []any{}
+	file_fedstore_v1_membership_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -519,9 +519,11 @@ type TransferApproval struct {
 	Site     string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	NewOwner string                 `protobuf:"bytes,2,opt,name=new_owner,json=newOwner,proto3" json:"new_owner,omitempty"`
 	// Set when it is stored.
-	TimeNs        int64 `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeNs int64 `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// The site's Site.admin_revocation_index. Set when it is stored.
+	AdminRevocationIndex uint64 `protobuf:"varint,4,opt,name=admin_revocation_index,json=adminRevocationIndex,proto3" json:"admin_revocation_index,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *TransferApproval) Reset() {
@@ -571,6 +573,13 @@ func (x *TransferApproval) GetNewOwner() string {
 func (x *TransferApproval) GetTimeNs() int64 {
 	if x != nil {
 		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *TransferApproval) GetAdminRevocationIndex() uint64 {
+	if x != nil {
+		return x.AdminRevocationIndex
 	}
 	return 0
 }
@@ -1610,11 +1619,12 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x03tag\x18Z \x01(\v2\x10.fedstore.v1.TagR\x03tag\x12*\n" +
 	"\x11is_stage_outdated\x18P \x01(\bR\x0fisStageOutdated\x128\n" +
 	"\vitem_counts\x18Q \x01(\v2\x17.fedstore.v1.ItemCountsR\n" +
-	"itemCounts\"\\\n" +
+	"itemCounts\"\x98\x01\n" +
 	"\x10TransferApproval\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
 	"\tnew_owner\x18\x02 \x01(\tR\bnewOwner\x12\x17\n" +
-	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\"\x99\x01\n" +
+	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12:\n" +
+	"\x16admin_revocation_index\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x03R\x14adminRevocationIndex\"\x99\x01\n" +
 	"\x11CollectionOptions\x12\x1d\n" +
 	"\n" +
 	"agent_site\x18\x01 \x01(\tR\tagentSite\x12\x1d\n" +
