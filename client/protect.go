@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -85,25 +84,44 @@ type protectRun struct {
 	reportedWarnings map[uint64]bool
 }
 
-// visitProject starts from localInfo, which may lack a collection that another profile has just
-// added. A linearizable read runs meanwhile, and so costs no time.
-func (r *protectRun) visitProject(ctx context.Context, localInfo *pb.NameInfo) error {
-	var currentInfo *pb.NameInfo
-	var confirmation errgroup.Group
-	confirmation.Go(func() (err error) {
-		ctx, cancel := context.WithTimeout(ctx, r.client.options.Timeout)
-		defer cancel()
-		currentInfo, err = r.client.catalog.GetName(ctx, &pb.GetNameRequest{Name: r.target.Name, Consistency: &pb.Consistency{Linearizable: true}})
-		return err
-	})
-	localErr := r.visitCollections(ctx, localInfo)
-	if err := confirmation.Wait(); err != nil {
-		return cmp.Or(localErr, err)
+// maxProjectPassCount bounds the passes of one Protect over a project that keeps changing.
+const maxProjectPassCount = 4
+
+// visitProject succeeds only if it has saved one version of the project. Each collection is listed
+// separately, so a pass over several is repeated unless the project's items were the same before and after it.
+// info may be stale.
+func (r *protectRun) visitProject(ctx context.Context, info *pb.NameInfo) error {
+	for passCount := 1; ; passCount++ {
+		passErr := r.visitCollections(ctx, info)
+		current, err := r.getCurrentName(ctx)
+		if err != nil {
+			return cmp.Or(passErr, err)
+		}
+		// info lacks a collection that another profile has just added.
+		if err := cmp.Or(passErr, r.visitCollections(ctx, current)); err != nil || r.failures.count > 0 {
+			return err
+		}
+		startVersion, endVersion := info.GetProject().GetItemVersion(), current.GetProject().GetItemVersion()
+		switch {
+		case len(r.visitedCollections) == 0 && r.target.Path != "":
+			return errcode.New(errcode.NotFound, "%q does not exist in %q", r.target.Path, r.target.Name)
+		case len(r.visitedCollections) <= 1 || startVersion == endVersion:
+			return nil
+		case passCount == maxProjectPassCount:
+			return errcode.New(errcode.Corrupt, "project %q changed during each of %d passes, last from version %d to %d, "+
+				"so no version is known to be saved whole: run protect again", r.target.Name, passCount, startVersion, endVersion)
+		}
+		info = current
+		clear(r.visitedCollections)
+		clear(r.visitedAgents)
 	}
-	if err := cmp.Or(localErr, r.visitCollections(ctx, currentInfo)); err != nil || len(r.visitedCollections) > 0 || r.target.Path == "" {
-		return err
-	}
-	return errcode.New(errcode.NotFound, "%q does not exist in %q", r.target.Path, r.target.Name)
+}
+
+func (r *protectRun) getCurrentName(ctx context.Context) (*pb.NameInfo, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.client.options.Timeout)
+	defer cancel()
+	request := &pb.GetNameRequest{Name: r.target.Name, Consistency: &pb.Consistency{Linearizable: true}}
+	return r.client.catalog.GetName(ctx, request)
 }
 
 // visitCollections handles the collections of info that the target selects, unless they have been
@@ -150,12 +168,14 @@ func (r *protectRun) checkForeignCollection(ctx context.Context, collection *pb.
 
 // checkForeignCopy returns nil if the copy of entry satisfies the options, and otherwise includes refusal.
 func (r *protectRun) checkForeignCopy(entry Entry, refusal error) error {
-	sites := r.client.profile.Trust.GetDirectory().GetSites()
 	switch {
 	case entry.Withdrawn:
 	case !entry.Durable:
 		return refusal
-	case r.options.Region != "" && !region.IsInside(sites, entry.Region, r.options.Region):
+	case !entry.DeleteAfter.IsZero():
+		return fmt.Errorf("its copy will be deleted after %s, and %w", entry.DeleteAfter.UTC().Format(time.RFC3339), refusal)
+	case r.options.Region != "" &&
+		!region.IsInside(r.client.profile.Trust.GetDirectory().GetSites(), entry.Region, r.options.Region):
 		return errcode.New(errcode.Placement, "it is saved in region %q, which is not inside region %q, and %s",
 			entry.Region, r.options.Region, refusal.Error())
 	case entry.RetainUntil.Before(r.options.RetainUntil):

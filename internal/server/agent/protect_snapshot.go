@@ -36,10 +36,11 @@ type snapshotWriter struct {
 	target  *protectTarget
 	regions *regionPolicy
 	// targetRegions are those of the link targets outside target, by path, if a region was requested.
-	targetRegions  map[string]*regionPolicy
-	snapshots      pb.SnapshotsClient
-	firstStageID   uint64
-	hasLinkTargets bool
+	targetRegions map[string]*regionPolicy
+	snapshots     pb.SnapshotsClient
+	firstStageID  uint64
+	// releasedLinkTargets are the released paths that overlap a scanned link target.
+	releasedLinkTargets map[string]bool
 	// isTargetAbsent is set if the last scan found nothing at the path of target.
 	isTargetAbsent bool
 }
@@ -49,7 +50,7 @@ type snapshotWriter struct {
 func (j *protectJob) saveSnapshot(ctx context.Context, target *protectTarget, regions *regionPolicy) (err error) {
 	w := &snapshotWriter{
 		protectJob: j, target: target, regions: regions, targetRegions: map[string]*regionPolicy{},
-		snapshots: pb.NewSnapshotsClient(j.runtime.Core),
+		snapshots: pb.NewSnapshotsClient(j.runtime.Core), releasedLinkTargets: map[string]bool{},
 	}
 	stageLock := j.getUpdater(target.collection.Name).stageLock
 	if err := stageLock.Acquire(ctx, 1); err != nil {
@@ -172,9 +173,20 @@ func (w *snapshotWriter) writeStage(ctx context.Context, stage *pb.OpenStageResp
 	return w.commitStage(ctx, stage.StageId)
 }
 
-// isScanned reports whether the subtree at path overlaps the target or one of its link targets.
+// isScanned reports whether the released subtree at path overlaps the target or one of its link targets.
 func (w *snapshotWriter) isScanned(path []byte) bool {
-	return w.hasLinkTargets || names.IsWithin(path, w.target.path) || names.IsWithin(w.target.path, path)
+	return w.releasedLinkTargets[string(path)] || areOverlapping(path, w.target.path)
+}
+
+func areOverlapping(a, b []byte) bool { return names.IsWithin(a, b) || names.IsWithin(b, a) }
+
+// recordReleasedLinkTargets takes the request for one batch of link targets.
+func (w *snapshotWriter) recordReleasedLinkTargets(request *pb.StageScanRequest) {
+	for _, released := range request.OmittedPaths {
+		if slices.ContainsFunc(request.Paths, func(path []byte) bool { return areOverlapping(path, released) }) {
+			w.releasedLinkTargets[string(released)] = true
+		}
+	}
 }
 
 // stageScan passes each unsaved file to visit, once unless a core fails.
@@ -184,7 +196,7 @@ func (w *snapshotWriter) stageScan(ctx context.Context, request *pb.StageScanReq
 		w.isTargetAbsent = len(w.target.path) > 0 && len(request.FailedPaths) == 0 &&
 			w.findRecord(&pb.FileVersion{CollectionId: w.target.collection.Id, Path: w.target.path}) == nil
 	} else {
-		w.hasLinkTargets = true
+		w.recordReleasedLinkTargets(request)
 		if err := w.narrowLinkTargets(ctx, request.Paths); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -82,22 +83,24 @@ func (u *updater) copyEntries(entries iter.Seq2[*pb.Entry, error], cache statcac
 }
 
 // listEntries iterates linearizably over the entries at and beneath the name and path of query, in path order. It
-// resumes an interrupted listing until ctx ends. An error ends the sequence.
+// resumes an interrupted listing, at the same version of a project, until ctx ends. An error ends the sequence.
 func (a *agent) listEntries(ctx context.Context, query *pb.ListRequest) iter.Seq2[*pb.Entry, error] {
 	return func(yield func(*pb.Entry, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var lastPath []byte
+		var listingVersion *pb.ListingVersion
 		for failureCount := 0; ; failureCount++ {
 			stream, err := a.bulkCatalog.List(ctx, &pb.ListRequest{
 				Name: query.Name, Path: query.Path, IsForProtect: query.IsForProtect, IncludeVersions: query.IncludeVersions,
 				IncludeParentDirectories: query.IncludeParentDirectories,
 
-				Recursive: true, StartAfter: lastPath, Consistency: &pb.Consistency{Linearizable: true},
+				Recursive: true, StartAfter: lastPath, Version: listingVersion, Consistency: &pb.Consistency{Linearizable: true},
 			})
 			for err == nil {
 				var page *pb.ListPage
 				page, err = stream.Recv()
+				listingVersion = cmp.Or(listingVersion, page.GetVersion())
 				for _, entry := range page.GetEntries() {
 					lastPath, failureCount = entry.Path, 0
 					if !yield(entry, nil) {

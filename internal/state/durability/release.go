@@ -10,7 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
-// MaxCopyBatchSize bounds the files of one pb.UpdateCopiesCommand: at most 8 MiB of the longest paths.
+// MaxCopyBatchSize bounds the files of one pb.UpdateCopiesCommand. Its proposer also bounds their path bytes.
 const MaxCopyBatchSize = 2048
 
 func encodeReleaseKey(durableCopy *pb.DurableCopy) []byte {

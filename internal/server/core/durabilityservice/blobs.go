@@ -96,7 +96,7 @@ func (s *service) LinkCopies(ctx context.Context, request *pb.LinkCopiesRequest)
 				collection.Id, file.CollectionId)
 		}
 	}
-	if err := s.checkMismatches(s.replica.GetMismatches()); err != nil {
+	if err := s.waitForLossTolerance(ctx); err != nil {
 		return nil, err
 	}
 	command := durability.NewLinkCommand(collection.Id, collection.Region, request)

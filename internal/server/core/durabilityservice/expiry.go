@@ -63,9 +63,9 @@ func (s *service) deleteExpiredCopies(ctx context.Context) (bool, error) {
 
 // listExpiredCopies returns one batch of the copies that are due, all of one collection.
 func listExpiredCopies(reader kv.Reader, nowNanos int64) (files []*pb.FileVersion, err error) {
-	stripeIDs, traceCount := map[uint64]bool{}, 0
+	stripeIDs, traceCount, pathBytes := map[uint64]bool{}, 0, 0
 	err = durability.ScanExpiredCopies(reader, nowNanos, func(file *pb.FileVersion) error {
-		isFull := len(files) == durability.MaxCopyBatchSize || len(stripeIDs) >= maxDeletedStripeCount ||
+		isFull := isBatchFull(len(files), pathBytes) || len(stripeIDs) >= maxDeletedStripeCount ||
 			traceCount >= maxTraceCount
 		if isFull || len(files) > 0 && file.CollectionId != files[0].CollectionId {
 			return kv.ErrStopScan
@@ -79,6 +79,7 @@ func listExpiredCopies(reader kv.Reader, nowNanos int64) (files []*pb.FileVersio
 			stripeIDs[stripeID] = true
 		}
 		files, traceCount = append(files, file), traceCount+len(copyStripeIDs)
+		pathBytes += len(file.Path)
 		return err
 	})
 	return files, err

@@ -149,6 +149,9 @@ func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetenti
 		}
 		command.Files = append(command.Files, &pb.FileVersion{CollectionId: collection.Id, Path: file.Path, Hash: file.Hash})
 	}
+	if err := s.waitForLossTolerance(ctx); err != nil {
+		return nil, err
+	}
 	if err := s.recordChange(publisher.Owner, "retain", collection, paths); err != nil {
 		return nil, err
 	}
@@ -159,7 +162,10 @@ func (s *service) ExtendRetention(ctx context.Context, request *pb.ExtendRetenti
 	if absent := result.AbsentIndexes; len(absent) > 0 {
 		return nil, errcode.New(errcode.Unavailable, "the copy of %q was deleted during the protect", paths[absent[0]])
 	}
-	return &pb.Empty{}, s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
+	if err := s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex); err != nil {
+		return nil, err
+	}
+	return &pb.Empty{}, s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, logIndex)
 }
 
 // listCopies returns the next batch of the versions within scope that have a durable copy.
@@ -173,7 +179,8 @@ func listCopies(reader kv.Reader, collectionID uint64, scope []byte, startAfter 
 	if startAfter.Path != nil {
 		start = startAfter.Path
 	}
-	for valid := cursor.Seek(start); valid && len(files) < durability.MaxCopyBatchSize; valid = cursor.Next() {
+	pathBytes := 0
+	for valid := cursor.Seek(start); valid && !isBatchFull(len(files), pathBytes); valid = cursor.Next() {
 		path, hash := cursor.GetVersion()
 		if !bytes.HasPrefix(path, scope) {
 			break
@@ -187,6 +194,7 @@ func listCopies(reader kv.Reader, collectionID uint64, scope []byte, startAfter 
 		}
 		file := durableCopy.File
 		files = append(files, &pb.FileVersion{CollectionId: collectionID, Path: file.Path, Hash: file.Hash, Size: file.Size})
+		pathBytes += len(file.Path)
 	}
 	return files, nil
 }

@@ -106,6 +106,11 @@ func (s *service) prepareCommit(ctx context.Context, collection *pb.Collection, 
 	} else if stage.SweepDueNs == 0 {
 		return nil
 	}
+	return s.waitForLossTolerance(ctx)
+}
+
+// waitForLossTolerance precedes each command that saves a file without committing a stripe.
+func (s *service) waitForLossTolerance(ctx context.Context) error {
 	return s.waitUntilReady(ctx, func() error {
 		key, err := s.getWriteKey()
 		if err != nil {

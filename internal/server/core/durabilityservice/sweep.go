@@ -12,8 +12,12 @@ import (
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
-// maxSweepPathBytes bounds the log entry of one batch of a sweep.
-const maxSweepPathBytes = 1 << 20
+// maxBatchPathBytes bounds the log entry of one batch of a sweep, a release or a deletion.
+const maxBatchPathBytes = 1 << 20
+
+func isBatchFull(pathCount, pathBytes int) bool {
+	return pathCount == durability.MaxCopyBatchSize || pathBytes >= maxBatchPathBytes
+}
 
 // runSweeps sweeps the collections that are due while this core leads the durability group.
 func (s *service) runSweeps(ctx context.Context) {
@@ -101,7 +105,7 @@ func (s *service) runSweeper(collectionID uint64, finish *pb.FinishSweepCommand,
 func planSweepPage(sweeper *durability.Sweeper, start []byte, batch *pb.SweepPathsCommand) ([]byte, bool, error) {
 	pathBytes := 0
 	return scanTreePage(sweeper.TreeReader, start, true, func(path []byte) (bool, error) {
-		if len(batch.Paths) == durability.MaxCopyBatchSize || pathBytes >= maxSweepPathBytes {
+		if isBatchFull(len(batch.Paths), pathBytes) {
 			return false, nil
 		}
 		needsSweep, err := sweeper.NeedsSweep(path)
