@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -20,6 +21,9 @@ import (
 
 // blockedReadTimeout bounds the question that follows a timeout.
 const blockedReadTimeout = 2 * time.Second
+
+// readIndexTimeout bounds the question to a core that precedes a call. The call does not need the answer.
+const readIndexTimeout = time.Second
 
 // agentCall is a long, idempotent call to an agent, which streams Progress messages.
 type agentCall[Progress any] struct {
@@ -34,6 +38,10 @@ type agentCall[Progress any] struct {
 }
 
 func (a agentCall[Progress]) runCall(ctx context.Context, c *Client) error {
+	ctx = commandorder.BeginCommand(ctx)
+	readContext, cancel := context.WithTimeout(ctx, min(readIndexTimeout, c.options.Timeout))
+	_ = commandorder.GetCommand(ctx).LoadReadIndexes(readContext, pb.NewCommandsClient(c.profile.Core))
+	cancel()
 	attempt := func(ctx context.Context, failureCount int, clock *watchdog.Clock) error {
 		return a.attemptCall(ctx, c, failureCount, clock)
 	}

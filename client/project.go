@@ -90,26 +90,15 @@ func (c *Client) readCurrentProject(ctx context.Context, name string) (*pb.Proje
 
 // guardCall makes call carry the version that project has now. A grant or addition then fails if a
 // revocation of its users or paths commits in between, so that a delayed request cannot restore access.
-//
-// Version 0 is valid until the first revocation, so it is tried while the version is being read.
-// The read ends with ctx.
+// The read precedes the first request, since a later one could see a revocation of that request.
 func (c *Client) guardCall(ctx context.Context, project string, call projectCall) projectCall {
-	getVersion := sync.OnceValues(func() (uint64, error) {
-		current, err := c.readCurrentProject(ctx, project)
-		return current.GetVersion(), err
-	})
-	var version uint64
+	readProject := sync.OnceValues(func() (*pb.Project, error) { return c.readCurrentProject(ctx, project) })
 	return func(ctx context.Context, request *pb.ProjectRequest, options ...grpc.CallOption) (*pb.ProjectResponse, error) {
-		go func() { _, _ = getVersion() }()
-		request.ReadVersion = version
-		reply, err := call(ctx, request, options...)
-		if version > 0 || errcode.Get(err) != errcode.Conflict {
-			return reply, err
-		}
-		if version, err = getVersion(); err != nil {
+		current, err := readProject()
+		if err != nil {
 			return nil, err
 		}
-		request.RequestId, request.ReadVersion = newRequestID(), version
+		request.ReadVersion = current.GetVersion()
 		return call(ctx, request, options...)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -84,6 +85,7 @@ func (t Target) getTaggedName() string { return names.JoinTaggedName(t.Name, t.T
 
 // holdProject tags the current version of project, or freezes it if tag is empty.
 func (c *Client) holdProject(ctx context.Context, project, tag string, options HoldOptions) (created Tag, _ error) {
+	ctx = commandorder.BeginCommand(ctx)
 	request := &pb.HoldProjectRequest{Project: project, Tag: tag, AllowUnprotected: options.AllowUnprotected}
 	failures := &failureSummary{report: options.ReportFailure}
 	open := func(ctx context.Context) (pb.Tags_HoldProjectClient, error) {

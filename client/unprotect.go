@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
@@ -35,6 +36,7 @@ func (c *Client) Unprotect(ctx context.Context, target Target, options Unprotect
 	if options.Undo {
 		request.Action = pb.CopyAction_COPY_ACTION_RESTORE
 	}
+	ctx = commandorder.BeginCommand(ctx)
 	var result UnprotectResult
 	var failures *failureSummary
 	open := func(ctx context.Context) (pb.StorageMaintenance_UpdateCopiesClient, error) {

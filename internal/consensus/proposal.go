@@ -22,6 +22,8 @@ type Proposal struct {
 	Message proto.Message
 	// Command is an encoded command, for a proposal without Message.
 	Command []byte
+	// Order needs version.Fenced, and must not be modified. With it, the proposal may have no command.
+	Order *pb.CommandOrder
 
 	activatedVersion uint32
 	continuesDigest  bool
@@ -32,6 +34,8 @@ type Result struct {
 	Index uint64
 	// Value must not be modified.
 	Value []byte
+	// IsOutOfOrder states that Proposal.Order has rejected the command.
+	IsOutOfOrder bool
 }
 
 // Future is the pending result of a proposal.
@@ -46,10 +50,23 @@ type Future struct {
 	stopWatching func() bool
 }
 
+// Interceptor replaces Propose. The context that it receives has no interceptor.
+type Interceptor func(context.Context, Proposal) (Result, error)
+
+type interceptorKey struct{}
+
+// WithInterceptor returns a context in which Propose, but not ProposeAsync, calls interceptor.
+func WithInterceptor(ctx context.Context, interceptor Interceptor) context.Context {
+	return context.WithValue(ctx, interceptorKey{}, interceptor)
+}
+
 // Propose commits a command and returns its result; a rejection is the state machine's error. It
 // follows leader changes by itself. After errcode.Unavailable the command may still be applied.
 // The local state need not include the command yet: see WaitApplied.
 func (n *Node) Propose(ctx context.Context, proposal Proposal) (Result, error) {
+	if intercept, _ := ctx.Value(interceptorKey{}).(Interceptor); intercept != nil {
+		return intercept(WithInterceptor(ctx, nil), proposal)
+	}
 	return n.ProposeAsync(ctx, proposal).Wait(ctx)
 }
 
@@ -60,7 +77,7 @@ func (n *Node) ProposeAsync(ctx context.Context, proposal Proposal) *Future {
 	err := n.prepareProposal(ctx, &proposal)
 	if err == nil {
 		queued := protocol.Proposal{
-			Group: proposal.Group, RequestID: bytes.Clone(proposal.RequestID), Handle: future,
+			Group: proposal.Group, RequestID: bytes.Clone(proposal.RequestID), Order: proposal.Order, Handle: future,
 			ActivatedVersion: proposal.activatedVersion, ContinuesDigest: proposal.continuesDigest,
 		}
 		if queued.Body, queued.IsCompressed = protocol.CompressCommand(proposal.Command); !queued.IsCompressed {
@@ -84,7 +101,7 @@ func (n *Node) prepareProposal(ctx context.Context, proposal *Proposal) error {
 	if err != nil {
 		return err
 	}
-	needsCommand := proposal.activatedVersion == 0 && !proposal.continuesDigest
+	needsCommand := proposal.activatedVersion == 0 && !proposal.continuesDigest && proposal.Order == nil
 	if size := len(proposal.Command); size == 0 && needsCommand || size > MaxCommandSize {
 		return errcode.New(errcode.Invalid, "a metadata command has %d bytes; it must have 1 to %d", size, MaxCommandSize)
 	}
@@ -116,7 +133,8 @@ func (f *Future) startProposal(ctx context.Context, proposal protocol.Proposal) 
 
 func (f *Future) setResult(result *pb.RaftResult) {
 	f.stopWatching()
-	f.result, f.err = Result{Index: result.GetIndex(), Value: result.GetValue()}, errcode.FromFailure(result.GetFailure())
+	f.result = Result{Index: result.GetIndex(), Value: result.GetValue(), IsOutOfOrder: result.GetIsOutOfOrder()}
+	f.err = errcode.FromFailure(result.GetFailure())
 	close(f.done)
 }
 

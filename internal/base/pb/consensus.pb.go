@@ -326,7 +326,9 @@ type RaftCommand struct {
 	// The command has no body, and adds the next keys to the running hash.
 	ContinuesDigest bool `protobuf:"varint,13,opt,name=continues_digest,json=continuesDigest,proto3" json:"continues_digest,omitempty"`
 	// The group's time goes back to time_ns, because it is ahead of most voters' clocks. Since version 2.
-	CorrectsTime  bool `protobuf:"varint,14,opt,name=corrects_time,json=correctsTime,proto3" json:"corrects_time,omitempty"`
+	CorrectsTime bool `protobuf:"varint,14,opt,name=corrects_time,json=correctsTime,proto3" json:"corrects_time,omitempty"`
+	// Since version 3. With it, body may be empty.
+	Order         *CommandOrder `protobuf:"bytes,15,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,11 +461,20 @@ func (x *RaftCommand) GetCorrectsTime() bool {
 	return false
 }
 
+func (x *RaftCommand) GetOrder() *CommandOrder {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
 type RaftResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Failure       *Failure               `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Index   uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Failure *Failure               `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// failure is from the command's order, and the state machine has not seen the command.
+	IsOutOfOrder  bool `protobuf:"varint,4,opt,name=is_out_of_order,json=isOutOfOrder,proto3" json:"is_out_of_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +528,13 @@ func (x *RaftResult) GetFailure() *Failure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *RaftResult) GetIsOutOfOrder() bool {
+	if x != nil {
+		return x.IsOutOfOrder
+	}
+	return false
 }
 
 // RaftOutcome reports what applying a RaftCommand did.
@@ -2082,7 +2100,7 @@ var File_fedstore_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/consensus.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\";\n" +
+	"\x1bfedstore/v1/consensus.proto\x12\vfedstore.v1\x1a\x1ffedstore/v1/command_order.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/directory.proto\";\n" +
 	"\bCoreBoot\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"<\n" +
@@ -2104,7 +2122,7 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\t \x01(\fR\acontext\x120\n" +
 	"\aentries\x18\n" +
-	" \x03(\v2\x16.fedstore.v1.RaftEntryR\aentries\"\xc5\x03\n" +
+	" \x03(\v2\x16.fedstore.v1.RaftEntryR\aentries\"\xf6\x03\n" +
 	"\vRaftCommand\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\rR\x06siteId\x12\x12\n" +
@@ -2123,12 +2141,14 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\x04body\x18\v \x01(\fR\x04body\x12+\n" +
 	"\x11activated_version\x18\f \x01(\rR\x10activatedVersion\x12)\n" +
 	"\x10continues_digest\x18\r \x01(\bR\x0fcontinuesDigest\x12#\n" +
-	"\rcorrects_time\x18\x0e \x01(\bR\fcorrectsTime\"h\n" +
+	"\rcorrects_time\x18\x0e \x01(\bR\fcorrectsTime\x12/\n" +
+	"\x05order\x18\x0f \x01(\v2\x19.fedstore.v1.CommandOrderR\x05order\"\x8f\x01\n" +
 	"\n" +
 	"RaftResult\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12.\n" +
-	"\afailure\x18\x03 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\xb7\x01\n" +
+	"\afailure\x18\x03 \x01(\v2\x14.fedstore.v1.FailureR\afailure\x12%\n" +
+	"\x0fis_out_of_order\x18\x04 \x01(\bR\fisOutOfOrder\"\xb7\x01\n" +
 	"\vRaftOutcome\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\rR\x06siteId\x12\x12\n" +
@@ -2313,53 +2333,55 @@ var file_fedstore_v1_consensus_proto_goTypes = []any{
 	(*RaftHashRequest)(nil),    // 22: fedstore.v1.RaftHashRequest
 	(*RaftHash)(nil),           // 23: fedstore.v1.RaftHash
 	(*RaftHashResponse)(nil),   // 24: fedstore.v1.RaftHashResponse
-	(*Failure)(nil),            // 25: fedstore.v1.Failure
-	(*Directory)(nil),          // 26: fedstore.v1.Directory
-	(*Empty)(nil),              // 27: fedstore.v1.Empty
+	(*CommandOrder)(nil),       // 25: fedstore.v1.CommandOrder
+	(*Failure)(nil),            // 26: fedstore.v1.Failure
+	(*Directory)(nil),          // 27: fedstore.v1.Directory
+	(*Empty)(nil),              // 28: fedstore.v1.Empty
 }
 var file_fedstore_v1_consensus_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.CoreBootTable.boots:type_name -> fedstore.v1.CoreBoot
 	2,  // 1: fedstore.v1.RaftMessage.entries:type_name -> fedstore.v1.RaftEntry
-	25, // 2: fedstore.v1.RaftResult.failure:type_name -> fedstore.v1.Failure
-	5,  // 3: fedstore.v1.RaftOutcome.result:type_name -> fedstore.v1.RaftResult
-	7,  // 4: fedstore.v1.RaftMembership.voter_set:type_name -> fedstore.v1.RaftVoterSet
-	7,  // 5: fedstore.v1.RaftAnswer.applied_voter_set:type_name -> fedstore.v1.RaftVoterSet
-	7,  // 6: fedstore.v1.RaftAnswer.pending_voter_sets:type_name -> fedstore.v1.RaftVoterSet
-	0,  // 7: fedstore.v1.RaftEnvelope.sender:type_name -> fedstore.v1.CoreBoot
-	1,  // 8: fedstore.v1.RaftEnvelope.boot_table:type_name -> fedstore.v1.CoreBootTable
-	3,  // 9: fedstore.v1.RaftEnvelope.messages:type_name -> fedstore.v1.RaftMessage
-	4,  // 10: fedstore.v1.RaftEnvelope.commands:type_name -> fedstore.v1.RaftCommand
-	6,  // 11: fedstore.v1.RaftEnvelope.outcomes:type_name -> fedstore.v1.RaftOutcome
-	9,  // 12: fedstore.v1.RaftEnvelope.queries:type_name -> fedstore.v1.RaftQuery
-	10, // 13: fedstore.v1.RaftEnvelope.answers:type_name -> fedstore.v1.RaftAnswer
-	11, // 14: fedstore.v1.RaftEnvelope.pulls:type_name -> fedstore.v1.RaftPull
-	3,  // 15: fedstore.v1.RaftEnvelope.relays:type_name -> fedstore.v1.RaftMessage
-	23, // 16: fedstore.v1.RaftEnvelope.hashes:type_name -> fedstore.v1.RaftHash
-	13, // 17: fedstore.v1.RaftLogState.term_starts:type_name -> fedstore.v1.RaftTermStart
-	7,  // 18: fedstore.v1.RaftLogState.voter_sets:type_name -> fedstore.v1.RaftVoterSet
-	8,  // 19: fedstore.v1.RaftAppliedState.membership:type_name -> fedstore.v1.RaftMembership
-	15, // 20: fedstore.v1.RaftAppliedState.sessions:type_name -> fedstore.v1.RaftSession
-	0,  // 21: fedstore.v1.RaftSnapshotHeader.sender:type_name -> fedstore.v1.CoreBoot
-	16, // 22: fedstore.v1.RaftSnapshotHeader.state:type_name -> fedstore.v1.RaftAppliedState
-	17, // 23: fedstore.v1.RaftSnapshotChunk.header:type_name -> fedstore.v1.RaftSnapshotHeader
-	7,  // 24: fedstore.v1.RaftVoterSetReport.voter_set:type_name -> fedstore.v1.RaftVoterSet
-	26, // 25: fedstore.v1.RaftVoterSetReport.directory:type_name -> fedstore.v1.Directory
-	20, // 26: fedstore.v1.ReplicaMismatches.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	23, // 27: fedstore.v1.RaftHashResponse.hashes:type_name -> fedstore.v1.RaftHash
-	20, // 28: fedstore.v1.RaftHashResponse.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	12, // 29: fedstore.v1.Raft.SendEnvelopes:input_type -> fedstore.v1.RaftEnvelope
-	18, // 30: fedstore.v1.Raft.SendSnapshot:input_type -> fedstore.v1.RaftSnapshotChunk
-	22, // 31: fedstore.v1.Raft.GetHashes:input_type -> fedstore.v1.RaftHashRequest
-	19, // 32: fedstore.v1.Raft.ReportVoterSet:input_type -> fedstore.v1.RaftVoterSetReport
-	27, // 33: fedstore.v1.Raft.SendEnvelopes:output_type -> fedstore.v1.Empty
-	27, // 34: fedstore.v1.Raft.SendSnapshot:output_type -> fedstore.v1.Empty
-	24, // 35: fedstore.v1.Raft.GetHashes:output_type -> fedstore.v1.RaftHashResponse
-	27, // 36: fedstore.v1.Raft.ReportVoterSet:output_type -> fedstore.v1.Empty
-	33, // [33:37] is the sub-list for method output_type
-	29, // [29:33] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	25, // 2: fedstore.v1.RaftCommand.order:type_name -> fedstore.v1.CommandOrder
+	26, // 3: fedstore.v1.RaftResult.failure:type_name -> fedstore.v1.Failure
+	5,  // 4: fedstore.v1.RaftOutcome.result:type_name -> fedstore.v1.RaftResult
+	7,  // 5: fedstore.v1.RaftMembership.voter_set:type_name -> fedstore.v1.RaftVoterSet
+	7,  // 6: fedstore.v1.RaftAnswer.applied_voter_set:type_name -> fedstore.v1.RaftVoterSet
+	7,  // 7: fedstore.v1.RaftAnswer.pending_voter_sets:type_name -> fedstore.v1.RaftVoterSet
+	0,  // 8: fedstore.v1.RaftEnvelope.sender:type_name -> fedstore.v1.CoreBoot
+	1,  // 9: fedstore.v1.RaftEnvelope.boot_table:type_name -> fedstore.v1.CoreBootTable
+	3,  // 10: fedstore.v1.RaftEnvelope.messages:type_name -> fedstore.v1.RaftMessage
+	4,  // 11: fedstore.v1.RaftEnvelope.commands:type_name -> fedstore.v1.RaftCommand
+	6,  // 12: fedstore.v1.RaftEnvelope.outcomes:type_name -> fedstore.v1.RaftOutcome
+	9,  // 13: fedstore.v1.RaftEnvelope.queries:type_name -> fedstore.v1.RaftQuery
+	10, // 14: fedstore.v1.RaftEnvelope.answers:type_name -> fedstore.v1.RaftAnswer
+	11, // 15: fedstore.v1.RaftEnvelope.pulls:type_name -> fedstore.v1.RaftPull
+	3,  // 16: fedstore.v1.RaftEnvelope.relays:type_name -> fedstore.v1.RaftMessage
+	23, // 17: fedstore.v1.RaftEnvelope.hashes:type_name -> fedstore.v1.RaftHash
+	13, // 18: fedstore.v1.RaftLogState.term_starts:type_name -> fedstore.v1.RaftTermStart
+	7,  // 19: fedstore.v1.RaftLogState.voter_sets:type_name -> fedstore.v1.RaftVoterSet
+	8,  // 20: fedstore.v1.RaftAppliedState.membership:type_name -> fedstore.v1.RaftMembership
+	15, // 21: fedstore.v1.RaftAppliedState.sessions:type_name -> fedstore.v1.RaftSession
+	0,  // 22: fedstore.v1.RaftSnapshotHeader.sender:type_name -> fedstore.v1.CoreBoot
+	16, // 23: fedstore.v1.RaftSnapshotHeader.state:type_name -> fedstore.v1.RaftAppliedState
+	17, // 24: fedstore.v1.RaftSnapshotChunk.header:type_name -> fedstore.v1.RaftSnapshotHeader
+	7,  // 25: fedstore.v1.RaftVoterSetReport.voter_set:type_name -> fedstore.v1.RaftVoterSet
+	27, // 26: fedstore.v1.RaftVoterSetReport.directory:type_name -> fedstore.v1.Directory
+	20, // 27: fedstore.v1.ReplicaMismatches.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	23, // 28: fedstore.v1.RaftHashResponse.hashes:type_name -> fedstore.v1.RaftHash
+	20, // 29: fedstore.v1.RaftHashResponse.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	12, // 30: fedstore.v1.Raft.SendEnvelopes:input_type -> fedstore.v1.RaftEnvelope
+	18, // 31: fedstore.v1.Raft.SendSnapshot:input_type -> fedstore.v1.RaftSnapshotChunk
+	22, // 32: fedstore.v1.Raft.GetHashes:input_type -> fedstore.v1.RaftHashRequest
+	19, // 33: fedstore.v1.Raft.ReportVoterSet:input_type -> fedstore.v1.RaftVoterSetReport
+	28, // 34: fedstore.v1.Raft.SendEnvelopes:output_type -> fedstore.v1.Empty
+	28, // 35: fedstore.v1.Raft.SendSnapshot:output_type -> fedstore.v1.Empty
+	24, // 36: fedstore.v1.Raft.GetHashes:output_type -> fedstore.v1.RaftHashResponse
+	28, // 37: fedstore.v1.Raft.ReportVoterSet:output_type -> fedstore.v1.Empty
+	34, // [34:38] is the sub-list for method output_type
+	30, // [30:34] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_consensus_proto_init() }
@@ -2367,6 +2389,7 @@ func file_fedstore_v1_consensus_proto_init() {
 	if File_fedstore_v1_consensus_proto != nil {
 		return
 	}
+	file_fedstore_v1_command_order_proto_init()
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_directory_proto_init()
 	type x struct{}

@@ -23,7 +23,9 @@ const (
 	maxExpiriesPerCommand = 16
 
 	resultPrefix = 'r' // request ID -> pb.RaftResult
-	expiryPrefix = 'e' // log index -> time, request ID
+	expiryPrefix = 'e' // log index, and callPrefix for a call -> time, key of the record
+	callPrefix   = 'c' // call ID -> log index of its first accepted proposal
+	markPrefix   = 'm' // key of a pb.CommandOrder -> log index
 )
 
 // Applier applies one group's committed entries to its state machine, each command at most once
@@ -141,24 +143,34 @@ func (a *Applier) findResult(siteID uint32, sequence uint64) *pb.RaftResult {
 // A rejection as Unavailable is not recorded, because it invites a retry.
 func (a *Applier) runRequest(spaces Spaces, command *pb.RaftCommand) (*pb.RaftResult, error) {
 	requestID := command.GetRequestId()
-	if len(requestID) == 0 {
-		return a.runMachine(spaces.Machine, command)
+	if len(requestID) > 0 || command.GetOrder() != nil {
+		if err := a.expireRequests(spaces.Requests); err != nil {
+			return nil, err
+		}
 	}
-	if err := a.expireRequests(spaces.Requests); err != nil {
-		return nil, err
+	if len(requestID) == 0 {
+		return a.runInOrder(spaces, command)
 	}
 	resultKey, result := append([]byte{resultPrefix}, requestID...), &pb.RaftResult{}
 	if found, err := kv.GetMessage(spaces.Requests, resultKey, result); found || err != nil {
 		return result, err
 	}
-	result, err := a.runMachine(spaces.Machine, command)
-	if err != nil || errcode.Code(result.GetFailure().GetCode()) == errcode.Unavailable {
+	result, err := a.runInOrder(spaces, command)
+	if err != nil || result.GetIsOutOfOrder() || errcode.Code(result.GetFailure().GetCode()) == errcode.Unavailable {
 		return result, err
 	}
-	expiry := binary.BigEndian.AppendUint64(nil, uint64(a.state.GetTimeNs()+int64(RequestRetention)))
 	return result, errors.Join(
-		kv.SetMessage(spaces.Requests, resultKey, result),
-		spaces.Requests.Set(makeExpiryKey(a.state.GetIndex()), append(expiry, resultKey...)))
+		kv.SetMessage(spaces.Requests, resultKey, result), a.scheduleExpiry(spaces.Requests, resultKey))
+}
+
+// scheduleExpiry has recordKey deleted after RequestRetention. One entry can record both a result and a call.
+func (a *Applier) scheduleExpiry(requests kv.Writer, recordKey []byte) error {
+	key := makeExpiryKey(a.state.GetIndex())
+	if recordKey[0] == callPrefix {
+		key = append(key, callPrefix)
+	}
+	expiry := binary.BigEndian.AppendUint64(nil, uint64(a.state.GetTimeNs()+int64(RequestRetention)))
+	return requests.Set(key, append(expiry, recordKey...))
 }
 
 func makeExpiryKey(index uint64) []byte {

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -38,12 +39,15 @@ type Proposal struct {
 	RequestID    []byte
 	Body         []byte
 	IsCompressed bool
-	// ActivatedVersion and ContinuesDigest are those of pb.RaftCommand.
+	// Order, ActivatedVersion and ContinuesDigest are those of pb.RaftCommand.
+	Order            *pb.CommandOrder
 	ActivatedVersion uint32
 	ContinuesDigest  bool
 	// Handle is returned in the Completion.
 	Handle any
 }
+
+func (p *Proposal) getSizeBytes() int { return len(p.Body) + proto.Size(p.Order) + entryOverheadBytes }
 
 // proposals is a group's state as a proposer, and as the leader that appends for all proposers.
 // Commands are numbered and sent until they have an outcome; the Applier drops duplicates.
@@ -99,7 +103,7 @@ func (g *group) removeProposal(sequence uint64) *pendingProposal {
 	removed := state.pending[i]
 	if i < state.sentCount {
 		state.sentCount--
-		state.sentBytes -= len(removed.Body) + entryOverheadBytes
+		state.sentBytes -= removed.getSizeBytes()
 	}
 	// Proposals mostly end in order, so the shorter part to move is the one before i.
 	copy(state.pending[1:], state.pending[:i])
@@ -169,12 +173,12 @@ func (g *group) transmitProposals() {
 		command := &pb.RaftCommand{
 			Group: g.id, SiteId: r.siteID, Boot: r.boot.GetNumber(), Sequence: proposal.sequence, OldestSequence: state.pending[0].sequence,
 			Attempt: state.attempt, RequestId: proposal.RequestID, Compressed: proposal.IsCompressed, Body: proposal.Body,
-			ActivatedVersion: proposal.ActivatedVersion, ContinuesDigest: proposal.ContinuesDigest,
+			ActivatedVersion: proposal.ActivatedVersion, ContinuesDigest: proposal.ContinuesDigest, Order: proposal.Order,
 		}
 		if state.sentCount > 0 {
 			command.PreviousSequence = state.pending[state.sentCount-1].sequence
 		}
-		sizeBytes := len(proposal.Body) + entryOverheadBytes
+		sizeBytes := proposal.getSizeBytes()
 		state.sentBytes += sizeBytes
 		if leader == nil {
 			g.receiveCommand(command)

@@ -42,9 +42,15 @@ func (w *World) startCall(siteID uint32, started *call, start func(*core)) {
 // Propose is consensus.Node.Propose at a site. It calls done once, from a later event; a crash or
 // a cancellation gives errcode.Unavailable, after which the command may still be applied.
 func (w *World) Propose(siteID, group uint32, requestID, command []byte, done func(*pb.RaftResult, error)) {
+	w.SubmitProposal(siteID, protocol.Proposal{Group: group, RequestID: requestID, Body: command}, done)
+}
+
+// SubmitProposal is Propose for a proposal with further fields.
+func (w *World) SubmitProposal(siteID uint32, proposal protocol.Proposal, done func(*pb.RaftResult, error)) {
 	w.Counts["proposals started"]++
-	started := &call{group: group, done: done}
-	started.proposal = protocol.Proposal{Group: group, RequestID: requestID, Body: command, Handle: started}
+	group := proposal.Group
+	started := &call{group: group, done: done, proposal: proposal}
+	started.proposal.Handle = started
 	w.startCall(siteID, started, func(c *core) {
 		sequence := c.replica.Propose(started.proposal)
 		if w.drawFault("fault: proposal cancelled") {
@@ -60,7 +66,7 @@ func (w *World) Propose(siteID, group uint32, requestID, command []byte, done fu
 
 func (c *core) finishProposal(finished *call, result *pb.RaftResult) {
 	w, err := c.world, errcode.FromFailure(result.GetFailure())
-	if result.GetIndex() != 0 {
+	if result.GetIndex() != 0 && !result.GetIsOutOfOrder() {
 		w.Counts["proposals acknowledged"]++
 		ran := w.history.executions[entryKey{finished.group, result.GetIndex()}]
 		if ran == nil || finished.proposal.RequestID == nil && !bytes.Equal(ran.command, finished.proposal.Body) || err == nil && !bytes.Equal(ran.value, result.GetValue()) {

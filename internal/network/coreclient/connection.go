@@ -2,7 +2,7 @@
 //
 // A call goes to the caller's own site first. If that core is unreachable, silent or answers
 // errcode.Unavailable, the call is repeated at the others until its context ends. A request may
-// therefore take effect more than once, and must be idempotent.
+// therefore arrive late or more than once; package commandorder says what keeps each from doing harm.
 package coreclient
 
 import (
@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/retry"
@@ -150,6 +151,9 @@ func (f *failover) recordFailure(ctx context.Context, attempt *attempt, err erro
 	if isInterrupted && ctx.Err() != nil {
 		return false, f.getFinalError(ctx)
 	}
+	if command := commandorder.GetCommand(ctx); command != nil && commandorder.IsStale(err) {
+		return !command.IsReceived, errcode.FromRPC(err)
+	}
 	if !isInterrupted && code != codes.Unavailable {
 		return false, errcode.FromRPC(err)
 	}
@@ -172,6 +176,10 @@ func (f *failover) recordFailure(ctx context.Context, attempt *attempt, err erro
 
 // Invoke implements grpc.ClientConnInterface. Its errors have passed through errcode.FromRPC.
 func (c *Connection) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	ctx, err := c.prepareCommand(ctx, method)
+	if err != nil {
+		return err
+	}
 	state := failover{connection: c}
 	for {
 		attempt, err := state.beginAttempt(ctx, options)

@@ -15,6 +15,10 @@ import (
 // unary call until its first reply. Otherwise a stream that breaks returns errcode.Unavailable,
 // and the next one prefers another core. The caller must end ctx or receive until an error.
 func (c *Connection) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	ctx, err := c.prepareCommand(ctx, method)
+	if err != nil {
+		return nil, err
+	}
 	s := &stream{ctx: ctx, description: description, method: method, options: options, state: failover{connection: c}}
 	if err := s.openStream(); err != nil {
 		return nil, err

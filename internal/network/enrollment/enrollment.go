@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -91,6 +92,7 @@ func EnrollNode(
 		Role: string(node.Role), Name: node.Name, PublicKey: publicKey, Replace: replace,
 		KeySignature: ed25519.Sign(key, identity.EncodeKeyProof(trust.GetDirectory().FederationId, node, publicKey)),
 	}
+	ctx = commandorder.BeginCommand(ctx)
 	response, err := CallGateway(ctx, dialer, trust.GetSite(node.Site), pb.NewEnrollmentClient, func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
 		return client.EnrollNode(ctx, request)
 	})

@@ -132,6 +132,8 @@ func (d *Dialer) GetConnection(target Target, lane string) (*grpc.ClientConn, er
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),
 		grpc.WithDisableRetry(),
+		grpc.WithUnaryInterceptor(invokeWithCommand),
+		grpc.WithStreamInterceptor(openStreamWithCommand),
 		grpc.WithIdleTimeout(rpcIdleTimeout),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.MaxCallSendMsgSize(MaxMessageSize)),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),

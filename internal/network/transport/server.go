@@ -59,6 +59,7 @@ type Server struct {
 	publicMethods map[string]bool
 	checkServing  func(fullMethodName string) error
 	checkCaller   CallerCheck
+	orderCall     CallOrderer
 	relay         Relay
 	observer      Observer
 	web           *Web
@@ -102,14 +103,14 @@ func (s *Server) newRPCServer(limits rpcLimits) *grpc.Server {
 			if err := s.admitCall(ctx, info.FullMethod); err != nil {
 				return nil, err
 			}
-			return handler(ctx, request)
+			return s.serveUnary(ctx, info.FullMethod, request, handler)
 		}),
 		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
 			defer s.observeCall(info.FullMethod, time.Now(), &err)
 			if err := s.admitCall(stream.Context(), info.FullMethod); err != nil {
 				return err
 			}
-			return handler(service, stream)
+			return s.serveStream(service, stream, info.FullMethod, handler)
 		}),
 	}
 	if limits.maxCallCount > 0 {

@@ -109,6 +109,15 @@ func GetOwnedCollection(reader kv.Reader, user, name string) (*pb.Collection, er
 	return access.Collection, nil
 }
 
+// GetCollectionID returns 0 unless name is that of a collection.
+func GetCollectionID(reader kv.Reader, name string) (uint64, error) {
+	access, err := findAccess(reader, "", name)
+	if access == nil {
+		return 0, err
+	}
+	return access.Collection.GetId(), err
+}
+
 // GetCollection returns the collection with id, or errcode.NotFound.
 func GetCollection(reader kv.Reader, id uint64) (*pb.Collection, error) {
 	collection := &pb.Collection{}

@@ -1,0 +1,101 @@
+package commandorder
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// unorderedMethods lists the methods without a rule, by the reason why a repeated or late call overrides nothing.
+var unorderedMethods = map[string]string{
+	"it proposes nothing": `GetBlockedRead PlanBlobs GetName ListNames Stat List ResolveFetch LocateRanges Authorize
+		ReadAudit ReadSiteAudit GetVoterTime GetReadIndexes RequestBackup SendEnvelopes SendSnapshot GetHashes
+		ReportVoterSet ListDeletions GetStripe ListStripes GetFederationStatus RenewCertificate GetInstance GetKeyEpoch
+		WatchKeyState ProveShares GetPartials GetAnnouncedPartials CheckManifests GetDirectory GetPublisher
+		GetSiteRelease ListAdmissions ListUsers GetUser ListProbeResults GetReachReport CheckAddress ExchangeAddresses
+		ResolveRegions ListRepairs ListStoreGroups AcquireBandwidth CheckStore CheckStripes GetReplicaStatus TrustDisk
+		BackUp ListSnapshots ListTags ListServingProjects IssueS3Credentials IssueConsoleLink GetNodeReport`,
+	"it only calls other methods, and passes its command on": `Publish Protect Compact ScanPaths ResolveLinks EnrollUser
+		SignIn EnrollNode`,
+	"it names a protect session or a stage": `ReserveStripes ReassignGroups CommitStripe AbortStripe RenewSession
+		EndSession LinkCopies SwitchStripes StageScan`,
+	"it names the epoch, generation, version or index that it has read": `UpdateItems StreamUpdateItems PublishChanges
+		ClaimEpoch SubmitKeyCommand ReturnSite ApproveRelease ConfirmDeletions FinishRepairs ReportDamage AdoptGroup
+		PlanCompaction FinishCompaction GetStorageSites`,
+	"it needs a token or a generation that the opposite command invalidates": `JoinSite RedeemToken RegisterPublisher`,
+	"it has a request ID and no opposite":                                    `CreateProject FreezeProject BeginEpoch`,
+	"the next periodic call replaces its effect":                             `ReportStore`,
+}
+
+// unorderedVariants is the same for the log commands that are not in orderedVariants.
+var unorderedVariants = map[string]string{
+	"it names a protect session, a stage or an attempt": `reserve_stripes reassign_groups commit_stripe abort_stripe
+		renew_session end_session link_copies switch_stripes stage_entries stage_items abandon_stages change_holds`,
+	"it names the epoch, generation, version or index that it has read": `apply_changes clear_collection key claim_epoch
+		set_site_state set_voters sync_sites activate_version reserve_repairs finish_repairs report_damage adopt_group
+		confirm_deletions clear_garbage_marks delete_replaced_stripes approve_release prune_items`,
+	"it needs a token or a generation that the opposite command invalidates": `join_site redeem_token register_publisher`,
+	"it has no opposite": `create_federation create_project freeze_project begin_epoch`,
+	"Apply checks that it is due": `complete_leave expire_grants summarize_stripes begin_sweep sweep_paths sweep_blobs
+		finish_sweep`,
+}
+
+func listNames(namesByReason map[string]string) map[protoreflect.Name]bool {
+	set := map[protoreflect.Name]bool{}
+	for _, text := range namesByReason {
+		for name := range strings.FieldsSeq(text) {
+			set[protoreflect.Name(name)] = true
+		}
+	}
+	return set
+}
+
+func TestEveryMethodIsClassified(t *testing.T) {
+	unordered := listNames(unorderedMethods)
+	protoregistry.GlobalFiles.RangeFilesByPackage("fedstore.v1", func(file protoreflect.FileDescriptor) bool {
+		for serviceIndex := range file.Services().Len() {
+			service := file.Services().Get(serviceIndex)
+			for methodIndex := range service.Methods().Len() {
+				name := service.Methods().Get(methodIndex).Name()
+				fullName := fmt.Sprintf("/%s/%s", service.FullName(), name)
+				assert.NotEqual(t, unordered[name], GetRule(fullName) != nil,
+					"%s must be in exactly one of rules and unorderedMethods", fullName)
+				delete(unordered, name)
+			}
+		}
+		return true
+	})
+	assert.Empty(t, unordered, "unorderedMethods has methods that do not exist")
+}
+
+func TestEveryLogCommandIsClassified(t *testing.T) {
+	unordered, orderedCount := listNames(unorderedVariants), 0
+	var checkVariants func(protoreflect.MessageDescriptor)
+	checkVariants = func(message protoreflect.MessageDescriptor) {
+		fields := message.Oneofs().ByName("command").Fields()
+		for i := range fields.Len() {
+			switch field := fields.Get(i); {
+			case orderedVariants[field.Name()]:
+				orderedCount++
+			case unordered[field.Name()]:
+				delete(unordered, field.Name())
+			case field.Message() != nil && field.Message().Oneofs().ByName("command") != nil:
+				checkVariants(field.Message())
+			default:
+				t.Errorf("%s is in neither orderedVariants nor unorderedVariants", field.FullName())
+			}
+		}
+	}
+	for _, command := range []proto.Message{&pb.AccessCommand{}, &pb.DurabilityCommand{}, &pb.IndexCommand{}} {
+		checkVariants(command.ProtoReflect().Descriptor())
+	}
+	assert.Empty(t, unordered, "unorderedVariants has commands that do not exist or are ordered")
+	assert.Len(t, orderedVariants, orderedCount)
+}

@@ -1,0 +1,161 @@
+package commandorder
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// Call is what a core knows of a call besides its request.
+type Call struct {
+	CallerSite string
+	// CollectionID is that of the collection which the request names in its field "collection".
+	CollectionID uint64
+	// HasProposed states that this attempt of the call has had a proposal accepted.
+	HasProposed bool
+}
+
+func getSiteKeys(_ Call, request interface{ GetSite() string }) Keys {
+	return makeExclusiveKeys("site", request.GetSite())
+}
+
+func getApprovalKeys(call Call, request *pb.ApproveSiteRequest) Keys {
+	return makeExclusiveKeys("approval", call.CallerSite, request.RequestId)
+}
+
+type namedRequest interface{ GetName() string }
+
+func getUserKeys(call Call, request namedRequest) Keys {
+	return makeExclusiveKeys("user", call.CallerSite, request.GetName())
+}
+
+func getNodeKeys(call Call, request namedRequest) Keys {
+	return makeExclusiveKeys("node", call.CallerSite, request.GetName())
+}
+
+func getRevocationKeys(call Call, request *pb.RevokeCredentialsRequest) Keys {
+	if request.NodeRole != "" {
+		return getNodeKeys(call, request)
+	}
+	return getUserKeys(call, request)
+}
+
+// getSignInKeys marks nothing, so that users cannot delay the commands that end their access.
+func getSignInKeys(call Call, request *pb.SignInUserRequest) Keys {
+	return Keys{Checked: getUserKeys(call, request).Checked}
+}
+
+func getDiskKeys(_ Call, request *pb.ChangeDiskCommand) Keys {
+	return makeExclusiveKeys("disk", request.Site, request.DiskId)
+}
+
+func getPublishKeys(_ Call, request *pb.RegisterCollectionRequest) Keys {
+	keys := makeExclusiveKeys("publish", request.Name)
+	keys.Opposed = hashObject("unpublish", request.Name)
+	return keys
+}
+
+func getUnpublishKeys(_ Call, request *pb.ChangeNameRequest) Keys {
+	return Keys{Marked: hashObject("unpublish", request.Name), Checked: hashObject("publish", request.Name)}
+}
+
+func getTransferKeys(_ Call, request *pb.ChangeNameRequest) Keys {
+	return makeExclusiveKeys("owner", request.Name)
+}
+
+func getGrantKeys(_ Call, request *pb.ProjectRequest) Keys {
+	return makeExclusiveKeys("grant", request.Project, request.Grant.GetUser())
+}
+
+func getProjectSubtrees(request *pb.ProjectRequest) subtrees {
+	selected := subtrees{name: request.Project}
+	for _, path := range request.Paths {
+		selected.paths = append(selected.paths, names.JoinProjectPath(path.Collection, path.Path))
+	}
+	return selected
+}
+
+// getAdditionKeys checks nothing, because read_version fences an addition.
+func getAdditionKeys(_ Call, request *pb.ProjectRequest) Keys {
+	return Keys{Marked: getProjectSubtrees(request).listMarkedKeys("add")}
+}
+
+func getRemovalKeys(_ Call, request *pb.ProjectRequest) Keys {
+	return Keys{Checked: append(getProjectSubtrees(request).listCheckedKeys("add"), hashObject("tag", request.Project)...)}
+}
+
+func getTagKeys(_ Call, request *pb.HoldProjectRequest) Keys {
+	name := names.JoinTaggedName(request.Project, request.Tag)
+	return Keys{Marked: hashObject("tag", name), Opposed: hashObject("delete tag", name)}
+}
+
+func getTagDeletionKeys(_ Call, request *pb.TagRequest) Keys {
+	name := names.JoinTaggedName(request.Project, request.Tag)
+	return Keys{Marked: hashObject("delete tag", name), Checked: hashObject("tag", name)}
+}
+
+func getProtectKeys(selected subtrees) Keys {
+	return Keys{Marked: selected.listMarkedKeys("protect"), Opposed: selected.listCheckedKeys("release")}
+}
+
+func getStageKeys(_ Call, request *pb.OpenStageRequest) Keys {
+	if request.FirstStageId != 0 {
+		return Keys{} // The stage omits what was released after the first one.
+	}
+	return getProtectKeys(subtrees{request.CollectionId, [][]byte{request.Path}})
+}
+
+func getRetentionKeys(_ Call, request *pb.ExtendRetentionRequest) Keys {
+	var selected subtrees
+	for _, file := range request.Files {
+		selected.name, selected.paths = file.CollectionId, append(selected.paths, file.Path)
+	}
+	return getProtectKeys(selected)
+}
+
+func getSnapshotKeys(_ Call, request *pb.CommitSnapshotRequest) Keys {
+	return Keys{Marked: hashObject("snapshots", request.CollectionId)}
+}
+
+func getPruneKeys(call Call, request *pb.PruneSnapshotsRequest) Keys {
+	if request.DryRun {
+		return Keys{}
+	}
+	undoKeys := subtrees{call.CollectionID, [][]byte{nil}}.listCheckedKeys("undo")
+	return Keys{
+		Marked:  hashObject("prune", call.CollectionID),
+		Checked: slices.Concat(hashObject("snapshots", call.CollectionID), undoKeys),
+	}
+}
+
+func getCopyUpdateKeys(call Call, request *pb.UpdateCopiesRequest) Keys {
+	selected := subtrees{call.CollectionID, [][]byte{request.Path}}
+	if request.Action == pb.CopyAction_COPY_ACTION_RESTORE {
+		return Keys{
+			Marked: selected.listMarkedKeys("undo"), Checked: hashObject("prune", call.CollectionID),
+			Opposed: selected.listCheckedKeys("release"),
+		}
+	}
+	keys := Keys{Marked: selected.listMarkedKeys("release"), Opposed: selected.listCheckedKeys("undo")}
+	// A release that a protect overtakes between two batches starts again. One that may have ended does not.
+	if call.HasProposed {
+		keys.Checked = selected.listCheckedKeys("protect")
+	} else {
+		keys.Opposed = append(keys.Opposed, selected.listCheckedKeys("protect")...)
+	}
+	return keys
+}
+
+func getNarrowingKeys(_ Call, request *pb.NarrowRegionRequest) Keys {
+	selected := subtrees{fmt.Sprint(request.CollectionId, " ", request.Region), request.Paths}
+	switch request.Step {
+	case pb.NarrowingStep_NARROWING_STEP_BEGIN:
+		return Keys{Marked: selected.listMarkedKeys("narrow"), Checked: selected.listCheckedKeys("cancel narrowing")}
+	case pb.NarrowingStep_NARROWING_STEP_CANCEL:
+		return Keys{Marked: selected.listMarkedKeys("cancel narrowing"), Checked: selected.listCheckedKeys("narrow")}
+	default:
+		return Keys{} // A confirmation names the version of the rules that it has checked.
+	}
+}

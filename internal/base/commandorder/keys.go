@@ -1,0 +1,82 @@
+package commandorder
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// maxPathDepth bounds the keys of one path. A deeper path stands for its ancestor at that depth.
+	maxPathDepth = 16
+	// maxMarkedPathCount bounds the marks of one call, which are never deleted. More paths stand for their
+	// common ancestor.
+	maxMarkedPathCount = 128
+)
+
+// Keys are those of pb.CommandOrder. A collision of hashes only orders two unrelated commands.
+type Keys struct{ Marked, Checked, Opposed []uint64 }
+
+// IsEmpty reports whether the call conflicts with no other.
+func (k Keys) IsEmpty() bool { return len(k.Marked)+len(k.Checked)+len(k.Opposed) == 0 }
+
+func hashObject(kind string, identifiers ...any) []uint64 {
+	return []uint64{xxhash.Sum64(fmt.Appendln([]byte(kind+":"), identifiers...))}
+}
+
+// makeExclusiveKeys returns the keys of a call that conflicts with every other call on the same object.
+func makeExclusiveKeys(kind string, identifiers ...any) Keys {
+	keys := hashObject(kind, identifiers...)
+	return Keys{Marked: keys, Checked: keys}
+}
+
+// subtrees are paths of one collection or project. The keys that one set marks meet those that another checks if
+// a path of either is within a path of the other. For that, each node of the tree has a key for itself, and one,
+// its complement, for its descendants.
+type subtrees struct {
+	name  any
+	paths [][]byte
+}
+
+// listNodeKeys returns the keys of the nodes from the root to path.
+func (s subtrees) listNodeKeys(kind string, path []byte) []uint64 {
+	keys := hashObject(kind, s.name)
+	for component := range bytes.SplitSeq(path, []byte("/")) {
+		if len(component) > 0 && len(keys) <= maxPathDepth {
+			keys = append(keys, xxhash.Sum64(append(binary.BigEndian.AppendUint64(nil, keys[len(keys)-1]), component...)))
+		}
+	}
+	return keys
+}
+
+func (s subtrees) listMarkedKeys(kind string) (keys []uint64) {
+	var branches [][]uint64
+	for _, path := range s.paths {
+		nodes := s.listNodeKeys(kind, path)
+		if len(branches) == 0 || len(s.paths) <= maxMarkedPathCount {
+			branches = append(branches, nodes)
+		} else {
+			branches[0] = slices.DeleteFunc(branches[0], func(node uint64) bool { return !slices.Contains(nodes, node) })
+		}
+	}
+	for _, nodes := range branches {
+		keys = append(keys, nodes[len(nodes)-1])
+		for _, ancestor := range nodes[:len(nodes)-1] {
+			keys = append(keys, ^ancestor)
+		}
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+func (s subtrees) listCheckedKeys(kind string) (keys []uint64) {
+	for _, path := range s.paths {
+		nodes := s.listNodeKeys(kind, path)
+		keys = append(append(keys, nodes...), ^nodes[len(nodes)-1])
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
