@@ -40,14 +40,17 @@ func (c *Client) VerifyShares(ctx context.Context, site string, knownChangeCount
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	holder, err := c.connectToHolder(c.trust.GetSite(site))
+	listed := c.trust.GetSite(site)
+	holder, err := c.connectToHolder(listed)
 	if err != nil {
 		return ProvedShares{}, err
 	}
 	var challenge threshold.Secret
 	var remote peer.Peer
 	_, _ = rand.Read(challenge[:]) // It never fails.
-	request := &pb.ProveSharesRequest{Challenge: challenge[:], KnownChangeCount: knownChangeCount}
+	request := &pb.ProveSharesRequest{
+		Challenge: challenge[:], KnownChangeCount: knownChangeCount, DialledAddress: listed.GatewayAddresses[0],
+	}
 	response, err := holder.ProveShares(ctx, request, grpc.Peer(&remote))
 	if status.Code(err) == codes.Unimplemented && transport.GetSharedVersion(&remote) == version.Initial {
 		return ProvedShares{}, nil

@@ -30,8 +30,9 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	addresses := &addressTracker{runtime: runtime, aliasFound: make(chan struct{}, 1)}
 	pb.RegisterKeyHolderServer(runtime.Server,
-		&service{shares: shares, trust: runtime.Trust, catalog: pb.NewCatalogClient(runtime.Core)})
+		&service{shares: shares, addresses: addresses, trust: runtime.Trust, catalog: pb.NewCatalogClient(runtime.Core)})
 	runtime.AddCollector(func(_ context.Context, samples node.Samples) error {
 		keys := keyepoch.ListKeys(shares.keyState.Load())
 		isMissing := func(key *pb.KeyEpoch) bool { return shares.getStoredShare(key) == nil }
@@ -57,10 +58,11 @@ func New(runtime *node.Runtime) (node.Service, error) {
 			case state = <-states:
 			case <-directoryChanged: // This gateway may have become the first.
 				directoryChanged = runtime.Trust.GetChangeSignal()
+			case <-addresses.aliasFound:
 			case <-retry:
 			}
 			retry = nil
-			if isFirst := isFirstGateway(runtime); isFirst != wasFirst {
+			if isFirst := addresses.isFirstGateway(); isFirst != wasFirst {
 				wasFirst = isFirst
 				runtime.Logger.Warn("only the site's first gateway takes part in key sharing", "is_first", isFirst, "advertise_address", runtime.Config.AdvertiseAddress,
 					"gateway_addresses", runtime.Trust.GetSite(runtime.Principal.Site).GetGatewayAddresses())
@@ -81,13 +83,6 @@ func New(runtime *node.Runtime) (node.Service, error) {
 			}
 		}
 	}, nil
-}
-
-// isFirstGateway reports whether this gateway is the one that readers ask. A site's other gateways
-// hold no share.
-func isFirstGateway(runtime *node.Runtime) bool {
-	addresses := runtime.Trust.GetSite(runtime.Principal.Site).GetGatewayAddresses()
-	return len(addresses) == 0 || addresses[0] == runtime.Config.AdvertiseAddress
 }
 
 // watchKeyState keeps the newest state in states, which has capacity 1, until ctx ends.

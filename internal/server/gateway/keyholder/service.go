@@ -35,9 +35,10 @@ const (
 
 type service struct {
 	pb.UnimplementedKeyHolderServer
-	shares  *shareStore
-	trust   *identity.Trust
-	catalog pb.CatalogClient
+	shares    *shareStore
+	addresses *addressTracker
+	trust     *identity.Trust
+	catalog   pb.CatalogClient
 }
 
 // decision is a capsule that the reader may open, or the reason why not.
@@ -71,6 +72,7 @@ func (s *service) ProveShares(ctx context.Context, request *pb.ProveSharesReques
 	if size := len(request.GetChallenge()); size != threshold.SecretSize {
 		return nil, errcode.New(errcode.Invalid, "challenge has %d bytes, expected %d", size, threshold.SecretSize)
 	}
+	s.addresses.recordDialledAddress(request.GetDialledAddress())
 	readAfter := time.Now()
 	if held := s.shares.held.Load(); held.changeCount == request.GetKnownChangeCount() {
 		// The delayed calls of all cores end together, so that one read of the disks serves them.
