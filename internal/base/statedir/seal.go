@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
 )
 
 const (
@@ -17,6 +20,8 @@ const (
 	PublicName = "directory"
 	// sharePrefix and a key's ID name the file with a directory's own share. It is not mirrored.
 	sharePrefix = ".share-"
+	// sharingName is the file with the ID of the sealing key and the number of shares that were made of it.
+	sharingName = "sealing"
 )
 
 // ErrSealed means that too few directories have a share of the key of a sealed file.
@@ -50,19 +55,25 @@ func (s *Store) readShares(id string) map[string][]byte {
 
 // Seal encrypts every file but PublicName under a key of which each directory and usable spare holds a
 // share: any two of them yield the files, and one does not. Later writes are sealed too. It returns the
-// number of shares, or 0 while the files are in the clear for lack of MinSealedDiskCount disks.
+// number of shares, or 0 while the files are in the clear for lack of MinSealedDiskCount working disks.
 //
-// It replaces the key if renewsKey is set or a working directory has no share, so that disks discarded at
-// different times do not combine. Only one process may call it at a time.
+// It replaces the key if renewsKey is set, a working directory has no share, or a share has disappeared, so that
+// disks discarded at different times do not combine. Only one process may call it at a time.
 func (s *Store) Seal(renewsKey bool) (shareCount int, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.updateSpares()
 	entryNames := s.listEntryNames()
-	// A file that cannot be read now keeps its record and the shares of its key.
+	if len(entryNames) == 0 {
+		return 0, s.wrapReadError("*", fs.ErrNotExist) // s.key may be needed for the first disk that returns.
+	}
+	// A file that cannot be opened now keeps its record and the shares of its key.
 	contents, keyIDs, retainedIDs := map[string][]byte{}, map[string]string{}, map[string]bool{}
 	for _, name := range entryNames {
 		newest, _, err := s.findNewest(name)
+		if err != nil && validateName(name) == nil && errcode.Get(err) != errcode.Corrupt {
+			return 0, err // The file's key is unknown, so no share may be erased.
+		}
 		if err != nil || newest.removed || name == PublicName {
 			continue
 		}
@@ -73,11 +84,19 @@ func (s *Store) Seal(renewsKey bool) (shareCount int, _ error) {
 		}
 	}
 	var createdID string
-	if s.primaryCount+len(s.spares) < MinSealedDiskCount {
-		s.key = nil
-	} else {
-		createdID, shareCount = s.updateKey(renewsKey)
+	if s.primaryCount+len(s.spares) >= MinSealedDiskCount {
+		isShareMissing := string(contents[sharingName]) != s.formatSharing(len(s.readShares(s.key.getID())))
+		createdID, shareCount = s.updateKey(renewsKey || isShareMissing)
 	}
+	if shareCount < MinSealedDiskCount {
+		s.key, shareCount = nil, 0 // The loss of one more disk would destroy a sealed file.
+	} else if createdID == s.key.id {
+		contents[sharingName] = []byte(s.formatSharing(shareCount))
+	}
+	if createdID != "" && createdID != s.key.getID() {
+		s.eraseShares(sharePrefix + createdID)
+	}
+	var failure error
 	for _, name := range slices.Sorted(maps.Keys(contents)) {
 		var err error
 		if keyIDs[name] != s.key.getID() {
@@ -85,16 +104,29 @@ func (s *Store) Seal(renewsKey bool) (shareCount int, _ error) {
 		} else if slices.ContainsFunc(entryNames, s.isSupersededShare) {
 			err = s.requireMirrored(name) // A crash may have interrupted its replacement.
 		}
-		if err != nil {
-			return shareCount, err
-		}
+		failure = cmp.Or(failure, err)
 	}
-	for _, name := range append(entryNames, sharePrefix+createdID) {
+	if failure != nil {
+		return shareCount, failure
+	}
+	for _, name := range entryNames {
 		if s.isSupersededShare(name) && !retainedIDs[strings.TrimPrefix(name, sharePrefix)] {
 			s.eraseShares(name)
 		}
 	}
 	return shareCount, nil
+}
+
+// formatSharing returns the content of the file sharingName for shareCount shares of s.key.
+func (s *Store) formatSharing(shareCount int) string {
+	return fmt.Sprintf("%s %d", s.key.getID(), shareCount)
+}
+
+// SetSpares replaces the configured spare directories.
+func (s *Store) SetSpares(spares []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.spares = spares
 }
 
 func (s *Store) isSupersededShare(name string) bool {
@@ -116,11 +148,7 @@ func (s *Store) requireMirrored(name string) error {
 // updateKey replaces s.key if that is due and enough directories store a share of the new one. createdID
 // names any key of which it has written a share, and shareCount is that of s.key.
 func (s *Store) updateKey(renewsKey bool) (createdID string, shareCount int) {
-	shares, minShareCount := map[string][]byte{}, MinSealedDiskCount
-	if s.key != nil {
-		shares = s.readShares(s.key.id)
-		minShareCount = min(max(2, len(shares)), MinSealedDiskCount)
-	}
+	shares := s.readShares(s.key.getID())
 	key, newShare := generateSealingKey()
 	writeShare := func(directory string) int {
 		count, _ := s.writeCopies([]string{directory}, sharePrefix+key.id, record{generation: 1, data: newShare()})
@@ -138,7 +166,7 @@ func (s *Store) updateKey(renewsKey bool) (createdID string, shareCount int) {
 	for directory := range shares {
 		writtenCount += writeShare(directory)
 	}
-	if writtenCount < minShareCount {
+	if writtenCount < MinSealedDiskCount {
 		return key.id, len(shares)
 	}
 	s.key = key

@@ -200,6 +200,9 @@ func (s session) addDisk(ctx context.Context, path, configPath, storeName string
 		return diskJSON{}, err
 	}
 	if node != nil && !slices.Contains(node.Disks, path) {
+		if err := node.AddSpareDirectories(path); err != nil {
+			return diskJSON{}, err
+		}
 		err := config.UpdateNode(configPath, func(current *config.Node) {
 			if !slices.Contains(current.Disks, path) {
 				current.Disks = append(current.Disks, path)

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -168,18 +166,14 @@ func fetchApprovedDirectory(
 // listStoppedNodes returns the site's nodes whose configuration is beside that of gatewayNode. It fails
 // if one runs, since that could write its old credentials again.
 func listStoppedNodes(gatewayNode *config.Node) ([]*config.Node, error) {
-	entries, err := os.ReadDir(filepath.Dir(gatewayNode.Path))
+	siteNodes, err := gatewayNode.ListSiteNodes()
 	if err != nil {
 		return nil, err
 	}
 	nodes := []*config.Node{gatewayNode}
-	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) != ".toml" {
-			continue
-		}
+	for _, node := range siteNodes {
 		// A further gateway needs the authority too, which 'site add-node' gives it.
-		node, err := config.LoadNode(filepath.Join(filepath.Dir(gatewayNode.Path), entry.Name()))
-		if err == nil && node.Site == gatewayNode.Site && node.Role.IsSiteNode() && node.Role != principal.RoleGateway {
+		if node.Role != principal.RoleGateway {
 			nodes = append(nodes, node)
 		}
 	}

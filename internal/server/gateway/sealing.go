@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/server/node"
 )
 
@@ -23,6 +24,10 @@ func newSealingService(runtime *node.Runtime) node.Service {
 	runtime.AddWarnings(func() []*pb.Warning { return *warnings.Load() })
 	return func(ctx context.Context) error {
 		for range timing.Repeat(ctx, sealingInterval, timing.Immediately, timing.FixedDelay) {
+			// `disk add` extends spare_directories. An invalid file is reported at the next start.
+			if current, err := config.LoadNode(runtime.Config.Path); err == nil && runtime.State.SelectSpares != nil {
+				runtime.State.SetSpares(current.SpareDirectories)
+			}
 			if version.Decode(runtime.Trust.GetDirectory().GetFederationVersion()) >= version.Hashed {
 				current := listSealingWarnings(runtime.State.Seal(false))
 				warnings.Store(&current)
@@ -35,15 +40,15 @@ func newSealingService(runtime *node.Runtime) node.Service {
 func listSealingWarnings(shareCount int, err error) []*pb.Warning {
 	const secrets = "the site's certificate authority and key share"
 	switch {
+	case err != nil && shareCount == 0:
+		return []*pb.Warning{{Kind: "secrets_margin_low", IsCritical: true, Message: fmt.Sprintf(
+			"%s may not survive the loss of another disk; replace the gateway's failed disks: %v", secrets, err)}}
 	case err != nil:
 		return []*pb.Warning{{Kind: "secrets_not_split", Message: fmt.Sprintf("cannot split %s: %v", secrets, err)}}
 	case shareCount == 0:
 		return []*pb.Warning{{Kind: "secrets_not_split", Message: fmt.Sprintf(
 			"the gateway has fewer than %d working disks, so each holds whole copies of %s",
 			statedir.MinSealedDiskCount, secrets)}}
-	case shareCount < statedir.MinSealedDiskCount:
-		return []*pb.Warning{{Kind: "secrets_margin_low", IsCritical: true, Message: fmt.Sprintf(
-			"%s need 2 of the gateway's disks, and %d work; replace the others", secrets, shareCount)}}
 	default:
 		return nil
 	}

@@ -1,0 +1,50 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// ListSiteNodes returns the cores, gateways and stores of the site of n whose configuration is beside that of n,
+// including n. It skips a file that is no valid configuration.
+func (n *Node) ListSiteNodes() (nodes []*Node, _ error) {
+	entries, err := os.ReadDir(filepath.Dir(n.Path))
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != ".toml" {
+			continue
+		}
+		node, err := LoadNode(filepath.Join(filepath.Dir(n.Path), entry.Name()))
+		if err == nil && node.Site == n.Site && node.Role.IsSiteNode() {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes, err
+}
+
+// AddSpareDirectories adds a directory on diskPath to the spare_directories of each of ListSiteNodes that has
+// one on a disk of the store n, so that replacing all those disks leaves no node without a spare.
+func (n *Node) AddSpareDirectories(diskPath string) error {
+	nodes, err := n.ListSiteNodes()
+	if err != nil {
+		return err
+	}
+	isOnStoreDisk := func(directory string) bool { return slices.Contains(n.Disks, filepath.Dir(directory)) }
+	isOnNewDisk := func(directory string) bool { return filepath.Dir(directory) == diskPath }
+	for _, node := range nodes {
+		index := slices.IndexFunc(node.SpareDirectories, isOnStoreDisk)
+		if index < 0 || slices.ContainsFunc(slices.Concat(node.StateDirectories, node.SpareDirectories), isOnNewDisk) {
+			continue
+		}
+		spare := filepath.Join(diskPath, filepath.Base(node.SpareDirectories[index]))
+		err := UpdateNode(node.Path, func(current *Node) {
+			if !slices.Contains(current.SpareDirectories, spare) {
+				current.SpareDirectories = append(current.SpareDirectories, spare)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

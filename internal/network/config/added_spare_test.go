@@ -1,0 +1,38 @@
+package config_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/config"
+)
+
+func TestAddedDiskBecomesASpareOfTheNodesThatUseTheStoreDisks(t *testing.T) {
+	directory := t.TempDir()
+	saveNode := func(role principal.Role, name, spare string, disks ...string) *config.Node {
+		node := &config.Node{
+			Path: filepath.Join(directory, name+".toml"), Role: role, Site: "north", Name: name, Disks: disks,
+			ListenAddress: "127.0.0.1:7400", AdvertiseAddress: "127.0.0.1:7400",
+			StateDirectories: []string{"/m1/" + name}, SpareDirectories: []string{spare},
+		}
+		require.NoError(t, node.Save(node.Path))
+		return node
+	}
+	store := saveNode(principal.RoleStore, "store", "/d1/store", "/d1")
+	expectedSpares := map[*config.Node][]string{
+		store: {"/d1/store", "/d2/store"},
+		saveNode(principal.RoleGateway, "gateway", "/d1/gateway"):  {"/d1/gateway", "/d2/gateway"},
+		saveNode(principal.RoleGateway, "second", "/other/second"): {"/other/second"},
+	}
+	for range 2 {
+		require.NoError(t, store.AddSpareDirectories("/d2"))
+	}
+	for node, expected := range expectedSpares {
+		actual, err := config.LoadNode(node.Path)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual.SpareDirectories)
+	}
+}
