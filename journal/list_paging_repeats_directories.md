@@ -1,0 +1,24 @@
+# Paging `client.List` with `StartAfter` loops for ever at a directory
+
+**Found by** an independent test of S3 and the Go client (a model).
+
+**Trigger.** plain use. A collection has `run/output`, `run.log` and `summary`. A Go program lists its root in pages
+of two, with `StartAfter` set to the last entry's path.
+
+**Expected.** `run`, `run.log`, `summary`: "in byte order of their paths", and "StartAfter omits the entries up to
+and including this path".
+
+**Got.** `run.log`, `run` on every page; `summary` never arrives.
+
+**Runs.** 2 of 2; 1 control passed.
+
+**Probable cause.** internal/server/core/catalog/page.go:73,143 positions a directory at `run/`, but
+client/lookup.go:115 yields it as `run` and passes `StartAfter` unchanged. Inferred from the code. The console and
+S3 compensate with the internal `web.GetSortKey`.
+
+**Same mistake elsewhere.** `ls` without `-r` uses the same order.
+
+**Status: open.** No fix has been tried yet. Suggested: order and resume by the yielded path, or document the slash
+and export the entry's position. The script accepts either order, but expects `StartAfter: entry.Path` to work.
+
+**Test.** `test/reproductions/wrong/list_paging_repeats_directories.py`, an expected failure.

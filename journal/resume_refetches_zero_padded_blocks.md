@@ -1,0 +1,23 @@
+# A file of zero-padded records is not resumed
+
+**Found by** an independent test of the clients (a model).
+
+**Trigger.** ordinary fault. Interrupt the fetch of a file of 4 KiB records that each end in 512 zero bytes, and
+repeat it.
+
+**Expected.** only the missing blocks are transferred.
+
+**Got.** 59 of 96 blocks were correct in the partial file, and the next fetch transferred all 96. It costs only time
+and traffic.
+
+**Runs.** 2 of 2; 1 control (padding of 0xff) passed.
+
+**Probable cause.** inferred. internal/fetch/destination/prepare.go:173 counts a block as present only if its last
+512 bytes are not zero. The comment there accepts that; the manual and P56 state no such limit.
+
+**Same mistake elsewhere.** blocks that became holes should be requested again too (not run).
+
+**Status: open.** No fix has been tried yet. Suggested: record the written blocks in a bitmap beside the partial
+file, or verify doubtful blocks against the hash tree.
+
+**Test.** `test/reproductions/other/resume_refetches_zero_padded_blocks.py`, an expected failure.
