@@ -12,7 +12,7 @@ PARALLEL = 1
 PYTHON_ENVIRONMENT = $(CURDIR)/bin/.python
 export FEDSTORE_TEST_PYTHON ?= $(wildcard $(PYTHON_ENVIRONMENT)/bin/python)
 
-.PHONY: build chaos chaos-extended dist generate help planted python race skew test test-short verify
+.PHONY: build chaos chaos-extended dist generate help planted python race reproductions skew test test-short verify
 
 build: ## Build bin/fedstore
 	CGO_ENABLED=0 go build -o bin/fedstore ./cmd/fedstore
@@ -49,7 +49,8 @@ verify: ## Check formatting, lint, the module files and the other platforms' bui
 	promtool test rules deploy/alerts_test.yml
 	shellcheck $(SCRIPTS)
 	mypy --strict --cache-dir=/dev/null bench/generate.py
-	pyflakes3 bench/generate.py
+	cd test/reproductions && mypy --strict --cache-dir=/dev/null *.py */*.py
+	pyflakes3 bench/generate.py test/reproductions
 	GOOS=darwin go build ./...
 	GOOS=windows go build ./...
 
@@ -76,6 +77,9 @@ chaos-extended: ## Run the fault campaign with the extended faults and without a
 
 planted: ## Show that the checkers catch each bug in test/planted, or those named in BUGS
 	test/planted/run $(BUGS)
+
+reproductions: ## Run the script of each bug in test/reproductions, or those named in BUGS; some need root
+	test/reproductions/run.py $(BUGS)
 
 help: ## List the targets
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 16
