@@ -31,7 +31,7 @@ import (
 )
 
 // lastReleasedVersion is the highest federation version whose log and digests are final.
-const lastReleasedVersion = version.Initial
+const lastReleasedVersion = version.Hashed
 
 var updatesDigests = flag.Bool("update-digests", false, "rewrite the digests of unreleased federation versions")
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
@@ -17,14 +18,20 @@ import (
 // site, take less.
 const observationPeriod = 8 * time.Second
 
-func isActivated(s status) bool { return s.FederationVersion == 2 && len(s.UpgradeBlockers) == 0 }
+const currentVersion = int(version.Supported)
+
+func isActivated(s status) bool {
+	return s.FederationVersion == currentVersion && len(s.UpgradeBlockers) == 0
+}
 
 // requireToldToUpgrade checks a lost site that has been started on the released binary after activation.
-func (f *federation) requireToldToUpgrade(t *testing.T, released, lostSite, observerSite string) {
+func (f *federation) requireToldToUpgrade(t *testing.T, previous release, lostSite, observerSite string) {
 	t.Helper()
+	released := previous.getExecutable(t)
 	isRefused := func(s status) bool {
 		require.Equal(t, "lost", s.getSite(lostSite).State)
-		return s.FederationVersion == 2 && s.getSite(lostSite).SupportedVersion == 1
+		return s.FederationVersion == currentVersion &&
+			s.getSite(lostSite).SupportedVersion == previous.federationVersion
 	}
 	f.waitUntilListening(t, lostSite, serverRoles...)
 	f.waitForStatus(t, observerSite, isRefused)
@@ -66,10 +73,12 @@ func (f *federation) getCoreConfigPath(site string) string {
 
 // The absent site is lost by the expiry of its grace period, so only the version keeps it from returning.
 func TestActivationWaitsForEveryServerAndExcludesReleasedCores(t *testing.T) {
-	t.Parallel()
-	simtest.AcquireSlot(t)
+	runForEachRelease(t, checkActivation)
+}
+
+func checkActivation(t *testing.T, previous release) {
 	const lateSite, absentSite = "site03", "site06"
-	released, current := getReleasedExecutable(t), simtest.GetExecutable()
+	released, current := previous.getExecutable(t), simtest.GetExecutable()
 	topology := newTopology(6, 3)
 	topology.RepairGracePeriod = "15s"
 	f := startFederation(t, topology, released)
@@ -86,13 +95,16 @@ func TestActivationWaitsForEveryServerAndExcludesReleasedCores(t *testing.T) {
 		f.restartNodes(t, released, lateSite, releasedRole)
 		f.restartNodes(t, current, lateSite, subtractNames(serverRoles, releasedRole)...)
 		isBlocked := func(s status) bool {
-			require.Equal(t, 1, s.FederationVersion, "the %s of %s runs the released binary", releasedRole, lateSite)
+			require.Equal(t, previous.federationVersion, s.FederationVersion,
+				"the %s of %s runs the released binary", releasedRole, lateSite)
 			return len(s.UpgradeBlockers) == 1 && s.isBlocker(lateSite) &&
 				strings.Contains(s.UpgradeBlockers[0], releasedRole)
 		}
 		f.waitForStatus(t, originSite, isBlocked)
 		requireThroughout(t, observationPeriod, func() error {
-			_, err := f.checkStatus(t.Context(), originSite, func(s status) bool { return s.FederationVersion == 1 })
+			_, err := f.checkStatus(t.Context(), originSite, func(s status) bool {
+				return s.FederationVersion == previous.federationVersion
+			})
 			return err
 		})
 	}
@@ -109,7 +121,7 @@ func TestActivationWaitsForEveryServerAndExcludesReleasedCores(t *testing.T) {
 	f.restartNodes(t, current, lateSite, "core")
 
 	f.startNodes(t, released, absentSite, serverRoles...)
-	f.requireToldToUpgrade(t, released, absentSite, originSite)
+	f.requireToldToUpgrade(t, previous, absentSite, originSite)
 	f.restartNodes(t, current, absentSite, serverRoles...)
 	f.waitUntilClean(t, absentSite)
 	f.requireEqualDigests(t, f.listSites())

@@ -12,13 +12,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 const (
-	// releasedCommit is the previous release, which supports federation version 1.
-	releasedCommit   = "35c7da358253af0295a44ca4ba2e452f01daef46"
-	releasedVariable = "FEDSTORE_TEST_RELEASED_BINARY"
-	repositoryRoot   = "../.."
+	repositoryRoot = "../.."
 
 	// The faulty build has rejectionRule before the first rejectionAnchor after the signature of commitStripe.
 	commitSourcePath = "internal/state/durability/commit.go"
@@ -41,15 +40,46 @@ func runTool(directory, name string, arguments ...string) error {
 	return nil
 }
 
-// getReleasedExecutable returns the binary of releasedCommit.
-func getReleasedExecutable(t *testing.T) string {
-	executable, err := buildReleasedExecutable()
+// release is a released commit, and the highest federation version that it supports.
+type release struct {
+	federationVersion int
+	buildExecutable   func() (string, error)
+}
+
+var releases = []release{
+	newRelease(1, "35c7da358253af0295a44ca4ba2e452f01daef46", "FEDSTORE_TEST_RELEASED_BINARY"),
+	newRelease(2, "cbb6760091f3aa24f9b0e8f82866625bc0662d63", "FEDSTORE_TEST_RELEASED_V2_BINARY"),
+}
+
+// newRelease takes the binary from the environment variable, if that is set.
+func newRelease(federationVersion int, commit, variable string) release {
+	build := func() (string, error) { return buildReleasedExecutable(commit, variable) }
+	return release{federationVersion, sync.OnceValues(build)}
+}
+
+func (r release) getExecutable(t *testing.T) string {
+	executable, err := r.buildExecutable()
 	require.NoError(t, err)
 	return executable
 }
 
+// getReleasedExecutable returns the binary of the release that supports only federation version 1.
+func getReleasedExecutable(t *testing.T) string { return releases[0].getExecutable(t) }
+
+// runForEachRelease runs test in parallel subtests, each of which has called simtest.AcquireSlot.
+func runForEachRelease(t *testing.T, test func(*testing.T, release)) {
+	t.Parallel()
+	for _, previous := range releases {
+		t.Run(fmt.Sprint("from version ", previous.federationVersion), func(t *testing.T) {
+			t.Parallel()
+			simtest.AcquireSlot(t)
+			test(t, previous)
+		})
+	}
+}
+
 // buildReleasedExecutable keeps its result in the user's cache directory for later runs.
-var buildReleasedExecutable = sync.OnceValues(func() (string, error) {
+func buildReleasedExecutable(releasedCommit, releasedVariable string) (string, error) {
 	if executable := os.Getenv(releasedVariable); executable != "" {
 		return filepath.Abs(executable)
 	}
@@ -82,7 +112,7 @@ var buildReleasedExecutable = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	return executable, os.Rename(filepath.Join(directory, "fedstore"), executable)
-})
+}
 
 // buildFaultyExecutable builds this tree with rejectionRule, which makes a core reject the commit of a
 // stripe that holds a file called rejectedPath.

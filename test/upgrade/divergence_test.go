@@ -111,7 +111,7 @@ func (d *divergence) saveData(t *testing.T) {
 	// Equal round trips give leaders no reason to move.
 	topology.RetentionPeriod, topology.RoundTripMS = "1s", new(30.0)
 	d.federation = startFederation(t, topology, d.getLeaderExecutable())
-	require.Equal(t, 2, d.waitForStatus(t, originSite, status.isHealthy).FederationVersion)
+	require.Equal(t, currentVersion, d.waitForStatus(t, originSite, status.isHealthy).FederationVersion)
 	d.watcher = startFragmentWatcher(t, d.federation)
 	saveJob := func(collection string) job {
 		return d.saveJob(t, d.correct, collection, originSite, "site02", smallFiles)

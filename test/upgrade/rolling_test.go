@@ -27,6 +27,7 @@ const (
 // rollingUpgrade is the state of TestRollingUpgrade.
 type rollingUpgrade struct {
 	*federation
+	previous          release
 	released, current string
 	traffic           *traffic
 	// archive was saved by the released binary. revokedArchive was too, for the user of lostSite.
@@ -39,15 +40,17 @@ type rollingUpgrade struct {
 	releasedSites []string
 }
 
-func TestRollingUpgrade(t *testing.T) {
-	t.Parallel()
-	simtest.AcquireSlot(t)
-	u := &rollingUpgrade{released: getReleasedExecutable(t), current: simtest.GetExecutable()}
+func TestRollingUpgrade(t *testing.T) { runForEachRelease(t, checkRollingUpgrade) }
+
+func checkRollingUpgrade(t *testing.T, previous release) {
+	u := &rollingUpgrade{previous: previous, released: previous.getExecutable(t), current: simtest.GetExecutable()}
 	u.federation = startFederation(t, sim.NewTopology(14), u.released)
 	runPhase(t, "save data with the released binary", u.saveArchives)
 	runPhase(t, "upgrade all sites but one", u.upgradeSites)
-	runPhase(t, "activate version 2", u.activateVersion)
-	runPhase(t, "read copies under two keys", u.readTwoKeys)
+	runPhase(t, "activate the current version", u.activateVersion)
+	if previous.federationVersion == 1 { // Only the activation that ends version 1 generates a second key.
+		runPhase(t, "read copies under two keys", u.readTwoKeys)
+	}
 	runPhase(t, "bring the lost site back", u.returnLostSite)
 	runPhase(t, "run the main job, and restore after the promised failure", u.restoreAfterFailure)
 }
@@ -69,7 +72,7 @@ func (u *rollingUpgrade) saveArchives(t *testing.T) {
 }
 
 // upgradeSites ends with only rollbackSite on the released binary. That site goes back before the last
-// other one is upgraded, so each site has by then reported that it supports version 2.
+// other one is upgraded, so each site has by then reported that it supports currentVersion.
 func (u *rollingUpgrade) upgradeSites(t *testing.T) {
 	u.traffic.startTraffic()
 	u.traffic.waitForJobs(1)
@@ -93,7 +96,7 @@ func (u *rollingUpgrade) upgradeSites(t *testing.T) {
 	u.compareReplicas(t)
 }
 
-// switchSite restarts site on executable, and checks that version 2 waits for exactly the sites that lack it.
+// switchSite restarts site on executable, and checks that the activation waits for exactly the sites that lag.
 func (u *rollingUpgrade) switchSite(t *testing.T, site, executable string, roles []string) {
 	u.traffic.restartNodes(executable, site, roles...)
 	u.releasedSites = subtractNames(u.releasedSites, site)
@@ -101,16 +104,17 @@ func (u *rollingUpgrade) switchSite(t *testing.T, site, executable string, roles
 		u.releasedSites = append(u.releasedSites, site)
 	}
 	u.waitForStatus(t, subtractNames(u.listSites(u.lostSite), u.releasedSites...)[0], func(s status) bool {
-		// A released core, which answers if the client fails over, reports no version.
-		require.LessOrEqual(t, s.FederationVersion, 1, "%q run the released binary", u.releasedSites)
-		return s.FederationVersion == 1 && !slices.ContainsFunc(s.Sites, func(listed siteStatus) bool {
+		previousVersion := u.previous.federationVersion
+		// A core of version 1, which answers if the client fails over, reports no version.
+		require.LessOrEqual(t, s.FederationVersion, previousVersion, "%q run the released binary", u.releasedSites)
+		return s.FederationVersion == previousVersion && !slices.ContainsFunc(s.Sites, func(listed siteStatus) bool {
 			switch {
 			case listed.Name == u.lostSite:
 				return s.isBlocker(listed.Name) == (listed.State == "lost")
 			case slices.Contains(u.releasedSites, listed.Name):
-				return listed.SupportedVersion != 1 || !s.isBlocker(listed.Name)
+				return listed.SupportedVersion != previousVersion || !s.isBlocker(listed.Name)
 			}
-			return listed.SupportedVersion != 2 || listed.Release == "" || s.isBlocker(listed.Name)
+			return listed.SupportedVersion != currentVersion || listed.Release == "" || s.isBlocker(listed.Name)
 		})
 	})
 }
@@ -132,8 +136,9 @@ func (u *rollingUpgrade) compareReplicas(t *testing.T) {
 func (u *rollingUpgrade) activateVersion(t *testing.T) {
 	u.traffic.waitForJobs(1)
 	u.waitForStatus(t, readerSite, func(s status) bool {
-		require.Less(t, s.FederationVersion, 2, "%s runs the released binary", u.rollbackSite)
-		return s.FederationVersion == 1
+		require.LessOrEqual(t, s.FederationVersion, u.previous.federationVersion,
+			"%s runs the released binary", u.rollbackSite)
+		return s.FederationVersion == u.previous.federationVersion
 	})
 	start := time.Now()
 	u.traffic.mayBeActivated.Store(true)
@@ -141,14 +146,14 @@ func (u *rollingUpgrade) activateVersion(t *testing.T) {
 	for _, site := range u.listSites(u.lostSite) {
 		u.waitForStatus(t, site, isActivated)
 	}
-	t.Logf("every site reported version 2 within %.1f s of the last restart", time.Since(start).Seconds())
+	t.Logf("every site reported the activation within %.1f s of the last restart", time.Since(start).Seconds())
 	// Four consecutive jobs have every pair of released and current clients.
 	u.traffic.waitForJobs(u.traffic.jobCount + 4)
 }
 
 func (u *rollingUpgrade) returnLostSite(t *testing.T) {
 	u.startNodes(t, u.released, u.lostSite, allRoles...)
-	u.requireToldToUpgrade(t, u.released, u.lostSite, readerSite)
+	u.requireToldToUpgrade(t, u.previous, u.lostSite, readerSite)
 	result, _ := u.newRunner(t.Context(), u.released, u.lostSite)(0,
 		"cat", "revoked-archive-project:revoked-archive/large", "--timeout", "5s")
 	require.Contains(t, []int{exitDenied, exitUnavailable}, result.ExitCode, "%s", result.Stderr)

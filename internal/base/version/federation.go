@@ -8,8 +8,10 @@ const (
 	Initial uint32 = 1
 	// Hashed adds activation entries, the running hash and declared versions.
 	Hashed uint32 = 2
-	// Supported is the highest version that this build supports. It runs beside Supported-1.
-	Supported = Hashed
+	// Fenced rejects late commands, and checks the conditions of each irreversible step in Apply.
+	Fenced uint32 = 3
+	// Supported is the highest version that this build supports. It runs beside every earlier one.
+	Supported = Fenced
 )
 
 // Decode returns the version that a field stands for, which is Initial if it is absent.

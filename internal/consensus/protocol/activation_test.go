@@ -69,7 +69,9 @@ func TestOnlyAnAcceptedActivationEntryChangesTheVersion(t *testing.T) {
 	require.NoError(t, r.tryActivation(2, "duplicate"))
 	require.Equal(t, expectedHash, r.state.GetRunningHash())
 
-	require.ErrorContains(t, r.tryActivation(3, ""), "upgrade")
+	require.NoError(t, r.tryActivation(3, "next key"))
+	require.EqualValues(t, 3, protocol.GetVersion(r.state))
+	require.ErrorContains(t, r.tryActivation(4, ""), "upgrade")
 	unknown := &pb.RaftCommand{Body: []byte("key")}
 	unknown.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1))
 	require.ErrorContains(t, r.tryEntry(nil, unknown), "upgrade")

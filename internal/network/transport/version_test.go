@@ -13,10 +13,12 @@ import (
 
 func TestDeclaredVersionsEndWithTheUndeclaredProtocols(t *testing.T) {
 	declared := declareVersions("h2", "http/1.1")
-	require.Equal(t, []string{"h2;fedstore=2", "http/1.1;fedstore=2", "h2", "http/1.1"}, declared)
-	for i, expectedVersion := range []uint32{2, 2, 1, 1} {
+	require.Equal(t, []string{
+		"h2;fedstore=3", "http/1.1;fedstore=3", "h2;fedstore=2", "http/1.1;fedstore=2", "h2", "http/1.1",
+	}, declared)
+	for i, expectedVersion := range []uint32{3, 3, 2, 2, 1, 1} {
 		protocol, actualVersion := splitVersion(declared[i])
-		require.Equal(t, declared[2+i%2], protocol)
+		require.Equal(t, declared[4+i%2], protocol)
 		require.Equal(t, expectedVersion, actualVersion)
 	}
 }

@@ -46,8 +46,10 @@ func stampHeader(tx kv.Writer, entry kv.LogEntry) error {
 	if err != nil {
 		return err
 	}
+	// An activation can skip versions, so the previous format selects the migrations.
+	needsHashedMigration := header.FormatVersion < GetFormatVersion(version.Hashed)
 	header.FormatVersion, header.AreHoldsIncomplete = GetFormatVersion(entry.Version), true
-	if entry.Version == version.Hashed && header.LastStripeId > 0 {
+	if needsHashedMigration && header.LastStripeId > 0 {
 		if err := tx.Set(encodeKey(prefixSummary), appendNumbers(nil, 0)); err != nil {
 			return err
 		}

@@ -1,0 +1,25 @@
+package durability_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+func TestEveryActivationThatEndsVersion1SummarizesItsStripes(t *testing.T) {
+	for previous := version.Initial; previous < version.Supported; previous++ {
+		for activated := previous + 1; activated <= version.Supported; activated++ {
+			f := newRegionFixture(t, previous)
+			require.NoError(t, f.saveInRegion(wideRegion, newFile("wide", 1)))
+			_, err := durability.Apply(f.state, kv.LogEntry{Version: activated, IsActivation: true})
+			require.NoError(t, err)
+			needsSummaries, err := durability.NeedsSummaries(f.state)
+			require.NoError(t, err)
+			require.Equal(t, previous == version.Initial, needsSummaries, "from version %d to %d", previous, activated)
+		}
+	}
+}
