@@ -1,24 +1,18 @@
-# `protect PROJECT:` saves each collection from a different project version, and exits 0
+# A project's protect saved each collection from another version
 
-**Found by** an independent test of suspected losses (a model).
+**Found by.** An independent test of suspected losses (a model).
 
-**Trigger.** plain use. A project has two collections. While the first is uploaded, add one file of each collection,
-and then remove another of each.
+**Symptom.** A project of two collections changed while the first was uploaded. `protect PROJECT:` exited 0, and no
+version of the project had a copy of every file.
 
-**Expected.** one whole version is saved, or exit 5, as for a change during one collection's listing.
+**Cause.** Each collection, each agent and each check of another owner's files began its own listing at the version that
+was then current.
 
-**Got.** exit 0 and no message. The old version lacks a copy of `tables/removed`, and the later ones of
-`images/added`.
+**Fix.** The client compares the project's item version before and after a pass over several collections. Versions only
+grow and the listings are linearizable, so equal versions prove that all were of that one. Otherwise it repeats the
+pass, and exits 5 after four. Passing a version to the agents was considered: released agents would ignore it, and it
+fails where a second pass, which uploads only the difference, succeeds.
 
-**Runs.** 2 of 2; 1 of 1 control passed.
+**Cost.** One round trip to the leader now follows the upload instead of running beside it.
 
-**Probable cause.** internal/server/agent/protect.go:42 handles the collections in sequence, and `saveListedFiles`
-(protect_listed.go:60) starts each listing at the current version. Inferred from the code.
-
-**Same mistake elsewhere.** client/protect.go:111 calls each agent, and checks each foreign collection, without a
-version (inferred).
-
-**Status: open.** No fix has been tried yet. Suggested: pin one version in the client, and pass it in
-`ProtectRequest` to every listing.
-
-**Test.** `test/reproductions/loss/project_protect_lists_collections_at_two_versions.py`, an expected failure.
+**Test.** `TestProjectProtectSucceedsOnlyForOneWholeVersion`.

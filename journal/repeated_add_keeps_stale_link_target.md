@@ -1,23 +1,16 @@
-# A repeated `project add --links content` keeps the old version of a link's target
+# A repeated `project add` kept the old version of a link's target
 
-**Found by** an independent test of sharing (a model).
+**Found by.** An independent test of sharing (a model).
 
-**Trigger.** plain use. Add `survey:results --links content`, where `results/data.csv` links to `../raw/data.csv`.
-Rewrite `results/data.csv` and `results/summary.txt`. Run the same `project add` again.
+**Symptom.** After an edit, the same `project add --links content` pinned the new files of the directory beside the old
+target of its link.
 
-**Expected.** the reader gets version 2 of both, as after a first addition.
+**Cause.** A target counted as present if the project had any item at its paths.
 
-**Got.** add and fetch exit 0. The reader has `summary.txt` version 2 beside `data.csv` version 1.
+**Fix.** An addition with `--links content` compares the versions, with the index or with the selected snapshot. A
+target that was pinned from another snapshot is refused instead of replaced. The same kind of staleness remained beneath
+a removed path: adding `a` again skipped `a/b/c`, which had been added by name after the removal of `a/b`. It now treats
+such paths as an update does. Both models of projects had copied the old behaviour, and now require the new.
 
-**Runs.** 3 of 3; 2 of 2 controls passed.
-
-**Probable cause.** internal/server/core/catalog/links.go:245-278 (`hasTarget`) checks that an item exists, not its
-hash, so links.go:226 skips the target, although the agent has just scanned it. Inferred from the code.
-
-**Same mistake elsewhere.** with `--snapshot N --links content`, links.go:259 accepts a target of any other version
-(not run).
-
-**Status: open.** No fix has been tried yet. Suggested: under `--links content`, pin a target again if its item
-differs from the selected source, unless it is FIXED.
-
-**Test.** `test/reproductions/wrong/repeated_add_keeps_stale_link_target.py`, an expected failure.
+**Test.** `TestSnapshots/repeated-add`, `TestSnapshots/fixed-files`,
+`TestRepeatedAdditionRenewsWhatWasAddedBeneathARemovedPath`.

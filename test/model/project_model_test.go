@@ -86,15 +86,7 @@ func (s projectState) applyAdd(path string, source filetree.Tree) projectState {
 	if path == "" || source[path].Mode.IsDir() {
 		newRule = mirrorRule
 	}
-	added := s.setRule(path, newRule).copySubtree(path, source)
-	// A removed path is left alone, with whatever has been added beneath it since.
-	for removed, existing := range added.rules {
-		if existing == exclusionRule && newRule == mirrorRule && filetree.IsWithin(removed, path) {
-			maps.DeleteFunc(added.items, func(other string, _ filetree.Entry) bool { return filetree.IsWithin(other, removed) })
-			maps.Copy(added.items, s.items.SelectSubtree(removed))
-		}
-	}
-	return added
+	return s.setRule(path, newRule).copySubtree(path, source)
 }
 
 func (s projectState) applyUpdate(source filetree.Tree) projectState {

@@ -126,7 +126,8 @@ func TestSnapshots(t *testing.T) {
 	for name, run := range map[string]func(*collection){
 		"changing": testChangingTree, "subtree": testSubtree, "missing": testMissingEntries, "links": testLinkTargets,
 		"pruned": testPrune, "released": testUnprotect, "concurrent": testConcurrentProtects, "retained": testRetentionRace,
-		"large": testLargeTree,
+		"large": testLargeTree, "linked-release": testLinksKeepSnapshotDirectories, "fixed-files": testSnapshotFilesStayPinned,
+		"repeated-add": testRepeatedAdditionRenewsLinkTargets,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

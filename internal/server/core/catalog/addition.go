@@ -101,8 +101,12 @@ func (s *itemSource) stageSelector(ctx context.Context, selected *selector, fall
 			return policyMirror
 		}
 		kind, root, _ := s.pathRules.GetRule(path)
-		if bytes.Equal(root, selected.path) {
+		// Another rule is in force beneath a removed path, or within a link's target.
+		if bytes.Equal(root, selected.path) || isCurrent && kind == pb.PathRuleKind_PATH_RULE_KIND_MIRRORED {
 			return policyMirror
+		}
+		if isCurrent && kind == pb.PathRuleKind_PATH_RULE_KIND_NAMED {
+			return policyRefresh
 		}
 		if kind == pb.PathRuleKind_PATH_RULE_KIND_REMOVED && !reportedRoots[string(root)] {
 			reportedRoots[string(root)] = true
@@ -116,11 +120,8 @@ func (s *itemSource) stageSelector(ctx context.Context, selected *selector, fall
 		case isCurrent:
 			return merge.addEntries(ctx, &pb.IndexRun{Prefix: selected.path})
 		case selected.isDurable:
-			source, err := s.resolveName(ctx, s.collection.Name)
-			if err != nil {
-				return err
-			}
-			return s.stageDurableVersions(ctx, merge, source, selected, s.message)
+			addFile := func(file *pb.FileVersion) error { return merge.addFile(ctx, file) }
+			return s.scanDurableVersions(ctx, selected.path, addFile)
 		}
 		return nil
 	})
@@ -155,17 +156,17 @@ func (s *itemSource) beginSelector(selected *selector, first *pb.FileVersion) {
 	selected.isMatched = true
 	selected.isDirectory = len(first.Path) > len(selected.path) || first.Type.IsDirectory()
 	kind := pb.PathRuleKind_PATH_RULE_KIND_MIRRORED
-	if !selected.isDirectory {
-		// A file follows a mirrored directory. It needs a rule only to override another.
+	if selectsDurableVersions(s.message) || selected.isDirectory && selected.isDurable {
+		kind = pb.PathRuleKind_PATH_RULE_KIND_FIXED
+	} else if !selected.isDirectory {
+		// A current file follows a mirrored directory. It needs a rule only to override another.
 		directory := selected.path[:max(bytes.LastIndexByte(selected.path, '/'), 0)]
-		if directoryKind, _, _ := s.pathRules.GetRule(directory); directoryKind != kind {
+		if directoryKind, _, _ := s.pathRules.GetRule(directory); directoryKind != kind || selected.isDurable {
 			kind = pb.PathRuleKind_PATH_RULE_KIND_NAMED
 		}
 		if previous, _, _ := s.pathRules.GetRule(selected.path); previous == kind {
 			return
 		}
-	} else if selected.isDurable {
-		kind = pb.PathRuleKind_PATH_RULE_KIND_FIXED
 	}
 	s.addRule(selected.path, kind, 0)
 }

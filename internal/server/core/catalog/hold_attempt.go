@@ -200,14 +200,12 @@ func (r *request) holdProject(
 	if message.Tag != "" {
 		result.Tag, err = sharing.FindEqualTag(r.replica.GetReader(raftgroup.Access), resolved.Project, message.Tag)
 	}
+	// For a new hold, this pass spares a refusal its writes, and the one after the holds decides.
+	if err == nil && !message.AllowUnprotected {
+		_, err = r.inspectVersion(ctx, resolved, message, send)
+	}
 	if err != nil || result.Tag != nil || message.Tag == "" && resolved.Project.Frozen {
 		return result, &pb.Position{Group: raftgroup.Access, Index: r.replica.GetAppliedIndex(raftgroup.Access)}, err
-	}
-	// This pass spares a refusal its writes. The one after the holds decides.
-	if !message.AllowUnprotected {
-		if _, err := r.inspectVersion(ctx, resolved, message, send); err != nil {
-			return nil, nil, err
-		}
 	}
 	attempt, err := r.openAttempt(ctx, resolved.Project)
 	if err != nil {

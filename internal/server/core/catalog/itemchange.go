@@ -232,7 +232,7 @@ func (c *itemChange) finishChange(ctx context.Context, stageErr error) (*pb.Proj
 	}
 	if count := len(c.mirroring.Rules); count > maxRuleCount {
 		return nil, errcode.New(errcode.Invalid,
-			"the request adds %d directories, expected at most %d: add their parent",
+			"the request adds %d directories or paths of a snapshot, expected at most %d: add their parent",
 			count, maxRuleCount)
 	}
 	staged, counts := c.stage.staged, c.mirroring.Counts

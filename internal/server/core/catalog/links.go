@@ -143,7 +143,8 @@ func (l *linkChecker) listLinks(ctx context.Context, root []byte) (err error) {
 func (l *linkChecker) rechecksLink(link *pb.FileVersion) bool {
 	kind, _, _ := l.pathRules.GetRule(link.Path)
 	currentHash, _ := l.entries.FindHash(link.Path) // Close reports a failed read.
-	return l.checksAllLinks && kind != pb.PathRuleKind_PATH_RULE_KIND_FIXED && bytes.Equal(currentHash, link.Hash)
+	isSelected := kind != pb.PathRuleKind_PATH_RULE_KIND_FIXED || selectsDurableVersions(l.message)
+	return l.checksAllLinks && isSelected && bytes.Equal(currentHash, link.Hash)
 }
 
 // resolveLinks returns one result for each of links, or none if the policy allows that.
@@ -186,7 +187,7 @@ func (l *linkChecker) checkBatch(ctx context.Context) (err error) {
 	// linksByTarget holds the targets to pin, each with a link that needs it.
 	linksByTarget := map[string][]byte{}
 	for i, result := range results {
-		if err := l.checkLink(links[i], result.Link, linksByTarget); err != nil {
+		if err := l.checkLink(ctx, links[i], result.Link, linksByTarget); err != nil {
 			return err
 		}
 	}
@@ -199,7 +200,7 @@ func (l *linkChecker) reportUnresolved(path []byte, reason string) {
 }
 
 func (l *linkChecker) checkLink(
-	link *pb.FileVersion, resolved *pb.ResolvedLink, linksByTarget map[string][]byte,
+	ctx context.Context, link *pb.FileVersion, resolved *pb.ResolvedLink, linksByTarget map[string][]byte,
 ) error {
 	policy := l.message.Mirroring.GetLinkPolicy()
 	isCurrent := bytes.Equal(resolved.GetHash(), link.Hash)
@@ -218,12 +219,17 @@ func (l *linkChecker) checkLink(
 		if err := names.ValidatePrefix(target); err != nil {
 			return err
 		}
-		isComplete, err := l.hasTarget(target)
+		state, err := l.compareTarget(ctx, target)
 		kind, _, _ := l.pathRules.GetRule(target)
 		switch {
 		case err != nil:
 			return err
-		case isComplete:
+		case state == targetComplete:
+		case state == targetFixed:
+			return l.addRefusal(link.Path, errcode.Other,
+				"nothing was changed, because this symbolic link leads to %q, which the project has as of a "+
+					"snapshot that lacks it or has another version: add that by its own name, or pass --links keep",
+				l.getProjectPath(target))
 		case kind == pb.PathRuleKind_PATH_RULE_KIND_REMOVED:
 			return l.addRefusal(link.Path, errcode.Other,
 				"nothing was changed, because this symbolic link leads to %q, which "+
@@ -241,49 +247,15 @@ func (l *linkChecker) checkLink(
 	return nil
 }
 
-// hasTarget reports whether the staged project has target, with each current entry beneath it that was not removed.
-func (l *linkChecker) hasTarget(target []byte) (hasTarget bool, err error) {
-	l.progress.addWork()
-	if l.completeDirectories[string(target)] {
-		return true, nil
-	}
-	items, err := l.openItems(target)
-	if err != nil {
-		return false, err
-	}
-	defer func() { err = errors.Join(err, items.Close()) }()
-	for range names.WalkSubtree(items, target, nil) {
-		hasTarget = true
-		break
-	}
-	if !hasTarget || selectsDurableVersions(l.message) {
-		return hasTarget, nil
-	}
-	isDirectory := false
-	for path := range names.WalkSubtree(l.entries, target, nil) {
-		l.progress.addWork()
-		isDirectory = len(path) > len(target)
-		kind, root, _ := l.pathRules.GetRule(path)
-		if l.entries.IsParent() || kind == pb.PathRuleKind_PATH_RULE_KIND_REMOVED && len(root) > len(target) {
-			continue
-		}
-		if hash, err := items.FindHash(path); hash == nil {
-			return false, err
-		}
-	}
-	if isDirectory {
-		l.completeDirectories[string(target)] = true
-	}
-	return true, nil
-}
-
-// pinTargets adds the targets as if the request had named them. The audit log has their paths.
+// pinTargets adds the targets as if the request had named them, but keeps what was pinned from a snapshot within
+// them. The audit log has their paths.
 func (l *linkChecker) pinTargets(ctx context.Context, linksByTarget map[string][]byte) error {
 	targets := newSubtrees(slices.Collect(maps.Keys(linksByTarget)))
 	record := &pb.AuditRecord{
 		User: l.caller.GetAddress(), Action: "add", Name: l.resolved.Name, IsProject: true,
 		StageId: l.stage.staged.Id, Site: l.runtime.Principal.Site,
 	}
+	l.renewFixedRules(targets)
 	for _, target := range slices.Sorted(maps.Keys(targets)) {
 		selected := &selector{collectionName: l.collection.Name, path: []byte(target)}
 		if root, _ := targets.findRoot(selected.path); len(root) < len(target) {

@@ -117,12 +117,16 @@ func findEntry(entries *index.EntryCursor, path []byte) (*pb.FileVersion, error)
 	return entries.GetFile()
 }
 
-func (m *itemMerge) seekItem(start []byte) (err error) {
-	m.item = nil
-	for range names.WalkSubtree(m.items, m.selected.path, start) {
-		m.item, err = m.items.GetFile()
-		break
+// findFirstItem returns the first item within root that is not before start, or nil.
+func findFirstItem(items *index.ItemCursor, root, start []byte) (*pb.FileVersion, error) {
+	for range names.WalkSubtree(items, root, start) {
+		return items.GetFile()
 	}
+	return nil, nil
+}
+
+func (m *itemMerge) seekItem(start []byte) (err error) {
+	m.item, err = findFirstItem(m.items, m.selected.path, start)
 	return err
 }
 

@@ -138,9 +138,15 @@ func (m *projectModel) addItems(t *rapid.T) {
 			m.setMark(path, mark)
 		}
 	}
+	for path, size := range selectWithin(m.pinned, matched...) {
+		m.pinned[path] = cmp.Or(m.current[path], size)
+	}
 	fileCount := m.mirrorPaths(func(path string) bool {
-		_, root := m.getMark(path)
-		return slices.Contains(matched, root) || slices.Contains(matched, path) && m.current[path] != 0 ||
+		mark, root := m.getMark(path)
+		isSelected := slices.ContainsFunc(matched, func(selected string) bool {
+			return root == selected || mark == markMirrored && isBeneath(root, selected)
+		})
+		return isSelected || slices.Contains(matched, path) && m.current[path] != 0 ||
 			// A path without files is emptied by its parent.
 			len(paths) == 2 && isBeneath(paths[1], paths[0]) && len(selectWithin(m.current, paths[1])) == 0 &&
 				names.IsWithin([]byte(path), []byte(paths[1]))

@@ -177,19 +177,22 @@ func (j *joinCursor) appendSnapshotEntry(entries []*pb.Entry, currentHash []byte
 	return entries, nil
 }
 
-// stageDurableVersions stages selected from the snapshot of message, or else from the last that has it.
-func (r *request) stageDurableVersions(
-	ctx context.Context, merge *itemMerge, source *resolution, selected *selector, message *pb.ProjectRequest,
-) error {
+// scanDurableVersions visits the subtree at path in the snapshot of the request, or else in the last that has it.
+func (s *itemSource) scanDurableVersions(ctx context.Context, path []byte, visit func(*pb.FileVersion) error) error {
+	r, message := s.request, s.message
+	source, err := r.resolveName(ctx, s.collection.Name)
+	if err != nil {
+		return err
+	}
 	if err := r.confirmGroups(ctx, raftgroup.Durability); err != nil {
 		return err
 	}
 	versions := &query{
-		path: selected.path, recursive: true, includeParents: true,
+		path: path, recursive: true, includeParents: true,
 		atNanos: message.AtNs, snapshotID: message.SnapshotId, version: &pb.ListingVersion{},
 	}
 	if !versions.selectsSnapshot() {
-		last, err := r.findLastSnapshot(source.Collection, selected.path)
+		last, err := r.findLastSnapshot(source.Collection, path)
 		if err != nil {
 			return err
 		}
@@ -207,7 +210,7 @@ func (r *request) stageDurableVersions(
 			if entry.Failure != nil {
 				return fmt.Errorf("%q: %w", source.Name+":"+string(entry.Path), errcode.FromFailure(entry.Failure))
 			}
-			if err := merge.addFile(ctx, entry.File); err != nil {
+			if err := visit(entry.File); err != nil {
 				return err
 			}
 		}

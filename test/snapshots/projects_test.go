@@ -1,0 +1,95 @@
+package snapshots
+
+import (
+	"os"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (c *collection) getProject() string { return c.name + "-study" }
+
+// runProjectCommand expands an argument that begins with a colon to a path of the collection.
+func (c *collection) runProjectCommand(expectedCode int, subcommand string, arguments ...string) {
+	c.t.Helper()
+	expanded := []string{"project", subcommand, c.getProject()}
+	for _, argument := range arguments {
+		if strings.HasPrefix(argument, ":") {
+			argument = c.name + argument
+		}
+		expanded = append(expanded, argument)
+	}
+	c.runCommand(expectedCode, expanded...)
+}
+
+// requireItem requires the project to have the version of path that writeFiles wrote with suffix.
+func (c *collection) requireItem(path, suffix string) {
+	c.t.Helper()
+	require.Equal(c.t, path+suffix, string(c.runCommand(0, "cat", c.getProject()+":"+c.name+"/"+path).Stdout))
+}
+
+func testLinksKeepSnapshotDirectories(c *collection) {
+	c.publishFiles("data/notes", "data/release/table", "web/index")
+	require.NoError(c.t, os.Symlink("../data/release", c.getPath("web/latest")))
+	c.protectPath(0, "")
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":data/release", "--snapshot", "1")
+	c.runProjectCommand(0, "add", ":web")
+	c.writeFiles(" again", "data/release/table", "data/release/embargoed")
+	requireRelease := func() {
+		c.t.Helper()
+		c.runProjectCommand(0, "update", "--links", "keep")
+		require.Equal(c.t, []string{c.name + "/data/release/table"}, c.listPaths(c.getProject()+":"+c.name+"/data/release"))
+		c.requireItem("data/release/table", "")
+	}
+	c.runProjectCommand(0, "update", "--links", "content")
+	c.runProjectCommand(0, "add", ":web", "--links", "content")
+	requireRelease()
+
+	require.NoError(c.t, os.Symlink("../data", c.getPath("web/parent")))
+	c.runProjectCommand(0, "update", "--links", "content")
+	c.requireItem("data/notes", "")
+	requireRelease()
+
+	require.NoError(c.t, os.Symlink("../data/release/embargoed", c.getPath("web/child")))
+	c.runProjectCommand(1, "update", "--links", "content")
+	requireRelease()
+}
+
+func testSnapshotFilesStayPinned(c *collection) {
+	paths := []string{"mirrored/deleted", "mirrored/edited", "named", "raw/target"}
+	c.publishFiles(append(paths, "release/README")...)
+	require.NoError(c.t, os.Symlink("../raw/target", c.getPath("release/link")))
+	c.protectPath(0, "")
+	c.runProjectCommand(0, "create")
+	c.writeFiles(" again", paths...)
+	require.NoError(c.t, os.Remove(c.getPath("mirrored/deleted")))
+	c.runProjectCommand(0, "add", ":mirrored")
+	c.runProjectCommand(0, "add", ":mirrored/deleted")
+	c.runProjectCommand(0, "add", ":mirrored/edited", ":named", ":release", "--snapshot", "1", "--links", "content")
+	c.runProjectCommand(0, "update")
+	for _, path := range paths {
+		c.requireItem(path, "")
+	}
+
+	// The link is the same in snapshot 2, but its target is not.
+	c.protectPath(0, "")
+	c.runProjectCommand(1, "add", ":release", "--snapshot", "2", "--links", "content")
+	c.runProjectCommand(0, "add", ":release", ":raw", "--snapshot", "2", "--links", "content")
+	c.requireItem("raw/target", " again")
+
+	c.runProjectCommand(0, "add", ":named")
+	c.writeFiles(" at last", "named")
+	c.runProjectCommand(0, "update")
+	c.requireItem("named", " at last")
+}
+
+func testRepeatedAdditionRenewsLinkTargets(c *collection) {
+	c.publishFiles("raw/data", "results/summary")
+	require.NoError(c.t, os.Symlink("../raw/data", c.getPath("results/link")))
+	c.runProjectCommand(0, "create")
+	c.runProjectCommand(0, "add", ":results", "--links", "content")
+	c.writeFiles(" again", "raw/data")
+	c.runProjectCommand(0, "add", ":results", "--links", "content")
+	c.requireItem("raw/data", " again")
+}
