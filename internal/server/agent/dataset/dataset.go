@@ -30,6 +30,40 @@ type Stat struct {
 	Omissions Omissions
 }
 
+// CtimeSupport tells whether every write on a file system changes the file's ctime for good.
+type CtimeSupport int
+
+const (
+	// CtimeUnknown is for FUSE, SMB and other types whose server may report the mtime as the ctime.
+	CtimeUnknown CtimeSupport = iota
+	CtimeReliable
+	// CtimeUnreliable is for FAT, which stores no ctime, and for file systems in memory, where a write through a
+	// mapping may not change it.
+	CtimeUnreliable
+)
+
+// Mount describes the mount that contains a directory. The zero value is an unknown mount.
+type Mount struct {
+	// Depth is the number of path components from the mount point to the directory.
+	Depth uint64
+	// Identity differs between file systems, and between bind mounts of different directories. It may also
+	// differ after a remount.
+	Identity string
+}
+
+// IsMountAbsent reports whether the ancestor that is depth components above the absolute directory is certainly
+// no mount point.
+func IsMountAbsent(directory string, depth uint64) bool {
+	path := filepath.Join(directory, strings.Repeat("../", int(depth)))
+	ancestor, err := openAbsolute(path)
+	if err != nil {
+		return IsAbsent(err)
+	}
+	defer ancestor.Close()
+	isMountPoint, err := ancestor.IsMountPoint()
+	return err == nil && !isMountPoint && path != "/"
+}
+
 // Entry is a name in a directory.
 type Entry struct {
 	Name string

@@ -32,9 +32,9 @@ var hasOpenat2 = sync.OnceValue(func() bool {
 type Directory struct {
 	descriptor int
 	// hasForeignFiles is set once O_NOATIME has been refused, which happens for other users' files.
-	hasForeignFiles     atomic.Bool
-	inodeCheck          sync.Once
-	hasPersistentInodes bool
+	hasForeignFiles atomic.Bool
+	traitsOnce      sync.Once
+	traits          fileSystemTraits
 }
 
 func openAbsolute(path string) (*Directory, error) {

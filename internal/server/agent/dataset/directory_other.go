@@ -37,7 +37,9 @@ func (*Directory) GetAttributes() (Attributes, error) { return Attributes{}, err
 func (*Directory) HasPersistentInodes() bool          { return false }
 func (File) GetFreshStat() (Stat, error)              { return Stat{}, errUnsupported }
 func (File) GetAttributes() (Attributes, error)       { return Attributes{}, errUnsupported }
-func (File) ProtectMappings() bool                    { return false }
+func (*Directory) GetCtimeSupport() CtimeSupport      { return CtimeUnknown }
+func (*Directory) IdentifyMount() (Mount, error)      { return Mount{}, errUnsupported }
+func (File) WaitForWrites(int64) bool                 { return false }
 func (File) MayBeOffline() bool                       { return false }
 func (File) IsSparse() bool                           { return false }
 func (File) IsHole(int64, int) bool                   { return false }

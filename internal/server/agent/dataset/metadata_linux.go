@@ -82,25 +82,6 @@ func (s *Stat) setMtime(seconds, nanos int64) {
 	s.MtimeNanos, s.Omissions = mtimeNanos, s.Omissions|omissions
 }
 
-// HasPersistentInodes reports whether the file system of d is known to keep a file's inode number across
-// mounts. FUSE, SMB and FAT may not.
-func (d *Directory) HasPersistentInodes() bool {
-	const zfsMagic, lustreMagic, gpfsMagic, beegfsMagic = 0x2fc12fc1, 0x0bd00bd0, 0x47504653, 0x19830326
-	d.inodeCheck.Do(func() {
-		var fileSystem unix.Statfs_t
-		if unix.Fstatfs(d.descriptor, &fileSystem) != nil {
-			return
-		}
-		switch uint32(fileSystem.Type) {
-		case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC,
-			unix.OVERLAYFS_SUPER_MAGIC, unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC,
-			zfsMagic, lustreMagic, gpfsMagic, beegfsMagic:
-			d.hasPersistentInodes = true
-		}
-	})
-	return d.hasPersistentInodes
-}
-
 // GetAttributes examines the extended attributes of d.
 func (d *Directory) GetAttributes() (Attributes, error) {
 	descriptor, err := openBeneath(d.descriptor, ".", unix.O_RDONLY|unix.O_DIRECTORY)
@@ -147,29 +128,6 @@ func (f File) GetAttributes() (attributes Attributes, _ error) {
 		}
 	}
 	return attributes, nil
-}
-
-// ProtectMappings reports whether every later write through a shared memory mapping changes the ctime.
-// Only the first write to a clean page does, so it cleans the pages of a file that may be mapped.
-func (f File) ProtectMappings() bool {
-	// The kernel grants a read lease only if nobody has the file open or mapped for writing. That spares
-	// new files the writeback.
-	if _, err := unix.FcntlInt(uintptr(f), unix.F_SETLEASE, unix.F_RDLCK); err == nil {
-		_, _ = unix.FcntlInt(uintptr(f), unix.F_SETLEASE, unix.F_UNLCK) // Close also releases it.
-		return true
-	}
-	var fileSystem unix.Statfs_t
-	if unix.Fstatfs(int(f), &fileSystem) != nil {
-		return false
-	}
-	switch uint32(fileSystem.Type) {
-	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC:
-		return false // These have no writeback.
-	case unix.OVERLAYFS_SUPER_MAGIC:
-		return unix.Fdatasync(int(f)) == nil // sync_file_range does not reach the upper file system.
-	}
-	const flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
-	return unix.SyncFileRange(int(f), 0, 0, flags) == nil
 }
 
 // MayBeOffline reports whether the file has a size but no data on disk, like one that has been moved to

@@ -2,6 +2,8 @@ package scan
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
@@ -9,25 +11,35 @@ import (
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
-// examineDirectory handles a directory in the first pass, unless the second will list it.
-func (e *examiner) examineDirectory(path string, stat dataset.Stat, old *statcache.Record) {
+// examineDirectory handles a directory in the first pass, unless the second will list it. It returns only errors
+// of the cache.
+func (e *examiner) examineDirectory(path string, stat dataset.Stat, old *statcache.Record) error {
 	if e.targets[path]&ScopeSubtree != 0 || e.isBeneathTarget(path) || e.reportMissingMount(path) {
-		return
+		return nil
 	}
 	directory, err := e.Root.OpenDirectory(path)
 	isEmpty := true
 	if err == nil {
 		defer directory.Close()
+		if err := e.recordMountPoint(path, directory); err != nil {
+			return err
+		}
 		err = directory.ListEntries(func(entries []dataset.Entry) bool {
 			isEmpty = !e.hasIndexedEntry(path, entries)
 			return isEmpty
 		})
+		// A command scans a directory without its subtree only to reach other paths, which needs no listing.
+		if errors.Is(err, fs.ErrPermission) && !e.IsBackground && old != nil &&
+			old.Type == pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY && isSearchable(directory) {
+			return nil
+		}
 	}
 	if err == nil {
 		e.addDirectory(path, directory, stat, isEmpty, old)
 	} else if !dataset.IsAbsent(err) {
 		e.reportDirectory(path, wrapReadError("list directory", err))
 	}
+	return nil
 }
 
 // examineListedDirectory handles a directory that the second pass has listed.
@@ -80,6 +92,9 @@ func (s *scanner) refreshAncestors(path, previousPath string) {
 	}
 	if directoryPath != "" {
 		s.refreshAncestors(directoryPath, previousPath)
+	}
+	if s.Filter.IsSubtreeExcluded(directoryPath) {
+		return
 	}
 	defer s.FileCalls.BeginCall(directoryPath).End()
 	if directory, err := s.Root.OpenDirectory(directoryPath); err == nil {

@@ -41,6 +41,11 @@ type examiner struct {
 // examinePath handles path, whose record is old or nil, or adds it to e.pending or e.deferred. It
 // returns only errors of the cache.
 func (e *examiner) examinePath(path string, old *statcache.Record) error {
+	// A path that is excluded whatever its type needs no stat, which could fail or hang.
+	if e.Filter.IsExcluded(path, false) {
+		e.addResult(path, old, nil)
+		return nil
+	}
 	directoryPath, name := dataset.SplitPath(path)
 	var stat dataset.Stat
 	err := e.enterDirectory(directoryPath)
@@ -49,12 +54,16 @@ func (e *examiner) examinePath(path string, old *statcache.Record) error {
 	}
 	isDirectory := stat.Type == pb.EntryType_ENTRY_TYPE_DIRECTORY
 	switch {
+	case err != nil && (old == nil || old.Type.IsDirectory()) && e.Filter.IsExcluded(path, true):
+		e.addResult(path, old, nil)
 	case err != nil:
 		e.handleStatError(path, old, err)
 	case stat.Type == dataset.TypeSpecial || e.Filter.IsExcluded(path, isDirectory):
 		e.addResult(path, old, nil)
 	case isDirectory:
-		e.examineDirectory(path, stat, old)
+		return e.examineDirectory(path, stat, old)
+	case e.mayHideWrites(stat) && (e.Mode != ModeCount || isReadForCount(stat, old)):
+		e.pending = append(e.pending, pendingPath{knownPath{path, old}, stat})
 	case e.isUnchanged(path, old, stat) && old.IsInspected:
 		e.addResult(path, old, old)
 		e.countOmissions(path, old.CompleteStat(stat).Omissions)
@@ -62,6 +71,24 @@ func (e *examiner) examinePath(path string, old *statcache.Record) error {
 		return e.examineChangedPath(path, old, stat)
 	}
 	return nil
+}
+
+// mayHideWrites selects the files of the entered directory that every command hashes, because their file system
+// can show the same stat after a write.
+func (e *examiner) mayHideWrites(stat dataset.Stat) bool {
+	if e.IsBackground || stat.Size == 0 {
+		return false
+	}
+	support, isKnown := e.ctimeSupports.Load(stat.Device)
+	if !isKnown {
+		support, _ = e.ctimeSupports.LoadOrStore(stat.Device, e.directory.GetCtimeSupport())
+	}
+	// A server that has no ctime reports the mtime or a constant, so one later ctime shows that it has.
+	if support == dataset.CtimeUnknown && stat.CtimeNanos > stat.MtimeNanos {
+		support = dataset.CtimeReliable
+		e.ctimeSupports.Store(stat.Device, support)
+	}
+	return support != dataset.CtimeReliable
 }
 
 // examineChangedPath handles a file or link that old does not prove unchanged.
@@ -154,12 +181,17 @@ func (e *examiner) handleStatError(path string, old *statcache.Record, err error
 		if old != nil && !e.reportMissingMount(path) && (old.IsExamined() || !e.reportEmptyAncestor(path)) {
 			record = nil
 		}
-	case e.directoryErr != nil || errors.Is(err, fs.ErrPermission):
+	case e.directoryErr != nil || errors.Is(err, fs.ErrPermission) && !isSearchable(e.directory):
 		e.reportDirectory(e.directoryPath, wrapReadError("search directory", err))
 	default:
 		e.ReportFailure(path, wrapReadError("read metadata", err))
 	}
 	e.addResult(path, old, record)
+}
+
+func isSearchable(directory *dataset.Directory) bool {
+	_, err := directory.GetStat(".")
+	return err == nil
 }
 
 // addResult notes that the record of path goes from old to record, either of which may be nil.

@@ -1,17 +1,25 @@
 package scan
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
 // Files vanish from an unmounted file system without an error. A scan therefore withholds
-// deletions when the root is empty, when a former mount point no longer is one, and, where the
-// mount points were lost with the cache, when a directory is empty.
+// deletions when the root is empty, when a former mount point above, at or beneath the root no longer is
+// one, when another mount without the recorded files has replaced it, and, where the mount points were lost
+// with the cache, when a directory is empty.
+
+// maxProbedFileCount bounds the search for a recorded file on a mount with a new identity.
+const maxProbedFileCount = 4096
 
 const confirmationHint = "nothing was deleted from the index; mount the file system, or publish with --confirm-deletions"
 
@@ -19,6 +27,10 @@ var (
 	errEmptyRoot      = errcode.New(errcode.Other, "the published directory is empty and may be an unmounted file system: "+confirmationHint)
 	errEmptyDirectory = errcode.New(errcode.Other, "the directory is empty and may be an unmounted file system: "+confirmationHint)
 	errUnmounted      = errcode.New(errcode.Other, "a file system is no longer mounted on the directory: "+confirmationHint)
+	errUnmountedAbove = errcode.New(errcode.Other,
+		"the file system that contained the published directory is no longer mounted: "+confirmationHint)
+	errOtherMount = errcode.New(errcode.Other,
+		"the directory has none of its indexed files, and their file system may not be mounted: "+confirmationHint)
 )
 
 // checkMounts loads the mount points, and refuses to scan a root that may be unmounted.
@@ -34,7 +46,7 @@ func (s *scanner) checkMounts() error {
 	case err != nil:
 		return err
 	case s.ConfirmDeletions || !s.hasRecords:
-		return s.removeFormerMountPoints(mountPoints)
+		return errors.Join(s.removeFormerMountPoints(mountPoints), s.recordMount("", s.Root))
 	case slices.Contains(mountPoints, "") && !s.isMounted(""):
 		return errUnmounted
 	case isCertainlyEmpty(s.Root):
@@ -42,7 +54,77 @@ func (s *scanner) checkMounts() error {
 	}
 	// The root stays open, so it needs no further checks.
 	s.mountPoints = slices.DeleteFunc(mountPoints, func(path string) bool { return path == "" })
-	return nil
+	s.mountChecks = map[string]func() error{}
+	for _, path := range s.mountPoints {
+		s.mountChecks[path] = sync.OnceValue(func() error { return s.checkMountIdentity(path) })
+	}
+	return s.checkMountIdentity("")
+}
+
+// checkMountIdentity returns an error if the records at path, which is the root or a mount point, may belong to
+// another mount than the present one. Otherwise it records the present one.
+func (s *scanner) checkMountIdentity(path string) error {
+	defer s.FileCalls.BeginCall(cmp.Or(path, ".")).End()
+	recorded, err := s.Cache.GetMount(path)
+	directory, readErr := s.Root.OpenDirectory(path)
+	var current dataset.Mount
+	if readErr == nil {
+		defer directory.Close()
+		current, readErr = directory.IdentifyMount()
+	}
+	// The examination of path reports readErr.
+	if err != nil || readErr != nil || current == recorded {
+		return err
+	}
+	if recorded.Identity != "" && current.Depth > recorded.Depth {
+		return errUnmountedAbove
+	}
+	if err := s.probeRecordedFiles(path); err != nil {
+		return err
+	}
+	return s.recordMount(path, directory)
+}
+
+// probeRecordedFiles returns errOtherMount if a file beneath path is absent, and none has its recorded size and mtime.
+func (s *scanner) probeRecordedFiles(path string) (result error) {
+	fileCount := 0
+	for cached, err := range s.snapshot.ListRecords(dataset.JoinPath(path, "")) {
+		if err != nil || fileCount == maxProbedFileCount {
+			return cmp.Or(err, result)
+		}
+		directoryPath, name := dataset.SplitPath(cached.Path)
+		if cached.Type.IsDirectory() || s.Filter.IsExcluded(cached.Path, false) ||
+			s.Filter.IsSubtreeExcluded(directoryPath) {
+			continue
+		}
+		fileCount++
+		var stat dataset.Stat
+		directory, err := s.Root.OpenDirectory(directoryPath)
+		if err == nil {
+			stat, err = directory.GetStat(name)
+			directory.Close()
+		}
+		if err == nil && stat.Size == cached.Size && stat.MtimeNanos == cached.MtimeNanos {
+			return nil
+		}
+		if dataset.IsAbsent(err) {
+			result = errOtherMount
+		}
+	}
+	return result
+}
+
+// IsOnMissingMount reports whether the absence of path says nothing about its file, because a recorded mount that
+// contained it has gone. It changes nothing in cache.
+func IsOnMissingMount(root *dataset.Directory, cache statcache.Collection, path string) bool {
+	job := Job{Root: root, Cache: cache, Mode: ModeCount, Filter: &dataset.Filter{}, FileCalls: &watchdog.FileCalls{}}
+	s := &scanner{Job: job, snapshot: cache.OpenSnapshot()}
+	defer s.snapshot.Close()
+	mountPoints, _ := cache.ListMountPoints() // checkMountIdentity fails too.
+	return s.checkMountIdentity("") != nil || slices.ContainsFunc(mountPoints, func(mountPoint string) bool {
+		return names.IsWithin([]byte(path), []byte(mountPoint)) &&
+			(!s.isMounted(mountPoint) || s.checkMountIdentity(mountPoint) != nil)
+	})
 }
 
 func (s *scanner) removeFormerMountPoints(mountPoints []string) error {
@@ -60,15 +142,29 @@ func (s *scanner) recordMountPoint(path string, directory *dataset.Directory) er
 	if isMountPoint, _ := directory.IsMountPoint(); !isMountPoint || s.Mode == ModeCount || slices.Contains(s.mountPoints, path) {
 		return nil // Listing the directory reports any error.
 	}
-	return s.Cache.AddMountPoint(path)
+	return errors.Join(s.Cache.AddMountPoint(path), s.recordMount(path, directory))
+}
+
+func (s *scanner) recordMount(path string, directory *dataset.Directory) error {
+	if mount, err := directory.IdentifyMount(); err == nil && s.Mode != ModeCount {
+		return s.Cache.SetMount(path, mount)
+	}
+	return nil // Listing the directory reports any error.
 }
 
 // reportMissingMount reports whether path is at or beneath a former mount point, and if so names
 // that as a failure.
 func (s *scanner) reportMissingMount(path string) bool {
 	for _, mountPoint := range s.mountPoints {
-		if names.IsWithin([]byte(path), []byte(mountPoint)) && !s.isMounted(mountPoint) {
-			s.reportDirectory(mountPoint, errUnmounted)
+		if !names.IsWithin([]byte(path), []byte(mountPoint)) {
+			continue
+		}
+		err := errUnmounted
+		if s.isMounted(mountPoint) {
+			err = s.mountChecks[mountPoint]()
+		}
+		if err != nil {
+			s.reportDirectory(mountPoint, err)
 			return true
 		}
 	}

@@ -82,7 +82,7 @@ func (s *scanner) readChunk(
 // readPath returns only errors that end the scan.
 func (e *examiner) readPath(ctx context.Context, pending pendingPath, attempt int) error {
 	path, old, isSmall := pending.path, pending.record, pending.stat.Size <= maxSmallFileSize
-	record, err := e.readRecord(ctx, pending)
+	record, err := e.readRecord(ctx, pending, attempt)
 	switch {
 	case err == nil:
 		e.addResult(path, old, record)
@@ -103,7 +103,7 @@ func (e *examiner) readPath(ctx context.Context, pending pendingPath, attempt in
 	case errors.Is(err, errWithheld), errors.Is(err, errOffline):
 	case !errors.Is(err, errUnstable) && !dataset.IsAbsent(err):
 		e.ReportFailure(path, wrapReadError("read", err))
-	case attempt < maxAttemptCount && (isSmall || dataset.IsAbsent(err)):
+	case attempt < maxAttemptCount && (isSmall || dataset.IsAbsent(err) || errors.Is(err, errGrown) && !e.IsBackground):
 		return e.examinePath(path, old)
 	default:
 		e.Counts.SkippedCount.Add(1)
@@ -113,7 +113,7 @@ func (e *examiner) readPath(ctx context.Context, pending pendingPath, attempt in
 	return nil
 }
 
-func (e *examiner) readRecord(ctx context.Context, pending pendingPath) (*statcache.Record, error) {
+func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt int) (*statcache.Record, error) {
 	call := e.FileCalls.BeginCall(pending.path)
 	defer call.End()
 	directoryPath, name := dataset.SplitPath(pending.path)
@@ -137,7 +137,14 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath) (*statca
 	if e.Mode == ModeVerify && pending.record != nil && descriptor.MayBeOffline() {
 		return nil, errOffline
 	}
-	file := &stableFile{File: descriptor, stat: pending.stat, allowsGrowth: !e.IsBackground}
+	// A file that is read only for mayHideWrites is not recalled from tape.
+	if e.isUnchanged(pending.path, pending.record, pending.stat) && pending.record.IsInspected &&
+		descriptor.MayBeOffline() {
+		return nil, errOffline
+	}
+	// A greater size may come from a rewrite, so only a file that changes in every attempt counts as growing.
+	allowsGrowth := !e.IsBackground && attempt == maxAttemptCount
+	file := &stableFile{File: descriptor, stat: pending.stat, allowsGrowth: allowsGrowth}
 	if record.Size > maxSmallFileSize {
 		if err := file.checkStat(); err != nil {
 			return nil, err
@@ -147,13 +154,14 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath) (*statca
 	if err != nil {
 		return nil, err
 	}
-	record.AddAttributes(attributes)
-	if e.needsOnlyInspection(pending.path, pending.record, pending.stat) {
-		record.Hash = pending.record.Hash
-		return record, inspectFirstBlock(file)
+	if e.needsOnlyInspection(pending.path, pending.record, pending.stat) && !e.mayHideWrites(pending.stat) {
+		record.Hash, err = pending.record.Hash, inspectFirstBlock(file)
+	} else {
+		record.IsTrusted = record.Size == 0 || file.WaitForWrites(record.CtimeNanos)
+		record.Hash, err = file.hashContent(ctx, e.getHashOptions(ctx, pending.path, call))
 	}
-	record.IsTrusted = record.Size == 0 || file.ProtectMappings()
-	record.Hash, err = file.hashContent(ctx, e.getHashOptions(ctx, pending.path, call))
+	record.Stat = file.stat
+	record.AddAttributes(attributes)
 	if file.hasGrown {
 		record.IsTrusted, record.Omissions = false, record.Omissions|dataset.OmitsGrowth
 	}

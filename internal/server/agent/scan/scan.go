@@ -125,6 +125,10 @@ type scanner struct {
 	Job
 	// mountPoints are the directories that were mount points in earlier scans.
 	mountPoints []string
+	// mountChecks has checkMountIdentity for each of mountPoints. It runs only if the scan enters that mount.
+	mountChecks map[string]func() error
+	// ctimeSupports has a dataset.CtimeSupport by device.
+	ctimeSupports sync.Map
 	// targets holds the paths to examine. The path of the root is empty.
 	targets map[string]Scope
 
@@ -167,12 +171,7 @@ func ScanPaths(ctx context.Context, job Job, targets map[string]Scope) error {
 	s.isDeferring = s.Mode == ModeIndex || s.Mode == ModeDetect && s.ReportDeferral != nil
 	s.deferredPaths = s.Cache.GetDeferredPaths(s.ReportDeferral != nil)
 	s.clearDeferredPaths = sync.OnceValue(s.deferredPaths.RemoveAll)
-	for path := range targets {
-		for path != "" {
-			path, _ = dataset.SplitPath(path)
-			s.targets[path] |= 0
-		}
-	}
+	s.addAncestors(targets)
 	s.pendingSlots = semaphore.NewWeighted(maxPendingPathCount)
 	s.readerSlots = semaphore.NewWeighted(int64(getWorkerCount()))
 	if s.Mode == ModeVerify {
@@ -181,6 +180,30 @@ func ScanPaths(ctx context.Context, job Job, targets map[string]Scope) error {
 	s.readers, s.readerContext = errgroup.WithContext(ctx)
 	s.readers.Go(func() error { return s.runPasses(s.readerContext) })
 	return s.readers.Wait()
+}
+
+// addAncestors adds the ancestors of targets. One that is no longer a directory takes its subtree with it, since
+// the index would otherwise have entries beneath a file or beneath no entry.
+func (s *scanner) addAncestors(targets map[string]Scope) {
+	isAdded := map[string]bool{}
+	for path := range targets {
+		for path, _ = dataset.SplitPath(path); !isAdded[path]; path, _ = dataset.SplitPath(path) {
+			isAdded[path] = true
+			s.targets[path] |= 0
+			if path != "" && !s.Filter.IsSubtreeExcluded(path) && s.isDirectoryAbsent(path) {
+				s.targets[path] |= ScopeSubtree
+			}
+		}
+	}
+}
+
+func (s *scanner) isDirectoryAbsent(path string) bool {
+	defer s.FileCalls.BeginCall(path).End()
+	directory, err := s.Root.OpenDirectory(path)
+	if err == nil {
+		directory.Close()
+	}
+	return dataset.IsAbsent(err)
 }
 
 func getWorkerCount() int { return max(minWorkerCount, runtime.GOMAXPROCS(0)) }

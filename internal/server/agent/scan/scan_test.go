@@ -3,6 +3,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,7 +82,8 @@ func (f *fixture) runScan(job Job, paths ...string) error {
 	require.NoError(f.t, err)
 	defer root.Close()
 	f.failures, f.unstable, f.counts = nil, nil, &Counts{}
-	job.Root, job.Cache, job.Filter, job.Counts, job.WorkCount = root, f.cache, &dataset.Filter{}, f.counts, &atomic.Uint64{}
+	job.Root, job.Cache, job.Counts, job.WorkCount = root, f.cache, f.counts, &atomic.Uint64{}
+	job.Filter = cmp.Or(job.Filter, &dataset.Filter{})
 	job.IndexesParents, job.FileCalls = f.indexesParents, &watchdog.FileCalls{}
 	appendPath := func(paths *[]string, path string) {
 		f.mutex.Lock()
@@ -281,6 +283,12 @@ func TestReadErrorDeletesNothing(t *testing.T) {
 	require.NoError(t, f.runScan(Job{}))
 	require.Equal(t, expected, f.index)
 	require.ElementsMatch(t, []string{"closed", "unlistable", "unreadable"}, f.failures)
+
+	g := newFixture(t, "unlistable/a")
+	g.indexesParents = true
+	require.NoError(t, errors.Join(g.runScan(Job{}), os.Chmod(g.getPath("unlistable"), 0o100)))
+	require.NoError(t, errors.Join(g.runScan(Job{}, "unlistable/a"), os.Chmod(g.getPath("unlistable"), 0o700)))
+	require.Empty(t, g.failures, "an ancestor of the scanned path needs no listing")
 }
 
 // No file system produces these errors on demand, so the test passes them to the code that decides.

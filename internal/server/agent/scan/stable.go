@@ -1,8 +1,11 @@
 package scan
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/format/content"
@@ -17,9 +20,17 @@ const (
 	coarseTick = 2*time.Second + fineTick
 )
 
+const (
+	// tailSize is the number of bytes at the end of a growing file that tell an append from a rewrite.
+	tailSize = 16 << 10
+	// maxTailReadCount bounds the attempts to read them between two changes.
+	maxTailReadCount = 16
+)
+
 var (
 	// errUnstable means that a file changed while it was being hashed.
 	errUnstable   = errors.New("the file is being written")
+	errGrown      = fmt.Errorf("%w, and has grown", errUnstable)
 	errCredential = errors.New("the file holds a credential")
 	errOffline    = errors.New("the file may be on tape")
 )
@@ -51,20 +62,54 @@ func (f *stableFile) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 func (f *stableFile) checkStat() error {
+	_, err := f.getCheckedStat()
+	return err
+}
+
+func (f *stableFile) getCheckedStat() (dataset.Stat, error) {
 	current, err := f.GetFreshStat()
 	switch {
 	case err != nil || current == f.stat:
-		return err
-	case f.allowsGrowth && current.Size > f.stat.Size && current.Inode == f.stat.Inode && current.Type == f.stat.Type:
-		f.hasGrown = true
-		return nil
+		return current, err
+	case current.Size <= f.stat.Size || current.Inode != f.stat.Inode || current.Type != f.stat.Type:
+		return current, errUnstable
+	case !f.allowsGrowth:
+		return current, errGrown
 	}
-	return errUnstable
+	f.hasGrown = true
+	return current, nil
+}
+
+func (f *stableFile) readTail() ([]byte, error) {
+	tail := make([]byte, min(f.stat.Size, tailSize))
+	_, err := f.File.ReadAt(tail, int64(f.stat.Size)-int64(len(tail)))
+	return tail, err
+}
+
+// adoptLength advances f.stat past any growth since the scan found it, and returns the bytes with which the file
+// ended at that length. A file that grows between every two calls is taken to be appended to.
+func (f *stableFile) adoptLength() ([]byte, error) {
+	for readCount := 1; ; readCount++ {
+		tail, readErr := f.readTail()
+		current, err := f.getCheckedStat()
+		if err != nil || current == f.stat || readCount == maxTailReadCount {
+			return tail, cmp.Or(err, readErr)
+		}
+		f.stat = current
+	}
 }
 
 // hashContent returns errUnstable if the metadata differs afterwards, or when a page of the tree is
-// complete. A file that has grown is stable if its scanned length has the same hash twice.
+// complete. A file that has grown is stable if its scanned length has the same hash twice, and still ends
+// with the same bytes.
 func (f *stableFile) hashContent(ctx context.Context, options content.HashOptions) (content.Hash, error) {
+	var tail []byte
+	if f.allowsGrowth {
+		var err error
+		if tail, err = f.adoptLength(); err != nil {
+			return content.Hash{}, err
+		}
+	}
 	if storePage := options.StorePage; storePage != nil {
 		options.StorePage = func(id content.PageID, page []byte) error {
 			if err := f.checkStat(); err != nil {
@@ -85,7 +130,8 @@ func (f *stableFile) hashContent(ctx context.Context, options content.HashOption
 	}
 	options.StorePage = nil
 	secondHash, secondErr := content.HashFile(ctx, f, f.stat.Size, options)
-	if err != nil || secondErr != nil || secondHash != hash {
+	secondTail, tailErr := f.readTail()
+	if cmp.Or(err, secondErr, tailErr) != nil || secondHash != hash || !bytes.Equal(secondTail, tail) {
 		return hash, errUnstable
 	}
 	return hash, nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 )
 
 // A key starts with one of these bytes. All but the checkpoint continue with a collection ID.
@@ -18,6 +19,7 @@ const (
 	keyHashCheckpoint = 'H'
 	keyInode          = 'i' // then the inode number and the device
 	keyMountPoint     = 'm' // then the path
+	keyMount          = 'M' // then the path
 	keyRecord         = 'r' // then the path
 	keyReconciled     = 's'
 	keyPage           = 't' // then the path, a NUL byte, the tier and the page index
@@ -160,7 +162,23 @@ func (c Collection) AddMountPoint(path string) error {
 
 // RemoveMountPoint reverses AddMountPoint.
 func (c Collection) RemoveMountPoint(path string) error {
-	return c.database.commitBatch(func(batch *pebble.Batch) { _ = batch.Delete(c.getKey(keyMountPoint, path), nil) })
+	return c.database.commitBatch(func(batch *pebble.Batch) {
+		_ = batch.Delete(c.getKey(keyMountPoint, path), nil)
+		_ = batch.Delete(c.getKey(keyMount, path), nil)
+	})
+}
+
+// SetMount remembers the mount that holds the records at path, which is the root or a mount point.
+func (c Collection) SetMount(path string, mount dataset.Mount) error {
+	value := append(binary.AppendUvarint(nil, mount.Depth), mount.Identity...)
+	return c.database.commitBatch(func(batch *pebble.Batch) { _ = batch.Set(c.getKey(keyMount, path), value, nil) })
+}
+
+// GetMount returns the argument of the last SetMount for path, or the zero value.
+func (c Collection) GetMount(path string) (dataset.Mount, error) {
+	value, err := c.database.getValue(c.getKey(keyMount, path))
+	depth, size := binary.Uvarint(value)
+	return dataset.Mount{Depth: depth, Identity: string(value[max(size, 0):])}, err
 }
 
 // ListMountPoints returns the remembered mount points in byte order.

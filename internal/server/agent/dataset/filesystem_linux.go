@@ -1,0 +1,82 @@
+package dataset
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	zfsMagic, lustreMagic, gpfsMagic, beegfsMagic = 0x2fc12fc1, 0x0bd00bd0, 0x47504653, 0x19830326
+	// maxWriteDuration is assumed of a write call that no lease or inode lock reveals.
+	maxWriteDuration = time.Minute
+)
+
+// fileSystemTraits describes a type of file system. The zero value is for an unknown type.
+type fileSystemTraits struct {
+	ctimeSupport CtimeSupport
+	// hasPersistentInodes is set if a file keeps its inode number across mounts.
+	hasPersistentInodes bool
+	// isLocal is set if this kernel sees every open file, so that a refused lease proves a writer.
+	isLocal   bool
+	isOverlay bool
+}
+
+func getFileSystemTraits(descriptor int) fileSystemTraits {
+	var fileSystem unix.Statfs_t
+	if _, err := retryInterrupted(func() (int, error) { return 0, unix.Fstatfs(descriptor, &fileSystem) }); err != nil {
+		return fileSystemTraits{}
+	}
+	switch uint32(fileSystem.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfsMagic:
+		return fileSystemTraits{ctimeSupport: CtimeReliable, hasPersistentInodes: true, isLocal: true}
+	case unix.OVERLAYFS_SUPER_MAGIC:
+		return fileSystemTraits{ctimeSupport: CtimeReliable, hasPersistentInodes: true, isLocal: true, isOverlay: true}
+	case unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, lustreMagic, gpfsMagic, beegfsMagic:
+		return fileSystemTraits{ctimeSupport: CtimeReliable, hasPersistentInodes: true}
+	case unix.TMPFS_MAGIC:
+		return fileSystemTraits{ctimeSupport: CtimeUnreliable, hasPersistentInodes: true, isLocal: true}
+	case unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC, unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC:
+		return fileSystemTraits{ctimeSupport: CtimeUnreliable, isLocal: true}
+	}
+	return fileSystemTraits{}
+}
+
+func (d *Directory) getTraits() fileSystemTraits {
+	d.traitsOnce.Do(func() { d.traits = getFileSystemTraits(d.descriptor) })
+	return d.traits
+}
+
+// HasPersistentInodes reports whether the file system of d is known to keep a file's inode number across
+// mounts. FUSE, SMB and FAT may not.
+func (d *Directory) HasPersistentInodes() bool { return d.getTraits().hasPersistentInodes }
+
+// GetCtimeSupport classifies the file system of d by its type.
+func (d *Directory) GetCtimeSupport() CtimeSupport { return d.getTraits().ctimeSupport }
+
+// WaitForWrites precedes the hashing of a file with ctimeNanos. It reports whether the content can change
+// afterwards only together with the ctime. A write call sets the ctime when it begins, and of the writes through
+// a shared mapping only the first to a clean page does.
+func (f File) WaitForWrites(ctimeNanos int64) (isTrusted bool) {
+	// The kernel grants a read lease only if nobody has the file open or mapped for writing.
+	_, leaseErr := unix.FcntlInt(uintptr(f), unix.F_SETLEASE, unix.F_RDLCK)
+	if leaseErr == nil {
+		_, _ = unix.FcntlInt(uintptr(f), unix.F_SETLEASE, unix.F_UNLCK) // Close also releases it.
+		return true
+	}
+	traits := getFileSystemTraits(int(f))
+	if traits.isLocal {
+		// On ext4 and tmpfs, SEEK_DATA waits for the inode lock of a buffered write, and a read does not.
+		_, _ = unix.Seek(int(f), 0, unix.SEEK_DATA)
+	}
+	hasWriter := traits.isLocal && leaseErr == unix.EAGAIN //nolint:errorlint // A bare Errno.
+	isRecent := time.Since(time.Unix(0, ctimeNanos)).Abs() < maxWriteDuration
+	switch {
+	case hasWriter || isRecent || traits.ctimeSupport == CtimeUnreliable:
+		return false
+	case traits.isOverlay:
+		return unix.Fdatasync(int(f)) == nil // sync_file_range does not reach the upper file system.
+	}
+	const flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
+	return unix.SyncFileRange(int(f), 0, 0, flags) == nil
+}
