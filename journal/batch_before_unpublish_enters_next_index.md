@@ -1,25 +1,15 @@
-# A change queued before `unpublish` enters the next index, and an excluded file is served
+# A batch from before `unpublish` entered the next index
 
-**Found by** an independent test of the agent (a model).
+**Found by.** An independent test of the agent (a model).
 
-**Trigger.** plain use. The agent publishes 70,000 files at 10 Mbit/s. In a second collection, `private/names.csv`
-changes, and its batch queues behind them. The owner runs `unpublish`, then `publish --exclude private/`.
+**How it showed.** A change waited behind other batches during `unpublish` and `publish --exclude private/`. The
+excluded file stayed in the index, and a grantee read it.
 
-**Expected.** the index has only `public.txt`.
+**Cause.** Batches had no incarnation, so the core gave the old batch the new one.
 
-**Got.** `publish` exits 0 with `file_count` 1, also when repeated, but the index has the excluded file. `project
-add survey:` pins it, and a grantee reads its content.
+**Fix.** The core refuses a batch of another incarnation. `publish` also waits for the queued batches before it
+registers, for cores of cbb6760.
 
-**Runs.** 4 of 4; 2 of 2 controls passed.
+**Cost.** `publish` registers only after the agent's earlier batches have committed.
 
-**Probable cause.** batches carry no incarnation; internal/server/core/catalog/pipeline.go:128 gives the old batch
-the new one. internal/server/agent/reconcile.go:25 then assumes an empty index, so the cache lacks the entry and no
-scan deletes it. Inferred from code.
-
-**Same mistake elsewhere.** publishing the name with another root should keep the old root's entries (not run). See
-interrupted_republish_empties_snapshots.
-
-**Status: open.** No fix has been tried yet. Suggested: put the scan's incarnation in each batch. Flush the session
-before `RegisterCollection`, not only after it.
-
-**Test.** `test/reproductions/access/batch_before_unpublish_enters_next_index.py`, an expected failure.
+**Test.** `TestScanAfterARegistrationWithoutResponseFillsTheIndex` shows the refusal; the script shows the queued batch.

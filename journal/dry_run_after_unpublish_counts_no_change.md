@@ -1,22 +1,14 @@
-# `publish --dry-run` reports no change for an unpublished collection
+# `publish --dry-run` counted no change after `unpublish`
 
-**Found by** an independent test of the agent (a model).
+**Found by.** An independent test of the agent (a model).
 
-**Trigger.** plain use. `publish` three files; `unpublish`; `publish --dry-run`.
+**How it showed.** It reported `changed_count` 0, and the next `publish` 3. It also accepted another root.
 
-**Expected.** `changed_count` 3, as the next `publish` reports.
+**Cause.** The dry run used the agent's own record of the collection, which no `unpublish` updates.
 
-**Got.** exit 0 with `changed_count` 0.
+**Fix.** It reads the collection linearizably, and refuses another root, another agent's collection, a transferred one
+and a project's name. Another user's name stays hidden, so only `publish` itself refuses that.
 
-**Runs.** 2 of 2; 2 of 2 controls passed.
+**Cost.** One linearizable read.
 
-**Probable cause.** internal/server/agent/publish.go:125 uses the agent's own record of the collection, and nothing
-tells the agent of an `unpublish`. Inferred from code.
-
-**Same mistake elsewhere.** a dry run with another root exits 0 with "Would publish", although `publish` refuses
-that root (seen once).
-
-**Status: open.** No fix has been tried yet. Suggested: read the collection linearizably for a dry run, and apply
-the checks of a registration.
-
-**Test.** `test/reproductions/wrong/dry_run_after_unpublish_counts_no_change.py`, an expected failure.
+**Test.** `TestDryRunReadsTheCurrentCollection`.

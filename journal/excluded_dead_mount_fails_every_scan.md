@@ -1,21 +1,14 @@
-# An excluded path whose stat fails still fails `publish` and `protect`
+# An excluded path whose stat failed still failed every scan
 
-**Found by** an independent test of the agent (a model).
+**Found by.** An independent test of the agent (a model).
 
-**Trigger.** ordinary fault. An indexed directory is a FUSE mount whose server has exited. The owner runs `publish
---exclude /remote --confirm-deletions`, then `protect`.
+**How it showed.** After `--exclude /remote` of a FUSE mount without a server, `publish` and `protect` exited 1.
 
-**Expected.** the path leaves the index, and both exit 0.
+**Cause.** The scan handled the error of the stat before it tested the filter.
 
-**Got.** both exit 1 and name the excluded path. The snapshot is incomplete.
+**Fix.** A path that is excluded whatever its type gets no stat. After a failed stat, a pattern for directories is
+tested with the recorded type.
 
-**Runs.** 2 of 2; 2 of 2 controls (excluded beforehand) passed.
+**Cost.** None.
 
-**Probable cause.** internal/server/agent/scan/examine.go:53 handles a stat error before it tests the filter, so the
-record stays. Inferred from code.
-
-**Same mistake elsewhere.** a stale NFS handle or a damaged inode (not run).
-
-**Status: open.** No fix has been tried yet. Suggested: test the filter with the recorded type before the stat.
-
-**Test.** `test/reproductions/other/excluded_dead_mount_fails_every_scan.py`, an expected failure.
+**Test.** `TestExcludedPathWhoseStatFailsLeavesTheIndex`.

@@ -1,24 +1,13 @@
-# `protect` exits 0 without the link targets on a missing mount
+# `protect` exited 0 without the link targets on a missing mount
 
-**Found by** an independent test of the agent (a model).
+**Found by.** An independent test of the agent (a model).
 
-**Trigger.** ordinary fault. `results/scan.nii` links to `objects/1f3a`, and `objects` is a mount point that the
-agent has recorded. It is unmounted during `protect survey:results`.
+**How it showed.** The link counted as dangling, and `cat` of the target exited 5.
 
-**Expected.** a failure that names the mount, as when PATH is the target itself.
+**Cause.** The resolver and the reader took ENOENT for absence without consulting the recorded mounts.
 
-**Got.** exit 0 and a complete snapshot, with the warning "its target does not exist". The index still has the
-target, without a copy.
+**Fix.** Both ask `scan.IsOnMissingMount`. Such a target fails and is recorded as missing, and its read is unavailable.
 
-**Runs.** 3 of 3; 2 of 2 controls passed.
+**Cost.** A few system calls for each dangling link and each read of an absent file.
 
-**Probable cause.** internal/server/agent/links.go:159 takes ENOENT for a dangling link without consulting the
-recorded mount points. Inferred from code.
-
-**Same mistake elsewhere.** internal/server/agent/reader.go:198. `cat` of the unchanged target exits 5, "content
-changed", instead of 4 (the script prints this).
-
-**Status: open.** No fix has been tried yet. Suggested: in both places, check the recorded mount points before
-concluding absence. Pass such a target to the scan, which reports it as missing.
-
-**Test.** `test/reproductions/loss/link_target_on_missing_mount_is_skipped.py`, an expected failure.
+**Test.** `TestLinkTargetOnAMissingMountFailsTheScan`, `TestFileOnAMissingMountIsUnavailable`.

@@ -1,24 +1,20 @@
-# A missing mount above the root deletes the whole index once a job recreates a directory
+# A missing mount above the root deleted the whole index
 
-**Found by** an independent test of the agent (a model).
+**Found by.** An independent test of the agent (a model).
 
-**Trigger.** ordinary fault. `storage` is a mount point, and `storage/survey` is published. While it is not mounted,
-a job runs `mkdir -p storage/survey/logs`. Then `publish`, `protect`.
+**How it showed.** The file system above the published directory was not mounted, and a job created `logs` in its place.
+`publish` and `protect` exited 0 with 0 of 5 files.
 
-**Expected.** both fail and name the missing mount.
+**Cause.** Scans knew only mount points at or beneath the root, and only that something was mounted there. A bind mount
+of a missing mount passed too.
 
-**Got.** both exit 0. The index has 0 of 5 files, and the new snapshot has 0 files and is complete, so prune rules
-count it.
+**Fix.** The stat cache records, for the root and each mount point, the distance to the mount point and the mount's
+identity (type, `f_fsid`, root inode). A greater distance fails the scan. The identity alone would fail after each
+reboot of XFS, whose `f_fsid` is a device number, so a new or unknown identity is accepted if one recorded file is there
+with its size and mtime, or none is absent.
 
-**Runs.** 3 of 3; 2 of 2 controls passed.
+**Cost.** Moving a collection from its own file system to the one above it needs `--confirm-deletions` once.
 
-**Probable cause.** internal/server/agent/scan/mounts.go:25 knows only mount points at or beneath the root, and its
-other guard (line 40) needs a root without any entry. Inferred from code.
-
-**Same mistake elsewhere.** a subdirectory that is a bind mount of a missing mount is empty but still a mount point,
-so its files are deleted with exit 0 (seen once; `isMounted`, mounts.go:94). Container volumes are such mounts.
-
-**Status: open.** No fix has been tried yet. Suggested: record the mount point that contains the root, and require
-it. Withhold deletions where a recorded mount point has become empty.
-
-**Test.** `test/reproductions/loss/missing_mount_above_root_deletes_index.py`, an expected failure.
+**Test.** `TestMissingMountAboveTheRootDeletesNothingUntilConfirmed`,
+`TestBindMountOfAnotherDirectoryDeletesNothingUnlessItHasTheFiles`,
+`TestRootWithoutAnyIndexedFileDeletesNothingAfterLossOfTheCache`.

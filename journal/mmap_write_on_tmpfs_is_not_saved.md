@@ -1,22 +1,17 @@
-# `publish` and `protect` exit 0 without an `mmap` write on tmpfs
+# Commands missed writes that leave the ctime as it was
 
-**Found by** an independent test of the documented limits (a model).
+**Found by.** An independent test of the documented limits (a model). A reading of the code added sshfs and exFAT.
 
-**Trigger.** plain use. After a `protect`, a program maps a file on tmpfs, reads and changes a page, calls `msync`
-and closes it. Then `publish` and `protect`.
+**How it showed.** After a write through a new mapping on tmpfs, `protect` returned the previous snapshot. On a FUSE
+file system whose ctime is its mtime, an edit that kept size and mtime was missed likewise.
 
-**Expected.** a snapshot with the new bytes.
+**Cause.** A record was trusted whatever its file system.
 
-**Got.** both exit 0; `protect` returns the previous snapshot, with the old bytes.
+**Fix.** A command's scan hashes every file on tmpfs, ramfs, hugetlbfs, FAT and exFAT. On an unknown type, such as FUSE
+or SMB, it does so until it meets a ctime later than its mtime, which a server without ctimes cannot report. Marking the
+records untrusted was rejected: background scans would read such a collection every 10 minutes, and existing records
+would stay trusted. An unchanged file without blocks on disk is not read, since it may be on tape.
 
-**Runs.** 2 of 2; 1 of 1 controls passed.
+**Cost.** `publish`, `protect`, `project add` and `project update` read all scanned files on those file systems.
 
-**Probable cause.** internal/server/agent/dataset/metadata_linux.go:157 trusts the ctime as soon as a lease
-succeeds, before the tmpfs test at :166. Inferred.
-
-**Same mistake elsewhere.** ramfs and hugetlbfs (not run).
-
-**Status: open.** No fix has been tried yet. Suggested: possible. Test the file system type first, so that explicit
-scans always hash such files again. They are in memory, so this is cheap.
-
-**Test.** `test/reproductions/loss/mmap_write_on_tmpfs_is_not_saved.py`, an expected failure.
+**Test.** `TestWriteThroughALaterMappingOnTmpfsIsFound`, `TestWriteOnAFileSystemWithoutCtimeIsFound`.

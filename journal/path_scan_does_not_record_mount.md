@@ -1,23 +1,14 @@
-# Files that `protect PATH` found on a new mount are deleted when it is unmounted
+# A scan of one path did not record the mount above it
 
-**Found by** an independent test of the agent (a model).
+**Found by.** An independent test of the agent (a model).
 
-**Trigger.** ordinary fault. Mount a disk on the collection's existing directory `instrument`; `protect
-survey:instrument/run1`; unmount before the next scheduled scan (10 minutes); `publish`; `protect survey:`.
+**How it showed.** Files that `protect survey:instrument/run1` had found left the index and the next snapshot once
+`instrument` was unmounted.
 
-**Expected.** both fail and name the missing mount.
+**Cause.** Only listed directories were recorded as mount points, not the ancestors of a scanned path.
 
-**Got.** both exit 0. The five files leave the index, and the new snapshot lacks them and is complete, so prune
-rules count it.
+**Fix.** `examineDirectory` records them too, which also covers `project add` and link targets.
 
-**Runs.** 3 of 3; 2 of 2 controls (`protect survey:instrument`) passed.
+**Cost.** One `statx` for each ancestor.
 
-**Probable cause.** only `walkDirectory` calls `recordMountPoint` (internal/server/agent/scan/scan.go:332).
-Ancestors of a scanned path go through `examineDirectory` (scan/directory.go:13), which does not, and a mount causes
-no notification. Inferred from code.
-
-**Same mistake elsewhere.** `project add` of a path, and the scan of link targets (not run).
-
-**Status: open.** No fix has been tried yet. Suggested: call `recordMountPoint` in `examineDirectory`.
-
-**Test.** `test/reproductions/loss/path_scan_does_not_record_mount.py`, an expected failure.
+**Test.** `TestScanOfAPathRecordsTheMountAboveIt`.

@@ -1,24 +1,13 @@
-# `protect PROJECT:` always exits 3 once a collection that the project has used is transferred
+# `protect PROJECT:` failed once one of its collections was transferred
 
-**Found by** an independent test of sharing (a model).
+**Found by.** An independent test of sharing (a model).
 
-**Trigger.** plain use. A project draws on two collections of one agent. Transfer one, and run `protect PROJECT:` as
-the old owner. Removing that collection from the project does not help.
+**How it showed.** It exited 3 although every pinned version was saved.
 
-**Expected.** exit 0, because every pinned version is saved.
+**Cause.** The agent selected each collection that it serves, whoever owns it.
 
-**Got.** exit 3, "agent does not publish collection 105 for its owner", naming no file. The other collection's files
-are still saved.
+**Fix.** It skips those of another owner, which the client checks as foreign.
 
-**Runs.** 3 of 3; 2 of 2 controls passed.
+**Cost.** None.
 
-**Probable cause.** internal/server/agent/protect.go:105 (`findProtectTargets`) selects each collection that the
-agent serves, without comparing owners. internal/server/core/durabilityservice/writer.go:47 refuses it. Inferred
-from the code and the message.
-
-**Same mistake elsewhere.** internal/server/agent/monitor.go:60 (transfer_breaks_other_collections).
-
-**Status: open.** No fix has been tried yet. Suggested: skip a listed collection whose owner is not the agent's; the
-client already checks those as foreign.
-
-**Test.** `test/reproductions/wrong/protect_project_fails_after_transfer.py`, an expected failure.
+**Test.** `TestProtectOfAProjectSkipsATransferredCollection`.

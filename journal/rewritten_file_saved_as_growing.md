@@ -1,25 +1,16 @@
-# `protect` saves a truncated copy of a file that is rewritten to a greater length
+# A file that was rewritten to a greater length was saved truncated
 
-**Found by** an independent test of the agent (a model).
+**Found by.** An independent test of the agent (a model).
 
-**Trigger.** plain use. A program rewrites `state.json` (truncate, one write) with longer content, after the scan's
-stat and before its read. That window lasts as long as earlier files take to hash.
+**How it showed.** `state.json` was rewritten between the scan's stat and its read. `protect` exited 0 with the new
+content cut to the old length.
 
-**Expected.** either version, or a failure with the file recorded as missing.
+**Cause.** Any greater size counted as an append, and both hashes followed the rewrite, so they agreed.
 
-**Got.** exit 0, with a warning that the file "is growing". The snapshot is complete, so prune rules count it. It
-restores the new content cut to the old length: invalid JSON, and neither version.
+**Fix.** Growth in the first attempt makes the scan examine the file again, so one rewrite gives the whole new version.
+The last attempt adopts the present length, reads the last 16 KiB between two equal stats, and requires those bytes
+again after both hashes. Adopting the length alone would have left a window until the first read.
 
-**Runs.** 3 of 3; 2 of 2 controls (shorter rewrite) passed.
+**Cost.** One more tick, 20 ms or 2 s, for a growing file.
 
-**Probable cause.** internal/server/agent/scan/stable.go:58 takes any greater size for an append. Both hashes (line
-87) follow the rewrite, so they agree. Inferred from code.
-
-**Same mistake elsewhere.** `publish` and `project add` use the same scan. A database that updates pages and grows
-would be cut likewise (not run).
-
-**Status: open.** No fix has been tried yet. Suggested: stat the open descriptor before the first read. If it
-differs from the scan's stat, adopt the new size and times, and wait a tick. Accept only growth that happens during
-hashing.
-
-**Test.** `test/reproductions/loss/rewritten_file_saved_as_growing.py`, an expected failure.
+**Test.** `TestFileRewrittenToAGreaterLengthIsIndexedWhole`, `TestLastAttemptHashesARewrittenFileAtItsNewLength`.

@@ -1,25 +1,19 @@
-# After a scan during one long write call, `publish` and `protect` keep the old content
+# A scan during one long write call kept the old hash
 
-**Found by** an independent test of the agent (a model).
+**Found by.** An independent test of the agent (a model).
 
-**Trigger.** plain use. One `pwrite` rewrites 128 MiB in place, slowly (low priority, busy CPU). A `publish` runs
-during the call. Five seconds after the writer's exit: `publish`, `protect`.
+**How it showed.** `publish` ran during one slow `pwrite` of 128 MiB. Every later `publish` and `protect` exited 0 with
+the old bytes.
 
-**Expected.** both have the new bytes.
+**Cause.** Linux sets the ctime when a write begins. The scan trusted its hash although the refused lease showed a
+writer, so no later scan read the file.
 
-**Got.** both exit 0. The new snapshot restores the old bytes.
+**Fix.** `File.WaitForWrites` waits for the inode lock of a buffered write, through `SEEK_DATA`, and never trusts the
+hash of a file that has a writer. Where there is no lease (another user's file, NFS), it does not trust a file whose
+ctime is within a minute of the agent's clock. Hashing every such file a second time was rejected, since it doubles the
+first scan of an old collection. A direct or remote write call of over a minute is still missed where there is no lease.
 
-**Runs.** 3 of 3; 2 of 2 controls passed. With 1 GiB at full speed, 0 of 2.
+**Cost.** Each scan hashes a file that is open for writing. A new file without a lease is hashed again by the next scan.
 
-**Probable cause.** Linux sets ctime when a write begins, not when it ends. internal/server/agent/scan/read.go:155
-trusts the hash although the lease failed (dataset/metadata_linux.go:172), so scan/examine.go (`isUnchanged`) never
-reads the file again, even on IN_MODIFY or IN_CLOSE_WRITE. The old hash has a copy, so `protect` reads nothing
-either. Inferred from code.
-
-**Same mistake elsewhere.** background scans, the inode index, and asynchronous direct I/O (not run).
-
-**Status: open.** No fix has been tried yet. Suggested: record a file as untrusted if the lease shows a writer.
-Where leases are unavailable, hash once more if its ctime was first seen in that scan. Give IN_CLOSE_WRITE
-`ScopeContent`.
-
-**Test.** `test/reproductions/loss/scan_during_write_keeps_stale_hash.py`, an expected failure.
+**Test.** `TestWriteCallThatOverlapsAScanIsFound` stalls a write with userfaultfd;
+`TestFileIsHashedAgainAfterItsWriterHasClosedIt`.

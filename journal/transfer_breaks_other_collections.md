@@ -1,26 +1,14 @@
-# After `transfer`, the agent's other collections fail to publish and protect
+# A transferred collection broke its agent's other collections
 
-**Found by** an independent test of sharing (a model).
+**Found by.** An independent test of sharing (a model).
 
-**Trigger.** plain use. One agent publishes two collections. Transfer one, whose directory keeps gaining ten files
-per second. A single change did no harm.
+**How it showed.** While a transferred directory kept changing, 48 of 67 `publish` calls for another collection failed.
 
-**Expected.** the other collection is unaffected.
+**Cause.** The core refused each batch of the transferred collection, which ended the epoch that all collections share.
 
-**Got.** on the other collection, `publish` failed 48 of 67 times, `protect` 29 and `project update` 14; exit 3,
-"does not publish collection 96". In one manual run, background indexing silently missed 14 of its 100 new files,
-still absent after two minutes.
+**Fix.** Once the next epoch has shown the new owner, the agent sends no batch for that collection. Stopping its monitor
+was rejected, because nothing would restart it after a transfer back; instead each round reads the collection first.
 
-**Runs.** 3 of 3 (one, under load, with a single failure); 2 of 2 controls passed.
+**Cost.** One linearizable read for each round of a transferred directory that changes.
 
-**Probable cause.** internal/server/agent/monitor.go:60-64 keeps monitoring a transferred collection.
-internal/server/core/catalog/pipeline.go:124 refuses each batch, which ends the epoch that all collections share
-(over 400 epochs in about 30 s, confirmed in the log). internal/server/agent/update.go:97 stops after three
-attempts, and `runRound` drops its paths (inferred).
-
-**Same mistake elsewhere.** protect_project_fails_after_transfer.
-
-**Status: open.** No fix has been tried yet. Suggested: in `setCollection`, stop the monitor if the collection's
-owner is not the agent's.
-
-**Test.** `test/reproductions/hang/transfer_breaks_other_collections.py`, an expected failure.
+**Test.** `TestTransferredCollectionSendsNoBatchUntilItReturns`.

@@ -1099,9 +1099,11 @@ type AuthorizeRequest struct {
 	Files []*FileVersion `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
 	// For READ_PURPOSE_FRAGMENTS: one stripe, which must hold an extent of files[0].
 	// For READ_PURPOSE_KEYS: stripes whose pack seed is requested.
-	StripeIds     []uint64 `protobuf:"varint,5,rep,packed,name=stripe_ids,json=stripeIds,proto3" json:"stripe_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StripeIds []uint64 `protobuf:"varint,5,rep,packed,name=stripe_ids,json=stripeIds,proto3" json:"stripe_ids,omitempty"`
+	// For an agent without a publishing epoch, which does not know its collections.
+	ListsCollections bool `protobuf:"varint,20,opt,name=lists_collections,json=listsCollections,proto3" json:"lists_collections,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AuthorizeRequest) Reset() {
@@ -1169,6 +1171,13 @@ func (x *AuthorizeRequest) GetStripeIds() []uint64 {
 	return nil
 }
 
+func (x *AuthorizeRequest) GetListsCollections() bool {
+	if x != nil {
+		return x.ListsCollections
+	}
+	return false
+}
+
 // AuthorizeResponse is returned when the subject may read the name; otherwise the call fails.
 type AuthorizeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1178,8 +1187,10 @@ type AuthorizeResponse struct {
 	Stripes []*Stripe `protobuf:"bytes,2,rep,name=stripes,proto3" json:"stripes,omitempty"`
 	// For READ_PURPOSE_KEYS: the permitted files, by ascending index in files. Cores of version 1 omit it.
 	PermittedFiles []uint32 `protobuf:"varint,3,rep,packed,name=permitted_files,json=permittedFiles,proto3" json:"permitted_files,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With lists_collections: the collections of the name that the calling agent serves.
+	Collections   []*Collection `protobuf:"bytes,20,rep,name=collections,proto3" json:"collections,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuthorizeResponse) Reset() {
@@ -1229,6 +1240,13 @@ func (x *AuthorizeResponse) GetStripes() []*Stripe {
 func (x *AuthorizeResponse) GetPermittedFiles() []uint32 {
 	if x != nil {
 		return x.PermittedFiles
+	}
+	return nil
+}
+
+func (x *AuthorizeResponse) GetCollections() []*Collection {
+	if x != nil {
+		return x.Collections
 	}
 	return nil
 }
@@ -1699,18 +1717,20 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\astripes\x18\x03 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x122\n" +
 	"\tkey_epoch\x18\x04 \x01(\v2\x15.fedstore.v1.KeyEpochR\bkeyEpoch\x12?\n" +
 	"\x10other_key_epochs\x18\x05 \x03(\v2\x15.fedstore.v1.KeyEpochR\x0eotherKeyEpochs\x125\n" +
-	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xd9\x01\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\x86\x02\n" +
 	"\x10AuthorizeRequest\x12.\n" +
 	"\asubject\x18\x01 \x01(\v2\x14.fedstore.v1.SubjectR\asubject\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x18.fedstore.v1.ReadPurposeR\apurpose\x12.\n" +
 	"\x05files\x18\x04 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12\x1d\n" +
 	"\n" +
-	"stripe_ids\x18\x05 \x03(\x04R\tstripeIds\"\x99\x02\n" +
+	"stripe_ids\x18\x05 \x03(\x04R\tstripeIds\x12+\n" +
+	"\x11lists_collections\x18\x14 \x01(\bR\x10listsCollections\"\xd4\x02\n" +
 	"\x11AuthorizeResponse\x12U\n" +
 	"\rrefused_files\x18\x01 \x03(\v20.fedstore.v1.AuthorizeResponse.RefusedFilesEntryR\frefusedFiles\x12-\n" +
 	"\astripes\x18\x02 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x12'\n" +
-	"\x0fpermitted_files\x18\x03 \x03(\rR\x0epermittedFiles\x1aU\n" +
+	"\x0fpermitted_files\x18\x03 \x03(\rR\x0epermittedFiles\x129\n" +
+	"\vcollections\x18\x14 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x1aU\n" +
 	"\x11RefusedFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\x05value:\x028\x01\"\x90\x03\n" +
@@ -1867,65 +1887,66 @@ var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	22, // 27: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
 	20, // 28: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
 	28, // 29: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
-	31, // 30: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
-	32, // 31: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	33, // 32: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
-	26, // 33: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	21, // 34: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	34, // 35: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	32, // 36: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
-	34, // 37: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
-	35, // 38: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
-	27, // 39: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
-	21, // 40: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	24, // 41: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	3,  // 42: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	1,  // 43: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	6,  // 44: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	10, // 45: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	12, // 46: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	36, // 47: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
-	14, // 48: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	16, // 49: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	16, // 50: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 51: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 52: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 53: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 54: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 55: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
-	16, // 56: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 57: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	16, // 58: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	18, // 59: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	18, // 60: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	37, // 61: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	37, // 62: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	4,  // 63: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	5,  // 64: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	7,  // 65: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	11, // 66: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	13, // 67: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	38, // 68: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
-	15, // 69: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	17, // 70: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	17, // 71: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 72: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 73: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 74: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 75: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 76: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
-	17, // 77: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 78: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	17, // 79: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	19, // 80: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	19, // 81: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	39, // 82: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	39, // 83: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	63, // [63:84] is the sub-list for method output_type
-	42, // [42:63] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	27, // 30: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
+	31, // 31: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
+	32, // 32: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
+	33, // 33: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
+	26, // 34: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	21, // 35: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	34, // 36: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	32, // 37: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
+	34, // 38: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
+	35, // 39: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
+	27, // 40: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
+	21, // 41: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	24, // 42: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	3,  // 43: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	1,  // 44: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	6,  // 45: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	10, // 46: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	12, // 47: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	36, // 48: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
+	14, // 49: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	16, // 50: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	16, // 51: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 52: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 53: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 54: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 55: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 56: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
+	16, // 57: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	16, // 58: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	16, // 59: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	18, // 60: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	18, // 61: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	37, // 62: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	37, // 63: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	4,  // 64: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	5,  // 65: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	7,  // 66: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	11, // 67: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	13, // 68: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	38, // 69: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
+	15, // 70: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	17, // 71: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	17, // 72: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 73: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 74: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 75: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 76: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 77: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
+	17, // 78: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	17, // 79: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	17, // 80: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	19, // 81: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	19, // 82: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	39, // 83: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	39, // 84: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	64, // [64:85] is the sub-list for method output_type
+	43, // [43:64] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }

@@ -286,7 +286,10 @@ type ChangeBatch struct {
 	// Deletions apply first. At most 4096 changes and 1 MiB in all.
 	DeletedPaths [][]byte `protobuf:"bytes,4,rep,name=deleted_paths,json=deletedPaths,proto3" json:"deleted_paths,omitempty"`
 	// collection_id is left unset.
-	Files         []*FileVersion `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	Files []*FileVersion `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	// The incarnation of the collection whose index the scan assumed. The core refuses any other. Agents before
+	// federation version 3 omit it.
+	Incarnation   *uint64 `protobuf:"varint,6,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +357,13 @@ func (x *ChangeBatch) GetFiles() []*FileVersion {
 		return x.Files
 	}
 	return nil
+}
+
+func (x *ChangeBatch) GetIncarnation() uint64 {
+	if x != nil && x.Incarnation != nil {
+		return *x.Incarnation
+	}
+	return 0
 }
 
 type ChangeAcknowledgement struct {
@@ -432,13 +442,15 @@ const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x12(\n" +
 	"\x10last_batch_epoch\x18\x03 \x01(\x04R\x0elastBatchEpoch\x12.\n" +
 	"\x13last_batch_sequence\x18\x04 \x01(\x04R\x11lastBatchSequence\x124\n" +
-	"\tpublisher\x18\x05 \x01(\v2\x16.fedstore.v1.PublisherR\tpublisher\"\xb9\x01\n" +
+	"\tpublisher\x18\x05 \x01(\v2\x16.fedstore.v1.PublisherR\tpublisher\"\xf0\x01\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
 	"\rcollection_id\x18\x03 \x01(\x04R\fcollectionId\x12#\n" +
 	"\rdeleted_paths\x18\x04 \x03(\fR\fdeletedPaths\x12.\n" +
-	"\x05files\x18\x05 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\"f\n" +
+	"\x05files\x18\x05 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12%\n" +
+	"\vincarnation\x18\x06 \x01(\x04H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
+	"\f_incarnation\"f\n" +
 	"\x15ChangeAcknowledgement\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x121\n" +
 	"\bposition\x18\x02 \x01(\v2\x15.fedstore.v1.PositionR\bposition2\x96\x02\n" +
@@ -502,6 +514,7 @@ func file_fedstore_v1_publishing_proto_init() {
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_directory_proto_init()
 	file_fedstore_v1_sharing_proto_init()
+	file_fedstore_v1_publishing_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1286,9 +1286,11 @@ type StageScanRequest struct {
 	// Stages nothing, and lists differing_paths instead of unsaved_files. The index may change meanwhile.
 	IsPreview bool `protobuf:"varint,9,opt,name=is_preview,json=isPreview,proto3" json:"is_preview,omitempty"`
 	// If set, only these paths within the one element of paths can differ.
-	Candidates    *PathList `protobuf:"bytes,10,opt,name=candidates,proto3" json:"candidates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Candidates *PathList `protobuf:"bytes,10,opt,name=candidates,proto3" json:"candidates,omitempty"`
+	// Directories that the tree must have, without their contents, because a link's text passes through them.
+	TraversedDirectories [][]byte `protobuf:"bytes,11,rep,name=traversed_directories,json=traversedDirectories,proto3" json:"traversed_directories,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StageScanRequest) Reset() {
@@ -1387,6 +1389,13 @@ func (x *StageScanRequest) GetIsPreview() bool {
 func (x *StageScanRequest) GetCandidates() *PathList {
 	if x != nil {
 		return x.Candidates
+	}
+	return nil
+}
+
+func (x *StageScanRequest) GetTraversedDirectories() [][]byte {
+	if x != nil {
+		return x.TraversedDirectories
 	}
 	return nil
 }
@@ -1897,7 +1906,7 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"is_aborted\x18\x02 \x01(\bR\tisAborted\x12'\n" +
 	"\x0fpending_indexes\x18\x03 \x03(\rR\x0ependingIndexes\x123\n" +
 	"\tsnapshots\x18\x04 \x03(\v2\x15.fedstore.v1.SnapshotR\tsnapshots\x12\x17\n" +
-	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\"\x87\x03\n" +
+	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\"\xbc\x03\n" +
 	"\x10StageScanRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\x04R\astageId\x12\x14\n" +
@@ -1912,7 +1921,8 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"candidates\x18\n" +
 	" \x01(\v2\x15.fedstore.v1.PathListR\n" +
-	"candidates\" \n" +
+	"candidates\x123\n" +
+	"\x15traversed_directories\x18\v \x03(\fR\x14traversedDirectories\" \n" +
 	"\bPathList\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\"\xdf\x01\n" +
 	"\x11StageScanProgress\x12=\n" +

@@ -9,6 +9,7 @@ package agent
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
@@ -16,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/origin"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
@@ -27,6 +29,9 @@ import (
 
 // bulkLane keeps batches and listings off the connection that carries authorizations.
 const bulkLane = "index"
+
+// epochRetryDelay is the pause after a core has refused the first epoch.
+const epochRetryDelay = 2 * time.Second
 
 var errStopping = errcode.New(errcode.Unavailable, "the agent is stopping")
 
@@ -99,7 +104,8 @@ func New(runtime *node.Runtime) (node.Service, error) {
 func (a *agent) runUntilStopped(ctx context.Context) error {
 	directoryVersion := a.runtime.Trust.GetDirectory().GetVersion()
 	if _, err := a.getEpoch(ctx); err != nil && ctx.Err() == nil {
-		a.runtime.Logger.Error("cannot publish; the next request tries again", "error", err)
+		a.runtime.Logger.Error("cannot publish; retrying", "error", err)
+		a.background.Go(func() { a.waitForFirstEpoch(a.lifetime) })
 	}
 	a.background.Go(func() { a.runCompactions(a.lifetime) })
 	a.watchRestores(ctx, directoryVersion)
@@ -109,6 +115,15 @@ func (a *agent) runUntilStopped(ctx context.Context) error {
 	a.background.Wait()
 	a.cache.Close()
 	return nil
+}
+
+// waitForFirstEpoch lets the monitors start once a disabled owner has been enabled.
+func (a *agent) waitForFirstEpoch(ctx context.Context) {
+	for timing.Sleep(ctx, epochRetryDelay) == nil {
+		if _, err := a.getOwner(ctx); err == nil {
+			return
+		}
+	}
 }
 
 // startBackground runs work until the agent stops, unless it has. It requires a.mutex.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -54,9 +55,12 @@ type fixture struct {
 	stateDirectories  []string
 	rescanInterval    string
 	agent             *transporttest.Server
+	membership        membershiptest.Builder
+	replica           *consensus.Node
 }
 
-func newFixture(t testing.TB) *fixture {
+// newFixture passes the core's server to each of registerServices before it starts.
+func newFixture(t testing.TB, registerServices ...func(grpc.ServiceRegistrar)) *fixture {
 	publishRoot, err := filepath.EvalSymlinks(t.TempDir())
 	require.NoError(t, err)
 	f := &fixture{t: t, publishRoot: publishRoot, root: filepath.Join(publishRoot, "data"), stateDirectories: []string{t.TempDir(), t.TempDir()}}
@@ -72,10 +76,14 @@ func newFixture(t testing.TB) *fixture {
 	builder.AddUser(site, "alice")
 	builder.AddUser(site, "bob")
 	builder.AddPublisher(site, agentPrincipal.Name, "alice")
+	f.membership, f.replica = builder, replica
 
 	f.federation = transporttest.NewFederation(t, site)
 	core := f.federation.NewServer(principal.Principal{Site: site, Role: principal.RoleCore, Name: "core"})
 	service, _ := catalog.New(core.Runtime, replica, keyservice.NewMonitor(core.Runtime, replica))
+	for _, registerService := range registerServices {
+		registerService(core.Runtime.Server)
+	}
 	core.Start(service)
 	f.startAgent()
 	return f

@@ -3,14 +3,16 @@ package agent
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
@@ -42,16 +44,21 @@ type resolvedLink struct {
 	isDirectory bool
 	// unresolvedReason is one of the errLink errors if the chain does not end in the collection.
 	unresolvedReason error
+	// readErr is set if the last target could not be examined, so that the chain may continue beyond it.
+	readErr error
+	// traversedDirectories are those that the chain enters and leaves again with "..".
+	traversedDirectories []string
 }
 
 // scanLinkTargets follows updateIndex(update) within runExclusive. It scans what the symbolic links within
 // update.targets need from the rest of the collection, and what the links in those directories need.
 //
-// visitTargets receives each batch of scanned files and subtrees in byte order. A file may recur in a later
-// batch. reportUnresolved names the links that do not end in the collection. The position is nil without targets.
+// visitTargets receives each batch of scanned files and subtrees in byte order, with its traversed directories. A file
+// may recur in a later batch. reportUnresolved names the links that do not end in the collection. A target that cannot
+// be examined is a failure of update.job. The position is nil without targets.
 func (u *updater) scanLinkTargets(
 	ctx context.Context, update indexUpdate,
-	visitTargets func(paths []string) error, reportUnresolved func(path string, reason error),
+	visitTargets func(paths, traversedDirectories []string) error, reportUnresolved func(path string, reason error),
 ) (position *pb.Position, err error) {
 	job, release, err := u.prepareJob(ctx, update)
 	if err != nil {
@@ -72,11 +79,20 @@ func (u *updater) scanLinkTargets(
 				if link.unresolvedReason != nil {
 					reportUnresolved(link.path, link.unresolvedReason)
 				}
+				for _, directory := range link.traversedDirectories {
+					if !isCovered(covered, directory) {
+						update.targets[directory] |= 0
+					}
+				}
 				for i, target := range link.targets {
 					if isCovered(covered, target) {
 						continue
 					}
 					update.targets[target] = scan.ScopeSubtree
+					if link.readErr != nil && i == len(link.targets)-1 {
+						update.job.ReportFailure(target,
+							errcode.New(errcode.Other, "resolve symbolic link %q: %w", link.path, link.readErr))
+					}
 					if link.isDirectory && i == len(link.targets)-1 {
 						covered[target], directories[target] = scan.ScopeSubtree, scan.ScopeSubtree
 					}
@@ -88,7 +104,11 @@ func (u *updater) scanLinkTargets(
 			if position, err = u.updateIndex(ctx, update); err != nil {
 				return err
 			}
-			return visitTargets(listOutermostPaths(update.targets))
+			pathsByScope := map[scan.Scope][]string{}
+			for _, path := range listOutermostPaths(update.targets) {
+				pathsByScope[update.targets[path]] = append(pathsByScope[update.targets[path]], path)
+			}
+			return visitTargets(pathsByScope[scan.ScopeSubtree], pathsByScope[0])
 		})
 		if err != nil {
 			return nil, err
@@ -155,11 +175,7 @@ func (u *updater) resolveLinks(
 			for i := start; i < min(start+linkChunkCount, len(paths)) && ctx.Err() == nil; i++ {
 				u.workCount.Add(1)
 				links[i].path = paths[i]
-				if err := resolver.resolveLink(&links[i]); dataset.IsAbsent(err) {
-					links[i].unresolvedReason = errLinkDangles
-				} else if err != nil {
-					return fmt.Errorf("resolve symbolic link %q: %w", paths[i], err)
-				}
+				resolver.resolveLink(&links[i])
 			}
 			return ctx.Err()
 		})
@@ -216,18 +232,26 @@ func (r *linkResolver) expandText(directory, text string) (string, []string) {
 }
 
 // resolveLink completes link, which has its path.
-func (r *linkResolver) resolveLink(link *resolvedLink) (err error) {
-	if _, link.text, err = r.readEntry(link.path); err != nil || link.text == nil {
-		return err
+func (r *linkResolver) resolveLink(link *resolvedLink) {
+	var err error
+	if _, link.text, err = r.readEntry(link.path); err != nil {
+		r.handleReadError(link, link.path, nil, err)
+	}
+	if link.text == nil {
+		return
 	}
 	current, components := r.expandText(filepath.Dir(filepath.Join(r.root, link.path)), string(link.text))
 	isDirectory := true
 	for hopCount := 1; len(components) > 0; {
 		if !isDirectory {
 			link.unresolvedReason = errLinkDangles
-			return nil
+			return
 		}
 		next := filepath.Join(current, components[0])
+		directory, isInside := dataset.GetRelativePath(r.root, current)
+		if components[0] == ".." && isInside && directory != "" && !dataset.IsBeneath(link.path, directory) {
+			link.traversedDirectories = append(link.traversedDirectories, directory)
+		}
 		components = components[1:]
 		path, isInside := dataset.GetRelativePath(r.root, next)
 		if _, isAncestor := dataset.GetRelativePath(next, r.root); isAncestor {
@@ -235,21 +259,22 @@ func (r *linkResolver) resolveLink(link *resolvedLink) (err error) {
 			continue
 		} else if !isInside {
 			link.unresolvedReason = errLinkLeaves
-			return nil
+			return
 		}
 		entryType, text, err := r.readEntry(path)
 		switch {
 		case err != nil:
-			return err
+			r.handleReadError(link, path, components, err)
+			return
 		case entryType == dataset.TypeSpecial || r.job.Filter.IsExcluded(path, entryType.IsDirectory()):
 			link.unresolvedReason = errLinkExcluded
-			return nil
+			return
 		case text == nil:
 			current, isDirectory = next, entryType.IsDirectory()
 			continue
 		case hopCount == maxLinkHopCount:
 			link.unresolvedReason = errLinkLoops
-			return nil
+			return
 		}
 		hopCount++
 		if path != link.path && !slices.Contains(link.targets, path) {
@@ -264,5 +289,24 @@ func (r *linkResolver) resolveLink(link *resolvedLink) (err error) {
 	} else {
 		link.unresolvedReason = errLinkLeaves
 	}
-	return nil
+}
+
+// handleReadError ends the chain of link at path, before its remaining components.
+func (r *linkResolver) handleReadError(link *resolvedLink, path string, components []string, err error) {
+	isAbsent := dataset.IsAbsent(err) || errors.Is(err, syscall.ENAMETOOLONG)
+	switch {
+	case isAbsent && !scan.IsOnMissingMount(r.job.Root, r.job.Cache, path):
+		link.unresolvedReason = errLinkDangles
+		return
+	case r.job.Filter.IsSubtreeExcluded(path):
+		link.unresolvedReason = errLinkExcluded
+		return
+	case isAbsent:
+		err = errMissingMount
+	}
+	target := filepath.Join(path, filepath.Join(components...))
+	if slices.Contains(components, "..") || len(target) > names.MaxPathSize {
+		target = path
+	}
+	link.targets, link.readErr = append(link.targets, target), err
 }

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -141,7 +142,7 @@ func (m *monitor) handleEvent(event dataset.Event) {
 	m.addChange(event.Path, scope)
 }
 
-// runRound indexes targets. After an error it drops them, and the next scheduled scan finds them.
+// runRound indexes targets. After an error it queues them again.
 func (m *monitor) runRound(ctx context.Context, targets map[string]scan.Scope) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -155,12 +156,17 @@ func (m *monitor) runRound(ctx context.Context, targets map[string]scan.Scope) {
 		_, err := m.updateIndex(ctx, update)
 		return err
 	})
-	if ctx.Err() != nil {
-		for path, scope := range targets {
-			m.addChange(path, scope)
-		}
-	} else if err != nil {
+	switch {
+	case err == nil:
+		return
+	case errors.Is(err, errTransferred):
+		addToken(m.rescanRequests) // That scan is repeated until the collection is transferred back.
+		return
+	case ctx.Err() == nil:
 		m.reportFailure("", err)
+	}
+	for path, scope := range targets {
+		m.addChange(path, scope)
 	}
 }
 
@@ -224,6 +230,9 @@ func (m *monitor) newUpdate(current *epoch, targets map[string]scan.Scope) index
 
 // reportFailure takes the empty path for the whole collection.
 func (m *monitor) reportFailure(path string, err error) {
+	if errors.Is(err, errTransferred) {
+		return
+	}
 	m.agent.metrics.scanFailures.WithLabelValues(m.name).Inc()
 	if m.logLimiter.Allow() {
 		m.agent.runtime.Logger.Warn("cannot index changes", "collection", m.name, "path", path, "error", err)

@@ -104,7 +104,7 @@ func (a *agent) findProtectTargets(ctx context.Context, request *pb.ProtectReque
 	for _, listed := range info.Collections {
 		collection := a.getCollection(listed.Id)
 		switch {
-		case collection == nil || info.Project == nil:
+		case collection == nil || info.Project == nil || a.isTransferred(listed):
 		case len(request.Path) == 0:
 			targets = append(targets, &protectTarget{collection: collection, path: []byte(collection.Name)})
 		case names.IsWithin(request.Path, []byte(collection.Name)):

@@ -19,7 +19,7 @@ func (j *protectJob) saveWithoutSnapshot(ctx context.Context, target *protectTar
 		paths := [][]byte{target.path}
 		var confirmScan func(context.Context) error
 		confirmScan, err = j.scanTarget(ctx, target, nil, func(scanned *pb.StageScanRequest) error {
-			if !bytes.Equal(scanned.Paths[0], target.path) {
+			if len(scanned.Paths) > 0 && !bytes.Equal(scanned.Paths[0], target.path) {
 				paths = append(paths, scanned.Paths...)
 			}
 			return nil

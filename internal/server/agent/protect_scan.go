@@ -67,7 +67,7 @@ func (j *protectJob) scanTarget(
 			return err
 		}
 		// The core refuses this empty batch after a restore, an unpublish or another process's epoch.
-		sendErr := (&batcher{updater: u, session: current.session, collectionID: collection.Id}).sendBatch(ctx)
+		sendErr := (&batcher{updater: u, session: current.session, collection: collection}).sendBatch(ctx)
 		confirmScan = func(ctx context.Context) error {
 			_, err := current.session.Flush(ctx)
 			if err = cmp.Or(sendErr, err); err != nil && current.hasEnded() {
@@ -94,17 +94,23 @@ func (j *protectJob) scanInEpoch(
 	}}
 	update.job.ReportOmission = j.reporter.addOmission
 	var candidates *pb.PathList
-	visitPaths := func(paths []string) error {
+	visitPaths := func(paths, traversedDirectories []string) error {
 		if failed.byteCount > maxFailedPathBytes {
 			return errcode.New(errcode.Other, "the scan could not read over %d paths, so no snapshot is recorded", len(failed.paths))
 		}
 		position, err := update.epoch.session.Flush(ctx)
-		for len(paths) > 0 && err == nil {
+		for len(paths)+len(traversedDirectories) > 0 && err == nil {
 			request := &pb.StageScanRequest{CollectionId: update.collection.Id, FailedPaths: failed.paths, IndexPosition: position}
 			request.Candidates, candidates = candidates, nil
-			for byteCount := 0; len(paths) > 0 && byteCount < maxScannedPathBytes; paths = paths[1:] {
-				request.Paths, byteCount = append(request.Paths, []byte(paths[0])), byteCount+len(paths[0])
+			byteCount := 0
+			takePaths := func(source *[]string) (taken [][]byte) {
+				for ; len(*source) > 0 && byteCount < maxScannedPathBytes; *source = (*source)[1:] {
+					taken, byteCount = append(taken, []byte((*source)[0])), byteCount+len((*source)[0])
+				}
+				return taken
 			}
+			request.Paths = takePaths(&paths)
+			request.TraversedDirectories = takePaths(&traversedDirectories)
 			err = visit(request)
 		}
 		return err
@@ -130,7 +136,7 @@ func (j *protectJob) scanInEpoch(
 	if update.observeChanges = nil; preview != nil && len(failed.paths) == 0 {
 		candidates = preview.getCandidates()
 	}
-	if err := visitPaths([]string{path}); err != nil || update.job.Counts.LinkCount.Load() == 0 {
+	if err := visitPaths([]string{path}, nil); err != nil || update.job.Counts.LinkCount.Load() == 0 {
 		return err
 	}
 	update.targets = map[string]scan.Scope{path: scan.ScopeSubtree}

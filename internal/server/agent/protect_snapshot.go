@@ -7,10 +7,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -19,14 +22,21 @@ import (
 )
 
 const (
-	// maxStageAttemptCount bounds the scans of one protect. Only an unprotect or a restore aborts the second.
-	maxStageAttemptCount = 8
+	// maxStageAttemptCount bounds the scans of one protect. Only an unprotect or a restore aborts those from
+	// firstExclusiveAttempt on.
+	maxStageAttemptCount  = 11
+	firstExclusiveAttempt = 5
+	// maxExclusiveUploadBytes is the upload for which other protects wait before that attempt: about 1 s at 50 Mbit/s.
+	maxExclusiveUploadBytes = 4 << 20
 	// stageTimeout bounds the silence of a core. It is below a command's default timeout, so that the
 	// user sees the core's reason.
 	stageTimeout = 45 * time.Second
 	// maxNarrowedTargetCount bounds the link targets that get the requested region one by one.
 	maxNarrowedTargetCount = 256
 )
+
+var errCommitInterrupted = errcode.New(errcode.Unavailable,
+	"a core failed during the commit, and the snapshot has missing entries")
 
 var errStageAborted = errcode.New(errcode.Unavailable, "other commands kept changing the collection's snapshots")
 
@@ -46,31 +56,15 @@ type snapshotWriter struct {
 }
 
 // saveSnapshot scans target, saves the content that has no copy, and commits a snapshot. If another command
-// aborts its stage, it finishes its uploads and scans again, and from then on other protects wait for it.
+// aborts its stage, it finishes its uploads and scans again.
 func (j *protectJob) saveSnapshot(ctx context.Context, target *protectTarget, regions *regionPolicy) (err error) {
 	w := &snapshotWriter{
 		protectJob: j, target: target, regions: regions, targetRegions: map[string]*regionPolicy{},
 		snapshots: pb.NewSnapshotsClient(j.runtime.Core), releasedLinkTargets: map[string]bool{},
 	}
-	stageLock := j.getUpdater(target.collection.Name).stageLock
-	if err := stageLock.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	stage, err := w.openStage(ctx)
-	stageLock.Release(1)
-	if err == nil {
-		err = w.writeStage(ctx, stage)
-	}
-	if isSuperseded(err) {
-		if err := stageLock.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer stageLock.Release(1)
-	}
-	for attemptCount := 1; isSuperseded(err) && attemptCount < maxStageAttemptCount; attemptCount++ {
-		if stage, err = w.openStage(ctx); err == nil {
-			err = w.writeStage(ctx, stage)
-		}
+	err = w.runStage(ctx, 1)
+	for attempt := 2; isSuperseded(err) && attempt <= maxStageAttemptCount; attempt++ {
+		err = w.runStage(ctx, attempt)
 	}
 	for _, policy := range w.targetRegions {
 		if err == nil {
@@ -85,12 +79,37 @@ func (j *protectJob) saveSnapshot(ctx context.Context, target *protectTarget, re
 	return err
 }
 
+// runStage opens and writes one stage. Other protects wait for a repeated attempt, so that it does not starve, but
+// before firstExclusiveAttempt not for a long upload.
+func (w *snapshotWriter) runStage(ctx context.Context, attempt int) error {
+	stageLock := w.getUpdater(w.target.collection.Name).stageLock
+	if err := stageLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	releaseLock := sync.OnceFunc(func() { stageLock.Release(1) })
+	defer releaseLock()
+	stage, err := w.openStage(ctx)
+	if err != nil {
+		return err
+	}
+	if attempt == 1 {
+		releaseLock()
+	}
+	var uploadBytes uint64
+	return w.writeStage(ctx, stage, func(file *pb.FileVersion) {
+		uploadBytes += file.Size + uint64(proto.Size(file))
+		if uploadBytes > maxExclusiveUploadBytes && attempt < firstExclusiveAttempt {
+			releaseLock()
+		}
+	})
+}
+
 func (w *snapshotWriter) newAbsenceError() error {
 	return errcode.New(errcode.NotFound, "%q does not exist, or is excluded", w.request.Name+":"+string(w.target.path))
 }
 
 func isSuperseded(err error) bool {
-	return errors.Is(err, errStageAborted) || errors.Is(err, errEpochEnded)
+	return errors.Is(err, errStageAborted) || errors.Is(err, errCommitInterrupted) || errors.Is(err, errEpochEnded)
 }
 
 func (w *snapshotWriter) openStage(ctx context.Context) (*pb.OpenStageResponse, error) {
@@ -104,7 +123,9 @@ func (w *snapshotWriter) openStage(ctx context.Context) (*pb.OpenStageResponse, 
 	return stage, err
 }
 
-func (w *snapshotWriter) writeStage(ctx context.Context, stage *pb.OpenStageResponse) error {
+func (w *snapshotWriter) writeStage(
+	ctx context.Context, stage *pb.OpenStageResponse, observeUnsaved func(*pb.FileVersion),
+) error {
 	// The uploads take their files from a queue, so that the index is locked only while it is compared.
 	// The first ends with the comparison, so that its last stripe does not wait for the staging. The second
 	// has what turns up later, such as the targets of links.
@@ -145,6 +166,9 @@ func (w *snapshotWriter) writeStage(ctx context.Context, stage *pb.OpenStageResp
 			if progress.IsCompared {
 				queues[0].closeQueue(nil)
 				unsaved = queues[1]
+			}
+			for _, file := range progress.UnsavedFiles {
+				observeUnsaved(file)
 			}
 			return unsaved.addFiles(progress.UnsavedFiles)
 		})
@@ -191,7 +215,7 @@ func (w *snapshotWriter) recordReleasedLinkTargets(request *pb.StageScanRequest)
 
 // stageScan passes each unsaved file to visit, once unless a core fails.
 func (w *snapshotWriter) stageScan(ctx context.Context, request *pb.StageScanRequest, visit func(*pb.StageScanProgress) error) error {
-	isTarget := bytes.Equal(request.Paths[0], w.target.path)
+	isTarget := len(request.Paths) > 0 && bytes.Equal(request.Paths[0], w.target.path)
 	if isTarget {
 		w.isTargetAbsent = len(w.target.path) > 0 && len(request.FailedPaths) == 0 &&
 			w.findRecord(&pb.FileVersion{CollectionId: w.target.collection.Id, Path: w.target.path}) == nil
@@ -201,16 +225,21 @@ func (w *snapshotWriter) stageScan(ctx context.Context, request *pb.StageScanReq
 			return err
 		}
 	}
-	var pathCount uint64
-	// The files up to listedPath have been listed by an earlier call.
+	var pathCount, callPathCount uint64
+	// The comparison of an earlier call has listed its files up to listedPath.
 	var listedPath, lastPath []byte
 	beginCall := func() {
+		callPathCount = 0
 		if isTarget {
 			listedPath = lastPath
 		}
 	}
 	err := w.callStageScan(ctx, request, beginCall, func(progress *pb.StageScanProgress) error {
-		pathCount = max(pathCount, progress.PathCount)
+		// A message that compares no path has the files that staging found unsaved. They come late and in any order.
+		if progress.PathCount == callPathCount {
+			return visit(progress)
+		}
+		pathCount, callPathCount = max(pathCount, progress.PathCount), progress.PathCount
 		progress.UnsavedFiles = slices.DeleteFunc(progress.UnsavedFiles, func(file *pb.FileVersion) bool {
 			if bytes.Compare(file.Path, lastPath) > 0 {
 				lastPath = file.Path
@@ -257,8 +286,12 @@ func (w *snapshotWriter) narrowLinkTargets(ctx context.Context, paths [][]byte) 
 }
 
 func (w *snapshotWriter) commitStage(ctx context.Context, stageID uint64) error {
+	// The option also sees the attempts that the connection repeats by itself.
+	var isInterrupted atomic.Bool
+	observeAttempt := grpc.OnFinish(func(err error) { isInterrupted.CompareAndSwap(false, err != nil) })
+	request := &pb.CommitSnapshotRequest{CollectionId: w.target.collection.Id, StageId: stageID}
 	open := func(ctx context.Context) (pb.Snapshots_CommitSnapshotClient, error) {
-		return w.snapshots.CommitSnapshot(ctx, &pb.CommitSnapshotRequest{CollectionId: w.target.collection.Id, StageId: stageID})
+		return w.snapshots.CommitSnapshot(ctx, request, observeAttempt)
 	}
 	return watchdog.ReadStream(ctx, stageTimeout, open, func(progress *pb.CommitSnapshotProgress) error {
 		w.reporter.workCount.Add(1)
@@ -266,6 +299,10 @@ func (w *snapshotWriter) commitStage(ctx context.Context, stageID uint64) error 
 			return errStageAborted
 		}
 		w.reporter.addCommit(progress)
+		// An interrupted call may have recorded missing entries without naming them. The next stage saves or names them.
+		if isInterrupted.Load() && progress.Snapshot.GetCounts().GetMissingCount() > 0 {
+			return errCommitInterrupted
+		}
 		return nil
 	})
 }

@@ -68,6 +68,10 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 		monitor.interruptRound()
 	}
 	err = updater.runExclusive(ctx, func(current *epoch) error {
+		// A core before federation version 3 would apply a queued batch to the index of the next incarnation.
+		if _, err := current.session.Flush(ctx); err != nil {
+			return err
+		}
 		collection, isEmpty, err := a.registerCollection(ctx, request, root, reporter)
 		if err != nil {
 			return err
@@ -118,26 +122,23 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 // registerCollection returns the collection with the request's options, and whether its index is
 // known to be empty. A dry run changes nothing, and gives a new collection the unused ID 0.
 func (a *agent) registerCollection(ctx context.Context, request *pb.PublishRequest, root string, reporter *publishReporter) (*pb.Collection, bool, error) {
-	known := a.findCollection(request.Name)
-	excludes := names.MergeExclusions(known.GetExcludes(), request.Excludes, request.RemovedExcludes)
 	if request.DryRun {
-		collection := &pb.Collection{Name: request.Name}
-		if known != nil && !known.Unpublished {
-			collection = proto.CloneOf(known)
-		}
-		collection.Root, collection.Excludes = []byte(root), excludes
-		return collection, collection.Id == 0, nil
+		collection, err := a.previewRegistration(ctx, request, root)
+		return collection, collection.GetId() == 0, err
 	}
+	u, known := a.getUpdater(request.Name), a.findCollection(request.Name)
+	excludes := names.MergeExclusions(known.GetExcludes(), request.Excludes, request.RemovedExcludes)
 	response, err := a.publishing.RegisterCollection(ctx, &pb.RegisterCollectionRequest{
 		Name: request.Name, Root: []byte(root), Excludes: excludes, Region: request.Region,
 	})
+	u.isRegistrationUnconfirmed = err != nil
 	if err != nil {
 		return nil, false, err
 	}
-	a.getUpdater(request.Name).registrationError.Store(nil)
+	u.registrationError.Store(nil)
 	a.setCollection(response.Collection, a.runtime.Config.GetRescanInterval())
 	reporter.addPosition(response.Position, response.Created)
-	return response.Collection, response.Created, nil
+	return response.Collection, response.Created, u.saveRootAlias(root, string(request.Root))
 }
 
 // publishReporter turns the progress of a scan into messages. It is safe for concurrent use.

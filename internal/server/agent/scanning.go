@@ -90,7 +90,7 @@ func (s scanningServer) ScanPaths(request *pb.ScanRequest, stream scanStream) er
 		if position, err = u.updateIndex(ctx, update); err != nil || !request.FollowsLinks {
 			return cmp.Or(err, failure)
 		}
-		targetPosition, err := u.scanLinkTargets(ctx, update, func([]string) error { return nil },
+		targetPosition, err := u.scanLinkTargets(ctx, update, func(_, _ []string) error { return nil },
 			func(string, error) {})
 		position = cmp.Or(targetPosition, position)
 		return cmp.Or(err, failure)

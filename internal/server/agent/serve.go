@@ -43,11 +43,21 @@ func (a *agent) authorizeRead(ctx context.Context, peer principal.Principal, req
 	for i, run := range request.Runs {
 		files[i] = &pb.FileVersion{CollectionId: run.File.CollectionId, Path: run.File.Path, Hash: run.File.Hash}
 	}
+	a.mutex.Lock()
+	hasEpoch := a.owner != ""
+	a.mutex.Unlock()
 	response, err := a.catalog.Authorize(ctx, &pb.AuthorizeRequest{
 		Subject: transport.ToSubject(peer), Name: request.Name, Purpose: pb.ReadPurpose_READ_PURPOSE_ORIGIN, Files: files,
+		ListsCollections: !hasEpoch,
 	})
-	if err == nil {
-		_, err = a.getOwner(ctx) // After a restart, the collections arrive with the owner.
+	// The agent of a disabled owner gets no epoch, but still serves.
+	for _, collection := range response.GetCollections() {
+		if a.getCollection(collection.Id) == nil {
+			a.setCollection(collection, 0)
+		}
+	}
+	if err == nil && len(response.Collections) == 0 {
+		_, err = a.getOwner(ctx) // A core before federation version 3 lists the collections only with an epoch.
 	}
 	return response.GetRefusedFiles(), err
 }

@@ -13,10 +13,13 @@ import (
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
 )
 
 // maxRegenerationDelay is how long a read of a collection may be blocked before repair stops using its originals.
 const maxRegenerationDelay = 10 * time.Second
+
+var errMissingMount = errors.New("its file system is no longer mounted")
 
 // readPurpose selects how a source treats a file that has grown or is on tape.
 type readPurpose int
@@ -117,8 +120,27 @@ func (s *source) OpenFile(ctx context.Context, file *pb.FileVersion) (content.Bl
 		defer root.fileCalls.BeginCall(reader.path).End()
 		err = reader.openContent(root.Directory, s.purpose)
 	}
+	// Repair decodes the group whether the original is deleted or not mounted.
+	if dataset.IsAbsent(err) && s.purpose != purposeRegeneration && s.agent.isOnMissingMount(root.Directory, file) {
+		err = errMissingMount
+	}
 	if err != nil {
 		return nil, s.agent.handleReadError(file, err)
 	}
 	return reader, nil
+}
+
+// isOnMissingMount explains the absence of file. root is nil if it is absent too.
+func (a *agent) isOnMissingMount(root *dataset.Directory, file *pb.FileVersion) bool {
+	database, err := a.cache.Acquire()
+	if err != nil {
+		return false
+	}
+	defer database.Release()
+	cache := database.GetCollection(file.CollectionId)
+	if root != nil {
+		return scan.IsOnMissingMount(root, cache, string(file.Path))
+	}
+	mount, _ := cache.GetMount("")
+	return mount.Identity != "" && dataset.IsMountAbsent(string(a.getCollection(file.CollectionId).GetRoot()), mount.Depth)
 }

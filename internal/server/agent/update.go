@@ -37,13 +37,16 @@ type updater struct {
 	// lock holds a token during an update.
 	lock      chan struct{}
 	workCount atomic.Uint64
-	// stageLock is held while a protect opens its first stage, and from its second stage to its end.
+	// stageLock is held while a protect opens a stage, and for as long as no other protect may abort that stage.
 	stageLock      *semaphore.Weighted
 	compactionLock compactionLock
 	// fileCalls holds the collection's running reads, by scans and by readers.
 	fileCalls watchdog.FileCalls
 	// registrationError is set from a refused registration after a restore until the next that succeeds.
 	registrationError atomic.Pointer[error]
+	// isRegistrationUnconfirmed is set if the last registration failed, since it may still have committed.
+	// lock guards it.
+	isRegistrationUnconfirmed bool
 
 	// monitor is nil while the collection is not published. agent.mutex guards it.
 	monitor *monitor
@@ -93,7 +96,9 @@ func (u *updater) runExclusive(ctx context.Context, update func(*epoch) error) e
 		if err != nil {
 			return err
 		}
-		err = update(current)
+		if err = u.refreshCollection(ctx); err == nil {
+			err = update(current)
+		}
 		if err == nil || attempt == maxUpdateAttemptCount || !current.hasEnded() && !errors.Is(err, statcache.ErrFailed) {
 			return err
 		}
@@ -104,6 +109,15 @@ func (u *updater) runExclusive(ctx context.Context, update func(*epoch) error) e
 // calls release when the scan has ended.
 func (u *updater) prepareJob(ctx context.Context, update indexUpdate) (job scan.Job, release func(), err error) {
 	a, job, root := u.agent, update.job, string(update.collection.Root)
+	// The core would refuse its batches, and so end the epoch of the other collections.
+	if a.isTransferred(update.collection) {
+		return job, nil, errcode.New(errcode.Denied, "collection %q: %w", u.name, errTransferred)
+	}
+	if !job.IsBackground && job.Mode != scan.ModeCount {
+		if err := u.checkRootAlias(root); err != nil {
+			return job, nil, err
+		}
+	}
 	// The batches of an interrupted update may still be on their way to the index and the cache.
 	if _, err := update.epoch.session.Flush(ctx); err != nil {
 		return job, nil, err
@@ -150,7 +164,7 @@ func (u *updater) updateIndex(ctx context.Context, update indexUpdate) (*pb.Posi
 		return nil, scan.ScanPaths(ctx, job, update.targets)
 	}
 	session := update.epoch.session
-	batches := &batcher{updater: u, session: session, collectionID: update.collection.Id}
+	batches := &batcher{updater: u, session: session, collection: update.collection}
 	job.Submit = func(ctx context.Context, changes []statcache.Change) error {
 		if update.observeChanges != nil {
 			update.observeChanges(changes)
@@ -195,9 +209,9 @@ func (a *agent) findPrivatePaths(root string) ([]string, error) {
 
 // batcher packs the changes of concurrent scan workers into batches.
 type batcher struct {
-	updater      *updater
-	session      *publisher.Session
-	collectionID uint64
+	updater    *updater
+	session    *publisher.Session
+	collection *pb.Collection
 
 	mutex   sync.Mutex
 	builder publisher.Builder
@@ -235,8 +249,8 @@ func (b *batcher) sendPending(ctx context.Context) error {
 
 // sendBatch requires b.mutex, or that b is not yet shared.
 func (b *batcher) sendBatch(ctx context.Context) error {
-	batch, changes := b.builder.TakeBatch(b.collectionID), b.changes
-	b.changes = nil
+	batch, changes := b.builder.TakeBatch(b.collection.Id), b.changes
+	batch.Incarnation, b.changes = new(b.collection.Incarnation), nil
 	if b.err == nil {
 		b.err = b.session.Send(ctx, batch, func() { b.storeBatch(batch, changes) })
 	}
@@ -252,6 +266,6 @@ func (b *batcher) storeBatch(batch *pb.ChangeBatch, changes []statcache.Change) 
 	if database, err := a.cache.Acquire(); err == nil {
 		defer database.Release()
 		checkpoint := a.newCheckpoint(batch.Epoch, batch.Sequence)
-		_ = database.GetCollection(b.collectionID).ApplyChanges(changes, &checkpoint)
+		_ = database.GetCollection(b.collection.Id).ApplyChanges(changes, &checkpoint)
 	}
 }

@@ -184,7 +184,8 @@ func (e *examiner) handleStatError(path string, old *statcache.Record, err error
 	case e.directoryErr != nil || errors.Is(err, fs.ErrPermission) && !isSearchable(e.directory):
 		e.reportDirectory(e.directoryPath, wrapReadError("search directory", err))
 	default:
-		e.ReportFailure(path, wrapReadError("read metadata", err))
+		// The second pass would report a directory again.
+		e.reportDirectory(path, wrapReadError("read metadata", err))
 	}
 	e.addResult(path, old, record)
 }

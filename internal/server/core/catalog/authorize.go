@@ -80,6 +80,11 @@ func (r *request) authorizeRead(ctx context.Context, message *pb.AuthorizeReques
 	if err != nil {
 		return nil, err
 	}
+	for _, collection := range resolved.collections {
+		if message.ListsCollections && r.caller.Role == principal.RoleAgent && r.isServedByCaller(collection) {
+			result.response.Collections = append(result.response.Collections, collection)
+		}
+	}
 	if len(result.record.Paths) > 0 {
 		err = r.recordRead(resolved, result.record)
 	}

@@ -124,6 +124,9 @@ func (r *request) prepareBatch(ctx context.Context, message *pb.ChangeBatch) (co
 			return errcode.New(errcode.Denied, "agent %q does not publish collection %d for %s", publisher.Name, message.CollectionId, publisher.Owner)
 		case collection.Unpublished:
 			return errcode.New(errcode.NotFound, "collection %q is unpublished", collection.Name)
+		case message.Incarnation != nil && *message.Incarnation != collection.Incarnation:
+			return errcode.New(errcode.NotFound, "collection %q was unpublished after the scan of batch %d: it has "+
+				"incarnation %d, not %d", collection.Name, message.Sequence, collection.Incarnation, *message.Incarnation)
 		}
 		changes.PublisherId, changes.Incarnation, shard = publisher.Id, collection.Incarnation, publisher.Shard
 		return nil

@@ -51,7 +51,8 @@ type scanDiff struct {
 func (s *service) StageScan(request *pb.StageScanRequest, stream grpc.ServerStreamingServer[pb.StageScanProgress]) error {
 	ctx := stream.Context()
 	collection, err := s.requireAgentCollection(ctx, request.CollectionId)
-	for _, path := range slices.Concat(request.Paths, request.FailedPaths, request.OmittedPaths, request.Candidates.GetPaths()) {
+	for _, path := range slices.Concat(request.Paths, request.FailedPaths, request.OmittedPaths,
+		request.Candidates.GetPaths(), request.TraversedDirectories) {
 		err = cmp.Or(err, names.ValidatePrefix(path))
 	}
 	if err != nil {
@@ -76,7 +77,7 @@ func (s *service) StageScan(request *pb.StageScanRequest, stream grpc.ServerStre
 	proposals, proposalContext := errgroup.WithContext(ctx)
 	proposals.SetLimit(maxStagingBatchCount)
 	d.proposals = proposals
-	err = d.stageScopes(proposalContext, listScopes(request.Paths))
+	err = d.stageScopes(proposalContext, listScopes(request.Paths, request.TraversedDirectories))
 	if err == nil {
 		err = d.sendProgress(&pb.StageScanProgress{IsCompared: true}, 0)
 	}
@@ -106,23 +107,30 @@ func isCovered(subtrees map[string]bool, path []byte) bool {
 	return false
 }
 
-// diffScope is a subtree, or one directory above a subtree.
+// diffScope is a subtree, a traversed directory, or one directory above either.
 type diffScope struct {
-	path       []byte
-	isAncestor bool
+	path                    []byte
+	isAncestor, isTraversed bool
 	// start is the least path that has not been compared.
 	start []byte
 }
 
-// listScopes returns paths with their ancestors, in order.
-func listScopes(paths [][]byte) (scopes []*diffScope) {
+// listScopes returns paths and traversedDirectories with their ancestors, in order.
+func listScopes(paths, traversedDirectories [][]byte) (scopes []*diffScope) {
 	isListed := newPathSet(paths)
 	for _, path := range paths {
 		scopes = append(scopes, &diffScope{path: path})
+	}
+	for _, path := range slices.Concat(paths, traversedDirectories) {
 		for ancestor := range names.WalkAncestors(path) {
-			if !isListed[string(ancestor)] {
+			if len(ancestor) < len(path) && !isListed[string(ancestor)] {
 				isListed[string(ancestor)], scopes = true, append(scopes, &diffScope{path: ancestor, isAncestor: true})
 			}
+		}
+	}
+	for _, path := range traversedDirectories {
+		if !isListed[string(path)] {
+			isListed[string(path)], scopes = true, append(scopes, &diffScope{path: path, isTraversed: true})
 		}
 	}
 	slices.SortFunc(scopes, func(a, b *diffScope) int { return bytes.Compare(a.path, b.path) })
@@ -289,11 +297,11 @@ func (p *diffPage) hasRoom(path []byte) bool {
 
 // compareScope reports false if the page ended before the scope did.
 func (p *diffPage) compareScope(scope *diffScope) (isDone bool, _ error) {
-	if scope.isAncestor {
+	if scope.isAncestor || scope.isTraversed {
 		if !p.hasRoom(scope.path) {
 			return false, nil
 		}
-		return true, p.compareAncestor(scope.path)
+		return true, p.compareAncestor(scope.path, scope.isTraversed)
 	}
 	for path := range names.WalkSubtree(p, scope.path, scope.start) {
 		if !p.hasRoom(path) {
@@ -326,8 +334,9 @@ func (p *diffPage) findPreviousEntry(path []byte) (previous durability.TreeEntry
 	return nil, baseCopy != nil, err
 }
 
-// compareAncestor records a directory whose other entries carry over.
-func (p *diffPage) compareAncestor(path []byte) error {
+// compareAncestor records a directory whose other entries carry over. One that isTraversed is added as empty,
+// unless the tree has it.
+func (p *diffPage) compareAncestor(path []byte, isTraversed bool) error {
 	file, packed := &pb.FileVersion{Path: path}, p.findIndexedVersion(path)
 	if packed == nil {
 		return nil
@@ -338,12 +347,32 @@ func (p *diffPage) compareAncestor(path []byte) error {
 	if file.Type != pb.EntryType_ENTRY_TYPE_DIRECTORY && file.Type != pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY {
 		return nil
 	}
-	file.Type = pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
-	entry := durability.AppendTreeEntry(nil, index.AppendVersion(nil, file), false)
 	previous, _, err := p.findPreviousEntry(path)
+	file.Type = pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
+	if isTraversed && err == nil {
+		return p.addEmptyDirectory(file, previous)
+	}
+	entry := durability.AppendTreeEntry(nil, index.AppendVersion(nil, file), false)
 	// Only a scan of a missing directory itself can tell that it is complete again.
 	if err == nil && !previous.IsMissing() && !bytes.Equal(previous, entry) {
 		p.addEntry(path, entry)
+	}
+	return err
+}
+
+// addEmptyDirectory stages file without its entries, unless previous has entries or is missing.
+func (p *diffPage) addEmptyDirectory(file *pb.FileVersion, previous durability.TreeEntry) error {
+	previousFile := &pb.FileVersion{}
+	if _, err := previous.Decode(previousFile); err != nil || previous.IsMissing() ||
+		previousFile.Type == pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY || isCovered(p.isOmittedPath, file.Path) {
+		return err
+	}
+	file.Type = pb.EntryType_ENTRY_TYPE_DIRECTORY
+	p.entry = durability.AppendTreeEntry(p.entry[:0], index.AppendVersion(nil, file), false)
+	isChanged := !bytes.Equal(previous, p.entry)
+	needsClaim, err := p.checkCopy(file.Path, isChanged)
+	if isChanged || needsClaim {
+		p.addEntry(file.Path, p.entry)
 	}
 	return err
 }

@@ -1,0 +1,58 @@
+//go:build linux
+
+package agent
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+)
+
+func mountTmpfs(t *testing.T, path string) (unmount func()) {
+	require.NoError(t, os.MkdirAll(path, 0o755))
+	if err := syscall.Mount("none", path, "tmpfs", 0, ""); err != nil {
+		t.Skipf("mounting is not permitted: %v", err)
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(path, syscall.MNT_DETACH) })
+	return func() { require.NoError(t, syscall.Unmount(path, syscall.MNT_DETACH)) }
+}
+
+func TestLinkTargetOnAMissingMountFailsTheScan(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	unmount := mountTmpfs(t, filepath.Join(f.root, "objects"))
+	f.writeFile("objects/1f3a", []byte("x"))
+	f.createLink("results/scan", "../objects/1f3a")
+	_, collectionID := f.publishSampleFiles()
+	unmount()
+	require.ErrorContains(t, f.scanPath(collectionID, "results"), "no longer mounted")
+}
+
+func TestFileOnAMissingMountIsUnavailable(t *testing.T) {
+	t.Parallel()
+	for _, mountPoint := range []string{"a", "."} {
+		f := newFixture(t)
+		unmount := mountTmpfs(t, filepath.Join(f.root, mountPoint))
+		if mountPoint == "." {
+			f.root = filepath.Join(f.root, "beneath")
+		}
+		f.publishSampleFiles()
+		unmount()
+		_, err := f.readFile(f.alice, f.listFiles()["a/other"])
+		require.Equal(t, errcode.Unavailable, errcode.Get(err), "%s: %v", mountPoint, err)
+	}
+}
+
+func TestLinkWithAnOverlongComponentFailsNoScan(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.createLink("link", strings.Repeat("x", 300))
+	_, collectionID := f.publishSampleFiles()
+	require.NoError(t, f.scanPath(collectionID, ""))
+}

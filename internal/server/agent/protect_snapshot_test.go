@@ -1,0 +1,134 @@
+//go:build linux
+
+package agent
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/dev/transporttest"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+)
+
+// restartingSnapshots fails the first call of each method, as a core does that is killed during it.
+type restartingSnapshots struct {
+	pb.UnimplementedSnapshotsServer
+	scanCount, commitCount atomic.Int32
+}
+
+var errCoreKilled = errcode.New(errcode.Unavailable, "the core was killed")
+
+func (s *restartingSnapshots) StageScan(_ *pb.StageScanRequest, stream pb.Snapshots_StageScanServer) error {
+	err := stream.Send(&pb.StageScanProgress{PathCount: 2, UnsavedFiles: []*pb.FileVersion{{Path: []byte("z")}}})
+	if s.scanCount.Add(1) == 1 || err != nil {
+		return errCoreKilled
+	}
+	return stream.Send(&pb.StageScanProgress{PathCount: 2, UnsavedFiles: []*pb.FileVersion{{Path: []byte("copy")}}})
+}
+
+func (s *restartingSnapshots) CommitSnapshot(
+	_ *pb.CommitSnapshotRequest, stream pb.Snapshots_CommitSnapshotServer,
+) error {
+	if s.commitCount.Add(1) == 1 {
+		return errCoreKilled
+	}
+	return stream.Send(&pb.CommitSnapshotProgress{Snapshot: &pb.Snapshot{Counts: &pb.TreeCounts{MissingCount: 1}}})
+}
+
+func newWriterWithRestartingCore(t *testing.T) *snapshotWriter {
+	federation := transporttest.NewFederation(t, site)
+	core := federation.NewServer(principal.Principal{Site: site, Role: principal.RoleCore, Name: "core"})
+	pb.RegisterSnapshotsServer(core.Runtime.Server, &restartingSnapshots{})
+	core.Start()
+	a := &agent{runtime: federation.NewServer(agentPrincipal).Runtime, updaters: map[string]*updater{}}
+	return &snapshotWriter{
+		protectJob: &protectJob{agent: a, reporter: newProtectReporter(nil)},
+		target:     &protectTarget{collection: &pb.Collection{}}, snapshots: pb.NewSnapshotsClient(a.runtime.Core),
+	}
+}
+
+func TestRepeatedStagingListsAFileThatWasFoundUnsavedLate(t *testing.T) {
+	var paths []string
+	request := &pb.StageScanRequest{Paths: [][]byte{nil}}
+	err := newWriterWithRestartingCore(t).stageScan(t.Context(), request, func(progress *pb.StageScanProgress) error {
+		for _, file := range progress.UnsavedFiles {
+			paths = append(paths, string(file.Path))
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, []string{"z", "copy"}, paths)
+}
+
+func TestInterruptedCommitWithMissingEntriesRepeatsTheStage(t *testing.T) {
+	w := newWriterWithRestartingCore(t)
+	require.True(t, isSuperseded(w.commitStage(t.Context(), 1)))
+	require.NoError(t, w.commitStage(t.Context(), 2), "an uninterrupted commit names its own missing entries")
+}
+
+// stallingCore aborts stage 1, finds a large file unsaved in stage 2, and never lets an upload begin.
+type stallingCore struct {
+	pb.UnimplementedSnapshotsServer
+	pb.UnimplementedRegionsServer
+	lastStageID atomic.Uint64
+}
+
+func (c *stallingCore) OpenStage(context.Context, *pb.OpenStageRequest) (*pb.OpenStageResponse, error) {
+	return &pb.OpenStageResponse{StageId: c.lastStageID.Add(1)}, nil
+}
+
+func (c *stallingCore) StageScan(request *pb.StageScanRequest, stream pb.Snapshots_StageScanServer) error {
+	if request.StageId != 2 {
+		return nil
+	}
+	file := &pb.FileVersion{CollectionId: request.CollectionId, Path: []byte("raw"), Hash: make([]byte, 32), Size: 50e6}
+	return stream.Send(&pb.StageScanProgress{PathCount: 1, UnsavedFiles: []*pb.FileVersion{file}})
+}
+
+func (c *stallingCore) CommitSnapshot(_ *pb.CommitSnapshotRequest, stream pb.Snapshots_CommitSnapshotServer) error {
+	return stream.Send(&pb.CommitSnapshotProgress{IsAborted: true})
+}
+
+func (c *stallingCore) ResolveRegions(
+	ctx context.Context, _ *pb.ResolveRegionsRequest,
+) (*pb.ResolveRegionsResponse, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestProtectDoesNotWaitForTheUploadOfARepeatedStage(t *testing.T) {
+	t.Parallel()
+	core := &stallingCore{}
+	f := newFixture(t, func(server grpc.ServiceRegistrar) {
+		pb.RegisterSnapshotsServer(server, core)
+		pb.RegisterRegionsServer(server, core)
+	})
+	stored, err := membership.GetDirectory(f.replica.GetReader(raftgroup.Access))
+	require.NoError(t, err)
+	require.NoError(t, f.replica.Activate(t.Context(), &pb.AccessCommand{Command: &pb.AccessCommand_ActivateVersion{
+		ActivateVersion: &pb.ActivateVersionCommand{ExpectedDirectoryVersion: stored.Version},
+	}}))
+	directory := proto.CloneOf(f.federation.Trust.GetDirectory())
+	directory.Version, directory.FederationVersion = directory.Version+1, version.Supported
+	f.federation.Trust.Update(directory)
+	f.requirePublish()
+	connection, err := f.alice.Dialer.GetConnection(f.agent.Target, "")
+	require.NoError(t, err)
+	for _, expectedStageID := range []uint64{2, 3} {
+		_, err = pb.NewAgentClient(connection).Protect(t.Context(), &pb.ProtectRequest{Name: collectionName})
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return core.lastStageID.Load() >= expectedStageID },
+			30*time.Second, 10*time.Millisecond, "stage %d", expectedStageID)
+	}
+}
