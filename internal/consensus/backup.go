@@ -3,8 +3,10 @@ package consensus
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -72,11 +74,14 @@ type RestoreFunc func(group raftgroup.ID, tx kv.Writer, entry kv.LogEntry, backu
 
 // Restore fills empty directories from the chunks of BackUp, and starts a new history with this site
 // as its only voter. Its indexes lie above those of the backup's history, and of the one that has
-// knownIndex. Replicas of other histories ignore it until they are reset; empty ones join it.
+// knownIndex. Replicas of other histories ignore it until they are reset; empty ones join it. After an error,
+// the directories are empty again.
 func Restore(config Config, knownIndex uint64, receive func() (*pb.RaftSnapshotChunk, error), adapt RestoreFunc) error {
 	now := time.Now()
 	var firstIndex uint64
-	return createStore(config, func(store *raftstore.Store, group raftgroup.ID, raftID uint64) error {
+	var wereEmpty bool
+	err := createStore(config, func(store *raftstore.Store, group raftgroup.ID, raftID uint64) error {
+		wereEmpty = true
 		first, err := receive()
 		if err != nil {
 			return err
@@ -114,10 +119,33 @@ func Restore(config Config, knownIndex uint64, receive func() (*pb.RaftSnapshotC
 			return snapshot.State, adapt(group, spaces.Machine, entry, header.GetState().GetIndex())
 		})
 	})
+	if err == nil || !wereEmpty {
+		return err
+	}
+	incomplete, moveError := raftstore.MoveAside(config.getStoreOptions(), ".incomplete-"+now.UTC().Format(suffixLayout))
+	for _, root := range incomplete {
+		moveError = errors.Join(moveError, os.RemoveAll(root))
+	}
+	return errors.Join(err, moveError)
 }
+
+const (
+	resetSuffixPrefix = ".reset-"
+	suffixLayout      = "20060102T150405.000Z"
+)
 
 // Reset moves the replica in config's directories aside, and returns where its copies now are. The
 // core must be stopped. It then starts empty.
 func Reset(config Config) ([]string, error) {
-	return raftstore.MoveAside(config.getStoreOptions(), time.Now().UTC().Format(".reset-20060102T150405.000Z"))
+	return raftstore.MoveAside(config.getStoreOptions(), resetSuffixPrefix+time.Now().UTC().Format(suffixLayout))
+}
+
+// ListResetReplicas returns the copies that Reset has left in config's directories.
+func ListResetReplicas(config Config) []string {
+	return raftstore.ListMovedCopies(config.getStoreOptions(), resetSuffixPrefix)
+}
+
+// ReadResetReplica calls visit with the state of group in the copy at root, after the last entry of its log.
+func ReadResetReplica(config Config, root string, group raftgroup.ID, visit func(kv.Reader, uint64) error) error {
+	return raftstore.ReadMovedGroup(root, group, config.Machines[group], visit)
 }

@@ -153,14 +153,24 @@ func (n *Node) SetDirectory(directory *pb.Directory) {
 // TrustDisk lets a restarted node vote without the answers of enough other voters, for when those
 // are gone for good. If its disk is in fact an old copy, committed entries can be lost. It refuses if
 // a peer has another history, and gives the peers until recoveryWarningDelay after the start to connect.
-func (n *Node) TrustDisk(ctx context.Context) error {
+// It returns the groups whose wait it has ended.
+func (n *Node) TrustDisk(ctx context.Context) ([]raftgroup.ID, error) {
 	if err := timing.Sleep(ctx, recoveryWarningDelay-time.Since(n.startedAt)); err != nil {
-		return errcode.New(errcode.Unavailable, "the core has just started and still waits for its peers: %w", err)
+		return nil, errcode.New(errcode.Unavailable, "the core has just started and still waits for its peers: %w", err)
 	}
 	if message := n.describeOtherHistories(); message != "" {
-		return errcode.New(errcode.Conflict, "recovery is refused because %s", message)
+		return nil, errcode.New(errcode.Conflict, "recovery is refused because %s", message)
 	}
-	return n.submitEvent(ctx, func() { n.replica.TrustDisk() })
+	recovered := make(chan []raftgroup.ID, 1)
+	if err := n.submitEvent(ctx, func() { recovered <- n.replica.TrustDisk() }); err != nil {
+		return nil, err
+	}
+	select {
+	case groups := <-recovered:
+		return groups, nil
+	case <-n.stopped:
+		return nil, errStopped
+	}
 }
 
 // Run replicates until ctx ends or storage fails. It may be called once.

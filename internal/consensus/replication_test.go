@@ -150,7 +150,12 @@ func TestTrustDiskEndsTheWaitForAMissingVoter(t *testing.T) {
 	c.startSite(1)
 	_, err := c.sites[1].node.Propose(makeContext(t), consensus.Proposal{Command: []byte("!")})
 	require.Equal(t, errcode.Unavailable, errcode.Get(err))
-	require.NoError(t, c.sites[1].node.TrustDisk(makeContext(t)))
+	recoveredGroups, err := c.sites[1].node.TrustDisk(makeContext(t))
+	require.NoError(t, err)
+	require.Len(t, recoveredGroups, c.sites[1].node.GetGroupCount())
+	recoveredGroups, err = c.sites[1].node.TrustDisk(makeContext(t))
+	require.NoError(t, err)
+	require.Empty(t, recoveredGroups)
 	c.requireCommands(raftgroup.Access, slices.Concat(expected, c.proposeCommands(1, raftgroup.Access, "after", 3)))
 }
 

@@ -124,7 +124,8 @@ func (f fixture) restoreBackup(path string) {
 	for _, site := range topology.Sites {
 		f.federation.RunAsAdmin(f.T, site.Name, "core", "reset", "--config", getConfigPath(site.Name))
 	}
-	f.federation.RunAsAdmin(f.T, readerSite, "core", "restore", path, "--config", getConfigPath(readerSite))
+	f.federation.RunAsAdmin(f.T, readerSite, "core", "restore", path, "--config", getConfigPath(readerSite),
+		"--allow-data-loss")
 	for _, site := range topology.Sites {
 		require.NoError(f, f.federation.StartTarget(f.Context(), site.Name+"-core"))
 	}

@@ -83,7 +83,10 @@ func TestRestoreRevokesGrantsAndKeepsLaterFragments(t *testing.T) {
 	var result struct {
 		RevokedGrants []grant `json:"revoked_grants"`
 	}
-	require.NoError(t, runOffline(t, federation, 0, restorer, "restore", backup).DecodeJSON(&result))
+	const silentSites = "site01,site03,site04,site05,site06"
+	require.Contains(t, string(runOffline(t, federation, 1, restorer, "restore", backup).Stderr), "--without-site site0")
+	restored := runOffline(t, federation, 0, restorer, "restore", backup, "--without-site", silentSites)
+	require.NoError(t, restored.DecodeJSON(&result))
 	require.Equal(t, []grant{{"study", sim.GetUser(reader)}}, result.RevokedGrants)
 	for _, site := range getSites(t, federation) {
 		require.NoError(t, federation.StartTarget(t.Context(), site.Name))

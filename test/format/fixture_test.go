@@ -274,6 +274,8 @@ func (f *fixture) checkBackup(t *testing.T) {
 	require.NoError(t, f.KillTarget(t.Context(), ownerSite+"-agent"))
 	for _, site := range liveSites {
 		require.NoError(t, f.KillTarget(t.Context(), site+"-core"))
+	}
+	for _, site := range liveSites {
 		runOffline(site, "core", "reset")
 	}
 	runOffline(readerSite, "core", "restore", filepath.Join(f.Directory, backupFile))
@@ -287,5 +289,7 @@ func (f *fixture) checkBackup(t *testing.T) {
 	}
 	f.checkVersions(t)
 	f.checkHold(t)
+	require.Empty(t, listVersions(t, f.Federation, "released")[0].DeleteAfter, "a restore cancels every release")
+	f.RunAsUser(t, ownerSite, "unprotect", "released:")
 	f.checkRelease(t)
 }

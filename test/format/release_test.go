@@ -21,7 +21,7 @@ func createReleaseLog(t *testing.T, state *pb.RaftAppliedState) *recordedLog {
 	_, err := driver.SaveFiles(&pb.FileVersion{CollectionId: 1, Path: []byte("file"), Hash: make([]byte, 32), Size: 1})
 	require.NoError(t, err)
 	entry := kv.LogEntry{Index: state.GetIndex(), Version: version.Supported}
-	require.NoError(t, durability.PrepareRestore(backup, entry, 1, 1))
+	require.NoError(t, durability.PrepareRestore(backup, entry, 1))
 
 	log := &recordedLog{
 		Source: "release", Group: raftgroup.Durability,

@@ -47,7 +47,8 @@ func TestRestoringABackupTwiceRepeatsNothing(t *testing.T) {
 	fragments := f.listPositions()
 	require.NoError(t, f.DestroyTarget(t.Context(), "site06"))
 
-	f.restoreBackup("site03", backup)
+	// The voters may still be changing, in which case site03 lacks the newest directory.
+	f.restoreBackup("site03", backup, "--without-site", "site06", "--allow-unknown-restrictions")
 	f.saveCollection("later")
 	f.waitUntilHealthy(4, fragments)
 	f.waitUntilReadable("original", "later")

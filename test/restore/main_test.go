@@ -94,12 +94,13 @@ func (f *federation) takeBackup() string {
 }
 
 // restoreBackup resets every core and restores path at restorer. Gateways and stores keep running.
-func (f *federation) restoreBackup(restorer, path string) {
+func (f *federation) restoreBackup(restorer, path string, flags ...string) {
 	f.forEachSite(func(site string) error { return f.KillTarget(f.t.Context(), site+"-core") })
 	f.forEachSite(func(site string) error {
 		return f.runAdminCommand(site, &struct{}{}, "core", "reset", "--config", f.getConfigPath(site, "core"))
 	})
-	f.RunAsAdmin(f.t, restorer, "core", "restore", path, "--config", f.getConfigPath(restorer, "core"))
+	arguments := []string{"core", "restore", path, "--config", f.getConfigPath(restorer, "core")}
+	f.RunAsAdmin(f.t, restorer, append(arguments, flags...)...)
 	f.forEachSite(func(site string) error { return f.StartTarget(f.t.Context(), site+"-core") })
 }
 

@@ -290,6 +290,8 @@ type BackupHeader struct {
 	Site          string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
 	TimeNs        int64                  `protobuf:"varint,4,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	GroupCount    uint32                 `protobuf:"varint,5,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	// A majority has confirmed that the backup has everything that was committed before time_ns.
+	IsConfirmed   bool `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +361,67 @@ func (x *BackupHeader) GetGroupCount() uint32 {
 	return 0
 }
 
+func (x *BackupHeader) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
+type TrustDiskResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The groups whose wait the call has ended.
+	RecoveredGroups []uint32 `protobuf:"varint,1,rep,packed,name=recovered_groups,json=recoveredGroups,proto3" json:"recovered_groups,omitempty"`
+	// False from a core that predates recovered_groups.
+	ListsGroups   bool `protobuf:"varint,2,opt,name=lists_groups,json=listsGroups,proto3" json:"lists_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustDiskResponse) Reset() {
+	*x = TrustDiskResponse{}
+	mi := &file_fedstore_v1_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustDiskResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustDiskResponse) ProtoMessage() {}
+
+func (x *TrustDiskResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustDiskResponse.ProtoReflect.Descriptor instead.
+func (*TrustDiskResponse) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TrustDiskResponse) GetRecoveredGroups() []uint32 {
+	if x != nil {
+		return x.RecoveredGroups
+	}
+	return nil
+}
+
+func (x *TrustDiskResponse) GetListsGroups() bool {
+	if x != nil {
+		return x.ListsGroups
+	}
+	return false
+}
+
 var File_fedstore_v1_replica_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_replica_proto_rawDesc = "" +
@@ -383,17 +446,21 @@ const file_fedstore_v1_replica_proto_rawDesc = "" +
 	"\x0finclude_digests\x18\x01 \x01(\bR\x0eincludeDigests\"0\n" +
 	"\rBackUpRequest\x12\x1f\n" +
 	"\vallow_stale\x18\x01 \x01(\bR\n" +
-	"allowStale\"\xa8\x01\n" +
+	"allowStale\"\xcb\x01\n" +
 	"\fBackupHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rfederation_id\x18\x02 \x01(\tR\ffederationId\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x17\n" +
 	"\atime_ns\x18\x04 \x01(\x03R\x06timeNs\x12\x1f\n" +
 	"\vgroup_count\x18\x05 \x01(\rR\n" +
-	"groupCount2\xe7\x01\n" +
+	"groupCount\x12!\n" +
+	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmed\"a\n" +
+	"\x11TrustDiskResponse\x12)\n" +
+	"\x10recovered_groups\x18\x01 \x03(\rR\x0frecoveredGroups\x12!\n" +
+	"\flists_groups\x18\x02 \x01(\bR\vlistsGroups2\xf3\x01\n" +
 	"\x15ReplicaAdministration\x12Q\n" +
-	"\x10GetReplicaStatus\x12!.fedstore.v1.ReplicaStatusRequest\x1a\x1a.fedstore.v1.ReplicaStatus\x123\n" +
-	"\tTrustDisk\x12\x12.fedstore.v1.Empty\x1a\x12.fedstore.v1.Empty\x12F\n" +
+	"\x10GetReplicaStatus\x12!.fedstore.v1.ReplicaStatusRequest\x1a\x1a.fedstore.v1.ReplicaStatus\x12?\n" +
+	"\tTrustDisk\x12\x12.fedstore.v1.Empty\x1a\x1e.fedstore.v1.TrustDiskResponse\x12F\n" +
 	"\x06BackUp\x12\x1a.fedstore.v1.BackUpRequest\x1a\x1e.fedstore.v1.RaftSnapshotChunk0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
@@ -408,24 +475,25 @@ func file_fedstore_v1_replica_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_replica_proto_rawDescData
 }
 
-var file_fedstore_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_fedstore_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_fedstore_v1_replica_proto_goTypes = []any{
 	(*ReplicaGroupStatus)(nil),   // 0: fedstore.v1.ReplicaGroupStatus
 	(*ReplicaStatus)(nil),        // 1: fedstore.v1.ReplicaStatus
 	(*ReplicaStatusRequest)(nil), // 2: fedstore.v1.ReplicaStatusRequest
 	(*BackUpRequest)(nil),        // 3: fedstore.v1.BackUpRequest
 	(*BackupHeader)(nil),         // 4: fedstore.v1.BackupHeader
-	(*Empty)(nil),                // 5: fedstore.v1.Empty
-	(*RaftSnapshotChunk)(nil),    // 6: fedstore.v1.RaftSnapshotChunk
+	(*TrustDiskResponse)(nil),    // 5: fedstore.v1.TrustDiskResponse
+	(*Empty)(nil),                // 6: fedstore.v1.Empty
+	(*RaftSnapshotChunk)(nil),    // 7: fedstore.v1.RaftSnapshotChunk
 }
 var file_fedstore_v1_replica_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.ReplicaStatus.groups:type_name -> fedstore.v1.ReplicaGroupStatus
 	2, // 1: fedstore.v1.ReplicaAdministration.GetReplicaStatus:input_type -> fedstore.v1.ReplicaStatusRequest
-	5, // 2: fedstore.v1.ReplicaAdministration.TrustDisk:input_type -> fedstore.v1.Empty
+	6, // 2: fedstore.v1.ReplicaAdministration.TrustDisk:input_type -> fedstore.v1.Empty
 	3, // 3: fedstore.v1.ReplicaAdministration.BackUp:input_type -> fedstore.v1.BackUpRequest
 	1, // 4: fedstore.v1.ReplicaAdministration.GetReplicaStatus:output_type -> fedstore.v1.ReplicaStatus
-	5, // 5: fedstore.v1.ReplicaAdministration.TrustDisk:output_type -> fedstore.v1.Empty
-	6, // 6: fedstore.v1.ReplicaAdministration.BackUp:output_type -> fedstore.v1.RaftSnapshotChunk
+	5, // 5: fedstore.v1.ReplicaAdministration.TrustDisk:output_type -> fedstore.v1.TrustDiskResponse
+	7, // 6: fedstore.v1.ReplicaAdministration.BackUp:output_type -> fedstore.v1.RaftSnapshotChunk
 	4, // [4:7] is the sub-list for method output_type
 	1, // [1:4] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -446,7 +514,7 @@ func file_fedstore_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_replica_proto_rawDesc), len(file_fedstore_v1_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

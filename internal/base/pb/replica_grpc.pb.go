@@ -33,7 +33,7 @@ type ReplicaAdministrationClient interface {
 	// GetReplicaStatus also serves other cores, without digests.
 	GetReplicaStatus(ctx context.Context, in *ReplicaStatusRequest, opts ...grpc.CallOption) (*ReplicaStatus, error)
 	// TrustDisk ends the wait of a restarted voter for the answers of other voters.
-	TrustDisk(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	TrustDisk(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TrustDiskResponse, error)
 	// BackUp streams a snapshot of each group, in order.
 	BackUp(ctx context.Context, in *BackUpRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RaftSnapshotChunk], error)
 }
@@ -56,9 +56,9 @@ func (c *replicaAdministrationClient) GetReplicaStatus(ctx context.Context, in *
 	return out, nil
 }
 
-func (c *replicaAdministrationClient) TrustDisk(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+func (c *replicaAdministrationClient) TrustDisk(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TrustDiskResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(TrustDiskResponse)
 	err := c.cc.Invoke(ctx, ReplicaAdministration_TrustDisk_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -94,7 +94,7 @@ type ReplicaAdministrationServer interface {
 	// GetReplicaStatus also serves other cores, without digests.
 	GetReplicaStatus(context.Context, *ReplicaStatusRequest) (*ReplicaStatus, error)
 	// TrustDisk ends the wait of a restarted voter for the answers of other voters.
-	TrustDisk(context.Context, *Empty) (*Empty, error)
+	TrustDisk(context.Context, *Empty) (*TrustDiskResponse, error)
 	// BackUp streams a snapshot of each group, in order.
 	BackUp(*BackUpRequest, grpc.ServerStreamingServer[RaftSnapshotChunk]) error
 	mustEmbedUnimplementedReplicaAdministrationServer()
@@ -110,7 +110,7 @@ type UnimplementedReplicaAdministrationServer struct{}
 func (UnimplementedReplicaAdministrationServer) GetReplicaStatus(context.Context, *ReplicaStatusRequest) (*ReplicaStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReplicaStatus not implemented")
 }
-func (UnimplementedReplicaAdministrationServer) TrustDisk(context.Context, *Empty) (*Empty, error) {
+func (UnimplementedReplicaAdministrationServer) TrustDisk(context.Context, *Empty) (*TrustDiskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TrustDisk not implemented")
 }
 func (UnimplementedReplicaAdministrationServer) BackUp(*BackUpRequest, grpc.ServerStreamingServer[RaftSnapshotChunk]) error {

@@ -39,8 +39,15 @@ func (s session) backUp(ctx context.Context, request *pb.BackUpRequest, path str
 		return errcode.New(errcode.Invalid, "%q exists; a backup never replaces a file", path)
 	}
 	header := backup.NewHeader(s.profile.Trust.GetDirectory(), s.profile.Principal.Site)
+	header.IsConfirmed = !request.AllowStale
+	var states []*pb.RaftAppliedState
 	size, err := backup.WriteFile(path, header, func(send func(*pb.RaftSnapshotChunk) error) error {
-		return s.receiveBackup(ctx, request, send)
+		return s.receiveBackup(ctx, request, func(chunk *pb.RaftSnapshotChunk) error {
+			if chunk.Header != nil {
+				states = append(states, chunk.Header.GetState())
+			}
+			return send(chunk)
+		})
 	}, math.MaxInt64)
 	if err != nil {
 		return err
@@ -48,8 +55,12 @@ func (s session) backUp(ctx context.Context, request *pb.BackUpRequest, path str
 	result := struct {
 		Time time.Time `json:"time"`
 		Size int64     `json:"size"`
-	}{time.Unix(0, header.GetTimeNs()).UTC(), size}
-	return s.PrintResult(result, fmt.Sprintf("wrote %s to %s", humanize.IBytes(uint64(size)), names.EscapeText(path)))
+	}{backup.GetStateTime(header, states), size}
+	text := fmt.Sprintf("wrote %s to %s", humanize.IBytes(uint64(size)), names.EscapeText(path))
+	if request.AllowStale {
+		text += "; it may lack what followed " + result.Time.Format(time.RFC3339)
+	}
+	return s.PrintResult(result, text)
 }
 
 func (s session) receiveBackup(ctx context.Context, request *pb.BackUpRequest, send func(*pb.RaftSnapshotChunk) error) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -144,15 +145,18 @@ different 'core restore'.`,
 			result := struct {
 				Groups []string `json:"recovered_groups"`
 			}{Groups: []string{}}
-			for _, group := range status.GetGroups() {
-				if group.GetIsRecovering() {
-					result.Groups = append(result.Groups, raftgroup.Format(group.GetGroup()))
-				}
-			}
 			ctx, cancel := s.WithTimeout(ctx)
 			defer cancel()
-			if _, err := s.core.TrustDisk(ctx, &pb.Empty{}); err != nil {
+			response, err := s.core.TrustDisk(ctx, &pb.Empty{})
+			if err != nil {
 				return s.describeError(err)
+			}
+			for _, group := range status.GetGroups() {
+				// An older core does not tell, and may have been waiting in any group that it had not confirmed.
+				mayHaveWaited := group.GetIsRecovering() || time.Duration(group.GetStalenessNs()) >= neverConfirmedStaleness
+				if slices.Contains(response.RecoveredGroups, group.GetGroup()) || !response.ListsGroups && mayHaveWaited {
+					result.Groups = append(result.Groups, raftgroup.Format(group.GetGroup()))
+				}
 			}
 			if len(result.Groups) == 0 {
 				return s.PrintResult(result, "the core is not waiting for other voters; nothing was changed")

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,11 +9,9 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -23,7 +22,6 @@ import (
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/config"
-	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core"
 	"github.com/fedstore/fedstore/internal/server/core/backup"
 	"github.com/fedstore/fedstore/internal/server/node"
@@ -32,12 +30,6 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/index"
-)
-
-const (
-	probeTimeout = 5 * time.Second
-	// A core whose access state is at most maxLiveStaleness old belongs to a working majority.
-	maxLiveStaleness = 5 * time.Second
 )
 
 // stoppedCore is the configuration and identity of a core on this machine that is not running.
@@ -90,133 +82,171 @@ func newResetCommand(environment *command.Environment) *cobra.Command {
 		}
 		text := "the core held no metadata"
 		if len(moved) > 0 {
-			text = "moved the metadata to " + names.EscapeText(strings.Join(moved, " and ")) + "; delete it when the core has caught up"
+			text = "moved the metadata to " + names.EscapeText(strings.Join(moved, " and ")) + "; keep it until the core has caught up, " +
+				"since 'fedstore core restore' reads it"
 		}
 		return environment.PrintResult(map[string][]string{"moved_to": append([]string{}, moved...)}, text)
 	})
 }
 
-// restoration adapts the groups of a backup, access first.
+// unknownRestrictions are those that only a replica records in full.
+const unknownRestrictions = "withdrawals, transfers, exclusions, regions and disabled users"
+
+// restoreOptions are the flags of `core restore`.
+type restoreOptions struct {
+	afterIndex                uint64
+	ignoredSites              []string
+	allowsDataLoss            bool
+	allowsUnknownRestrictions bool
+}
+
+// restoration checks and adapts the groups of a backup, access first.
 type restoration struct {
-	site      string
-	directory *pb.Directory
+	core          stoppedCore
+	options       restoreOptions
+	witnesses     []*witness
+	backupIndexes backup.Indexes
 
 	BackupTime    time.Time              `json:"backup_time"`
 	RevokedGrants []sharing.RevokedGrant `json:"revoked_grants"`
+	CarriedOver   []string               `json:"carried_over"`
 }
 
 func newRestoreCommand(environment *command.Environment) *cobra.Command {
-	var afterIndex uint64
+	var options restoreOptions
 	subcommand := newOfflineCommand(&cobra.Command{
 		Use: "restore FILE --config FILE", Short: "Restart a federation that has lost its majority from a backup", Args: cobra.ExactArgs(1),
-		Long: `Run this at one site, whose core is stopped and empty ('core reset'), and start that core. Every other
-site then stops its core, runs 'core reset' and starts it again. Until it does, it keeps its own
-metadata and is ignored.
+		Long: `Run this at one site, whose core is stopped and empty ('core reset'), while all other surviving nodes
+run, and start that core. Every other site then stops its core, runs 'core reset' and starts it again.
+Until it does, it keeps its own metadata and is ignored.
 
-Changes after the backup are lost. Because revocations may be among them, every grant is revoked and
-listed. Fragments written after the backup are kept, but owners must run 'protect' again. Each released
-copy gets its whole retention period again, in which any 'unprotect --undo' must be repeated.`,
+The backup is refused if a node has later metadata or has deleted its stripes, or if a site does not
+answer. Later revocations, expulsions, withdrawals, exclusions and regions are taken from the surviving
+nodes. Other later changes are lost. Every grant is revoked and listed, and every pending release is
+cancelled. Fragments written after the backup are kept, but owners must run 'protect' again.`,
 	}, func(ctx context.Context, stopped stoppedCore, arguments []string) error {
-		file, err := os.Open(arguments[0])
-		if err != nil {
-			return errcode.New(errcode.Invalid, "open the backup: %w", err)
-		}
-		defer file.Close()
-		reader, err := backup.Open(file)
-		if err != nil {
-			return err
-		}
-		if expected, actual := stopped.Trust.GetDirectory().GetFederationId(), reader.Header.GetFederationId(); expected != actual {
-			return errcode.New(errcode.Invalid, "%q is a backup of federation %q, but this core belongs to %q", file.Name(), actual, expected)
-		}
-		if err := stopped.requireNoMajority(ctx); err != nil {
-			return err
-		}
-		result := &restoration{site: stopped.Config.Site, BackupTime: time.Unix(0, reader.Header.GetTimeNs()).UTC()}
-		knownIndex := max(afterIndex, stopped.findKnownIndex(ctx))
-		if err := consensus.Restore(stopped.replica, knownIndex, reader.ReadChunk, result.adaptGroup); err != nil {
+		result := &restoration{core: stopped, options: options, CarriedOver: []string{}}
+		if err := result.restoreFile(ctx, arguments[0]); err != nil {
 			return err
 		}
 		return environment.PrintResult(result, result.formatText())
 	})
-	subcommand.Flags().Uint64Var(&afterIndex, "after-index", 0,
-		"continue above this log index, which a store's warning names")
+	flags := subcommand.Flags()
+	flags.Uint64Var(&options.afterIndex, "after-index", 0, "continue above this log index, which a store's warning names")
+	flags.StringSliceVar(&options.ignoredSites, "without-site", nil, "sites that are gone for good and need not answer")
+	flags.BoolVar(&options.allowsDataLoss, "allow-data-loss", false,
+		"restore although a node has later metadata, or stripes of the backup are deleted")
+	flags.BoolVar(&options.allowsUnknownRestrictions, "allow-unknown-restrictions", false,
+		"restore although no current replica survives to tell what was restricted after the backup")
 	return subcommand
 }
 
-// findKnownIndex returns a log index of the newest history that this core, or a core or gateway that
-// answers, has followed. Their cached directories outlive `core reset`.
-func (s stoppedCore) findKnownIndex(ctx context.Context) uint64 {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	var targets []transport.Target
-	for _, site := range s.Trust.GetDirectory().GetSites() {
-		targets = append(append(targets, transport.GetCoreTarget(site)), transport.GetGatewayTargets(site)...)
+func (r *restoration) restoreFile(ctx context.Context, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return errcode.New(errcode.Invalid, "open the backup: %w", err)
 	}
-	indexes := make([]uint64, len(targets))
-	var probes sync.WaitGroup
-	for i, target := range targets {
-		probes.Go(func() {
-			if connection, err := s.Dialer.GetConnection(target, ""); err == nil {
-				report, _ := pb.NewNodeReporterClient(connection).GetNodeReport(ctx, &pb.Empty{})
-				indexes[i] = report.GetDirectoryVersion()
+	defer file.Close()
+	reader, err := backup.Open(file)
+	if err != nil {
+		return err
+	}
+	expected, actual := r.core.Trust.GetDirectory().GetFederationId(), reader.Header.GetFederationId()
+	if expected != actual {
+		return errcode.New(errcode.Invalid, "%q is a backup of federation %q, but this core belongs to %q",
+			path, actual, expected)
+	}
+	r.witnesses = r.core.collectWitnesses(ctx)
+	if err := cmp.Or(ctx.Err(), requireNoMajority(r.witnesses)); err != nil {
+		return err
+	}
+	err = consensus.Restore(r.core.replica, max(r.options.afterIndex, getKnownIndex(r.witnesses)), reader.ReadChunk,
+		func(group raftgroup.ID, tx kv.Writer, entry kv.LogEntry, backupIndex uint64) error {
+			switch group {
+			case raftgroup.Access:
+				r.backupIndexes[group] = backupIndex
+				return r.adaptAccess(tx, entry)
+			case raftgroup.Durability:
+				r.backupIndexes[group] = backupIndex
+				return r.adaptDurability(ctx, tx, entry)
+			default:
+				return index.PrepareRestore(tx, entry)
 			}
 		})
-	}
-	probes.Wait()
-	return slices.Max(append(indexes, s.Trust.GetDirectory().GetVersion()))
+	r.BackupTime = backup.GetStateTime(reader.Header, reader.States)
+	slices.Sort(r.CarriedOver)
+	r.CarriedOver = slices.Compact(r.CarriedOver)
+	return err
 }
 
-// requireNoMajority fails if another site's core is reachable and confirms its state with a majority.
-func (s stoppedCore) requireNoMajority(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	var probes errgroup.Group
-	for _, site := range s.Trust.GetDirectory().GetSites() {
-		connection, err := s.Dialer.GetConnection(transport.GetCoreTarget(site), "")
+// listLaterStates returns the surviving states of group that are ahead of the backup, oldest first.
+func (r *restoration) listLaterStates(group raftgroup.ID) (states []kv.Reader) {
+	var extracts []*backup.Extract
+	for _, w := range r.witnesses {
+		if w.extract != nil && w.extract.Indexes[group] > r.backupIndexes[group] {
+			extracts = append(extracts, w.extract)
+		}
+	}
+	slices.SortFunc(extracts, func(a, b *backup.Extract) int { return cmp.Compare(a.Indexes[group], b.Indexes[group]) })
+	for _, extract := range extracts {
+		states = append(states, extract.States[group])
+	}
+	return states
+}
+
+func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry) error {
+	var directories []*pb.Directory
+	for _, w := range r.witnesses {
+		directories = append(directories, w.directory)
+	}
+	laterStates := r.listLaterStates(raftgroup.Access)
+	changes, err := membership.CarryOver(tx, directories, laterStates)
+	if err != nil {
+		return err
+	}
+	r.CarriedOver = append(r.CarriedOver, changes...)
+	for _, later := range laterStates {
+		if changes, err = sharing.CarryOver(tx, r.backupIndexes[raftgroup.Access], later); err != nil {
+			return err
+		}
+		r.CarriedOver = append(r.CarriedOver, changes...)
+	}
+	revoked, err := sharing.PrepareRestore(tx, entry)
+	r.RevokedGrants = append([]sharing.RevokedGrant{}, revoked...)
+	return errors.Join(err, membership.PrepareRestore(tx, entry, r.core.Config.Site), keyepoch.PrepareRestore(tx, entry))
+}
+
+func (r *restoration) adaptDurability(ctx context.Context, tx kv.Writer, entry kv.LogEntry) error {
+	if err := cmp.Or(r.checkBackup(ctx, tx), ctx.Err()); err != nil {
+		return err
+	}
+	for _, later := range r.listLaterStates(raftgroup.Durability) {
+		ruleCount, err := durability.CarryOverRegions(tx, entry, later)
 		if err != nil {
 			return err
 		}
-		probes.Go(func() error {
-			status, err := pb.NewReplicaAdministrationClient(connection).GetReplicaStatus(ctx, &pb.ReplicaStatusRequest{})
-			for _, group := range status.GetGroups() {
-				if time.Duration(group.GetStalenessNs()) > maxLiveStaleness {
-					return nil
-				}
-			}
-			if errcode.Get(err) == errcode.OK {
-				return errcode.New(errcode.Conflict, "the federation still has a majority, as site %q reports; an empty core catches up from it without a restore", site.GetName())
-			}
-			return nil
-		})
-	}
-	return probes.Wait()
-}
-
-func (r *restoration) adaptGroup(group raftgroup.ID, tx kv.Writer, entry kv.LogEntry, backupIndex uint64) (err error) {
-	switch group {
-	case raftgroup.Access:
-		if r.directory, err = membership.GetDirectory(tx); err != nil {
-			return err
+		if ruleCount > 0 {
+			r.CarriedOver = append(r.CarriedOver, fmt.Sprintf("narrowed paths: %d", ruleCount))
 		}
-		revoked, err := sharing.PrepareRestore(tx, entry)
-		r.RevokedGrants = append([]sharing.RevokedGrant{}, revoked...)
-		return errors.Join(err, membership.PrepareRestore(tx, entry, r.site), keyepoch.PrepareRestore(tx, entry))
-	case raftgroup.Durability:
-		return durability.PrepareRestore(tx, entry, backupIndex, r.directory.GetRetentionPeriodNs())
-	default:
-		return index.PrepareRestore(tx, entry)
 	}
+	return durability.PrepareRestore(tx, entry, r.backupIndexes[raftgroup.Durability])
 }
 
 func (r *restoration) formatText() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "restored the metadata of %s; start this core, then run 'fedstore core reset' at every other site\n", r.BackupTime.Format(time.RFC3339))
-	text.WriteString("later changes are lost, among them new sites and users; repeat any 'user disable', 'user revoke-credentials', 'project remove' and 'transfer' before granting again\n")
-	fmt.Fprintf(&text, "released copies are deleted %s from now; review the pending deletions in 'fedstore status', "+
-		"and repeat any 'unprotect --undo' that followed the backup\n", time.Duration(r.directory.GetRetentionPeriodNs()))
-	text.WriteString("later holds, narrowings of regions and releases are lost too, and must be repeated\n")
+	text.WriteString("later sites, projects, additions, holds and releases are lost, and must be repeated\n")
+	if !hasCurrentReplica(r.witnesses) {
+		text.WriteString("so may be later " + unknownRestrictions + "; repeat them before granting again, " +
+			"and any later 'user add' and 'agent enroll'\n")
+	}
+	text.WriteString("pending releases are cancelled: no copy is deleted until its owner repeats " +
+		"'unprotect' or 'snapshot prune'\n")
 	text.WriteString("tell owners to run 'protect' again for what they saved after the backup\n")
+	fmt.Fprintf(&text, "changes taken from surviving nodes: %d\n", len(r.CarriedOver))
+	for _, change := range r.CarriedOver {
+		text.WriteString("  " + names.EscapeText(change) + "\n")
+	}
 	fmt.Fprintf(&text, "revoked grants: %d", len(r.RevokedGrants))
 	for _, grant := range r.RevokedGrants {
 		text.WriteString("\n  " + names.EscapeText(fmt.Sprintf("%s %s (%s)", grant.Project, grant.User, grant.Role)))

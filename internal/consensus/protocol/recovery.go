@@ -234,10 +234,12 @@ func (g *group) finishRecovery() {
 
 // TrustDisk ends the recovery of every group without the answers that it waits for. If the disk
 // is in fact old, committed entries can be lost.
-func (r *Replica) TrustDisk() {
+func (r *Replica) TrustDisk() (recoveredGroups []uint32) {
 	for _, g := range r.groups {
 		if g.recovery.isActive {
 			g.recovery, g.isDirty = recovery{}, true
+			recoveredGroups = append(recoveredGroups, g.id)
 		}
 	}
+	return recoveredGroups
 }

@@ -26,9 +26,31 @@ func (s *Store) loadIdentity() error {
 	}
 	s.formatVersion.Store(binary.BigEndian.Uint32(value))
 	s.RaftID = binary.BigEndian.Uint64(value[4:])
-	if siteID := protocol.GetSiteID(s.RaftID); s.RaftID != 0 && siteID != s.options.SiteID {
-		return errcode.New(errcode.Invalid, "it belongs to site ID %d, not %d", siteID, s.options.SiteID)
+	return nil
+}
+
+// checkSiteID refuses the store of another site ID, unless it has never received a group. A site that is
+// admitted again after a restore has such a store, and a new ID.
+func (s *Store) checkSiteID() error {
+	siteID := protocol.GetSiteID(s.RaftID)
+	if s.RaftID == 0 || siteID == s.options.SiteID {
+		return nil
 	}
+	for _, database := range append([]*pebble.DB{s.log}, s.states[:]...) {
+		iterator, err := database.NewIter(&pebble.IterOptions{UpperBound: makePrefix(MaxGroupCount, 0)})
+		if err != nil {
+			return err
+		}
+		hasGroup := iterator.First()
+		if err := iterator.Close(); err != nil {
+			return err
+		}
+		if hasGroup {
+			return errcode.New(errcode.Invalid, "it belongs to site ID %d, not %d; if this site has been admitted again, "+
+				"run 'fedstore core reset'", siteID, s.options.SiteID)
+		}
+	}
+	s.RaftID = 0
 	return nil
 }
 

@@ -176,6 +176,9 @@ func (s *Store) openDatabases() (err error) {
 			return err
 		}
 	}
+	if err := s.checkSiteID(); err != nil {
+		return err
+	}
 	return errors.Join(s.Mirror.RemoveAll(incomingDirectory), s.Mirror.MkdirAll(incomingDirectory, 0o700))
 }
 

@@ -82,7 +82,7 @@ func (w *World) RestoreDisk(siteID uint32) {
 // TrustDisk is `core recover` at a running site.
 func (w *World) TrustDisk(siteID uint32) {
 	c := w.getSite(siteID).core
-	c.runOrDefer(c.replica.TrustDisk)
+	c.runOrDefer(func() { c.replica.TrustDisk() })
 }
 
 // WipeDisk crashes a site and empties its disk.

@@ -110,6 +110,7 @@ func isServedByDissenter(fullMethodName string) bool {
 	switch service, _ := path.Split(fullMethodName); strings.Trim(service, "/") {
 	case pb.Raft_ServiceDesc.ServiceName, pb.ReplicaAdministration_ServiceDesc.ServiceName,
 		pb.Reachability_ServiceDesc.ServiceName,
+		pb.DirectoryWitness_ServiceDesc.ServiceName, pb.ReplicaWitness_ServiceDesc.ServiceName,
 		pb.NodeReporter_ServiceDesc.ServiceName, grpc_health_v1.Health_ServiceDesc.ServiceName:
 		return true
 	default:

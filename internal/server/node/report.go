@@ -14,6 +14,19 @@ import (
 // getStaleness is nil for a node without a replica.
 func (r *Runtime) ServeReports(getStaleness func() time.Duration) {
 	pb.RegisterNodeReporterServer(r.Server, reporter{runtime: r, getStaleness: getStaleness})
+	pb.RegisterDirectoryWitnessServer(r.Server, directoryWitness{runtime: r})
+}
+
+type directoryWitness struct {
+	pb.UnimplementedDirectoryWitnessServer
+	runtime *Runtime
+}
+
+func (w directoryWitness) GetCachedDirectory(ctx context.Context, _ *pb.Empty) (*pb.Directory, error) {
+	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
+		return nil, err
+	}
+	return w.runtime.Trust.GetDirectory(), nil
 }
 
 type reporter struct {

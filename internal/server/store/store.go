@@ -113,6 +113,7 @@ func newServer(runtime *node.Runtime, files fileSystem) (*server, error) {
 	runtime.Server.HandleBulk("POST /v1/read", s.handleRead)
 	runtime.Server.HandleBulk("GET /v1/probes/{stripe}", s.handleProbe)
 	pb.RegisterStoreMaintenanceServer(runtime.Server, s)
+	pb.RegisterStripeWitnessServer(runtime.Server, stripeWitness{server: s})
 	s.initializeMaintenance(runtime)
 	runtime.ServeReports(nil)
 	runtime.AddWarnings(s.disks.listWarnings)

@@ -377,7 +377,7 @@ func TestRestoreDropsReplacedStripesAndKeepsTheirFragments(t *testing.T) {
 	f.runCompaction(newCompactionRequest())
 	backupIndex := f.entry.Index
 	f.entry.Index += 1000
-	require.NoError(t, durability.PrepareRestore(f.state, f.entry, backupIndex, 1))
+	require.NoError(t, durability.PrepareRestore(f.state, f.entry, backupIndex))
 	require.Nil(t, f.getStripe(sourceID))
 	require.NotNil(t, f.getStripe(f.listStripeIDs(file)[0]))
 	require.Zero(t, f.countKeys('W')+f.countKeys('x'))

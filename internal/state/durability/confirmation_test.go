@@ -202,7 +202,7 @@ func TestPartialAdoptionGivesNoMarginUntilItIsConfirmed(t *testing.T) {
 func (f *confirmationFixture) restoreBackup() (restoreLogIndex uint64) {
 	backupIndex := f.logIndex
 	f.logIndex += 1000
-	require.NoError(f.t, durability.PrepareRestore(f.state, f.getNextEntry(nil), backupIndex, 5))
+	require.NoError(f.t, durability.PrepareRestore(f.state, f.getNextEntry(nil), backupIndex))
 	return f.logIndex
 }
 

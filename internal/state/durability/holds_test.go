@@ -17,7 +17,7 @@ func TestNothingExpiresAfterARestoreUntilTheHoldsAreComplete(t *testing.T) {
 	require.NoError(t, err)
 	f.updateCopies(pb.CopyAction_COPY_ACTION_RELEASE, file)
 	entry := kv.LogEntry{Index: 1 << 47, TimeNanos: 1e18, Version: version.Hashed}
-	require.NoError(t, durability.PrepareRestore(f.state, entry, 100, 5))
+	require.NoError(t, durability.PrepareRestore(f.state, entry, 100))
 	f.Propose = func(command []byte) ([]byte, error) {
 		entry.Index, entry.TimeNanos, entry.Command = entry.Index+1, entry.TimeNanos+1e9, command
 		return durability.Apply(f.state, entry)

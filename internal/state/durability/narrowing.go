@@ -75,8 +75,8 @@ func (r *RegionRules) PlanNarrowing(
 	if len(commands) > 0 || request.Step == pb.NarrowingStep_NARROWING_STEP_BEGIN {
 		return commands, nil, nil
 	}
-	if !r.IsInside(collectionRegion, required) && wider.RemnantError == nil {
-		if err := addPreservingSites(r.reader, r.table, wider.UnconfirmedSites); err != nil {
+	if wider.RemnantError == nil {
+		if err := r.addPreservingSites(collectionRegion, required, wider.UnconfirmedSites); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -63,9 +63,9 @@ func TestRestoreDeletesNothingThatTheLostHistoryMayHaveSaved(t *testing.T) {
 	f.commitExtent(newFile("partial", 2*content.BlockSize), 0, 1)
 	reserved, commit := f.reserveFiles(newFile("reserved", 1))
 
-	require.NoError(t, durability.PrepareRestore(f.state, kv.LogEntry{Index: firstIndex, TimeNanos: 1e18}, backupIndex, 5))
+	require.NoError(t, durability.PrepareRestore(f.state, kv.LogEntry{Index: firstIndex, TimeNanos: 1e18}, backupIndex))
 	require.Empty(t, f.listViolations())
-	require.EqualValues(t, 1e18+5, f.getCopy(released).DeleteAfterNs)
+	require.Zero(t, f.getCopy(released).DeleteAfterNs, "the lost entries may have cancelled the release")
 	f.requireRejected(commit, errcode.Conflict, "ended or expired")
 	for _, site := range f.Directory.Sites {
 		require.Empty(t, f.listDeletions(site.Name))

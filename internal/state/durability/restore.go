@@ -27,9 +27,9 @@ func GetRestoreLogIndex(restores []*pb.MetadataRestore) uint64 {
 
 // PrepareRestore adapts the state of a backup taken at backupIndex to a new history that starts at
 // entry, whose index must exceed every log index and stripe ID of the lost one. It ends all sessions
-// and repairs and drops the replaced stripes, without deleting their fragments. It postpones each release by
-// retentionPeriodNanos, and makes every disk unconfirmed.
-func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64, retentionPeriodNanos int64) error {
+// and repairs and drops the replaced stripes, without deleting their fragments. It cancels each release,
+// as the lost entries may have, and makes every disk unconfirmed.
+func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64) error {
 	t, err := beginTransaction(tx, entry)
 	if err != nil {
 		return err
@@ -72,7 +72,7 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64, retenti
 		if err := t.cancelRelease(durableCopy); err != nil {
 			return err
 		}
-		return t.releaseCopy(durableCopy, retentionPeriodNanos)
+		return t.saveCopy(durableCopy)
 	})
 	if err != nil {
 		return err
@@ -85,7 +85,7 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64, retenti
 			}
 		}
 	}
-	if err := errors.Join(t.restoreSnapshots(retentionPeriodNanos), t.flushTable()); err != nil {
+	if err := errors.Join(t.restoreSnapshots(), t.flushTable()); err != nil {
 		return err
 	}
 	return t.setMessage(encodeKey(prefixHeader), t.header)

@@ -3,6 +3,8 @@ package durability
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -63,19 +65,55 @@ func (t *transaction) approveRelease(command *pb.ApproveReleaseCommand) error {
 	return t.setMessage(encodeKey(prefixHeader), t.header)
 }
 
-// addPreservingSites adds the sites that may still have fragments which a restore has preserved. Nothing
-// records whose data those hold. It fails while the restore is not released.
-func addPreservingSites(reader kv.Reader, table *SiteTable, sites map[string]bool) error {
-	header, err := GetHeader(reader)
+// mayHaveBeenWider reports whether entries that restores have lost may have saved the collection's files outside
+// required. The present collectionRegion excludes that only if the collection had a stripe in the backup, because it
+// never widens from then on.
+func (r *RegionRules) mayHaveBeenWider(restores []*pb.MetadataRestore, collectionRegion, required string) (bool, error) {
+	if !r.IsInside(collectionRegion, required) {
+		return true, nil
+	}
+	isOutside := func(site *pb.StorageSite) bool { return !slices.Contains(site.Regions, required) }
+	mayBeWider, lastStripeID := slices.ContainsFunc(r.table.Sites, isOutside), GetLastRestore(restores).BackupLastStripeId
+	for _, restore := range restores {
+		if !restore.IsReleased {
+			lastStripeID = min(lastStripeID, restore.BackupLastStripeId)
+		}
+	}
+	for _, stripeRegion := range r.Regions {
+		err := kv.ScanPrefix(r.reader, encodeSummaryPrefix(r.collectionID, stripeRegion), func(key, value []byte) error {
+			summary := &pb.StripeSummary{}
+			if err := proto.Unmarshal(value, summary); err != nil {
+				return err
+			}
+			if !mayBeWider || decodeFinalNumber(key) > lastStripeID {
+				return kv.ErrStopScan
+			}
+			mayBeWider = summary.CollectionRegion == "" || !r.IsInside(summary.CollectionRegion, required)
+			return nil
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	return mayBeWider, nil
+}
+
+// addPreservingSites adds the sites that may still have fragments of the collection which a restore has preserved,
+// if those may be outside required. Nothing records whose data they hold. It fails while the restore is not released.
+func (r *RegionRules) addPreservingSites(collectionRegion, required string, sites map[string]bool) error {
+	header, err := GetHeader(r.reader)
 	last := GetLastRestore(header.GetRestores())
 	if last == nil {
+		return err
+	}
+	if mayBeWider, err := r.mayHaveBeenWider(header.Restores, collectionRegion, required); !mayBeWider {
 		return err
 	}
 	if !last.IsReleased {
 		return errcode.New(errcode.Unavailable, "the stores keep fragments that are newer than the backup of restore %d, "+
 			"and may hold the data outside the region; the sites' administrators must release them first", last.LogIndex)
 	}
-	for _, site := range table.Sites {
+	for _, site := range r.table.Sites {
 		for _, store := range site.Stores {
 			if slices.ContainsFunc(store.Disks, func(disk *pb.StorageDisk) bool { return disk.UnconfirmedLogIndex != 0 }) {
 				sites[site.Name] = true

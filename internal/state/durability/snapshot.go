@@ -143,8 +143,8 @@ func (t *transaction) executeSnapshotCommand(command *pb.SnapshotCommand) error 
 	return u.saveState()
 }
 
-// restoreSnapshots aborts the open stages of a backup, and postpones the deletion of its pruned snapshots.
-func (t *transaction) restoreSnapshots(retentionPeriodNanos int64) error {
+// restoreSnapshots aborts the open stages of a backup, and cancels the deletion of its pruned snapshots.
+func (t *transaction) restoreSnapshots() error {
 	return kv.ScanPrefix(t.tx, encodeKey(prefixSnapshotState), func(key, _ []byte) error {
 		u, err := t.beginCollectionUpdate(decodeNumber(key, 0))
 		if err != nil {
@@ -154,9 +154,11 @@ func (t *transaction) restoreSnapshots(retentionPeriodNanos int64) error {
 		if err != nil {
 			return err
 		}
-		isKept := func(snapshot *pb.Snapshot) bool { return snapshot.DeleteAfterNs == 0 }
-		if err := u.releaseSnapshots(slices.DeleteFunc(snapshots, isKept), retentionPeriodNanos); err != nil {
-			return err
+		for _, snapshot := range snapshots {
+			snapshot.DeleteAfterNs = 0
+			if err := u.saveSnapshot(u.collectionID, snapshot); err != nil {
+				return err
+			}
 		}
 		if err := u.abortStage(); err != nil {
 			return err

@@ -59,13 +59,14 @@ func (s *service) GetReplicaStatus(ctx context.Context, request *pb.ReplicaStatu
 	return result, nil
 }
 
-func (s *service) TrustDisk(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
+func (s *service) TrustDisk(ctx context.Context, _ *pb.Empty) (*pb.TrustDiskResponse, error) {
 	caller, err := s.requireOwnAdministrator(ctx)
 	if err != nil {
 		return nil, err
 	}
 	s.runtime.Logger.Warn("an administrator vouches for the metadata disk", "administrator", caller.GetAddress())
-	return &pb.Empty{}, s.replica.TrustDisk(ctx)
+	groups, err := s.replica.TrustDisk(ctx)
+	return &pb.TrustDiskResponse{RecoveredGroups: groups, ListsGroups: true}, err
 }
 
 func (s *service) BackUp(request *pb.BackUpRequest, stream pb.ReplicaAdministration_BackUpServer) error {

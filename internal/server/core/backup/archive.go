@@ -52,7 +52,7 @@ func (a archive) listFiles() (files []archivedFile) {
 			file, timeText := archivedFile{path: filepath.Join(directory, entry.Name())}, ""
 			_, nameErr := fmt.Sscanf(entry.Name(), nameFormat, &file.sequence, &timeText)
 			parsed, timeErr := time.Parse(timeLayout, timeText)
-			if info, err := entry.Info(); cmp.Or(nameErr, timeErr, err) == nil && file.sequence > 0 {
+			if info, err := entry.Info(); cmp.Or(nameErr, timeErr, err) == nil && file.sequence > 0 && info.Size() > 0 {
 				file.time, file.sizeBytes = parsed, info.Size()
 				files = append(files, file)
 			}

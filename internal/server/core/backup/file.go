@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -43,7 +44,7 @@ func NewHeader(directory *pb.Directory, site string) *pb.BackupHeader {
 // ErrTooLarge is returned for a backup that exceeds its limit.
 var ErrTooLarge = errors.New("the backup exceeds its size limit")
 
-// WriteFile stores a backup of at most maxBytes durably at path, which appears only when complete.
+// WriteFile stores a backup of at most maxBytes durably at path, which must not exist.
 func WriteFile(path string, header *pb.BackupHeader, source Source, maxBytes int64) (sizeBytes int64, err error) {
 	file, err := os.CreateTemp(filepath.Dir(path), temporaryPattern)
 	if err != nil {
@@ -62,10 +63,25 @@ func WriteFile(path string, header *pb.BackupHeader, source Source, maxBytes int
 	if err = errors.Join(err, seekErr, file.Sync(), file.Close()); err != nil {
 		return 0, err
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	if err := renameExclusively(file.Name(), path); err != nil {
 		return 0, err
 	}
 	return sizeBytes, statedir.SyncDirectory(filepath.Dir(path))
+}
+
+// renameExclusively fails if path exists. It reserves the name with an empty file, because removable disks and
+// network file systems may lack both hard links and an exclusive rename.
+func renameExclusively(temporaryPath, path string) error {
+	reservation, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return errcode.New(errcode.Invalid, "%q exists; a backup never replaces a file", path)
+	} else if err != nil {
+		return err
+	}
+	if err = errors.Join(reservation.Close(), os.Rename(temporaryPath, path)); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }
 
 func writeContent(file io.Writer, header *pb.BackupHeader, source Source) error {
@@ -90,6 +106,8 @@ func writeContent(file io.Writer, header *pb.BackupHeader, source Source) error 
 // Reader reads a backup whose checksum is correct.
 type Reader struct {
 	Header *pb.BackupHeader
+	// States has the position of each group that ReadChunk has reached.
+	States []*pb.RaftAppliedState
 	input  *bufio.Reader
 }
 
@@ -131,5 +149,21 @@ func (r *Reader) readMessage(message proto.Message) error {
 // ReadChunk returns the next chunk.
 func (r *Reader) ReadChunk() (*pb.RaftSnapshotChunk, error) {
 	chunk := &pb.RaftSnapshotChunk{}
-	return chunk, r.readMessage(chunk)
+	err := r.readMessage(chunk)
+	if chunk.Header != nil {
+		r.States = append(r.States, chunk.Header.GetState())
+	}
+	return chunk, err
+}
+
+// GetStateTime returns the time up to which a backup with header and the groups' states has every change of
+// access and of durable copies. Without a majority's confirmation, only its last log entries tell.
+func GetStateTime(header *pb.BackupHeader, states []*pb.RaftAppliedState) time.Time {
+	timeNanos := header.GetTimeNs()
+	if !header.GetIsConfirmed() {
+		for _, state := range states[:min(len(states), len(ExtractedGroups))] {
+			timeNanos = min(timeNanos, state.GetTimeNs())
+		}
+	}
+	return time.Unix(0, timeNanos).UTC()
 }

@@ -70,3 +70,20 @@ func FuzzOpenBackup(f *testing.F) {
 		require.Equal(t, errcode.Invalid, errcode.Get(err))
 	})
 }
+
+func TestBackupKeepsAFileThatAppearsWhileItIsWritten(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup")
+	_, err := WriteFile(path, NewHeader(nil, "north"), func(func(*pb.RaftSnapshotChunk) error) error {
+		return os.WriteFile(path, []byte("other"), 0o600)
+	}, 1<<20)
+	require.ErrorContains(t, err, "never replaces a file")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "other", string(content))
+}
+
+func TestUnconfirmedBackupHasTheTimeOfItsLog(t *testing.T) {
+	states := []*pb.RaftAppliedState{{TimeNs: 30}, {TimeNs: 20}, {TimeNs: 10}}
+	require.EqualValues(t, 20, GetStateTime(&pb.BackupHeader{TimeNs: 90}, states).UnixNano())
+	require.EqualValues(t, 90, GetStateTime(&pb.BackupHeader{TimeNs: 90, IsConfirmed: true}, states).UnixNano())
+}

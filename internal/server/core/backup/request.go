@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"os"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -31,8 +32,11 @@ func (s *Schedule) RequestPosition(ctx context.Context, minLogIndex uint64) uint
 	defer cancel()
 	for {
 		s.mutex.Lock()
-		logIndex, attemptEnded := s.newestLogIndex, s.attemptEnded
+		path, logIndex, attemptEnded := s.newestPath, s.newestLogIndex, s.attemptEnded
 		s.mutex.Unlock()
+		if !s.isPresent(ctx, path) {
+			logIndex = 0
+		}
 		if logIndex >= minLogIndex || ctx.Err() != nil {
 			return logIndex
 		}
@@ -45,5 +49,22 @@ func (s *Schedule) RequestPosition(ctx context.Context, minLogIndex uint64) uint
 		case <-attemptEnded:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// isPresent reports whether the backup at path can still be opened before ctx ends. A hung disk blocks one goroutine.
+func (s *Schedule) isPresent(ctx context.Context, path string) bool {
+	results := s.presenceChecks.DoChan(path, func() (any, error) {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		return nil, file.Close()
+	})
+	select {
+	case result := <-results:
+		return result.Err == nil
+	case <-ctx.Done():
+		return false
 	}
 }

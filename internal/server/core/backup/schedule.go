@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -33,15 +34,17 @@ type Schedule struct {
 	interval time.Duration
 	start    time.Time
 	// requests is received from while the loop is idle.
-	requests chan struct{}
+	requests       chan struct{}
+	presenceChecks singleflight.Group
 
 	mutex sync.Mutex
 	// newestTime is zero while there is no backup.
 	newestTime time.Time
 	// failure is that of the last attempt.
 	failure error
-	// newestLogIndex is a durability log index that the newest backup includes; 0 until this process takes one.
+	// newestLogIndex is a durability log index that the backup at newestPath includes; 0 until this process takes one.
 	newestLogIndex uint64
+	newestPath     string
 	// attemptEnded is closed and replaced after each attempt.
 	attemptEnded chan struct{}
 }
@@ -54,6 +57,8 @@ func NewSchedule(runtime *node.Runtime, replica *consensus.Node) *Schedule {
 		requests: make(chan struct{}), attemptEnded: make(chan struct{}),
 	}
 	pb.RegisterBackupsServer(runtime.Server, s)
+	pb.RegisterReplicaWitnessServer(runtime.Server,
+		witness{replica: replica, stateDirectories: runtime.Config.StateDirectories})
 	runtime.AddWarnings(s.listWarnings)
 	runtime.AddCollector(func(_ context.Context, samples node.Samples) error {
 		if newest := s.GetNewestTime(); !newest.IsZero() {
@@ -150,6 +155,7 @@ func (s *Schedule) takeBackup(ctx context.Context) (path string, err error) {
 	if err := ConfirmCurrent(confirmationContext, s.replica); err != nil {
 		return "", err
 	}
+	header.IsConfirmed = true
 	logIndex := s.replica.GetAppliedIndex(raftgroup.Durability)
 	path, err = s.archive.addFile(header, func(send func(*pb.RaftSnapshotChunk) error) error {
 		return s.replica.BackUp(func(chunk *pb.RaftSnapshotChunk) error { return cmp.Or(ctx.Err(), send(chunk)) })
@@ -157,7 +163,7 @@ func (s *Schedule) takeBackup(ctx context.Context) (path string, err error) {
 	if path != "" {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.newestLogIndex = logIndex
+		s.newestPath, s.newestLogIndex = path, logIndex
 	}
 	return path, err
 }

@@ -74,7 +74,8 @@ func (s *service) deleteReplacedStripes(ctx context.Context, switchIndex uint64)
 	}
 }
 
-// requestBackups returns, for each site that is not lost, a log index that its newest backup includes, or 0.
+// requestBackups returns, for each site that is neither lost nor leaving, a log index that its newest backup
+// includes, or 0. A leaving site erases its disks without counting as a failure.
 func (s *service) requestBackups(ctx context.Context, minLogIndex uint64) map[string]uint64 {
 	ctx, cancel := context.WithTimeout(ctx, backupRequestTimeout)
 	defer cancel()
@@ -82,7 +83,7 @@ func (s *service) requestBackups(ctx context.Context, minLogIndex uint64) map[st
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, site := range s.trust.GetDirectory().GetSites() {
-		if site.State == pb.SiteState_SITE_STATE_LOST {
+		if site.State == pb.SiteState_SITE_STATE_LOST || site.Leaving {
 			continue
 		}
 		calls.Go(func() {

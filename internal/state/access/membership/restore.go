@@ -12,7 +12,7 @@ import (
 // PrepareRestore adapts the state of a backup to a new history that begins at entry and at the core
 // of siteName. entry.Index exceeds every index of the lost history.
 //
-// It drops all tokens, since they may have been used after the backup, and skips the site and
+// It drops all tokens and approvals, since they may have been used after the backup, and skips the site and
 // publisher IDs that may have been given out.
 func PrepareRestore(tx kv.Writer, entry kv.LogEntry, siteName string) error {
 	directory, err := GetDirectory(tx)
@@ -38,6 +38,7 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, siteName string) error {
 	_, err = t.changeState(site, pb.SiteState_SITE_STATE_UP)
 	return errors.Join(err,
 		tx.DeleteRange([]byte(admissionPrefix), kv.GetPrefixEnd([]byte(admissionPrefix))),
+		t.deletePrefix([]byte(approvalPrefix)),
 		tx.DeleteRange([]byte(userTokenPrefix), kv.GetPrefixEnd([]byte(userTokenPrefix))),
 		tx.Set([]byte(publisherCountKey), binary.BigEndian.AppendUint64(nil, entry.Index)))
 }

@@ -1,0 +1,207 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/core/backup"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// A core whose groups are at most maxLiveStaleness old belongs to a working majority.
+const maxLiveStaleness = 5 * time.Second
+
+// requireNoMajority fails if another site's core confirms its state with a majority.
+func requireNoMajority(witnesses []*witness) error {
+	isStale := func(group *pb.ReplicaGroupStatus) bool { return time.Duration(group.StalenessNs) > maxLiveStaleness }
+	for _, w := range witnesses {
+		if w.status != nil && !slices.ContainsFunc(w.status.Groups, isStale) {
+			return errcode.New(errcode.Conflict, "the federation still has a majority, as site %q reports; "+
+				"an empty core catches up from it without a restore", w.site)
+		}
+	}
+	return nil
+}
+
+// listSilentSites returns the sites that are neither lost nor in ignoredSites, and have not answered in full.
+func listSilentSites(directory *pb.Directory, witnesses []*witness, ignoredSites []string) (sites []string) {
+	hasAnswered, hasFailed := map[string]bool{}, map[string]bool{}
+	for _, w := range witnesses {
+		hasAnswered[w.site], hasFailed[w.site] = true, hasFailed[w.site] || w.failure != nil
+	}
+	for _, site := range directory.GetSites() {
+		isExpected := site.State != pb.SiteState_SITE_STATE_LOST && !slices.Contains(ignoredSites, site.Name)
+		if isExpected && (!hasAnswered[site.Name] || hasFailed[site.Name]) {
+			sites = append(sites, site.Name)
+		}
+	}
+	return sites
+}
+
+// getKnownIndex returns a log index of the newest history that a witness has followed.
+func getKnownIndex(witnesses []*witness) (index uint64) {
+	for _, w := range witnesses {
+		index = max(index, w.directoryVersion)
+	}
+	return index
+}
+
+// hasCurrentReplica reports whether a replica has the newest directory that any node has seen. The directory
+// changes when a core becomes unreachable, so that replica took part until the majority was lost.
+func hasCurrentReplica(witnesses []*witness) bool {
+	knownIndex := getKnownIndex(witnesses)
+	return slices.ContainsFunc(witnesses, func(w *witness) bool {
+		return w.extract != nil && w.directoryVersion == knownIndex
+	})
+}
+
+// listBetterSources describes the running cores, and the cores' own backups, that are ahead of indexes.
+func listBetterSources(witnesses []*witness, indexes backup.Indexes) (sources []string) {
+	isAhead := func(group *pb.ReplicaGroupStatus) bool {
+		return int(group.Group) < len(indexes) && group.AppliedIndex > indexes[group.Group]
+	}
+	for _, w := range witnesses {
+		if slices.ContainsFunc(w.status.GetGroups(), isAhead) {
+			sources = append(sources, "the running core of "+w.site)
+		} else if w.newestBackup.GetAccessIndex() > indexes[raftgroup.Access] ||
+			w.newestBackup.GetDurabilityIndex() > indexes[raftgroup.Durability] {
+			sources = append(sources, fmt.Sprintf("the backup %q of the core of %s", w.newestBackup.Path, w.site))
+		}
+	}
+	return sources
+}
+
+// storeInventories has the answers of the stores, by NAME@SITE.
+type storeInventories map[string]*pb.StoredStripes
+
+func getStoreAddress(group *pb.Group) string { return group.Store + "@" + group.Site }
+
+// askStores omits the stores that do not answer.
+func (s stoppedCore) askStores(ctx context.Context, table *durability.SiteTable) storeInventories {
+	inventories := storeInventories{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, site := range table.Sites {
+		for _, store := range site.Stores {
+			group := &pb.Group{Site: site.Name, Store: store.Name, StoreAddress: store.Address}
+			calls.Go(func() {
+				if inventory, err := s.askStore(ctx, transport.GetStoreTarget(group)); err == nil {
+					mutex.Lock()
+					defer mutex.Unlock()
+					inventories[getStoreAddress(group)] = inventory
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return inventories
+}
+
+func (s stoppedCore) askStore(ctx context.Context, target transport.Target) (*pb.StoredStripes, error) {
+	connection, err := s.Dialer.GetConnection(target, "")
+	if err != nil {
+		return nil, err
+	}
+	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if _, err := pb.NewNodeReporterClient(connection).GetNodeReport(probeContext, &pb.Empty{}); err != nil {
+		return nil, err
+	}
+	inventory := &pb.StoredStripes{}
+	err = receiveStream(ctx, pb.NewStripeWitnessClient(connection).ListStoredStripes, func(part *pb.StoredStripes) error {
+		inventory.StripeIds, inventory.DiskIds = append(inventory.StripeIds, part.StripeIds...), part.DiskIds
+		return nil
+	})
+	return inventory, err
+}
+
+// listDeletingStores returns the stores whose working disks lack their group of stripe, if that shows the stripe
+// to be deleted and not moved by a repair: no store that answers has it, or too few stores can have it.
+func (inventories storeInventories) listDeletingStores(stripe *pb.Stripe) (stores []string) {
+	hasStripe := func(inventory *pb.StoredStripes) bool {
+		_, found := slices.BinarySearch(inventory.GetStripeIds(), stripe.Id)
+		return found
+	}
+	var holderCount, unknownCount uint32
+	for _, inventory := range inventories {
+		if hasStripe(inventory) {
+			holderCount++
+		}
+	}
+	for _, group := range stripe.Groups {
+		inventory := inventories[getStoreAddress(group)]
+		isListed := func(fragment *pb.Fragment) bool { return slices.Contains(inventory.GetDiskIds(), fragment.DiskId) }
+		switch {
+		case hasStripe(inventory):
+		case slices.ContainsFunc(group.Fragments, isListed):
+			stores = append(stores, getStoreAddress(group))
+		default:
+			unknownCount++
+		}
+	}
+	if holderCount > 0 && holderCount+unknownCount >= stripe.Layout.GetDataGroupCount() {
+		return nil
+	}
+	return stores
+}
+
+// findDeletedStripes counts the referenced stripes of state that were deleted, and names the stores that show it.
+func (s stoppedCore) findDeletedStripes(ctx context.Context, state kv.Reader) (count int, stores []string, _ error) {
+	table, err := durability.LoadSiteTable(state)
+	if err != nil {
+		return 0, nil, err
+	}
+	inventories, isNamed := s.askStores(ctx, table), map[string]bool{}
+	err = durability.ScanStripes(state, 0, func(stripe *pb.Stripe) error {
+		deleting := inventories.listDeletingStores(stripe)
+		if stripe.ReferenceCount > 0 && len(deleting) > 0 {
+			count++
+			for _, store := range deleting {
+				isNamed[store] = true
+			}
+		}
+		return nil
+	})
+	return count, slices.Sorted(maps.Keys(isNamed)), err
+}
+
+// checkBackup names every reason for a refusal at once. state is the backup's durability group.
+func (r *restoration) checkBackup(ctx context.Context, state kv.Reader) error {
+	var reasons []string
+	if !r.options.allowsDataLoss {
+		if sources := listBetterSources(r.witnesses, r.backupIndexes); len(sources) > 0 {
+			reasons = append(reasons, fmt.Sprintf("later metadata is in %s: restore that instead ('fedstore core backup "+
+				"--allow-stale' copies a running core), or discard it with --allow-data-loss", strings.Join(sources, ", ")))
+		}
+		count, stores, err := r.core.findDeletedStripes(ctx, state)
+		if err != nil {
+			return err
+		}
+		if count > 0 {
+			reasons = append(reasons, fmt.Sprintf("%d of its stripes have been deleted from %s: restore a later backup, "+
+				"or lose their files with --allow-data-loss", count, strings.Join(stores, ", ")))
+		}
+	}
+	if sites := listSilentSites(r.core.Trust.GetDirectory(), r.witnesses, r.options.ignoredSites); len(sites) > 0 {
+		reasons = append(reasons, fmt.Sprintf("sites that may have later metadata do not answer: start their nodes, "+
+			"or pass --without-site %s if they are gone for good", strings.Join(sites, ",")))
+	}
+	if !r.options.allowsUnknownRestrictions && !hasCurrentReplica(r.witnesses) {
+		reasons = append(reasons, "no replica that was current at the failure is readable, so later "+
+			unknownRestrictions+" may be undone: start a core that has one, or pass --allow-unknown-restrictions")
+	}
+	if len(reasons) > 0 {
+		return errcode.New(errcode.Conflict, "the backup was not restored: %s", strings.Join(reasons, "; "))
+	}
+	return nil
+}

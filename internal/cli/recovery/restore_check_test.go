@@ -1,0 +1,41 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/core/backup"
+)
+
+func TestDeletedStripeDiffersFromAMovedOne(t *testing.T) {
+	stripe := &pb.Stripe{Id: 9, Layout: &pb.Layout{DataGroupCount: 2}}
+	for _, site := range []string{"a", "b", "c", "d"} {
+		stripe.Groups = append(stripe.Groups, &pb.Group{Site: site, Store: "s", Fragments: []*pb.Fragment{{DiskId: 1}}})
+	}
+	holding := &pb.StoredStripes{StripeIds: []uint64{8, 9}, DiskIds: []uint64{1}}
+	lacking, failed := &pb.StoredStripes{StripeIds: []uint64{8}, DiskIds: []uint64{1}}, &pb.StoredStripes{}
+
+	require.Empty(t, storeInventories{"s@a": failed}.listDeletingStores(stripe))
+	require.Equal(t, []string{"s@a"}, storeInventories{"s@a": lacking}.listDeletingStores(stripe))
+	inventories := storeInventories{"s@a": lacking, "s@b": lacking, "s@c": lacking, "s@d": holding}
+	require.Equal(t, []string{"s@a", "s@b", "s@c"}, inventories.listDeletingStores(stripe))
+	inventories["s@e"] = holding
+	require.Empty(t, inventories.listDeletingStores(stripe))
+}
+
+func TestReplicaThatMissedADirectoryIsNotCurrent(t *testing.T) {
+	replica := &witness{directoryVersion: 5, extract: backup.NewExtract()}
+	require.True(t, hasCurrentReplica([]*witness{replica, {directoryVersion: 5}}))
+	require.False(t, hasCurrentReplica([]*witness{replica, {directoryVersion: 6}}))
+	require.False(t, hasCurrentReplica([]*witness{{directoryVersion: 5}}))
+}
+
+func TestLaterOwnBackupOfACoreIsNamed(t *testing.T) {
+	newest := &pb.ArchivedBackup{Path: []byte("/backups/2"), AccessIndex: 5, DurabilityIndex: 8}
+	witnesses := []*witness{{site: "a"}, {site: "b", newestBackup: newest}}
+	require.Empty(t, listBetterSources(witnesses, backup.Indexes{5, 8}))
+	require.Equal(t, []string{`the backup "/backups/2" of the core of b`},
+		listBetterSources(witnesses, backup.Indexes{5, 7}))
+}

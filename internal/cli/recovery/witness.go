@@ -1,0 +1,172 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/core/backup"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+)
+
+const (
+	probeTimeout = 5 * time.Second
+	// diskReadTimeout bounds each answer for which a node that is known to run reads its disks.
+	diskReadTimeout = time.Minute
+)
+
+// witness is what one surviving node, or one replica that `core reset` has moved aside, knows of the lost history.
+type witness struct {
+	site string
+	// directory is nil for a node that predates pb.DirectoryWitness, which reports only directoryVersion.
+	directory        *pb.Directory
+	directoryVersion uint64
+	// failure is set if the node runs, but has not answered every call.
+	failure error
+	// The fields of a core. Each may be nil.
+	status       *pb.ReplicaStatus
+	extract      *backup.Extract
+	newestBackup *pb.ArchivedBackup
+}
+
+// collectWitnesses asks every core and gateway, and reads this core's disks. It leaves the newest directory
+// in s.Trust.
+func (s stoppedCore) collectWitnesses(ctx context.Context) []*witness {
+	var local []*witness
+	for {
+		directory := s.Trust.GetDirectory()
+		answers := s.askNodes(ctx, directory)
+		for _, answer := range answers {
+			s.Trust.Update(answer.directory)
+		}
+		own := &witness{site: s.Config.Site, directory: directory, directoryVersion: directory.GetVersion()}
+		local = append(local, own)
+		// A newer directory may have other sites, addresses and authorities.
+		if s.Trust.GetDirectory() == directory {
+			own.newestBackup = backup.FindNewestBackup(s.Config.StateDirectories)
+			return slices.Concat(local, s.readResetReplicas(), answers)
+		}
+	}
+}
+
+// readResetReplicas omits a replica that is empty or corrupt, or that follows a restore which was undone.
+func (s stoppedCore) readResetReplicas() (witnesses []*witness) {
+	for _, root := range consensus.ListResetReplicas(s.replica) {
+		var err error
+		extract := backup.NewExtract()
+		for _, group := range backup.ExtractedGroups {
+			addState := func(state kv.Reader, index uint64) error {
+				return backup.SendExtract(state, &pb.Position{Group: group, Index: index}, extract.AddChunk)
+			}
+			err = cmp.Or(err, consensus.ReadResetReplica(s.replica, root, group, addState))
+		}
+		w := s.newReplicaWitness(s.Config.Site, extract)
+		if err == nil && w != nil && !raftgroup.IsLaterHistory(w.directoryVersion, s.Trust.GetDirectory().GetVersion()) {
+			witnesses = append(witnesses, w)
+		}
+	}
+	return witnesses
+}
+
+// newReplicaWitness returns nil unless extract has a state of this federation.
+func (s stoppedCore) newReplicaWitness(site string, extract *backup.Extract) *witness {
+	directory, err := membership.GetDirectory(extract.States[raftgroup.Access])
+	if err != nil || directory.FederationId != s.Trust.GetDirectory().GetFederationId() {
+		return nil
+	}
+	return &witness{site: site, directory: directory, directoryVersion: directory.Version, extract: extract}
+}
+
+func (s stoppedCore) askNodes(ctx context.Context, directory *pb.Directory) []*witness {
+	var targets []transport.Target
+	for _, site := range directory.GetSites() {
+		if !site.Expelled {
+			targets = append(append(targets, transport.GetCoreTarget(site)), transport.GetGatewayTargets(site)...)
+		}
+	}
+	answers := make([][]*witness, len(targets))
+	var probes sync.WaitGroup
+	for i, target := range targets {
+		probes.Go(func() { answers[i] = s.askNode(ctx, target) })
+	}
+	probes.Wait()
+	return slices.Concat(answers...)
+}
+
+// askNode returns the node and its replica, as far as they answer.
+func (s stoppedCore) askNode(ctx context.Context, target transport.Target) []*witness {
+	connection, err := s.Dialer.GetConnection(target, "")
+	if err != nil {
+		return nil
+	}
+	probeContext, cancelProbe := context.WithTimeout(ctx, probeTimeout)
+	defer cancelProbe()
+	report, err := pb.NewNodeReporterClient(connection).GetNodeReport(probeContext, &pb.Empty{})
+	if err != nil {
+		return nil
+	}
+	callContext, cancelCalls := context.WithTimeout(ctx, diskReadTimeout)
+	defer cancelCalls()
+	node := &witness{site: target.Peer.Site, directoryVersion: report.GetDirectoryVersion()}
+	node.directory, err = pb.NewDirectoryWitnessClient(connection).GetCachedDirectory(callContext, &pb.Empty{})
+	node.failure = getFailure(err)
+	if target.Peer.Role != principal.RoleCore {
+		return []*witness{node}
+	}
+	var statusError, backupError error
+	client, extract := pb.NewReplicaWitnessClient(connection), backup.NewExtract()
+	node.status, statusError = pb.NewReplicaAdministrationClient(connection).
+		GetReplicaStatus(callContext, &pb.ReplicaStatusRequest{})
+	node.newestBackup, backupError = client.GetNewestBackup(callContext, &pb.Empty{})
+	err = receiveStream(ctx, client.GetReplicaExtract, extract.AddChunk)
+	node.failure = cmp.Or(node.failure, getFailure(statusError), getFailure(backupError), getFailure(err))
+	if replica := s.newReplicaWitness(node.site, extract); err == nil && replica != nil {
+		return []*witness{node, replica}
+	}
+	return []*witness{node}
+}
+
+// getFailure returns err, unless it only shows that the node predates the method.
+func getFailure(err error) error {
+	if errcode.IsUnimplemented(err) {
+		return nil
+	}
+	return err
+}
+
+// receiveStream calls visit with each message of a stream, and waits at most diskReadTimeout for each.
+func receiveStream[Message any](
+	ctx context.Context,
+	open func(context.Context, *pb.Empty, ...grpc.CallOption) (grpc.ServerStreamingClient[Message], error),
+	visit func(*Message) error,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(diskReadTimeout, cancel)
+	defer timer.Stop()
+	stream, err := open(ctx, &pb.Empty{})
+	for err == nil {
+		var message *Message
+		if message, err = stream.Recv(); err == nil {
+			timer.Reset(diskReadTimeout)
+			err = visit(message)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}

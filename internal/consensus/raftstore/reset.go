@@ -1,0 +1,75 @@
+package raftstore
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/consensus/protocol"
+)
+
+// replayBatchBytes bounds the log entries that ReadMovedGroup decodes at a time.
+const replayBatchBytes = 16 << 20
+
+// ListMovedCopies returns the readable results of MoveAside whose suffix begins with suffixPrefix.
+func ListMovedCopies(options Options, suffixPrefix string) (roots []string) {
+	for _, directory := range slices.Concat(options.Directories, options.SpareDirectories) {
+		entries, _ := os.ReadDir(directory) // a failed disk has no copy
+		for _, entry := range entries {
+			if strings.HasPrefix(entry.Name(), subdirectory+suffixPrefix) {
+				roots = append(roots, filepath.Join(directory, entry.Name()))
+			}
+		}
+	}
+	return roots
+}
+
+// ReadMovedGroup calls visit with the state of group after the last log entry of the copy at root, which
+// it does not change. The last entries may be uncommitted.
+func ReadMovedGroup(
+	root string, group uint32, machine kv.ApplyFunc, visit func(state kv.Reader, index uint64) error,
+) (err error) {
+	openReadOnly := func(name string) (*pebble.DB, error) {
+		return pebble.Open(filepath.Join(root, name), &pebble.Options{
+			ReadOnly: true, Logger: pebbleLogger{slog.New(slog.DiscardHandler)},
+			// The read returns the error. Pebble's default listener would end the process.
+			EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
+		})
+	}
+	s, databaseIndex := &Store{}, min(int(group), len(stateDatabases)-1)
+	if s.log, err = openReadOnly(logDirectory); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.log.Close()) }()
+	if s.states[databaseIndex], err = openReadOnly(stateDatabases[databaseIndex].name); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.getState(group).Close()) }()
+	stored, err := s.LoadGroup(group)
+	if err != nil {
+		return err
+	}
+	batch := s.getState(group).NewIndexedBatch()
+	defer batch.Close()
+	spaces := protocol.Spaces{
+		Machine:  newSpaceWriter(batch, makePrefix(group, kindMachine)),
+		Requests: newSpaceWriter(batch, makePrefix(group, kindRequests)),
+	}
+	applier, state := protocol.NewApplier(machine, stored.Applied), stored.Applied
+	for state != nil && state.GetIndex() < stored.Log.GetLastIndex() {
+		entries, err := s.scanEntries(group, state.GetIndex()+1, stored.Log.GetLastIndex()+1, replayBatchBytes)
+		if err != nil {
+			return err
+		}
+		if state, _, err = applier.Apply(spaces, entries); err != nil {
+			return err
+		}
+	}
+	return visit(spaces.Machine, state.GetIndex())
+}

@@ -1,0 +1,74 @@
+package backup
+
+import (
+	"context"
+	"os"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/network/transport"
+)
+
+// witness implements pb.ReplicaWitnessServer.
+type witness struct {
+	pb.UnimplementedReplicaWitnessServer
+	replica          *consensus.Node
+	stateDirectories []string
+}
+
+func (w witness) GetReplicaExtract(_ *pb.Empty, stream pb.ReplicaWitness_GetReplicaExtractServer) error {
+	if _, err := transport.RequirePeer(stream.Context(), principal.RoleCore); err != nil {
+		return err
+	}
+	for _, group := range ExtractedGroups {
+		view := w.replica.OpenView(group)
+		err := SendExtract(view, &pb.Position{Group: group, Index: view.AppliedIndex}, stream.Send)
+		view.Close()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w witness) GetNewestBackup(ctx context.Context, _ *pb.Empty) (*pb.ArchivedBackup, error) {
+	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
+		return nil, err
+	}
+	return FindNewestBackup(w.stateDirectories), nil
+}
+
+// FindNewestBackup returns the newest intact one of a core's own backups. The result is empty if there is none.
+func FindNewestBackup(stateDirectories []string) *pb.ArchivedBackup {
+	for _, file := range slices.Backward(archive{stateDirectories: stateDirectories}.listFiles()) {
+		if indexes, err := readIndexes(file.path); err == nil {
+			return &pb.ArchivedBackup{
+				Path: []byte(file.path), AccessIndex: indexes[raftgroup.Access], DurabilityIndex: indexes[raftgroup.Durability],
+			}
+		}
+	}
+	return &pb.ArchivedBackup{}
+}
+
+// readIndexes verifies the backup at path, and returns its log indexes.
+func readIndexes(path string) (indexes Indexes, _ error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return indexes, err
+	}
+	defer file.Close()
+	reader, err := Open(file)
+	for err == nil && len(reader.States) < len(indexes) {
+		_, err = reader.ReadChunk()
+	}
+	if err != nil {
+		return indexes, err
+	}
+	for group := range indexes {
+		indexes[group] = reader.States[group].GetIndex()
+	}
+	return indexes, nil
+}

@@ -1,0 +1,44 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/transport"
+)
+
+// maxStoredStripeCount keeps a pb.StoredStripes below 40 KiB.
+const maxStoredStripeCount = 4096
+
+// stripeWitness implements pb.StripeWitnessServer.
+type stripeWitness struct {
+	pb.UnimplementedStripeWitnessServer
+	server *server
+}
+
+func (w stripeWitness) ListStoredStripes(_ *pb.Empty, stream pb.StripeWitness_ListStoredStripesServer) error {
+	ctx := stream.Context()
+	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
+		return err
+	}
+	var listError error
+	diskIDs, message := slices.Sorted(maps.Keys(w.server.disks.listWritable())), &pb.StoredStripes{}
+	for entry := range w.server.listFiles(ctx, 0, func(err error) { listError = err }) {
+		message.StripeIds = append(message.StripeIds, entry.stripeID)
+		if len(message.StripeIds) == maxStoredStripeCount {
+			if err := stream.Send(message); err != nil {
+				return err
+			}
+			message = &pb.StoredStripes{}
+		}
+	}
+	if err := cmp.Or(listError, ctx.Err()); err != nil {
+		return err
+	}
+	working := w.server.disks.listWritable()
+	message.DiskIds = slices.DeleteFunc(diskIDs, func(diskID uint64) bool { return working[diskID] == nil })
+	return stream.Send(message)
+}

@@ -1,0 +1,82 @@
+package membership_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/access/membership/membershiptest"
+)
+
+func newStateWithUser(t *testing.T) (*kv.Memory, *membershiptest.Builder) {
+	state := kv.NewMemory()
+	builder := membershiptest.NewBuilder(t, state)
+	builder.CreateFederation(1, &pb.Site{Name: "a"}, &pb.Site{Name: "b"}, &pb.Site{Name: "c"}, &pb.Site{Name: "d"})
+	builder.AddUser("a", "ada")
+	return state, builder
+}
+
+func TestRestoreTakesRestrictionsFromCachedDirectories(t *testing.T) {
+	state, builder := newStateWithUser(t)
+	backup := state.Clone()
+	builder.RevokeCredentials("a", "ada")
+	older, err := membership.GetDirectory(state)
+	require.NoError(t, err)
+	for _, site := range older.Sites[:2] {
+		site.Revocations = append(site.Revocations,
+			&pb.CredentialRevocation{Role: "store", Name: "stolen", MinGeneration: math.MaxUint64})
+	}
+	newest := proto.CloneOf(older)
+	newest.Version++
+	replaced, expelled, departed := newest.Sites[1], newest.Sites[2], newest.Sites[3]
+	replaced.CaCertificate, replaced.CoreAddress, replaced.Revocations = []byte("new"), "moved:7400", nil
+	expelled.ExpulsionIndex, expelled.Expelled = newest.Version, true
+	departed.Leaving, departed.Retired = true, true
+
+	_, err = membership.CarryOver(backup, []*pb.Directory{older, nil, newest, older}, nil)
+	require.NoError(t, err)
+	require.NoError(t, membership.PrepareRestore(backup, kv.LogEntry{Index: 1 << 40}, "a"))
+	user, err := membership.GetUser(backup, "ada@a")
+	require.NoError(t, err)
+	for subject, expected := range map[principal.Principal]errcode.Code{
+		{Site: "a", Role: principal.RoleUser, Name: "ada", Generation: older.Version - 1}: errcode.Denied,
+		{Site: "a", Role: principal.RoleUser, Name: "ada", Generation: user.Version}:      errcode.OK,
+		{Site: "a", Role: principal.RoleStore, Name: "stolen"}:                            errcode.Denied,
+		{Site: "b", Role: principal.RoleStore, Name: "stolen"}:                            errcode.OK,
+		{Site: "c", Role: principal.RoleAdmin, Name: "admin"}:                             errcode.Denied,
+	} {
+		require.Equal(t, expected, errcode.Get(membership.VerifyNotRevoked(backup, subject)), subject)
+	}
+	restored, err := membership.GetDirectory(backup)
+	require.NoError(t, err)
+	require.Equal(t, "new", string(restored.Sites[1].CaCertificate))
+	require.Equal(t, "moved:7400", restored.Sites[1].CoreAddress)
+	require.True(t, membership.HasLeft(restored.Sites[3]))
+}
+
+func TestRestoreTakesUsersAndAgentsFromALaterReplica(t *testing.T) {
+	state, builder := newStateWithUser(t)
+	backup := state.Clone()
+	builder.DisableUser("a", "ada")
+	builder.AddUser("b", "bob")
+	publisher := builder.AddPublisher("b", "laptop", "bob")
+
+	changes, err := membership.CarryOver(backup, nil, []kv.Reader{state})
+	require.NoError(t, err)
+	require.Equal(t, []string{"user ada@a is disabled"}, changes)
+	for address, isDisabled := range map[string]bool{"ada@a": true, "bob@b": false} {
+		user, err := membership.GetUser(backup, address)
+		require.NoError(t, err)
+		require.Equal(t, isDisabled, user.Disabled)
+	}
+	restored, err := membership.GetPublisher(backup, "b", "laptop")
+	require.NoError(t, err)
+	require.Equal(t, publisher.Id, restored.Id)
+}

@@ -1,0 +1,201 @@
+package sharing
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/region"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+)
+
+// carryOver is one call of CarryOver.
+type carryOver struct {
+	tx          kv.Writer
+	later       kv.Reader
+	backupIndex uint64
+	sites       []*pb.Site
+	changes     []string
+}
+
+// CarryOver gives the state in tx, backed up at backupIndex, the removals, withdrawals, transfers, exclusions,
+// regions and unpublications of later, an access state that is ahead of it, and describes the changes. It makes
+// no file readable that was not. It follows membership.CarryOver, and is called for the oldest state first.
+func CarryOver(tx kv.Writer, backupIndex uint64, later kv.Reader) (changes []string, _ error) {
+	directory, err := membership.GetDirectory(tx)
+	if err != nil {
+		return nil, err
+	}
+	c := &carryOver{tx: tx, later: later, backupIndex: backupIndex, sites: directory.Sites}
+	err = kv.ScanPrefix(later, makeKey(tableCollection), func(key, value []byte) error {
+		collection := &pb.Collection{}
+		if err := decodeValue(key, value, collection); err != nil {
+			return err
+		}
+		return c.restrictCollection(collection)
+	})
+	if err != nil {
+		return nil, err
+	}
+	projects, err := ListProjects(later, func(*pb.Project) bool { return true })
+	for _, project := range projects {
+		if err == nil {
+			err = c.restrictProject(project)
+		}
+	}
+	return c.changes, err
+}
+
+// copyHistory copies the records of laterID that follow the backup and have one of actions to the history of
+// id. It returns the actions that occur.
+func (c *carryOver) copyHistory(id, laterID uint64, actions ...string) (hasAction map[string]bool, _ error) {
+	hasAction = map[string]bool{}
+	lower, upper := makeKey(tableHistory, laterID, c.backupIndex+1), makeKey(tableHistory, laterID+1)
+	return hasAction, kv.ScanRange(c.later, lower, upper, func(key, value []byte) error {
+		record := &pb.AuditRecord{}
+		if err := decodeValue(key, value, record); err != nil || !slices.Contains(actions, record.Action) {
+			return err
+		}
+		hasAction[record.Action] = true
+		return c.tx.Set(append(makeKey(tableHistory, id), key[len(upper):]...), value)
+	})
+}
+
+// moveName transfers name. A new owner whose site the backup lacks has it once that site is admitted again.
+func (c *carryOver) moveName(name string, owner *string, newOwner string) error {
+	if *owner == newOwner {
+		return nil
+	}
+	c.changes = append(c.changes, fmt.Sprintf("%s belongs to %s", name, newOwner))
+	err := c.tx.Delete(makeUserKey(*owner, name))
+	*owner = newOwner
+	return errors.Join(err, c.tx.Set(makeUserKey(newOwner, name), nil))
+}
+
+func (c *carryOver) restrictCollection(later *pb.Collection) error {
+	// After an earlier restore, the name may have another ID.
+	access, err := findAccess(c.tx, "", later.Name)
+	if err != nil {
+		return err
+	}
+	if access == nil {
+		return c.addUnpublishedCollection(later)
+	}
+	collection := access.Collection
+	if collection.GetAgentSite() != later.AgentSite || collection.GetAgentName() != later.AgentName {
+		return nil
+	}
+	hasAction, err := c.copyHistory(collection.Id, later.Id, "publish", "unpublish", "transfer")
+	if err != nil || len(hasAction) == 0 {
+		return err
+	}
+	previous := proto.CloneOf(collection)
+	collection.Excludes = names.MergeExclusions(collection.Excludes, later.Excludes, nil)
+	if !region.IsInside(c.sites, collection.Region, later.Region) {
+		collection.Region = later.Region
+	}
+	// The backup's index is of an earlier incarnation. If the owner has published again, the agent repeats that.
+	if later.Incarnation > collection.Incarnation {
+		collection.Unpublished, collection.Incarnation = true, later.Incarnation
+	}
+	if !proto.Equal(collection, previous) {
+		c.changes = append(c.changes, describeCollection(collection))
+	}
+	if hasAction["transfer"] {
+		err = c.moveName(collection.Name, &collection.Owner, later.Owner)
+	}
+	return errors.Join(err, kv.SetMessage(c.tx, makeKey(tableCollection, collection.Id), collection))
+}
+
+func describeCollection(collection *pb.Collection) string {
+	if collection.Unpublished {
+		return fmt.Sprintf("collection %s is unpublished", collection.Name)
+	}
+	return fmt.Sprintf("collection %s has region %s and exclusions %q",
+		collection.Name, collection.Region, collection.Excludes)
+}
+
+// addUnpublishedCollection keeps the name and the options of a collection whose index the backup lacks.
+func (c *carryOver) addUnpublishedCollection(collection *pb.Collection) error {
+	// The last entries of a replica may be uncommitted, so two replicas can give one ID to different names.
+	if _, isTaken, err := c.tx.Get(makeKey(tableHistory, collection.Id, collection.Id)); isTaken || err != nil {
+		return err
+	}
+	publisher, err := membership.GetPublisher(c.tx, collection.AgentSite, collection.AgentName)
+	if errcode.Get(err) == errcode.NotFound {
+		return nil // The backup lacks its site.
+	} else if err != nil {
+		return err
+	}
+	collection.Unpublished, collection.PublisherId, collection.Shard = true, publisher.Id, publisher.Shard
+	_, err = c.copyHistory(collection.Id, collection.Id, "publish", "unpublish", "transfer")
+	creation := &mutation{
+		tx: c.tx, entry: kv.LogEntry{Index: collection.Id},
+		command: &pb.SharingCommand{Name: collection.Name, User: collection.Owner},
+	}
+	return errors.Join(err, creation.claimName(),
+		c.tx.Set(makeKey(tablePublisher, publisher.Id, collection.Id), nil),
+		kv.SetMessage(c.tx, makeKey(tableCollection, collection.Id), collection))
+}
+
+func (c *carryOver) restrictProject(later *pb.Project) error {
+	project, err := FindProject(c.tx, later.Id)
+	if project.GetName() != later.Name {
+		return err
+	}
+	hasAction, err := c.copyHistory(project.Id, project.Id, "remove", "transfer")
+	if err == nil && hasAction["remove"] {
+		err = c.copyRemovals(project)
+	}
+	if err == nil && hasAction["transfer"] && project.Owner != later.Owner {
+		err = errors.Join((&mutation{tx: c.tx}).deleteGrant(project, later.Owner),
+			c.moveName(project.Name, &project.Owner, later.Owner))
+	}
+	return errors.Join(err, kv.SetMessage(c.tx, makeKey(tableProject, project.Id), project))
+}
+
+func (c *carryOver) copyRemovals(project *pb.Project) error {
+	prefix := makeKey(tableWithdrawal, project.Id)
+	err := kv.ScanPrefix(c.later, prefix, func(key, value []byte) error {
+		withdrawal := &pb.ProjectWithdrawal{}
+		if err := decodeValue(key, value, withdrawal); err != nil {
+			return err
+		}
+		return c.addRemoval(project, binary.BigEndian.Uint64(key[len(prefix):]), withdrawal)
+	})
+	if err != nil {
+		return err
+	}
+	return scanRemovals(c.later, project.Id, 0, func(projectVersion uint64, change *pb.ProjectItemChange) error {
+		return c.addRemoval(project, projectVersion, &pb.ProjectWithdrawal{Removals: change.Removals})
+	})
+}
+
+// addRemoval stores a removal under its original projectVersion, unless project has it. The records differ
+// from the original ones if the project was frozen, or lost its last tag, after the backup.
+func (c *carryOver) addRemoval(project *pb.Project, projectVersion uint64, removal *pb.ProjectWithdrawal) error {
+	known, err := getRemovals(c.tx, project.Id, projectVersion)
+	if err != nil || len(known) > 0 {
+		return err
+	}
+	c.changes = append(c.changes, fmt.Sprintf("paths are removed from project %s", project.Name))
+	project.Version = max(project.Version, projectVersion)
+	if NeedsHolds(project) || removal.TagId != 0 {
+		project.HoldVersion = max(project.HoldVersion, projectVersion)
+		err = kv.SetMessage(c.tx, makeKey(tableWithdrawal, project.Id, projectVersion), removal)
+	}
+	if project.Frozen || removal.TagId != 0 {
+		return err
+	}
+	project.ItemVersion = max(project.ItemVersion, projectVersion)
+	change := &pb.ProjectItemChange{Removals: removal.Removals}
+	return cmp.Or(err, kv.SetMessage(c.tx, makeKey(tableItemChange, project.Id, projectVersion), change))
+}

@@ -1,0 +1,62 @@
+package durability_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// restoreState restores a backup of the present state.
+func (f blobFixture) restoreState() {
+	backupIndex := f.entry.Index
+	f.entry.Index += 1 << 40
+	require.NoError(f.t, durability.PrepareRestore(f.state, f.entry, backupIndex))
+}
+
+func TestRestoreTakesRegionRulesFromALaterReplica(t *testing.T) {
+	f := newBlobFixture(t)
+	backup := f.state.Clone()
+	require.Empty(t, f.requireStep("patients", confirmStep))
+	for _, expectedCount := range []int{1, 0} {
+		ruleCount, err := durability.CarryOverRegions(backup, f.entry, f.state)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, ruleCount)
+	}
+	rules, err := durability.LoadRegionRules(backup, f.loadTable(), collectionID)
+	require.NoError(t, err)
+	require.False(t, rules.IsLegalEverywhere(wideRegion))
+	for path, expected := range map[string]string{"patients/a": narrowRegion, "public": wideRegion} {
+		actual, err := rules.ResolveRegion(wideRegion, []byte(path), nil)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestRegionThatMayHaveBeenWiderWaitsForPreservedFragments(t *testing.T) {
+	for wasSavedBeforeBackup, expected := range map[bool]errcode.Code{true: errcode.OK, false: errcode.Unavailable} {
+		f := newBlobFixture(t)
+		if wasSavedBeforeBackup {
+			file := newFile("a", 10)
+			reservation := f.planUpload(narrowRegion, file)
+			reservation.GetReserveStripes().Stripes[0].CollectionRegion = narrowRegion
+			require.NoError(t, f.commitFiles(f.requireApplied(reservation).Stripes[0], file))
+		}
+		f.restoreState()
+		request := &pb.NarrowRegionRequest{Step: confirmStep, Paths: [][]byte{nil}, Region: narrowRegion}
+		for hasCommands := true; hasCommands; {
+			rules, err := f.LoadRules(collectionID)
+			require.NoError(t, err)
+			commands, _, err := rules.PlanNarrowing(request, narrowRegion, func(string) bool { return false })
+			hasCommands = len(commands) > 0
+			if hasCommands {
+				f.requireApplied(commands[0])
+			} else {
+				require.Equal(t, expected, errcode.Get(err), err)
+			}
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package restore_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+)
+
+// deleteResetReplicas deletes what `core reset` has moved aside at site.
+func (f *federation) deleteResetReplicas(site string) {
+	paths, err := filepath.Glob(filepath.Join(f.Directory, "sites", site, "*", "core", "raft.reset-*"))
+	require.NoError(f.t, err)
+	require.NotEmpty(f.t, paths)
+	for _, path := range paths {
+		require.NoError(f.t, os.RemoveAll(path))
+	}
+}
+
+// requireUserDenied waits until the federation answers the user of site, which must be with a denial.
+func (f *federation) requireUserDenied(site string) {
+	simtest.WaitUntil(f.t, func() error {
+		result, err := f.RunCommand(f.t.Context(), f.GetUserProfile(site), "project", "create", "probe", "--timeout", "5s")
+		require.Error(f.t, err, "the restore has revived the user of %s", site)
+		if result.ExitCode != 3 {
+			return fmt.Errorf("expected exit code 3: %w", err)
+		}
+		return nil
+	})
+}
+
+func TestRestoreConsultsTheSurvivingNodes(t *testing.T) {
+	t.Parallel()
+	const restorer, survivor, silentSite = "site02", "site03", "site05"
+	f, ctx := startFederation(t, 5, 2), t.Context()
+	f.saveCollection("deleted")
+	deletedPaths := f.listFragments()
+	f.saveCollection("kept")
+	arguments := []string{"core", "restore", f.takeBackup(), "--config", f.getConfigPath(restorer, "core")}
+	f.RunAsAdmin(t, "site04", "user", "revoke-credentials", "researcher")
+	f.RunAsAdmin(t, survivor, "user", "disable", "researcher")
+	f.RunAsAdmin(t, survivor, "user", "add", "later")
+	requireRefusal := func(expectedTexts ...string) string {
+		message := string(f.RequireExit(t, 1, f.GetAdminProfile(restorer), arguments...).Stderr)
+		for _, expected := range expectedTexts {
+			require.Contains(t, message, expected)
+		}
+		return message
+	}
+	requireLaterChanges := func() {
+		f.requireUserDenied(survivor)
+		f.requireUserDenied("site04")
+		require.Contains(t, string(f.RunAsAdmin(t, survivor, "user", "list").Stdout), "later@"+survivor)
+		f.waitUntilReadable("kept")
+	}
+
+	for _, target := range []string{silentSite, "site01-core", "site04-core", restorer + "-core"} {
+		require.NoError(t, f.KillTarget(ctx, target))
+	}
+	for _, path := range deletedPaths {
+		require.NoError(t, os.Remove(path))
+	}
+	f.RunAsAdmin(t, restorer, "core", "reset", "--config", f.getConfigPath(restorer, "core"))
+	f.deleteResetReplicas(restorer)
+	simtest.WaitUntil(t, func() error {
+		if message := requireRefusal(); !strings.Contains(message, "was not restored") {
+			return errors.New(message)
+		}
+		return nil
+	})
+	requireRefusal("the running core of "+survivor, "1 of its stripes have been deleted from store@",
+		"--without-site "+silentSite)
+	arguments = append(arguments, "--allow-data-loss", "--without-site", silentSite)
+	require.NoError(t, f.PauseTarget(ctx, survivor+"-core"))
+	requireRefusal("--allow-unknown-restrictions")
+	require.NoError(t, f.ResumeTarget(ctx, survivor+"-core"))
+
+	// Only the running core has a replica.
+	f.RunAsAdmin(t, restorer, arguments...)
+	require.NoError(t, f.KillTarget(ctx, survivor+"-core"))
+	f.forEachSite(func(site string) error {
+		if site == restorer {
+			return nil
+		}
+		return f.runAdminCommand(site, &struct{}{}, "core", "reset", "--config", f.getConfigPath(site, "core"))
+	})
+	f.forEachSite(func(site string) error { return f.StartTarget(ctx, site) })
+	requireLaterChanges()
+
+	// Only the replica that `core reset` has moved aside is readable.
+	f.restoreBackup(restorer, arguments[2], "--allow-data-loss")
+	requireLaterChanges()
+}
