@@ -12,14 +12,17 @@ second disk is absent for 3 s as the local repair starts, then returns intact. B
 
 **Runs.** 2 of 2; 1 of 1 control passed.
 
-**Probable cause.** internal/server/store/group_reader.go:81 counts an unattached disk as damage, and
+**Cause.** internal/server/store/group_reader.go:81 counts an unattached disk as damage, and
 repair_execute.go:111 reports it. The disk's return does not clear `Damaged`, and internal/state/repair/pass.go:196
 never decodes at a negative margin. Inferred from the code.
 
 **Same mistake elsewhere.** pass.go:196 also applies when the owner's site is lost, and to failed disks that are
 still readable (inferred).
 
-**Status: open.** No fix has been tried yet. Suggested: report damage only for `isDamage` errors; let the store
-verify and clear it; attempt decoding at a negative margin.
+**Fix.** Two absent disks are no longer reported as damage, because the core already knows of them and forgets that
+when they return. One absent disk beside one corrupt cell must still be reported, or nothing would repair it. For
+that case, the reconciliation after a disk's return verifies the disk's groups that are marked as damaged, and
+adopts each readable one in place, which ends the mark without a new log command.
 
-**Test.** `test/reproductions/wrong/brief_disk_absence_marks_copy_lost.py`, an expected failure.
+**Test.** `TestAbsentDisksAreNotReportedAsDamage` or `TestReturningDiskEndsTheDamageThatItsAbsenceCaused`, which
+fails without the fix, and `test/reproductions/wrong/brief_disk_absence_marks_copy_lost.py`.

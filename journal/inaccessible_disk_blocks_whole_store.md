@@ -12,14 +12,14 @@ list` shows the inaccessible disk as `up`.
 
 **Runs.** 2 of 2; 1 of 1 control passed.
 
-**Probable cause.** internal/server/store/disk.go:171 keeps the disk writable. Each write first calls
+**Cause.** internal/server/store/disk.go:171 keeps the disk writable. Each write first calls
 `removeDeadFiles` on all writable disks, and view.go:205 fails it for any one. Confirmed by the store's log.
 
 **Same mistake elsewhere.** uploads, corrections and repairs from other sites use the same call; so do
 group_writer.go:105 and `findGroups` in effect (inferred). The documented limit ("a warning and no repair") covers
 only that disk.
 
-**Status: open.** No fix has been tried yet. Suggested: report a disk whose label stays unreadable as failed, or at
-least leave it out of `listWritable` and placement.
+**Fix.** The disk now fails, as in unmounted_disk_keeps_margin.md, so writes and placement leave it out.
 
-**Test.** `test/reproductions/hang/inaccessible_disk_blocks_whole_store.py`, an expected failure.
+**Test.** `TestInaccessibleDiskFailsUntilItIsAccessible`, which fails without the fix, and
+`test/reproductions/hang/inaccessible_disk_blocks_whole_store.py`.

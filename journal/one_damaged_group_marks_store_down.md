@@ -12,14 +12,16 @@ no repair is pending.
 
 **Runs.** 2 of 2; 1 of 1 control (the last group is damaged) passed.
 
-**Probable cause.** internal/server/core/durabilityservice/prober.go:122 samples the first stripe after a random ID,
+**Cause.** internal/server/core/durabilityservice/prober.go:122 samples the first stripe after a random ID,
 so nearly all probes read the group after the largest gap in IDs. internal/server/store/probe.go queues no
 correction for the damage that it finds. Inferred from the code and the control.
 
 **Same mistake elsewhere.** pruning, `core restore` and a full pledge leave such gaps too. After the grace period
 the whole store would be rebuilt (inferred).
 
-**Status: open.** No fix has been tried yet. Suggested: call `queueCorrectionIfDamaged` in `readRandomCell`; after a
-failure, probe another group.
+**Fix.** A probe queues a correction for the damage that it finds. The store then reports the group, and the cores'
+samples skip it before the 15 s of failures that mark a store as down. The bias of the sample remains, and is
+harmless then.
 
-**Test.** `test/reproductions/wrong/one_damaged_group_marks_store_down.py`, an expected failure.
+**Test.** `TestProbeQueuesTheDamageThatItFinds`, which fails without the fix, and
+`test/reproductions/wrong/one_damaged_group_marks_store_down.py`.

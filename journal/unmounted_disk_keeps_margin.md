@@ -12,13 +12,16 @@ warnings. After the promised failure, `cat` exits 4 with "two unreadable cells".
 
 **Runs.** 2 of 2; 1 of 1 control (mode 755) passed.
 
-**Probable cause.** internal/server/store/disk.go:169-171 takes EACCES on the label to say nothing about the disk,
+**Cause.** internal/server/store/disk.go:169-171 takes EACCES on the label to say nothing about the disk,
 and so does `probeDisk`. Confirmed by the warning's text.
 
 **Same mistake elsewhere.** same lines as `inaccessible_disk_blocks_whole_store`. P16's limit allows "a warning and
 no repair" for a lack of permission; here the disk is gone and still gives margin.
 
-**Status: open.** No fix has been tried yet. Suggested: compare the path's device and inode, which needs no
-permission on it, with the disk's. Give no margin while the label is unreadable.
+**Fix.** A label that may not be read fails the disk; only a lack of space, memory or descriptors still says nothing
+about it. Comparing device numbers was not needed, since an inaccessible disk serves no fragment either. Two
+siblings kept their margin too: an inaccessible directory of fragments now fails the probe, and one unreadable file
+makes its disk unconfirmed.
 
-**Test.** `test/reproductions/loss/unmounted_disk_keeps_margin.py`, an expected failure.
+**Test.** `TestInaccessibleDiskFailsUntilItIsAccessible` or `TestFragmentThatMayNotBeReadGivesNoMargin`, which fails
+without the fix, and `test/reproductions/loss/unmounted_disk_keeps_margin.py`.

@@ -13,12 +13,13 @@ sample should avoid it.
 
 **Runs.** 2 of 2; 1 of 1 controls passed.
 
-**Probable cause.** internal/server/store/binding.go:133-154 accepts an unbound disk only if a live manifest
+**Cause.** internal/server/store/binding.go:133-154 accepts an unbound disk only if a live manifest
 matches; it ignores the store's registered disk IDs and the deletion queue. Confirmed by the message.
 
 **Same mistake elsewhere.** a disk with only orphans of an interrupted write (not run).
 
-**Status: open.** No fix has been tried yet. Suggested: possible. Also accept a disk whose ID the core records for
-this store, or that has a queued deletion of a sampled fragment.
+**Fix.** An unbound disk is also accepted if the core has queued a deletion for its ID at this store. Aborted writes
+queue deletions too, so that covers a disk with only orphans.
 
-**Test.** `test/reproductions/other/upgrade_fails_disks_with_pending_deletions.py`, an expected failure.
+**Test.** `TestUnboundDiskIsKnownByItsQueuedDeletions`, which fails without the fix, and
+`test/reproductions/other/upgrade_fails_disks_with_pending_deletions.py`.

@@ -143,7 +143,8 @@ func (s *server) adoptMisplacedGroup(ctx context.Context, view *stripeView) (isA
 	return false, nil
 }
 
-// adoptGroup proposes found if its intact fragments make the group readable and one of them is misplaced.
+// adoptGroup proposes found if its intact fragments make the group readable, and one of them is misplaced or
+// the group is the store's own and marked as damaged.
 func (s *server) adoptGroup(ctx context.Context, view *stripeView, groupIndex int, found foundGroup) (bool, error) {
 	placed := view.stripe.GetGroups()[groupIndex]
 	isMisplaced := func(diskID uint64) bool {
@@ -153,7 +154,8 @@ func (s *server) adoptGroup(ctx context.Context, view *stripeView, groupIndex in
 	candidates := slices.Sorted(maps.Keys(found))
 	misplaced := slices.DeleteFunc(slices.Clone(candidates), func(diskID uint64) bool { return !isMisplaced(diskID) })
 	isOnlyCopy := func(diskID uint64) bool { return !view.hasPlacedCopy(s.disks, found[diskID]) }
-	if len(found) < len(placed.Fragments)-1 || !slices.ContainsFunc(misplaced, isOnlyCopy) {
+	isOwnDamaged := placed == view.current.GetGroup() && placed.GetDamaged()
+	if len(found) < len(placed.Fragments)-1 || !isOwnDamaged && !slices.ContainsFunc(misplaced, isOnlyCopy) {
 		return false, nil
 	}
 	diskIDs, intactCount := make([]uint64, len(placed.Fragments)), 0
@@ -175,7 +177,7 @@ func (s *server) adoptGroup(ctx context.Context, view *stripeView, groupIndex in
 		diskIDs[header.FragmentIndex] = diskID
 		intactCount++
 	}
-	if intactCount < len(diskIDs)-1 || !slices.ContainsFunc(diskIDs, isMisplaced) {
+	if intactCount < len(diskIDs)-1 || !isOwnDamaged && !slices.ContainsFunc(diskIDs, isMisplaced) {
 		return false, nil
 	}
 	// A repair writes the missing fragment before its commit, which an adoption cannot.

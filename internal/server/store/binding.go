@@ -42,7 +42,7 @@ func (s *diskSet) claimDisk(target *disk, ownedID uint64) (label disklabel.Label
 	if err == nil {
 		devices, err = target.hold.acquireLock(target.path)
 	}
-	if err != nil && !isResourceError(err) {
+	if err != nil && !isExhaustionError(err) {
 		target.hold.releaseLock()
 	}
 	return label, devices, err
@@ -129,7 +129,8 @@ func sampleHeaders(files fileSystem, source *disk) (headers []*erasure.Header) {
 	return headers
 }
 
-// hasKnownFragment reports whether the stripe of one of headers records that fragment's hash or diskID.
+// hasKnownFragment reports whether the stripe of one of headers records that fragment's hash or diskID,
+// or a deletion is queued for diskID.
 func (s *server) hasKnownFragment(ctx context.Context, diskID uint64, headers []*erasure.Header) (bool, error) {
 	// This empty page is linearizable.
 	if _, err := s.listGroups(ctx, math.MaxUint64); err != nil {
@@ -151,7 +152,11 @@ func (s *server) hasKnownFragment(ctx context.Context, diskID uint64, headers []
 			return true, nil
 		}
 	}
-	return false, nil
+	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	defer cancel()
+	queued, err := s.durability.ListDeletions(ctx, &pb.Empty{})
+	isOnDisk := func(deletion *pb.FragmentDeletion) bool { return deletion.GetDiskId() == diskID }
+	return slices.ContainsFunc(queued.GetDeletions(), isOnDisk), err
 }
 
 // waitForBindings delays the first report until each unbound disk is accepted or refused, because

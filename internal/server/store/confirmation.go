@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -13,6 +14,8 @@ type diskConfirmation struct {
 	attachmentID, reconciledLogIndex uint64
 	// requestedLogIndex is the disk's unconfirmed_log_index in the core's last response.
 	requestedLogIndex uint64
+	// isWithdrawn is set from withdrawConfirmations until the next confirmation.
+	isWithdrawn bool
 }
 
 // updateConfirmationRequests takes the core's unconfirmed disks, and starts a reconciliation for a new request.
@@ -43,13 +46,29 @@ func (s *diskSet) listConfirmationRequests() map[uint64]uint64 {
 	return logIndexes
 }
 
+// withdrawConfirmations makes the core count no margin on diskIDs until a reconciliation confirms them again.
+func (s *diskSet) withdrawConfirmations(diskIDs ...uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, target := range s.disks {
+		if slices.Contains(diskIDs, target.id) && !target.confirmation.isWithdrawn {
+			target.confirmation.attachmentID, target.confirmation.isWithdrawn = newAttachmentID(), true
+			notifyChannel(s.changed)
+		}
+	}
+}
+
+func newAttachmentID() uint64 { return rand.Uint64() | 1 }
+
 // confirmDisks answers the requests of the disks on which the pass has checked every fragment and left no fault.
 func (r *reconciliation) confirmDisks() {
 	r.disks.mutex.Lock()
 	defer r.disks.mutex.Unlock()
 	for diskID, logIndex := range r.requests {
-		if _, isFaulty := r.faultyDisks.Load(diskID); !isFaulty && r.caches[diskID] != nil {
-			r.targets[diskID].confirmation.reconciledLogIndex = logIndex
+		_, isFaulty := r.faultyDisks.Load(diskID)
+		if !isFaulty && r.caches[diskID] != nil && !r.corrections.isDiskFaulty(diskID) {
+			confirmation := &r.targets[diskID].confirmation
+			confirmation.reconciledLogIndex, confirmation.isWithdrawn = logIndex, false
 			notifyChannel(r.disks.changed)
 		}
 	}

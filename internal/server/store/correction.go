@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -25,10 +26,14 @@ const (
 type correctionQueue struct {
 	stripeIDs chan uint64
 	queued    sync.Map
-	mutex     sync.Mutex
+	// saved is the content of the state file. It belongs to runScrubs.
+	saved pendingCorrections
+	mutex sync.Mutex
 	// retries has the stripes that could not be verified or corrected, with the last error of each.
 	// The error is nil if a write held the stripe's lock.
 	retries map[uint64]error
+	// faultyDiskIDs has only keys of retries.
+	faultyDiskIDs pendingCorrections
 }
 
 func (q *correctionQueue) addStripe(stripeID uint64) {
@@ -59,6 +64,7 @@ func (q *correctionQueue) removeRetry(stripeID uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	delete(q.retries, stripeID)
+	delete(q.faultyDiskIDs, stripeID)
 }
 
 // pickRetry returns an arbitrary retry, so that one that always fails does not starve the others.
@@ -104,7 +110,9 @@ func (s *server) runCorrections(ctx context.Context) {
 		select {
 		case stripeID := <-s.corrections.stripeIDs:
 			_ = s.correctStripe(ctx, stripeID, correctAll) // logged and retried
-			s.corrections.queued.Delete(stripeID)
+			if ctx.Err() == nil {                          // An interrupted correction is saved as pending.
+				s.corrections.queued.Delete(stripeID)
+			}
 		case <-ctx.Done():
 			return
 		}
@@ -153,12 +161,12 @@ func (s *server) tryCorrection(ctx context.Context, stripeID uint64, scope corre
 	switch {
 	case ctx.Err() != nil:
 		return false, context.Cause(ctx)
-	case isPreempted:
+	case isPreempted || errcode.Get(err) == errcode.Conflict:
 		if scope == correctAll {
 			s.corrections.addRetry(stripeID, nil)
 		}
 		return false, nil
-	case err != nil && errcode.Get(err) != errcode.Conflict:
+	case err != nil:
 		s.logger.Warn("correcting a stripe failed", "stripe_id", stripeID, "error", err)
 		s.corrections.addRetry(stripeID, err)
 		return false, err
@@ -193,12 +201,16 @@ func (s *server) correctLockedStripe(ctx context.Context, stripeID uint64, scope
 		return err
 	}
 	var damagedIndexes []int
+	var faultyDiskIDs []uint64
 	var verificationError error
 	for fragmentIndex, failure := range s.verifyGroup(ctx, location) {
 		if isInconclusive(failure) {
 			verificationError = failure
 		}
 		diskID := location.group.GetFragments()[fragmentIndex].GetDiskId()
+		if errors.Is(failure, fs.ErrPermission) {
+			faultyDiskIDs = append(faultyDiskIDs, diskID)
+		}
 		target, err := s.disks.getWritable(diskID)
 		if err != nil || !isDamage(failure) {
 			continue
@@ -207,7 +219,7 @@ func (s *server) correctLockedStripe(ctx context.Context, stripeID uint64, scope
 		if err := s.disks.confirmAttached(target, diskID); err == nil {
 			s.logger.Warn("rebuilding a damaged fragment", "stripe_id", stripeID, "disk_id", diskID, "error", failure)
 			s.metrics.damagedFragments.Inc()
-			damagedIndexes = append(damagedIndexes, fragmentIndex)
+			damagedIndexes, faultyDiskIDs = append(damagedIndexes, fragmentIndex), append(faultyDiskIDs, diskID)
 		} else if isResourceError(err) {
 			verificationError = err
 		}
@@ -215,5 +227,11 @@ func (s *server) correctLockedStripe(ctx context.Context, stripeID uint64, scope
 	if len(damagedIndexes) > 0 {
 		_, err = s.rebuildLocally(ctx, view, location, damagedIndexes)
 	}
-	return errors.Join(err, verificationError)
+	err = errors.Join(err, verificationError)
+	if err != nil && ctx.Err() == nil && len(faultyDiskIDs) > 0 {
+		s.corrections.addRetry(stripeID, err)
+		s.corrections.setFaultyDisks(stripeID, faultyDiskIDs)
+		s.disks.withdrawConfirmations(faultyDiskIDs...)
+	}
+	return err
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -98,6 +97,8 @@ type diskSet struct {
 	problems recentProblems
 	mutex    sync.Mutex
 	disks    []*disk
+	// replacedDisks were unmounted while they hung. Calls on them may still be blocked.
+	replacedDisks []*disk
 }
 
 // openDisks checks every path. A disk that is missing, damaged, hung or not the store's starts as
@@ -166,8 +167,9 @@ func (s *diskSet) checkDisk(target *disk) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if isResourceError(err) && target.id != 0 {
-		s.problems.addIfResourceError(err)
+	s.problems.addIfResourceError(err)
+	// A label that may not be read fails the disk: the mount point of an absent disk can be inaccessible.
+	if isExhaustionError(err) && target.id != 0 {
 		return err // says nothing about the disk
 	}
 	if errors.Is(err, errUnbound) && errors.Is(target.checkFailure, errForeignFragments) {
@@ -225,7 +227,7 @@ func (s *diskSet) announceChange(target *disk) {
 	if failure := target.getFailure(); failure != nil {
 		s.logger.Error("disk failed", "path", target.path, "disk_id", target.id, "error", failure)
 	} else {
-		target.confirmation.attachmentID = rand.Uint64() | 1
+		target.confirmation.attachmentID = newAttachmentID()
 		s.logger.Info("disk is usable", "path", target.path, "disk_id", target.id)
 		notifyChannel(s.attached)
 	}

@@ -24,6 +24,11 @@ func isResourceError(err error) bool {
 	return slices.ContainsFunc(resourceErrors, func(number syscall.Errno) bool { return errors.Is(err, number) })
 }
 
+// isExhaustionError reports whether err is a resource error other than the lack of a permission.
+func isExhaustionError(err error) bool {
+	return isResourceError(err) && !errors.Is(err, fs.ErrPermission)
+}
+
 // isMediaError reports whether err is any other failure of a system call on a file that may exist. File
 // systems report damage in many ways, such as EIO, EBADMSG, EUCLEAN and ENOTDIR.
 func isMediaError(err error) bool {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -33,7 +34,8 @@ type groupReader struct {
 	openErrors []error
 	// damage has the first error of each fragment, including those that local parity corrected.
 	damage []error
-	// isBeyondParity is set when a row has lost two cells.
+	// isBeyondParity is set when a row has lost two cells, unless only the absence of disks, which the core knows,
+	// caused that.
 	isBeyondParity bool
 	// buffer holds the cells of row rowIndex that are set in verifiedCells.
 	buffer        *[]byte
@@ -78,7 +80,8 @@ func (r *groupReader) getCell(rowIndex, fragmentIndex int) ([]byte, error) {
 				continue
 			}
 			if otherErr := r.loadCell(cells, cellSize, otherIndex); otherErr != nil {
-				r.isBeyondParity = !isResourceError(err) && !isResourceError(otherErr)
+				r.isBeyondParity = !isResourceError(err) && !isResourceError(otherErr) &&
+					(errcode.Get(err) != errcode.Unavailable || errcode.Get(otherErr) != errcode.Unavailable)
 				code := errcode.Unavailable
 				if errcode.Get(err) == errcode.Corrupt && errcode.Get(otherErr) == errcode.Corrupt {
 					code = errcode.Corrupt
@@ -112,10 +115,13 @@ func (r *groupReader) loadCell(cells []byte, cellSize, fragmentIndex int) error 
 
 func (r *groupReader) getFragment(fragmentIndex int) (*fragmentReader, error) {
 	if r.fragments[fragmentIndex] == nil && r.openErrors[fragmentIndex] == nil {
-		source, err := r.disks.getReadable(r.location.group.GetFragments()[fragmentIndex].GetDiskId())
+		diskID := r.location.group.GetFragments()[fragmentIndex].GetDiskId()
+		source, err := r.disks.getReadable(diskID)
 		if err == nil {
 			if r.fragments[fragmentIndex], err = openFragment(r.disks.files, source, r.location, fragmentIndex); err != nil {
 				_ = r.disks.checkDisk(source) // the whole disk may be gone
+				_, absence := r.disks.getReadable(diskID)
+				err = cmp.Or(absence, err)
 			}
 		}
 		r.openErrors[fragmentIndex] = err

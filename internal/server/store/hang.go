@@ -12,7 +12,7 @@ import (
 func (s *diskSet) listHung() (hung []*disk) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, candidate := range s.disks {
+	for _, candidate := range slices.Concat(s.disks, s.replacedDisks) {
 		if candidate.checkResponsive() != nil {
 			hung = append(hung, candidate)
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -54,6 +55,18 @@ func (h *diskHold) confirmLock(directory string) error {
 		return fmt.Errorf("the store does not hold the disk of %q: %w", directory, fs.ErrNotExist)
 	}
 	return err
+}
+
+// isUnmounted reports whether the disk that was last seen at path is no longer there.
+func (h *diskHold) isUnmounted(path string) bool {
+	info, err := os.Stat(filepath.Join(path, fragmentDirectoryName))
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.info == nil {
+		h.info = info
+		return false
+	}
+	return errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(info, h.info)
 }
 
 // releaseLock lets the disk be unmounted, or taken by another store.

@@ -13,6 +13,14 @@ import (
 // initializeMaintenance prepares the reconciliations and scrubs, and reports on them through runtime.
 func (s *server) initializeMaintenance(runtime *node.Runtime) {
 	s.scrubs.interval, s.scrubs.states = runtime.Config.GetScrubInterval(), s.loadScrubStates()
+	if err := s.loadCorrections(); err != nil {
+		s.logger.Warn("the pending corrections are unreadable; all disks are scrubbed again", "error", err)
+		clear(s.scrubs.states)
+		if s.saveState(scrubStateName, s.scrubs.states) {
+			s.saveState(correctionStateName, s.corrections.getPending())
+		}
+	}
+	s.corrections.saved = s.corrections.getPending()
 	s.reconciliations.recordPass(time.Time{}, minReconciliationInterval)
 	runtime.AddWarnings(func() []*pb.Warning { return s.listMaintenanceWarnings(time.Now()) })
 	runtime.GetMaintenanceTimes = s.getMaintenanceTimes

@@ -1,13 +1,16 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -61,6 +64,7 @@ func (m *latencyMonitor) addProbe(latency time.Duration, others []time.Duration)
 // one such goroutine, so a hung disk blocks one operation and no other disk.
 func (s *server) monitorDisk(ctx context.Context, target *disk) {
 	defer target.hold.Close()
+	go s.watchForReplacement(ctx, target)
 	var nextBinding, nextProbe time.Time
 	checkDisk := func() (err error) {
 		s.disks.runTimed(target, func() { err = s.disks.checkDisk(target) })
@@ -170,7 +174,26 @@ func (osFileSystem) ProbeDevice(path string) error {
 	if err = probe(openDirect); errors.Is(err, syscall.EINVAL) {
 		err = probe(0) // The file system has no direct I/O.
 	}
-	return err
+	return cmp.Or(checkDirectoryAccess(root), err)
+}
+
+// checkDirectoryAccess fails if the store may not open the directories of the fragments on a disk. Other errors
+// are left to the reconciliation.
+func checkDirectoryAccess(root *os.Root) error {
+	entries, err := fs.ReadDir(root.FS(), fragmentDirectoryName)
+	for _, entry := range entries {
+		if _, parseError := strconv.ParseUint(entry.Name(), 16, 64); parseError == nil && entry.IsDir() {
+			// The final dot needs the permission to search.
+			directory, openError := os.Open(filepath.Join(root.Name(), fragmentDirectoryName, entry.Name()) + "/.")
+			_ = directory.Close() // It may be nil.
+			err = errors.Join(err, openError)
+		}
+	}
+	if errors.Is(err, fs.ErrPermission) {
+		// The cause is not wrapped, because a probe ignores resource errors.
+		return fmt.Errorf("its fragments are inaccessible: %s", errcode.FormatLine(err))
+	}
+	return nil
 }
 
 // listWarnings names each disk that is refused, hung, failed or slow.

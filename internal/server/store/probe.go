@@ -46,6 +46,7 @@ func (s *server) readRandomCell(ctx context.Context, stripeID uint64) error {
 	}
 	reader := newGroupReader(s.disks, location)
 	defer reader.closeFiles()
+	defer s.queueCorrectionIfDamaged(reader)
 	rowIndex := rand.IntN(location.geometry.GetRowCount())
 	_, err = reader.getCell(rowIndex, rand.IntN(location.geometry.GetDataFragmentCount()))
 	return err

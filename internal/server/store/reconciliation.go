@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -203,6 +204,9 @@ func (r *reconciliation) reconcileBatch(ctx context.Context, batch []*inventoryE
 				} else {
 					r.faultyDisks.Store(diskID, true)
 					r.recordSkip(failure)
+					if errors.Is(failure, fs.ErrPermission) {
+						r.disks.withdrawConfirmations(diskID)
+					}
 				}
 			}
 		})
@@ -212,7 +216,7 @@ func (r *reconciliation) reconcileBatch(ctx context.Context, batch []*inventoryE
 		scope := removeOrphans
 		if damagedDiskIDs[entry.stripeID] != nil {
 			scope = correctAll
-		} else if !entry.hasUnreferencedFiles() {
+		} else if !entry.hasUnreferencedFiles() && !r.mayHaveRecovered(entry) {
 			continue
 		}
 		r.correcting.Go(func() error {
@@ -221,6 +225,13 @@ func (r *reconciliation) reconcileBatch(ctx context.Context, batch []*inventoryE
 			return r.correctStripe(ctx, entry.stripeID, scope)
 		})
 	}
+}
+
+// mayHaveRecovered reports whether the entry's group is marked as damaged, and one of its disks has returned.
+func (r *reconciliation) mayHaveRecovered(entry *inventoryEntry) bool {
+	hasReturned := func(fragment *pb.Fragment) bool { return r.requests[fragment.GetDiskId()] != 0 }
+	return entry.location != nil && entry.location.group.GetDamaged() &&
+		slices.ContainsFunc(entry.location.group.GetFragments(), hasReturned)
 }
 
 // checkHeaders returns, by stripe ID, the errors of the fragments that batch places on one disk.

@@ -99,16 +99,6 @@ func (s *server) loadScrubStates() map[uint64]scrubState {
 	return loaded
 }
 
-func (s *server) saveScrubStates(states map[uint64]scrubState) {
-	encoded, err := json.Marshal(states)
-	if err == nil {
-		err = s.state.Write(scrubStateName, encoded)
-	}
-	if err != nil {
-		s.logger.Warn("saving the scrub positions failed", "error", err)
-	}
-}
-
 // runScrubs starts a pass over each disk every scrub interval. The disks do not wait for each other.
 func (s *server) runScrubs(ctx context.Context) {
 	if s.waitUntilReady(ctx) != nil {
@@ -129,16 +119,20 @@ func (s *server) runScrubs(ctx context.Context) {
 			}
 		}
 		states := s.scrubs.getStates()
+		// No position is saved before the damage that precedes it.
+		if !s.saveCorrections() {
+			continue
+		}
 		isSamePass := func(a, b scrubState) bool { return a.PassStart.Equal(b.PassStart) && a.IsRunning == b.IsRunning }
 		if !maps.EqualFunc(states, saved, isSamePass) ||
 			time.Since(lastSave) > scrubSaveInterval && !maps.Equal(states, saved) {
 			saved, lastSave = states, time.Now()
-			s.saveScrubStates(states)
+			s.saveState(scrubStateName, states)
 		}
 	}
 	passes.Wait()
-	if states := s.scrubs.getStates(); !maps.Equal(states, saved) {
-		s.saveScrubStates(states)
+	if states := s.scrubs.getStates(); s.saveCorrections() && !maps.Equal(states, saved) {
+		s.saveState(scrubStateName, states)
 	}
 }
 
@@ -200,7 +194,11 @@ func (s *server) scrubFragment(ctx context.Context, diskID uint64, group *pb.Sto
 	case errcode.Get(err) == errcode.Unavailable:
 		return err
 	case isDamage(err):
-		_ = s.correctStripe(ctx, stripeID, correctAll) // logged and retried
+		// A pass that is cancelled, or whose retries are full, resumes at this stripe.
+		isDone, failure := s.tryCorrection(ctx, stripeID, correctAll)
+		if !isDone && (ctx.Err() != nil || !s.corrections.addRetry(stripeID, failure)) {
+			return err
+		}
 	case err != nil:
 		if s.corrections.addRetry(stripeID, err) {
 			return nil

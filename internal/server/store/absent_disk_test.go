@@ -1,0 +1,102 @@
+package store
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/server/store/storetest"
+)
+
+func TestAbsentDisksAreNotReportedAsDamage(t *testing.T) {
+	f := newMaintenanceFixture(t)
+	stripe := f.commitStripe(5000, false)
+	location, err := newGroupLocation(stripe, 0, stripe.Groups[0])
+	require.NoError(t, err)
+	isBeyondParity := func() bool {
+		reader := newGroupReader(f.server.disks, location)
+		defer reader.closeFiles()
+		_, err := reader.getCell(0, 0)
+		require.ErrorContains(t, err, "two unreadable cells")
+		return reader.isBeyondParity
+	}
+	require.NoError(t, os.Rename(f.diskPaths[0], f.diskPaths[0]+".absent"))
+	require.NoError(t, os.Remove(f.getFragmentPath(stripe, 1)))
+	require.True(t, isBeyondParity())
+	require.NoError(t, os.Rename(f.diskPaths[1], f.diskPaths[1]+".absent"))
+	require.False(t, isBeyondParity())
+}
+
+// adoptionRecorder accepts adoptions without applying them.
+type adoptionRecorder struct {
+	pb.RepairClient
+	requests chan *pb.AdoptGroupRequest
+}
+
+func (r adoptionRecorder) AdoptGroup(
+	_ context.Context, request *pb.AdoptGroupRequest, _ ...grpc.CallOption,
+) (*pb.Empty, error) {
+	r.requests <- request
+	return &pb.Empty{}, nil
+}
+
+func TestReturningDiskEndsTheDamageThatItsAbsenceCaused(t *testing.T) {
+	requests := make(chan *pb.AdoptGroupRequest, 1)
+	f := &maintenanceFixture{fixture: startFixture(t, func(s *server) func(context.Context) error {
+		s.repair = adoptionRecorder{s.repair, requests}
+		s.trust = identity.NewTrust(&pb.Directory{FederationVersion: 2})
+		return s.runWithoutMaintenance
+	})}
+	f.core.Update(func(state *storetest.State) { state.ListsStoreGroups = true })
+	stripe := f.commitStripe(5000, false)
+	f.updateStripe(stripe.Id, func(_ *storetest.State, stripe *pb.Stripe) { stripe.Groups[0].Damaged = true })
+	f.runConfirmation(1)
+	require.Len(t, requests, 1)
+	for index, diskID := range (<-requests).DiskIds {
+		require.Equal(t, stripe.Groups[0].Fragments[index].DiskId, diskID)
+	}
+}
+
+func TestUnboundDiskIsKnownByItsQueuedDeletions(t *testing.T) {
+	f := newMaintenanceFixture(t)
+	const queuedDiskID, foreignDiskID = 1, 2
+	f.core.Update(func(state *storetest.State) {
+		state.Deletions[testSite] = []*pb.FragmentDeletion{{DiskId: queuedDiskID, StripeId: 7}}
+	})
+	for _, diskID := range []uint64{queuedDiskID, foreignDiskID} {
+		isKnown, err := f.server.hasKnownFragment(t.Context(), diskID, nil)
+		require.NoError(t, err)
+		require.Equal(t, diskID == queuedDiskID, isKnown)
+	}
+}
+
+func TestHungDiskIsReplacedWhileItsCallIsBlocked(t *testing.T) {
+	t.Parallel()
+	path, probeCalls := newTestDisk(t, testOwner), make(chan struct{}, 2)
+	disks := newTestDiskSet(t, probedFileSystem{path: path, probe: func() error {
+		probeCalls <- struct{}{}
+		<-t.Context().Done()
+		return nil
+	}})
+	require.NoError(t, disks.openDisks([]string{path}))
+	hung := disks.listAll()[0]
+	go (&server{disks: disks, trust: identity.NewTrust(nil)}).monitorDisk(t.Context(), hung)
+	<-probeCalls
+	disks.mutex.Lock()
+	hung.checkStart = hung.checkStart.Add(-diskCheckTimeout)
+	disks.mutex.Unlock()
+
+	require.NoError(t, os.Rename(path, filepath.Join(t.TempDir(), "unmounted")))
+	newID, err := AssignDisk(path, testOwner, nil)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return disks.listWritable()[newID] != nil }, waitTimeout, 10*time.Millisecond)
+	require.Empty(t, disks.listWarnings())
+	require.Error(t, disks.confirmAttached(hung, newID), "a write that resumes must not be acknowledged")
+}
