@@ -82,7 +82,9 @@ func (r *request) removeItems(ctx context.Context, message *pb.ProjectRequest) (
 		return nil, err
 	}
 	response.FileCount, response.Failures = summarizeSelectors(selectors, "%q is not in the project")
-	return response, nil
+	refusals, err := r.listRefusedWithdrawals(ctx, project, selectors)
+	response.Failures = append(response.Failures, refusals...)
+	return response, err
 }
 
 // countRemoval counts what selectors covered in the version before that of project.

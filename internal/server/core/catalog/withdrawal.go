@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
@@ -52,6 +53,10 @@ func (r *request) finishWithdrawal(
 		}
 		for _, selected := range uncounted {
 			for _, collection := range resolved.selectCollections([]byte(selected.collectionName)) {
+				if !sharing.MayWithdraw(r.caller.GetAddress(), project, collection) &&
+					r.replica.GetVersion(raftgroup.Access) >= version.Fenced {
+					continue
+				}
 				if err := r.countWithdrawnItems(project, collection, visibility, selected); err != nil {
 					return err
 				}
@@ -59,6 +64,43 @@ func (r *request) finishWithdrawal(
 		}
 	}
 	return nil
+}
+
+// listRefusedWithdrawals returns a failure for each selector whose files a tag still serves, because the caller
+// may remove them only from the current version.
+func (r *request) listRefusedWithdrawals(
+	ctx context.Context, project *pb.Project, selectors []*selector,
+) (failures []*pb.FileFailure, _ error) {
+	user := r.caller.GetAddress()
+	if project.TagCount == 0 || user == project.Owner {
+		return nil, nil
+	}
+	_, views, err := r.loadHeldViews(ctx, project.Id)
+	if err != nil {
+		return nil, err
+	}
+	for _, selected := range selectors {
+		var tagNames []string
+		for _, resolved := range views {
+			for _, collection := range resolved.selectCollections([]byte(selected.collectionName)) {
+				if resolved.tag == nil || sharing.MayWithdraw(user, project, collection) {
+					continue
+				}
+				scope := &pb.ListServingProjectsRequest{Path: selected.path}
+				if path, err := r.findServedPath(project, collection, resolved.visibility, scope); err != nil {
+					return nil, err
+				} else if path != nil {
+					tagNames = append(tagNames, resolved.tag.Name)
+				}
+			}
+		}
+		if len(tagNames) > 0 {
+			failures = append(failures, &pb.FileFailure{Path: selected.getProjectPath(), Failure: newRefusal(errcode.Denied,
+				"the tags %q still serve it: a manager removes files only from the current version, and the owner of "+
+					"the collection or the project withdraws them from tags", tagNames)})
+		}
+	}
+	return failures, nil
 }
 
 // countWithdrawnItems raises the count of selected to the files within it that visibility shows.

@@ -138,7 +138,8 @@ func MergePosition(positions []*pb.Position, position *pb.Position) []*pb.Positi
 }
 
 // removeItems hides every item within paths. A manager removes any item. The owner of a collection
-// withdraws its files even after losing their role on the project, and from a frozen project.
+// withdraws its files even after losing their role on the project, and from a frozen project. Tags keep the
+// items unless MayWithdraw holds.
 func (m *mutation) removeItems(paths []*pb.ProjectPath, tagName string) (*pb.SharingResult, error) {
 	if len(paths) == 0 || len(paths) > maxRemovalPathCount {
 		return nil, errcode.New(errcode.Invalid, "removal has %d paths, expected 1 to %d", len(paths), maxRemovalPathCount)
@@ -164,8 +165,10 @@ func (m *mutation) removeItems(paths []*pb.ProjectPath, tagName string) (*pb.Sha
 		collectionsByName[collection.Name] = collection
 	}
 	change, record := &pb.ProjectItemChange{}, &pb.AuditRecord{Action: "remove"}
+	var withdrawals []*pb.ProjectItemChange_Removal
 	for _, path := range paths {
 		collection := collectionsByName[path.Collection]
+		mayWithdraw := MayWithdraw(access.User, project, collection) || m.entry.Version < version.Fenced
 		switch isOwner := collection.GetOwner() == access.User; {
 		case !isOwner && access.Role == RoleNone:
 			return nil, hiddenErr
@@ -176,11 +179,18 @@ func (m *mutation) removeItems(paths []*pb.ProjectPath, tagName string) (*pb.Sha
 				project.Name, collection.Name)
 		case collection == nil:
 			return nil, errcode.New(errcode.NotFound, "project %q has no files of collection %.80q: its paths are COLLECTION/PATH", project.Name, path.Collection)
+		case tagName != "" && !mayWithdraw:
+			return nil, errcode.New(errcode.Denied, "only the owner of collection %q or of project %q withdraws files "+
+				"from a tag", collection.Name, project.Name)
 		}
 		if err := names.ValidatePrefix(path.Path); err != nil {
 			return nil, err
 		}
-		change.Removals = append(change.Removals, &pb.ProjectItemChange_Removal{CollectionId: collection.Id, Path: path.Path})
+		removal := &pb.ProjectItemChange_Removal{CollectionId: collection.Id, Path: path.Path}
+		change.Removals = append(change.Removals, removal)
+		if mayWithdraw {
+			withdrawals = append(withdrawals, removal)
+		}
 		if len(record.Paths) < MaxHistoryPathCount {
 			record.Paths = append(record.Paths, names.JoinProjectPath(collection.Name, path.Path))
 		}
@@ -189,7 +199,7 @@ func (m *mutation) removeItems(paths []*pb.ProjectPath, tagName string) (*pb.Sha
 	if m.entry.Version < version.Hashed && project.Frozen {
 		return nil, CheckUnfrozen(project)
 	}
-	if err := m.withdrawItems(project, tagName, change.Removals); err != nil {
+	if err := m.withdrawItems(project, tagName, withdrawals); err != nil {
 		return nil, err
 	}
 	if project.Frozen || tagName != "" {

@@ -12,6 +12,12 @@ type withdrawnPath struct {
 	path         string
 }
 
+// MayWithdraw reports whether user may take files of collection out of the tags of project, which cannot be
+// undone. The project's owner could also delete those tags.
+func MayWithdraw(user string, project *pb.Project, collection *pb.Collection) bool {
+	return user == collection.GetOwner() || user == project.Owner
+}
+
 // withdrawItems withdraws paths from the tag with tagName or, if that is empty, from every tag and
 // from a frozen project. The record has the version that saveProject creates next.
 func (m *mutation) withdrawItems(project *pb.Project, tagName string, paths []*pb.ProjectItemChange_Removal) error {
@@ -23,7 +29,7 @@ func (m *mutation) withdrawItems(project *pb.Project, tagName string, paths []*p
 		}
 		withdrawal.TagId = tag.Id
 	}
-	if !NeedsHolds(project) {
+	if !NeedsHolds(project) || len(paths) == 0 {
 		return nil
 	}
 	project.HoldVersion = project.Version + 1
