@@ -21,7 +21,8 @@ var unorderedMethods = map[string]string{
 		WatchKeyState ProveShares GetPartials GetAnnouncedPartials CheckManifests GetDirectory GetPublisher
 		GetSiteRelease ListAdmissions ListUsers GetUser ListProbeResults GetReachReport CheckAddress ExchangeAddresses
 		ResolveRegions ListRepairs ListStoreGroups AcquireBandwidth CheckStore CheckStripes GetReplicaStatus TrustDisk
-		BackUp ListSnapshots ListTags ListServingProjects IssueS3Credentials IssueConsoleLink GetNodeReport`,
+		BackUp ListSnapshots ListTags ListServingProjects IssueS3Credentials IssueConsoleLink GetNodeReport
+		GetCachedDirectory GetReplicaExtract GetNewestBackup ListStoredStripes`,
 	"it only calls other methods, and passes its command on": `Publish Protect Compact ScanPaths ResolveLinks EnrollUser
 		SignIn EnrollNode`,
 	"it names a protect session or a stage": `ReserveStripes ReassignGroups CommitStripe AbortStripe RenewSession
