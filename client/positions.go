@@ -94,6 +94,9 @@ func (s *positionStore) getConsistency() *pb.Consistency {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.directory != "" {
+		s.mergeFiles() // Another process may have written with the profile.
+	}
 	consistency := &pb.Consistency{}
 	for group, index := range s.indexes {
 		consistency.MinPositions = append(consistency.MinPositions, &pb.Position{Group: group, Index: index})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -25,6 +26,8 @@ type groupState struct {
 
 	// appliedIndex is stored after the state is visible to readers.
 	appliedIndex atomic.Uint64
+	// appliedAt is when appliedIndex last advanced, as a time.Duration since the start of the node.
+	appliedAt atomic.Int64
 	// publishedState is stored before appliedIndex. It is nil while the group has no state.
 	publishedState atomic.Pointer[pb.RaftAppliedState]
 	hashes         hashHistory
@@ -139,15 +142,16 @@ func (g *groupState) publishApplied(index uint64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.appliedIndex.Store(index)
+	g.appliedAt.Store(int64(time.Since(g.node.startedAt)))
 	if g.appliedSignal != nil {
 		close(g.appliedSignal)
 		g.appliedSignal = nil
 	}
 }
 
-// WaitApplied returns once the local state of group includes the entry at index.
-func (n *Node) WaitApplied(ctx context.Context, group raftgroup.ID, index uint64) error {
-	g, err := n.getGroup(group)
+// waitApplied is Node.WaitApplied, bounded only by ctx.
+func (g *groupState) waitApplied(ctx context.Context, index uint64) (err error) {
+	n, group := g.node, g.id
 	for err == nil && g.appliedIndex.Load() < index {
 		g.mutex.Lock()
 		if g.appliedSignal == nil {

@@ -94,7 +94,10 @@ func (n *Node) ProposeAsync(ctx context.Context, proposal Proposal) *Future {
 
 // prepareProposal encodes proposal.Message, and validates proposal.
 func (n *Node) prepareProposal(ctx context.Context, proposal *Proposal) error {
-	_, err := n.getGroup(proposal.Group)
+	g, err := n.getGroup(proposal.Group)
+	if err == nil && isServingCall(ctx) {
+		err = g.checkLeaderLink()
+	}
 	if err == nil && proposal.Message != nil {
 		proposal.Command, err = n.encodeCommand(proposal)
 	}

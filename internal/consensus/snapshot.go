@@ -165,7 +165,7 @@ func (s server) SendSnapshot(stream pb.Raft_SendSnapshotServer) error {
 		}
 	}
 	// The acknowledgement follows the installation. Answering earlier would invite another snapshot.
-	if err := n.WaitApplied(stream.Context(), g.id, header.GetState().GetIndex()); err != nil {
+	if err := g.waitApplied(stream.Context(), header.GetState().GetIndex()); err != nil {
 		return err
 	}
 	return stream.SendAndClose(&pb.Empty{})

@@ -28,6 +28,8 @@ const (
 	// download, which extends it as long as bytes flow.
 	webRequestTimeout = time.Minute
 	webReplyTimeout   = 3 * time.Minute
+	// userCheckTimeout bounds the read of a user's record, so that a partitioned site still issues console links.
+	userCheckTimeout = 2 * time.Second
 	// maxWebHeaderSize holds the longest path, percent-encoded, several times.
 	maxWebHeaderSize = 128 << 10
 )
@@ -36,6 +38,7 @@ const (
 type webAccess struct {
 	pb.UnimplementedWebAccessServer
 	site     string
+	core     pb.MembershipClient
 	clock    *identity.Clock
 	endpoint *pb.WebEndpoint
 	issuer   *s3.Issuer
@@ -46,7 +49,7 @@ type webAccess struct {
 // newWebService serves S3 and the console on the gateway's own port.
 func newWebService(runtime *node.Runtime, authority *identity.Authority) (node.Service, error) {
 	access := &webAccess{site: runtime.Principal.Site, endpoint: &pb.WebEndpoint{Url: "https://" + runtime.Config.AdvertiseAddress}}
-	access.clock = &runtime.Trust.Clock
+	access.clock, access.core = &runtime.Trust.Clock, pb.NewMembershipClient(runtime.Core)
 	tlsConfig, err := access.loadCertificate(runtime)
 	if err != nil {
 		return nil, err
@@ -113,7 +116,18 @@ func (a *webAccess) requireOwnPrincipal(ctx context.Context, roles ...principal.
 	if err == nil && peer.Site != a.site {
 		err = errcode.New(errcode.Denied, "the gateway of site %s does not act for %s", a.site, peer)
 	}
+	if err == nil && peer.Role == principal.RoleUser && a.isDisabled(ctx, peer.Name) {
+		err = errcode.New(errcode.Denied, "user %s is disabled", peer.GetAddress())
+	}
 	return peer, err
+}
+
+// isDisabled is false if no majority answers. The core authorizes each use of a key or session anyway.
+func (a *webAccess) isDisabled(ctx context.Context, name string) bool {
+	ctx, cancel := context.WithTimeout(ctx, userCheckTimeout)
+	defer cancel()
+	user, _ := a.core.GetUser(ctx, &pb.GetUserRequest{Name: name})
+	return user.GetDisabled()
 }
 
 func (a *webAccess) IssueS3Credentials(ctx context.Context, request *pb.S3CredentialsRequest) (*pb.S3Credentials, error) {

@@ -16,12 +16,15 @@ import (
 )
 
 const (
-	// maxStaleness is the age of the access state past which an absence is not reported. It is
+	// maxStaleness is the age of a group past which an absence is not reported. It is
 	// half of the 30 seconds within which a member must see a grant.
 	maxStaleness = 15 * time.Second
 	// maxLookupStaleness is the age past which a group serves no lookup. A group that has not been
 	// confirmed since the process started is older, so a core with an old disk catches up first.
 	maxLookupStaleness = time.Hour
+	// maxConnectedStaleness is the age up to which a group shows that the site reaches a majority. Each group
+	// is confirmed every second.
+	maxConnectedStaleness = 5 * time.Second
 	// maxShardLag is how long a shard may lack a committed entry before lookups prefer its leader. It
 	// is above the delay of a learner that keeps up: a round trip of 150 ms and 100 ms of batching.
 	maxShardLag = 400 * time.Millisecond
@@ -57,6 +60,8 @@ type request struct {
 	mustNotWait bool
 	// confirmedGroups have applied every write that was acknowledged before the call arrived.
 	confirmedGroups []raftgroup.ID
+	// readGroups are those of the last prepareRead.
+	readGroups []raftgroup.ID
 	// progress is set for a streamed change of items.
 	progress *progressReporter
 }
@@ -170,10 +175,21 @@ func (r *request) waitBriefly(ctx context.Context, group raftgroup.ID, logIndex 
 	return r.replica.WaitApplied(ctx, group, logIndex) == nil
 }
 
+// isTooStale reports whether group may serve no lookup. While another group is current, the site is not
+// partitioned, and other cores can give a better answer.
+func (s *server) isTooStale(group raftgroup.ID) bool {
+	staleness := s.replica.GetStaleness(group)
+	for other := 0; staleness > maxStaleness && other < s.replica.GetGroupCount(); other++ {
+		if s.replica.GetStaleness(raftgroup.ID(other)) < maxConnectedStaleness {
+			return true
+		}
+	}
+	return staleness > maxLookupStaleness
+}
+
 // applyConsistency brings groups to the state that the client asked for.
 func (r *request) applyConsistency(ctx context.Context, consistency *pb.Consistency, groups ...raftgroup.ID) error {
-	isTooStale := func(group raftgroup.ID) bool { return r.replica.GetStaleness(group) > maxLookupStaleness }
-	if consistency.GetLinearizable() || slices.ContainsFunc(groups, isTooStale) {
+	if consistency.GetLinearizable() || slices.ContainsFunc(groups, r.isTooStale) {
 		return r.confirmGroups(ctx, groups...)
 	}
 	for _, position := range consistency.GetMinPositions() {
@@ -237,6 +253,7 @@ func (r *request) prepareRead(ctx context.Context, name string, path []byte, con
 	if err := r.preferLeader(ctx, groups[2:]); err != nil {
 		return nil, nil, err
 	}
+	r.readGroups = groups
 	return resolved, groups, r.waitForItems(ctx, resolved.Project, groups)
 }
 
@@ -269,9 +286,12 @@ func (s *server) getStalenessNanos(groups []raftgroup.ID) int64 {
 	return int64(staleness)
 }
 
-// checkStaleness returns errcode.Unavailable if the access state is too old to report an absence.
+// checkStaleness returns errcode.Unavailable if a group that the request has read is too old to report an absence.
 func (r *request) checkStaleness() error {
-	if staleness := r.replica.GetStaleness(raftgroup.Access); staleness > maxStaleness && !slices.Contains(r.confirmedGroups, raftgroup.Access) {
+	isStale := func(group raftgroup.ID) bool {
+		return r.replica.GetStaleness(group) > maxStaleness && !slices.Contains(r.confirmedGroups, group)
+	}
+	if isStale(raftgroup.Access) || slices.ContainsFunc(r.readGroups, isStale) {
 		return errcode.New(errcode.Unavailable, "the core of site %s has not confirmed its state with a majority for more than %s", r.runtime.Principal.Site, maxStaleness)
 	}
 	return nil

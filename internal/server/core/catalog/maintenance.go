@@ -18,8 +18,8 @@ const (
 	expiryInterval = time.Second
 	pruneInterval  = time.Minute
 	// pruneDelay is how long a project's items must be unchanged before they are pruned. It outlasts
-	// an addition in progress, and the staleness at which a replica still reports an absence.
-	pruneDelay = 10 * time.Minute
+	// an addition in progress, the staleness at which a replica still lists a project version, and the skew of clocks.
+	pruneDelay = 10*time.Minute + maxLookupStaleness + 2*kv.MaxClockSkew
 )
 
 func (s *server) runMaintenance(ctx context.Context) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -43,9 +44,13 @@ type fixture struct {
 	storeKeys    map[string]*identity.Credentials
 	collectionID uint64
 	keyEpoch     *pb.KeyEpoch
+	// accessPause blocks the machine of the access group while it is locked.
+	accessPause sync.Mutex
 }
 
 func (f *fixture) applyAccess(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
+	f.accessPause.Lock()
+	defer f.accessPause.Unlock()
 	if string(entry.Command) == setKeyEpochCommand {
 		return nil, kv.SetMessage(tx, []byte("kc"), f.keyEpoch)
 	}

@@ -23,8 +23,20 @@ import (
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
-// requirePublisher returns the record of the calling agent, whose user must be enabled.
+// requirePublisher returns the record of the calling agent, whose user must be enabled. It confirms the access
+// group, because the durability group cannot check the user, the collection's owner or the write key.
 func (s *service) requirePublisher(ctx context.Context) (*pb.Publisher, error) {
+	if _, err := transport.RequirePeer(ctx, principal.RoleAgent); err != nil {
+		return nil, err
+	}
+	if err := s.replica.WaitLinearizable(ctx, raftgroup.Access); err != nil {
+		return nil, err
+	}
+	return s.requireUnconfirmedPublisher(ctx)
+}
+
+// requireUnconfirmedPublisher is requirePublisher for a call that only prolongs or ends the agent's own session.
+func (s *service) requireUnconfirmedPublisher(ctx context.Context) (*pb.Publisher, error) {
 	agent, err := transport.RequirePeer(ctx, principal.RoleAgent)
 	if err != nil {
 		return nil, err
@@ -353,7 +365,7 @@ func isSignedFor(table *durability.SiteTable, group *pb.Group, acknowledgement *
 
 // proposeForSession proposes command for a session of the calling agent, and returns its log index.
 func (s *service) proposeForSession(ctx context.Context, sessionID uint64, command *pb.DurabilityCommand) (uint64, error) {
-	publisher, err := s.requirePublisher(ctx)
+	publisher, err := s.requireUnconfirmedPublisher(ctx)
 	if err != nil {
 		return 0, err
 	}
