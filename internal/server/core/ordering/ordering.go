@@ -1,0 +1,143 @@
+// Package ordering applies the rules of package commandorder to the proposals of a core's handlers.
+package ordering
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/commandorder"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+)
+
+// markTimeout bounds the proposal of a call that has changed nothing. The caller then tries another core.
+const markTimeout = 10 * time.Second
+
+type service struct {
+	pb.UnimplementedCommandsServer
+	replica *consensus.Node
+}
+
+// Register makes server order the calls that propose to replica.
+func Register(server *transport.Server, replica *consensus.Node) {
+	s := &service{replica: replica}
+	pb.RegisterCommandsServer(server, s)
+	server.SetCallOrderer(s.orderCall)
+}
+
+func (s *service) GetReadIndexes(context.Context, *pb.Empty) (*pb.CommandHeader, error) {
+	return &pb.CommandHeader{ReadIndexes: s.getAppliedIndexes()}, nil
+}
+
+func (s *service) getAppliedIndexes() map[raftgroup.ID]uint64 {
+	return map[raftgroup.ID]uint64{
+		raftgroup.Access:     s.replica.GetAppliedIndex(raftgroup.Access),
+		raftgroup.Durability: s.replica.GetAppliedIndex(raftgroup.Durability),
+	}
+}
+
+// attempt is one run of the handler of an ordered call.
+type attempt struct {
+	*service
+	rule        *commandorder.Rule
+	command     *commandorder.Command
+	getRequest  func() any
+	hasProposed atomic.Bool
+}
+
+// orderCall implements transport.CallOrderer.
+func (s *service) orderCall(
+	ctx context.Context, rule *commandorder.Rule, getRequest func() any, handle func(context.Context) error,
+) error {
+	if commandorder.GetCommand(ctx) == nil {
+		// A client of an earlier release sends no header, so each of its attempts is a command that begins here.
+		header := &pb.CommandHeader{Id: commandorder.NewID(), ReadIndexes: s.getAppliedIndexes()}
+		ctx = commandorder.ReceiveCommand(ctx, header)
+	}
+	a := &attempt{service: s, rule: rule, command: commandorder.GetCommand(ctx), getRequest: getRequest}
+	err := handle(consensus.WithInterceptor(ctx, a.interceptProposal))
+	if err == nil && !a.hasProposed.Load() && rule.Flags&commandorder.Forwardable == 0 {
+		ctx, cancel := context.WithTimeout(ctx, markTimeout)
+		defer cancel()
+		_, err = a.proposeInOrder(ctx, consensus.Proposal{Group: rule.Group})
+	}
+	if rejection := a.command.GetRejection(); rejection != nil {
+		return rejection
+	}
+	return err
+}
+
+func (a *attempt) interceptProposal(ctx context.Context, proposal consensus.Proposal) (consensus.Result, error) {
+	if proposal.Group != a.rule.Group || !commandorder.IsOrderedVariant(proposal.Message) {
+		return a.replica.Propose(ctx, proposal)
+	}
+	return a.proposeInOrder(ctx, proposal)
+}
+
+// proposeInOrder commits only the call's marks if proposal has no message.
+func (a *attempt) proposeInOrder(ctx context.Context, proposal consensus.Proposal) (consensus.Result, error) {
+	if err := a.command.GetRejection(); err != nil {
+		return consensus.Result{}, err
+	}
+	if err := a.addOrder(ctx, &proposal); err != nil || proposal.Message == nil && proposal.Order == nil {
+		return consensus.Result{}, err
+	}
+	result, err := a.replica.Propose(ctx, proposal)
+	switch {
+	case err == nil:
+		a.hasProposed.Store(true)
+	case result.IsOutOfOrder && errcode.Get(err) == errcode.Unavailable:
+		update := &pb.CommandHeader{ReadIndexes: map[raftgroup.ID]uint64{proposal.Group: result.Index}}
+		if a.hasProposed.Load() {
+			update.Id = commandorder.NewID() // The command is known to be unfinished, so it starts again.
+		}
+		a.command.SetRejection(commandorder.NewStaleError(err.Error(), update))
+	case result.IsOutOfOrder:
+		a.command.SetRejection(err)
+	}
+	return result, err
+}
+
+func (a *attempt) addOrder(ctx context.Context, proposal *consensus.Proposal) error {
+	keys, err := a.getKeys(ctx)
+	if err != nil || keys.IsEmpty() {
+		return err
+	}
+	header := a.command.GetHeader()
+	method, _ := grpc.Method(ctx)
+	digest := sha256.Sum256(fmt.Appendf(nil, "%x %s %x", header.Id, method, keys.Marked))
+	if a.rule.Flags&commandorder.AppliedOnce != 0 && proposal.RequestID == nil && proposal.Message != nil &&
+		!a.hasProposed.Load() {
+		proposal.RequestID = digest[:16]
+	}
+	if a.replica.GetVersion(proposal.Group) >= version.Fenced {
+		proposal.Order = &pb.CommandOrder{
+			CallId: digest[:16], ReadIndex: header.ReadIndexes[proposal.Group],
+			MarkedKeys: keys.Marked, CheckedKeys: keys.Checked, OpposedKeys: keys.Opposed,
+		}
+	}
+	return nil
+}
+
+func (a *attempt) getKeys(ctx context.Context) (commandorder.Keys, error) {
+	caller, err := transport.AuthenticatePeer(ctx)
+	if err != nil {
+		return commandorder.Keys{}, err
+	}
+	call, request := commandorder.Call{CallerSite: caller.Site, HasProposed: a.hasProposed.Load()}, a.getRequest()
+	if named, hasName := request.(interface{ GetCollection() string }); hasName {
+		// The handler has authorized the call, so the local replica has the collection.
+		call.CollectionID, err = sharing.GetCollectionID(a.replica.GetReader(raftgroup.Access), named.GetCollection())
+	}
+	return a.rule.GetKeys(call, request), err
+}

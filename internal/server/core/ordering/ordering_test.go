@@ -1,0 +1,293 @@
+package ordering
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/fedstore/fedstore/internal/base/commandorder"
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/consensus/consensustest"
+	"github.com/fedstore/fedstore/internal/dev/transporttest"
+	"github.com/fedstore/fedstore/internal/network/profile"
+)
+
+// call is a method's name without its service, and a request.
+type call struct {
+	name    string
+	request proto.Message
+}
+
+func makeItemRequest(path string) *pb.ProjectRequest {
+	return &pb.ProjectRequest{Project: "study", Paths: []*pb.ProjectPath{{Collection: "survey", Path: []byte(path)}}}
+}
+
+func makeCopyUpdate(action pb.CopyAction, path string) call {
+	return call{"UpdateCopies", &pb.UpdateCopiesRequest{Action: action, Path: []byte(path)}}
+}
+
+var (
+	resume    = call{"ResumeSite", &pb.SiteRequest{Site: "site02"}}
+	addUser   = call{"AddUser", &pb.AddUserRequest{Name: "bob"}}
+	grant     = &pb.ProjectRequest{Project: "study", Grant: &pb.Grant{User: "bob@site01"}}
+	publish   = call{"RegisterCollection", &pb.RegisterCollectionRequest{Name: "survey"}}
+	unpublish = call{"UnpublishCollection", &pb.ChangeNameRequest{Name: "survey"}}
+	unprotect = makeCopyUpdate(pb.CopyAction_COPY_ACTION_RELEASE, "run1")
+	undo      = makeCopyUpdate(pb.CopyAction_COPY_ACTION_RESTORE, "run1/a")
+	protect   = call{"OpenStage", &pb.OpenStageRequest{}}
+	prune     = call{"PruneSnapshots", &pb.PruneSnapshotsRequest{}}
+	tag       = call{"HoldProject", &pb.HoldProjectRequest{Project: "study", Tag: "v1"}}
+	deleteTag = call{"DeleteTag", &pb.TagRequest{Project: "study", Tag: "v1"}}
+)
+
+// opposedCalls has pairs whose first call must not take effect after the second.
+var opposedCalls = [][2]call{
+	{{"LeaveSite", resume.request}, resume},
+	{{"DeclareSiteLost", resume.request}, resume},
+	{{"BookAbsence", &pb.BookAbsenceRequest{Site: "site02"}}, resume},
+	{{"UpdateSite", &pb.UpdateSiteRequest{}}, {"UpdateSite", &pb.UpdateSiteRequest{}}},
+	{{"InviteSite", &pb.InviteSiteRequest{}}, {"InviteSite", &pb.InviteSiteRequest{}}},
+	{{"ApproveSite", &pb.ApproveSiteRequest{}}, {"ApproveSite", &pb.ApproveSiteRequest{}}},
+	{addUser, {"RevokeCredentials", &pb.RevokeCredentialsRequest{Name: "bob"}}},
+	{{"SetUserDisabled", &pb.SetUserDisabledRequest{Disabled: true}}, {"SetUserDisabled", &pb.SetUserDisabledRequest{}}},
+	{{"SignInUser", &pb.SignInUserRequest{Name: "bob"}}, addUser},
+	{{"RegisterNode", &pb.RegisterNodeRequest{Name: "lab"}}, {"SelectInstance", &pb.SelectInstanceRequest{Name: "lab"}}},
+	{publish, unpublish}, {unpublish, publish},
+	{{"TransferName", unpublish.request}, {"TransferName", unpublish.request}},
+	{{"RevokeGrant", grant}, {"AddGrant", grant}},
+	{{"RemoveItems", makeItemRequest("a")}, {"AddItems", makeItemRequest("a/b")}},
+	{{"StreamRemoveItems", makeItemRequest("a/b")}, {"StreamAddItems", makeItemRequest("")}},
+	{tag, deleteTag}, {deleteTag, tag},
+	{{"ChangeDisk", &pb.ChangeDiskCommand{}}, {"ChangeDisk", &pb.ChangeDiskCommand{}}},
+	{{"DeclareStoreLost", &pb.DeclareStoreLostRequest{}}, {"DeclareStoreLost", &pb.DeclareStoreLostRequest{}}},
+	{unprotect, undo}, {undo, unprotect}, {unprotect, protect}, {protect, unprotect},
+	{{"ExtendRetention", &pb.ExtendRetentionRequest{Files: []*pb.FileVersion{{Path: []byte("run1/a")}}}}, unprotect},
+	{prune, {"CommitSnapshot", &pb.CommitSnapshotRequest{}}}, {prune, undo}, {undo, prune},
+	{
+		{"NarrowRegion", &pb.NarrowRegionRequest{Step: pb.NarrowingStep_NARROWING_STEP_BEGIN, Paths: [][]byte{nil}}},
+		{"NarrowRegion", &pb.NarrowRegionRequest{Step: pb.NarrowingStep_NARROWING_STEP_CANCEL, Paths: [][]byte{nil}}},
+	},
+}
+
+// fixture is a core whose ordered methods all run serveCall, and whose state machines count their commands.
+type fixture struct {
+	t          *testing.T
+	federation *transporttest.Federation
+	replica    *consensus.Node
+	user       *profile.Profile
+	// direct has no failover, and makes one attempt per call.
+	direct    *grpc.ClientConn
+	fullNames map[string]string
+
+	mutex        sync.Mutex
+	commandCount int
+	// serveNext, if set, replaces the one proposal of the next call.
+	serveNext func(propose func() error) error
+}
+
+func newPrincipal(role principal.Role) principal.Principal {
+	return principal.Principal{Site: consensustest.Site, Role: role, Name: string(role)}
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, federation: transporttest.NewFederation(t, consensustest.Site), fullNames: map[string]string{}}
+	countCommand := func(kv.Writer, kv.LogEntry) ([]byte, error) {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.commandCount++
+		return nil, nil
+	}
+	f.replica = consensustest.StartSingleNode(t, []kv.ApplyFunc{countCommand, countCommand})
+	core := f.federation.NewServer(newPrincipal(principal.RoleCore))
+	Register(core.Server, f.replica)
+	f.user = f.federation.NewProfile(newPrincipal(principal.RoleUser))
+	f.direct = f.startServer(core, f.serveCall)
+	return f
+}
+
+// startServer serves every ordered method as a unary one.
+func (f *fixture) startServer(
+	server *transporttest.Server, serve func(ctx context.Context, fullName string, request proto.Message) error,
+) *grpc.ClientConn {
+	protoregistry.GlobalFiles.RangeFilesByPackage("fedstore.v1", func(file protoreflect.FileDescriptor) bool {
+		for serviceIndex := range file.Services().Len() {
+			service := file.Services().Get(serviceIndex)
+			description := &grpc.ServiceDesc{ServiceName: string(service.FullName())}
+			for methodIndex := range service.Methods().Len() {
+				method := service.Methods().Get(methodIndex)
+				fullName := path.Join("/", description.ServiceName, string(method.Name()))
+				if commandorder.GetRule(fullName) == nil {
+					continue
+				}
+				f.fullNames[string(method.Name())] = fullName
+				requestType, err := protoregistry.GlobalTypes.FindMessageByName(method.Input().FullName())
+				require.NoError(f.t, err)
+				handler := func(_ any, ctx context.Context, decode func(any) error, run grpc.UnaryServerInterceptor) (any, error) {
+					request := requestType.New().Interface()
+					if err := decode(request); err != nil {
+						return nil, err
+					}
+					info := &grpc.UnaryServerInfo{FullMethod: fullName}
+					return run(ctx, request, info, func(ctx context.Context, _ any) (any, error) {
+						return &pb.Empty{}, serve(ctx, fullName, request)
+					})
+				}
+				description.Methods = append(description.Methods, grpc.MethodDesc{MethodName: path.Base(fullName), Handler: handler})
+			}
+			if len(description.Methods) > 0 {
+				server.RegisterService(description, nil)
+			}
+		}
+		return true
+	})
+	server.Start()
+	connection, err := f.user.Dialer.GetConnection(server.Target, "")
+	require.NoError(f.t, err)
+	return connection
+}
+
+func (f *fixture) serveCall(ctx context.Context, fullName string, _ proto.Message) error {
+	propose := func() error {
+		command := &pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: &pb.UpdateCopiesCommand{}}}
+		_, err := f.replica.Propose(ctx, consensus.Proposal{Group: commandorder.GetRule(fullName).Group, Message: command})
+		return err
+	}
+	if serve := f.swapHandler(nil); serve != nil {
+		return serve(propose)
+	}
+	return propose()
+}
+
+func (f *fixture) swapHandler(next func(func() error) error) (previous func(func() error) error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	previous, f.serveNext = f.serveNext, next
+	return previous
+}
+
+func (f *fixture) getCommandCount() int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.commandCount
+}
+
+// beginCommand returns the context of a command that has its read indexes.
+func (f *fixture) beginCommand() context.Context {
+	require.NoError(f.t, f.replica.WaitLinearizable(f.t.Context(), 0, 1))
+	ctx := commandorder.BeginCommand(f.t.Context())
+	require.NoError(f.t, commandorder.GetCommand(ctx).LoadReadIndexes(ctx, pb.NewCommandsClient(f.direct)))
+	return ctx
+}
+
+func (f *fixture) sendCall(ctx context.Context, connection grpc.ClientConnInterface, sent call) error {
+	return connection.Invoke(ctx, f.fullNames[sent.name], sent.request, &pb.Empty{})
+}
+
+func (f *fixture) runCommand(sent call) error { return f.sendCall(f.t.Context(), f.user.Core, sent) }
+
+func TestLateCallOfEveryOrderedMethodIsRejected(t *testing.T) {
+	f := newFixture(t)
+	for name := range f.fullNames {
+		require.True(t, slices.ContainsFunc(opposedCalls, func(pair [2]call) bool {
+			return pair[0].name == name || pair[1].name == name
+		}), "opposedCalls lacks %s", name)
+	}
+	for _, pair := range opposedCalls {
+		for _, isRepeated := range []bool{false, true} {
+			ctx := f.beginCommand()
+			if isRepeated {
+				require.NoError(t, f.sendCall(ctx, f.direct, pair[0]), pair)
+			}
+			require.NoError(t, f.runCommand(pair[1]), pair)
+			expectedCount := f.getCommandCount()
+			err := f.sendCall(ctx, f.direct, pair[0])
+			require.Equal(t, expectedCount, f.getCommandCount(), "%v, repeated: %t", pair, isRepeated)
+			if !isRepeated {
+				require.True(t, commandorder.IsStale(err), "%v: %v", pair, err)
+				require.NoError(t, f.sendCall(ctx, f.direct, pair[0]), "a client that still waits continues: %v", pair)
+				require.Equal(t, expectedCount+1, f.getCommandCount(), pair)
+			}
+		}
+	}
+}
+
+func TestRetryAfterALostReplyDoesNotUndoTheOppositeCommand(t *testing.T) {
+	f := newFixture(t)
+	for pair, expected := range map[[2]call]errcode.Code{
+		{unprotect, undo}: errcode.Conflict, {undo, unprotect}: errcode.Conflict, {unprotect, protect}: errcode.Conflict,
+		{protect, unprotect}: errcode.Conflict, {publish, unpublish}: errcode.Conflict, {tag, deleteTag}: errcode.Conflict,
+		opposedCalls[0]: errcode.OK, opposedCalls[6]: errcode.OK,
+	} {
+		ctx := f.beginCommand()
+		require.NoError(t, f.sendCall(ctx, f.user.Core, pair[0]))
+		require.NoError(t, f.runCommand(pair[1]))
+		expectedCount := f.getCommandCount()
+		require.Equal(t, expected, errcode.Get(f.sendCall(ctx, f.user.Core, pair[0])), pair)
+		require.Equal(t, expectedCount, f.getCommandCount(), pair)
+	}
+}
+
+func TestCallThatChangesNothingFencesAnEarlierOne(t *testing.T) {
+	f := newFixture(t)
+	ctx := f.beginCommand()
+	f.swapHandler(func(func() error) error { return nil })
+	// The call has no header, as from an earlier release.
+	require.NoError(t, f.sendCall(t.Context(), f.direct, tag))
+	require.True(t, commandorder.IsStale(f.sendCall(ctx, f.direct, deleteTag)))
+	require.Zero(t, f.getCommandCount())
+}
+
+func TestCommandBetweenTwoBatches(t *testing.T) {
+	for between, expected := range map[call]struct {
+		code         errcode.Code
+		commandCount int
+	}{
+		undo: {errcode.Conflict, 2}, protect: {errcode.OK, 3}, unprotect: {errcode.OK, 3},
+		makeCopyUpdate(pb.CopyAction_COPY_ACTION_RESTORE, "run2"): {errcode.OK, 3},
+	} {
+		f := newFixture(t)
+		f.swapHandler(func(propose func() error) error { return errors.Join(propose(), f.runCommand(between), propose()) })
+		require.Equal(t, expected.code, errcode.Get(f.runCommand(unprotect)), between)
+		require.Equal(t, expected.commandCount, f.getCommandCount(), between)
+	}
+}
+
+func TestAgentLeavesTheRetryToItsClient(t *testing.T) {
+	f := newFixture(t)
+	server := f.federation.NewServer(newPrincipal(principal.RoleAgent))
+	core := f.federation.NewProfile(server.Runtime.Principal).Core
+	agent := f.startServer(server, func(ctx context.Context, fullName string, request proto.Message) error {
+		return core.Invoke(ctx, fullName, request, &pb.Empty{})
+	})
+	ctx := f.beginCommand()
+	require.NoError(t, f.runCommand(unpublish))
+	require.True(t, commandorder.IsStale(f.sendCall(ctx, agent, publish)))
+	require.Equal(t, 1, f.getCommandCount())
+	require.NoError(t, f.sendCall(ctx, agent, publish))
+}
+
+func TestConcurrentCommandsAllSucceedOnce(t *testing.T) {
+	f := newFixture(t)
+	var commands errgroup.Group
+	for _, pair := range slices.Repeat(opposedCalls, 4) {
+		for _, sent := range pair {
+			commands.Go(func() error { return f.runCommand(sent) })
+		}
+	}
+	require.NoError(t, commands.Wait())
+	require.Equal(t, 8*len(opposedCalls), f.getCommandCount())
+}

@@ -1,0 +1,116 @@
+// Package ordering tests on real processes that a late call does not override a later command.
+package ordering
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/commandorder"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/internal/network/profile"
+)
+
+const site, directoryCount = "site01", 6
+
+func TestMain(m *testing.M) { simtest.RunTests(m) }
+
+// beginCall returns a function that delivers a call which its client began now, and has abandoned since.
+func beginCall(t *testing.T, profileDirectory, method string, request proto.Message) (deliver func() error) {
+	caller, err := profile.Open(profileDirectory)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, caller.Close()) })
+	header, err := pb.NewCommandsClient(caller.Core).GetReadIndexes(t.Context(), &pb.Empty{})
+	require.NoError(t, err)
+	header.Id = commandorder.NewID()
+	return func() error {
+		ctx := commandorder.ReceiveCommand(t.Context(), header)
+		stream, err := caller.Core.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, method)
+		require.NoError(t, err)
+		require.NoError(t, stream.SendMsg(request))
+		return stream.RecvMsg(&pb.Empty{})
+	}
+}
+
+func TestCommandOrder(t *testing.T) {
+	topology := sim.Topology{RoundTripMS: new(1.0)}
+	for i := range 5 {
+		topology.Sites = append(topology.Sites, sim.SiteTopology{Name: fmt.Sprintf("site%02d", i+1), DiskCount: new(3)})
+	}
+	federation := simtest.Start(t, topology)
+	files := map[string][]byte{}
+	for i := range directoryCount {
+		files[fmt.Sprintf("run%d/a", i)] = []byte{byte(i + 1)}
+	}
+	root := federation.WriteFiles(t, "survey", files)
+	federation.RunAsUser(t, site, "publish", root, "--name", "survey")
+	federation.RunAsUser(t, site, "protect", "survey:")
+	federation.RunAsUser(t, site, "project", "create", "study")
+	federation.RunAsAdmin(t, site, "user", "add", "bob")
+
+	t.Run("concurrent", func(t *testing.T) {
+		owner, err := client.Open(federation.GetUserProfile(site), client.Options{})
+		require.NoError(t, err)
+		defer func() { require.NoError(t, owner.Close()) }()
+		var writers errgroup.Group
+		for i := range directoryCount {
+			writers.Go(func() error { return changeDirectory(t.Context(), owner, fmt.Sprint("run", i)) })
+		}
+		require.NoError(t, writers.Wait())
+	})
+
+	user, admin := federation.GetUserProfile(site), federation.GetAdminProfile(site)
+	release := &pb.UpdateCopiesRequest{Collection: "survey", Action: pb.CopyAction_COPY_ACTION_RELEASE}
+	change := &pb.ProjectRequest{
+		Project: "study", Paths: []*pb.ProjectPath{{Collection: "survey"}}, Grant: &pb.Grant{User: "bob@site01"},
+	}
+	prune := &pb.PruneSnapshotsRequest{Collection: "survey", Rules: &pb.PruneRules{KeepLastCount: 1}}
+	tag, name := &pb.TagRequest{Project: "study", Tag: "v1"}, &pb.ChangeNameRequest{Name: "survey"}
+	absence := &pb.BookAbsenceRequest{Site: site, DurationNs: 1e12}
+	disabling := &pb.SetUserDisabledRequest{Name: "bob", Disabled: true}
+	for _, late := range []struct {
+		profile, method string
+		request         proto.Message
+		laterCommand    []string
+	}{
+		{user, pb.StorageMaintenance_UpdateCopies_FullMethodName, release, []string{"unprotect", "--undo", "survey:run1"}},
+		{user, pb.StorageMaintenance_UpdateCopies_FullMethodName, release, []string{"protect", "survey:run1"}},
+		{user, pb.Snapshots_PruneSnapshots_FullMethodName, prune, []string{"protect", "survey:"}},
+		{user, pb.Catalog_UnpublishCollection_FullMethodName, name, []string{"publish", root, "--name", "survey"}},
+		{user, pb.Catalog_StreamRemoveItems_FullMethodName, change, []string{"project", "add", "study", "survey:run1"}},
+		{user, pb.StorageMaintenance_UpdateCopies_FullMethodName, release, []string{"protect", "study:"}},
+		{user, pb.Catalog_RevokeGrant_FullMethodName, change, []string{"grant", "study", "bob@site01"}},
+		{user, pb.Tags_DeleteTag_FullMethodName, tag, []string{"project", "tag", "study", "v1"}},
+		{user, pb.Tags_DeleteTag_FullMethodName, tag, []string{"project", "tag", "study", "v1"}}, // The tag exists.
+		{admin, pb.Membership_BookAbsence_FullMethodName, absence, []string{"site", "resume", site}},
+		{admin, pb.Membership_SetUserDisabled_FullMethodName, disabling, []string{"user", "enable", "bob"}},
+	} {
+		deliver := beginCall(t, late.profile, late.method, late.request)
+		federation.RequireExit(t, 0, late.profile, late.laterCommand...)
+		assert.ErrorContains(t, deliver(), "a concurrent command", "%s after %q", late.method, late.laterCommand)
+	}
+}
+
+// changeDirectory runs pairs of opposite commands on one directory of the collection and the project.
+func changeDirectory(ctx context.Context, owner *client.Client, path string) (err error) {
+	target := client.Target{Name: "survey", Path: path}
+	record := func(_ any, callErr error) { err = errors.Join(err, callErr) }
+	for range 2 {
+		record(owner.Unprotect(ctx, target, client.UnprotectOptions{}))
+		record(owner.Unprotect(ctx, target, client.UnprotectOptions{Undo: true}))
+		record(owner.AddItems(ctx, "study", []client.Target{target}, client.ItemOptions{}))
+		record(owner.RemoveFiles(ctx, "study", []string{"survey/" + path}, client.ItemOptions{}))
+	}
+	record(owner.Protect(ctx, target, client.ProtectOptions{}))
+	return err
+}
