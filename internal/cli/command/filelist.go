@@ -58,7 +58,8 @@ func appendListEntries(entries []string, list []byte) ([]string, error) {
 	}
 	text, separator := string(list), "\n"
 	if strings.Contains(text, "\x00") {
-		return append(entries, strings.FieldsFunc(text, func(character rune) bool { return character == 0 })...), nil
+		listed := strings.FieldsFunc(text, func(character rune) bool { return character == 0 })
+		return append(entries, listed...), checkLiteralEntries(listed)
 	}
 	if !strings.Contains(text, separator) {
 		separator = "\r" // Spreadsheets on macOS end lines so.
@@ -77,6 +78,18 @@ func appendListEntries(entries []string, list []byte) ([]string, error) {
 	return entries, nil
 }
 
+// checkLiteralEntries refuses entries that are the characters of text in UTF-16 or UTF-32, because "/" and "."
+// would select everything.
+func checkLiteralEntries(entries []string) error {
+	for i := 1; i < len(entries); i++ {
+		if pair := entries[i-1] + entries[i]; len(pair) == 2 && strings.ContainsAny(pair, "/.\r\n") {
+			return errcode.New(errcode.Invalid, "NUL bytes separate the characters %q and %q, as in UTF-16 without "+
+				"a byte order mark; save the list as UTF-8", entries[i-1], entries[i])
+		}
+	}
+	return nil
+}
+
 // QuotePath returns path as one printable line from which ReadOperands restores it. Only a path that is
 // unprintable, blank or begins with a double quote changes, to a Go string literal.
 func QuotePath(path string) string {
@@ -89,7 +102,7 @@ func QuotePath(path string) string {
 // TerminatePath returns path as an entry of a NUL-separated list.
 func TerminatePath(path string) string {
 	for _, mark := range []string{byteOrderMark, "\xff\xfe", "\xfe\xff"} {
-		if strings.HasPrefix(path, mark) {
+		if strings.HasPrefix(path, mark) || path == "\r" || path == "\n" {
 			path = "./" + path // A reader would take these bytes for the encoding of the list.
 		}
 	}

@@ -54,3 +54,16 @@ func TestFileListsOfOtherSystems(t *testing.T) {
 		require.Equal(t, []string{"data:first", "data:é", "data:b "}, operands, name)
 	}
 }
+
+func TestWideTextWithoutAByteOrderMarkIsRefused(t *testing.T) {
+	for _, list := range []string{
+		"a\x00/\x00b\x00", "\x00a\x00.\x00c", "first\n.\x00a\x00", "a\x00\x00\x00\n\x00\x00\x00",
+		"\xff\xfe\x00\x00a\x00\x00\x00/\x00\x00\x00",
+	} {
+		_, err := appendListEntries(nil, []byte(list))
+		require.ErrorContains(t, err, "save the list as UTF-8", "%q", list)
+	}
+	entries, err := appendListEntries(nil, []byte(".\x00./a\x00b\x00c\x00"+TerminatePath("\n")))
+	require.NoError(t, err)
+	require.Equal(t, []string{".", "./a", "b", "c", "./\n"}, entries)
+}
