@@ -22,6 +22,8 @@ the whole store would be rebuilt (inferred).
 **Fix.** A probe queues a correction for the damage that it finds. The store then reports the group, and the cores'
 samples skip it before the 15 s of failures that mark a store as down. The bias of the sample remains, and is
 harmless then.
+A first version still failed the script: the correction made the disks unconfirmed, although the core had recorded
+the damage. Only damage that the core does not know does that now.
 
 **Test.** `TestProbeQueuesTheDamageThatItFinds`, which fails without the fix, and
 `test/reproductions/wrong/one_damaged_group_marks_store_down.py`.

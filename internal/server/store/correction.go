@@ -228,7 +228,7 @@ func (s *server) correctLockedStripe(ctx context.Context, stripeID uint64, scope
 		_, err = s.rebuildLocally(ctx, view, location, damagedIndexes)
 	}
 	err = errors.Join(err, verificationError)
-	if err != nil && ctx.Err() == nil && len(faultyDiskIDs) > 0 {
+	if err != nil && ctx.Err() == nil && len(faultyDiskIDs) > 0 && !errors.Is(err, errDamageReported) {
 		s.corrections.addRetry(stripeID, err)
 		s.corrections.setFaultyDisks(stripeID, faultyDiskIDs)
 		s.disks.withdrawConfirmations(faultyDiskIDs...)

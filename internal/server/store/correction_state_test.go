@@ -71,4 +71,8 @@ func TestProbeQueuesTheDamageThatItFinds(t *testing.T) {
 	}
 	require.Error(t, f.server.readRandomCell(t.Context(), stripe.Id))
 	require.Contains(t, f.server.corrections.getPending(), stripe.Id)
+
+	before := f.server.disks.getReports()[0].AttachmentId
+	require.ErrorIs(t, f.server.correctStripe(t.Context(), stripe.Id, correctAll), errDamageReported)
+	require.Equal(t, before, f.server.disks.getReports()[0].AttachmentId, "the disk's other groups keep their margin")
 }

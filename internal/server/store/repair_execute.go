@@ -11,6 +11,8 @@ import (
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
+var errDamageReported = errors.New("the group was reported as damaged")
+
 // executeRepair sets the acknowledgement of each of results that it completes. isRefused is the result of
 // PrepareTask.
 func (s *server) executeRepair(ctx context.Context, owner *pb.Subject, isRefused bool, results []*pb.RepairOutcome) error {
@@ -109,7 +111,7 @@ func (s *server) rebuildLocally(ctx context.Context, view *stripeView, target gr
 		acknowledgement, err = s.acknowledgeGroup(group)
 	}
 	if reader.isBeyondParity || errcode.Get(err) == errcode.Corrupt {
-		return nil, errors.Join(err, s.reportDamage(ctx, view))
+		return nil, errors.Join(err, cmp.Or(s.reportDamage(ctx, view), errDamageReported))
 	}
 	return acknowledgement, err
 }
