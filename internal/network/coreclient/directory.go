@@ -19,6 +19,10 @@ func (c *Connection) RefreshDirectory(ctx context.Context) error {
 // WatchDirectory keeps the connection's Trust current until ctx ends.
 func (c *Connection) WatchDirectory(ctx context.Context) {
 	client := pb.NewMembershipClient(c)
+	// An upgraded agent gets another federation version with the same version of the directory.
+	for c.RefreshDirectory(ctx) != nil && ctx.Err() == nil {
+		_ = timing.Sleep(ctx, roundBackoff.MaxDelay)
+	}
 	for ctx.Err() == nil {
 		version := c.trust.GetDirectory().GetVersion()
 		directory, err := client.GetDirectory(ctx, &pb.GetDirectoryRequest{AfterVersion: version}, LongPoll)

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"fmt"
@@ -108,7 +109,10 @@ func (t *Trust) GetChangeSignal() <-chan struct{} { return t.snapshot.Load().rep
 func (t *Trust) Update(directory *pb.Directory) {
 	t.updateMutex.Lock()
 	current := t.snapshot.Load()
-	isNewer := directory.GetVersion() > current.directory.GetVersion() && directory.GetFederationId() == current.directory.GetFederationId()
+	// The directory that an agent cached before its upgrade can differ in the federation version alone.
+	order := cmp.Or(cmp.Compare(directory.GetVersion(), current.directory.GetVersion()),
+		cmp.Compare(directory.GetFederationVersion(), current.directory.GetFederationVersion()))
+	isNewer := order > 0 && directory.GetFederationId() == current.directory.GetFederationId()
 	if isNewer {
 		t.snapshot.Store(newTrustSnapshot(directory))
 		close(current.replaced)

@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/identity"
 )
 
@@ -41,4 +42,16 @@ func TestOlderCallersAfterActivation(t *testing.T) {
 		require.NoError(t, (&caller{trust: after, sharedVersion: 2}).verifyVersion(subject))
 		require.NoError(t, (&caller{trust: before, sharedVersion: 1}).verifyVersion(subject))
 	}
+}
+
+func TestAgentServesNodesAfterALaterActivation(t *testing.T) {
+	directory := &pb.Directory{Version: 1, FederationVersion: version.Supported + 1}
+	core := principal.Principal{Site: "up", Role: principal.RoleCore}
+	current := &caller{trust: identity.NewTrust(directory), sharedVersion: version.Supported}
+	require.NoError(t, current.verifyVersion(core))
+
+	trust := identity.NewTrust(AdaptDirectory(directory, version.Hashed))
+	require.Equal(t, version.Hashed, trust.GetDirectory().GetFederationVersion())
+	trust.Update(AdaptDirectory(directory, version.Supported))
+	require.Equal(t, version.Supported+1, trust.GetDirectory().GetFederationVersion(), "after the agent's upgrade")
 }

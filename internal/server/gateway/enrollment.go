@@ -82,6 +82,9 @@ func (e *enrollment) EnrollNode(ctx context.Context, request *pb.EnrollNodeReque
 		return nil, err
 	}
 	response, err := e.issueCertificate(enrolled, request.PublicKey)
+	if err == nil && enrolled.Role == principal.RoleAgent {
+		response.Directory = transport.AdaptDirectory(response.Directory, transport.GetCallerVersion(ctx))
+	}
 	if err == nil && enrolled.Role == principal.RoleGateway {
 		response.AuthoritySeed = e.authority.GetSeed()
 	}

@@ -96,6 +96,9 @@ func (s *service) GetDirectory(ctx context.Context, request *pb.GetDirectoryRequ
 	for {
 		changed := s.runtime.Trust.GetChangeSignal()
 		if directory := s.runtime.Trust.GetDirectory(); directory.Version > request.AfterVersion || ctx.Err() != nil {
+			if caller.Role == principal.RoleAgent {
+				directory = transport.AdaptDirectory(directory, transport.GetCallerVersion(ctx))
+			}
 			return directory, nil
 		}
 		select {
