@@ -2,24 +2,20 @@
 
 **Found by** an independent test of the core (a model).
 
-**Trigger.** plain use, then the promised failure. 13 sites (threshold 5) save a file. Six leave; two more ask, and
-correctly wait. One replacement joins. Two sites are destroyed.
+**How it showed.** With a threshold of 5, two of seven holders waited to leave. One replacement joined, both departures
+completed with six holders, and two site losses destroyed the key.
 
-**Expected.** the departures wait until 7 holders remain.
+**Cause.** A resharing that added any holder skipped the margin, and always left out the leaving sites. The erasure of
+old shares and the completion of a leave then needed only a margin of 0, and `Apply` checked nothing.
 
-**Got.** the join reshares to 6 holders. Both `site leave` exit 0. After two losses, with a core majority, `fetch`
-exits 4: "4 of 6 key holders answered, expected at least 5". No other share exists.
+**Fix.** Each irreversible step now needs threshold + 2 holders: erasing a share, completing a leave, and completing an
+expulsion. From version 3, `Apply` checks the holders, the open attempt, the voters and the directory version that the
+proposer saw. Leaving sites stay holders while the others are too few to deal or to keep that margin; under earlier
+versions the coordinator starts no such resharing. Only refusing the resharing was rejected: after two losses, the
+remaining sites could never deal again without the leaving ones. An activation has no new check, since it destroys
+nothing while the earlier shares stay.
 
-**Runs.** 3 of 3; 2 of 2 controls passed.
+**Cost.** While fewer than threshold + 2 other holders work, an expulsion waits and superseded shares stay on disk.
 
-**Probable cause.** internal/state/access/keyepoch/policy.go:112 skips the margin whenever any site lacks a share,
-while leaving sites are always excluded. durabilityservice/controller.go:168 then needs only margin 0. Inferred from
-the code; `status` confirms the holders.
-
-**Same mistake elsewhere.** a returning site or a missing share takes that branch too; expulsion.go needs only
-margin 0 (neither run).
-
-**Status: open.** No fix has been tried yet. Suggested: keep leaving holders in any epoch that would otherwise have
-fewer than threshold + 2; require margin 2 in `completeLeaves`.
-
-**Test.** `test/reproductions/loss/leave_completes_below_key_margin.py`, an expected failure.
+**Test.** `TestLeavingSitesStayHoldersWhileTheKeyNeedsThem`, `TestHolderLeavesOnlyAfterAResharing`,
+`TestExpulsionKeepsTheMarginOfTheKey` and `TestErasureNeedsEveryRemainingHolderAndAMarginOfTwo`.

@@ -2,22 +2,16 @@
 
 **Found by** an independent test of the design (a model).
 
-**Trigger.** plain use after a restore. A file is saved after the backup that `core restore` uses. Before any
-`stripe approve-release`, a site with one of its groups runs `site leave`.
+**How it showed.** After `core restore`, `site leave` permitted erasing disks with fragments that only a later backup
+names, without any approval.
 
-**Expected.** it waits for the release, since it "exits 0 only when the site holds no fragment".
+**Cause.** A leave and the removal of a disk counted only the bytes that manifests reference.
 
-**Got.** exit code 0, "its nodes can be stopped and its disks erased". Its three preserved fragments are still
-there, and were copied nowhere. A later backup needs them.
+**Fix.** Both wait until the restore is released, and name the command for that. A failed disk can still be removed. The
+stores' counts of preserved fragments are not used, because they are in memory and absent until a reconciliation. An
+expulsion does not wait: it erases no disk, and must end access promptly.
 
-**Runs.** 2 of 2; 1 of 1 controls passed.
+**Cost.** Every restore needs `stripe approve-release` before a site leaves or a working disk is removed, even if
+nothing was preserved.
 
-**Probable cause.** internal/server/core/durabilityservice/controller.go:171 tests only `UsedBytes`, which excludes
-preserved fragments. Inferred from the code, which predicted the result.
-
-**Same mistake elsewhere.** `disk remove` (internal/state/durability/sites.go:127) and `site expel` (neither run).
-
-**Status: open.** No fix has been tried yet. Suggested: while a restore is not released, block the leave of a site
-that preserves fragments, as `addPreservingSites` does for narrowing, and name the cause.
-
-**Test.** `test/reproductions/loss/leave_ignores_preserved_fragments.py`, an expected failure.
+**Test.** `TestWorkingDiskIsRemovedOnlyAfterTheReleaseOfARestore` and `TestLeaveWaitsForTheReleaseOfARestore`.

@@ -2,23 +2,13 @@
 
 **Found by** an independent test of the core (a model).
 
-**Trigger.** ordinary fault. Of 10 sites (threshold 4), four leave. A fifth correctly waits, because 6 holders must
-remain. It is down for the grace period, and its administrator repeats `site leave`.
+**How it showed.** A site whose leave waited for a sixth holder was down for the grace period. `site leave` then said
+that its disks could be erased.
 
-**Expected.** it still waits for threshold + 2 holders, and exits 4.
+**Cause.** The command looked for the site among the holders that prove a share, which a lost site never does. The log
+retired a lost site at once, so that it could no longer return with its share.
 
-**Got.** exit code 0, "its nodes can be stopped and its disks erased". The key epoch is unchanged, and 5 other
-holders remain for threshold 4.
+**Fix.** The core names each key that still lists the site. From version 3, a lost site is only marked as leaving, and
+is retired by the same checks as a draining one.
 
-**Runs.** 2 of 2; 1 of 1 controls passed.
-
-**Probable cause.** internal/cli/operator/site.go:77 tests `KeyHolders`, which never lists a lost site, and takes
-`lost` as completion. `leaveSite` retires a lost site without the checks of `completeLeaves`. Inferred from the
-code.
-
-**Same mistake elsewhere.** a `site leave` that is still waiting when the site becomes lost (not run).
-
-**Status: open.** No fix has been tried yet. Suggested: let the core's `LeaveBlocker` name each key whose current
-epoch includes the site.
-
-**Test.** `test/reproductions/loss/leave_of_lost_site_ignores_key_share.py`, an expected failure.
+**Test.** `TestLeaveOfALostSiteWaitsForItsKeyShare` and `TestLostSiteThatLeavesCanReturnUntilItsLeaveIsComplete`.

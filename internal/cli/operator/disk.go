@@ -21,6 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/internal/server/store"
+	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -329,6 +330,12 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 		}
 		if disk.State != "evacuating" {
 			return blocker{}, errcode.New(errcode.Conflict, "the removal of disk %d was cancelled", diskID)
+		}
+		if disk.UsedBytes == 0 && !disk.hasFailed {
+			status, err := s.getStatus(ctx)
+			if restore := status.GetRestore(); err != nil || restore != nil && !restore.IsReleased {
+				return blocker{description: durability.NewUnreleasedError(restore.GetRestoreId()).Error()}, err
+			}
 		}
 		return newFragmentBlocker(fmt.Sprint("disk ", diskID), disk.UsedBytes, disk.Site, disk.siteState), nil
 	})

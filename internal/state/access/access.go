@@ -23,7 +23,7 @@ func Apply(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 	}
 	switch command := decoded.GetCommand().(type) {
 	case *pb.AccessCommand_Membership:
-		return membership.Apply(tx, entry, command.Membership)
+		return keyepoch.ApplyMembership(tx, entry, command.Membership)
 	case *pb.AccessCommand_Sharing:
 		return sharing.Apply(tx, entry, command.Sharing)
 	case *pb.AccessCommand_Key:

@@ -112,33 +112,3 @@ func classifyStripe(table *SiteTable, stripe *pb.Stripe) CopyHealth {
 		return CopyReadable
 	}
 }
-
-// FindDependentStripe returns a stripe that is not lost and would be unreadable without siteName, or 0.
-func FindDependentStripe(reader kv.Reader, table *SiteTable, siteName string) (dependentID uint64, _ error) {
-	if countImpairedSites(table, siteName) < placement.ParityGroupCount {
-		return 0, nil
-	}
-	include := func(site *pb.StorageSite, store *pb.StorageStore) bool {
-		return site.Name == siteName || isImpaired(site, store)
-	}
-	detector := &LossDetector{Reader: reader, Table: table}
-	err := ScanGroups(reader, table, include, 0, func(stripeID uint64, groups []IndexedGroup) error {
-		hasGroup, unreadableCount := false, 0
-		for _, group := range groups {
-			if group.Site.Name == siteName {
-				hasGroup = true
-			} else if !group.IsReadable() || !group.isConfirmed(stripeID) {
-				unreadableCount++
-			}
-		}
-		if !hasGroup || unreadableCount < placement.ParityGroupCount {
-			return nil
-		}
-		if health, err := detector.getStripeHealth(stripeID); err != nil || health == CopyLost {
-			return err
-		}
-		dependentID = stripeID
-		return kv.ErrStopScan
-	})
-	return dependentID, err
-}

@@ -6,6 +6,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -152,6 +153,11 @@ func (t *transaction) changeDisk(command *pb.ChangeDiskCommand) error {
 		}
 		if !isEmpty || !disk.Evacuating {
 			continue
+		}
+		if t.entry.Version >= version.Fenced && !disk.Failed {
+			if err := CheckRestoreReleased(t.tx); err != nil {
+				return err
+			}
 		}
 		store.Disks = slices.DeleteFunc(store.Disks, func(other *pb.StorageDisk) bool { return other == disk })
 		store.RemovedDisks = append(store.RemovedDisks, &pb.StorageDisk{Id: disk.Id, Path: disk.Path})

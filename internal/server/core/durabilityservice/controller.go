@@ -3,13 +3,10 @@ package durabilityservice
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/consensus"
-	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
@@ -99,7 +96,7 @@ func (c *controller) runPass(ctx context.Context, now time.Time) error {
 		return err
 	}
 	return errors.Join(err, c.syncSites(ctx), c.expireSessions(ctx, now), c.removeEmptyDisks(ctx, state),
-		c.completeLeaves(ctx, state.table), c.completeExpulsions(ctx, state))
+		c.completeLeaves(ctx, state), c.completeExpulsions(ctx, state))
 }
 
 // syncSites copies the local directory into the durability group if it is newer, and waits for the
@@ -144,6 +141,9 @@ func (c *controller) removeEmptyDisks(ctx context.Context, state snapshot) error
 				if !disk.Evacuating {
 					continue
 				}
+				if !disk.Failed && durability.CheckRestoreReleased(state) != nil {
+					continue // `disk remove` gives the cause.
+				}
 				isEmpty, err := durability.IsDiskEmpty(state, store, disk)
 				if isEmpty && err == nil {
 					err = c.changeDisk(ctx, &pb.ChangeDiskCommand{Site: site.Name, DiskId: disk.Id, Action: pb.DiskAction_DISK_ACTION_REMOVE})
@@ -155,46 +155,6 @@ func (c *controller) removeEmptyDisks(ctx context.Context, state snapshot) error
 		}
 	}
 	return nil
-}
-
-// completeLeaves retires each draining site that holds no fragment, vote or key share. The table
-// shows it as draining, so no later entry places a group there.
-func (c *controller) completeLeaves(ctx context.Context, table *durability.SiteTable) error {
-	keys, evidence, err := c.keyMonitor.GetKeys()
-	if err != nil {
-		return err
-	}
-	for _, site := range table.Sites {
-		needsShare := func(key *pb.KeyEpoch) bool {
-			return keyepoch.GetHolder(key, site.Name) != nil || !evidence.PermitsErasure(key, c.trust.GetDirectory())
-		}
-		if site.State != pb.SiteState_SITE_STATE_DRAINING || site.UsedBytes > 0 ||
-			slices.ContainsFunc(keys, needsShare) ||
-			slices.ContainsFunc(c.getGroupStatuses(), func(group consensus.GroupStatus) bool {
-				return group.IsChanging || slices.Contains(group.Voters, site.Name)
-			}) {
-			continue
-		}
-		if c.checkLeave(ctx, table, site.Name) != nil {
-			continue // `status` gives the cause to the site's administrator.
-		}
-		if err := c.completeLeave(ctx, site.Name); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// completeLeave waits for the local replica, so that the next pass sees the site as lost.
-func (c *controller) completeLeave(ctx context.Context, site string) error {
-	command := membership.WrapCommand(&pb.MembershipCommand{
-		ActorSite: c.site, Command: &pb.MembershipCommand_CompleteLeave{CompleteLeave: &pb.SiteRequest{Site: site}},
-	})
-	outcome, err := c.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Access, Message: command})
-	if err != nil {
-		return err
-	}
-	return c.replica.WaitApplied(ctx, raftgroup.Access, outcome.Index)
 }
 
 func (c *controller) expireSessions(ctx context.Context, now time.Time) error {

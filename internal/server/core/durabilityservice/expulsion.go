@@ -1,6 +1,7 @@
 package durabilityservice
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
@@ -29,7 +31,7 @@ func (c *controller) completeExpulsions(ctx context.Context, state snapshot) err
 		}
 		if blocker == "" {
 			c.logger.Warn("expelling a site", "peer", site.Name, "approvals", site.ExpulsionApprovals)
-			return c.completeLeave(ctx, site.Name) // state is outdated for any other site.
+			return c.completeLeave(ctx, state, site.Name) // state is outdated for any other site.
 		}
 		message := fmt.Sprintf("the expulsion of site %s waits, because %s", site.Name, blocker)
 		warnings = append(warnings, &pb.Warning{Kind: "expulsion_pending", Message: message})
@@ -55,10 +57,19 @@ func (c *controller) findExpulsionBlocker(state snapshot, site *pb.Site) (string
 		return "", err
 	}
 	maps.DeleteFunc(evidence, func(holder string, _ []*pb.KeyEpoch) bool { return holder == site.Name })
+	requiredMargin := keyepoch.ToleratedLossCount
+	if site.Retired {
+		requiredMargin = 0 // Its shares are not expected to return.
+	}
 	for _, key := range keys {
-		if evidence.GetMargin(evidence.SelectEpoch(key)) < 0 {
-			return fmt.Sprintf("fewer than %d other sites prove a share of key %d", key.Threshold, key.KeyId), nil
+		if evidence.GetMargin(evidence.SelectEpoch(key)) < requiredMargin {
+			return fmt.Sprintf("fewer than %d other sites prove a share of key %d; start their gateways, or admit a site",
+				int(key.Threshold)+requiredMargin, key.KeyId), nil
 		}
+	}
+	blocker := cmp.Or(c.checkKeyHolders(c.trust.GetDirectory(), site.Name), c.checkVoteHandedOver(site.Name))
+	if blocker != nil {
+		return fmt.Sprint(blocker), nil
 	}
 	for _, group := range c.getGroupStatuses() {
 		remaining := slices.DeleteFunc(slices.Clone(group.Voters), func(voter string) bool {
@@ -71,9 +82,10 @@ func (c *controller) findExpulsionBlocker(state snapshot, site *pb.Site) (string
 	if state.table.GetSite(site.Name).GetUsedBytes() > 0 && time.Since(c.expulsionSeenAt) < failureDetectionDelay {
 		return "a site or store that failed just before the approval may not be known as failed yet", nil
 	}
-	stripeID, err := durability.FindDependentStripe(state, state.table, site.Name)
+	stripeID, err := durability.FindDependentStripe(state, state.table, c.trust.GetDirectory(), site.Name)
 	if stripeID != 0 {
-		return fmt.Sprintf("stripe %d is unreadable without it until repair has finished", stripeID), err
+		return fmt.Sprintf("stripe %d is unreadable without it until repair has finished, "+
+			"or the sites, stores and disks that will not return are declared lost or removed", stripeID), err
 	}
 	return "", err
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/transport"
-	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
@@ -143,19 +142,6 @@ func (s *service) applyTally(ctx context.Context, table *durability.SiteTable, t
 	return nil
 }
 
-// checkLeave returns an error while the disks of leavingSite, which holds no fragment, must be kept.
-func (s *service) checkLeave(ctx context.Context, table *durability.SiteTable, leavingSite string) error {
-	directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
-	if err != nil {
-		return err
-	}
-	if err := membership.CheckRemainingSites(directory, leavingSite); err != nil {
-		return err
-	}
-	emptyDuration := s.prober.getEmptyDuration(leavingSite)
-	return checkStoresWereRead(table, s.collectProbeResults(ctx, table), emptyDuration)
-}
-
 // checkStoresWereRead requires that every store with a group, which may be a moved one, is online and
 // confirmed, and was read within maxAge.
 func checkStoresWereRead(table *durability.SiteTable, tally probeTally, maxAge time.Duration) error {
@@ -176,17 +162,4 @@ func checkStoresWereRead(table *durability.SiteTable, tally probeTally, maxAge t
 		}
 	}
 	return unproven
-}
-
-// getLeaveBlocker returns pb.FederationStatus.LeaveBlocker for an administrator of siteName.
-func (s *service) getLeaveBlocker(ctx context.Context, table *durability.SiteTable, siteName string) string {
-	site := table.GetSite(siteName)
-	isLeaving := site.GetState() == pb.SiteState_SITE_STATE_DRAINING || site.GetState() == pb.SiteState_SITE_STATE_LOST
-	if !isLeaving || site.UsedBytes > 0 {
-		return ""
-	}
-	if err := s.checkLeave(ctx, table, siteName); err != nil {
-		return err.Error()
-	}
-	return ""
 }

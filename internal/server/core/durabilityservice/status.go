@@ -110,7 +110,7 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 		return nil, err
 	}
 
-	status.LeaveBlocker = s.getLeaveBlocker(ctx, state.table, writerSite)
+	status.LeaveBlocker = s.getLeaveBlocker(ctx, state, writerSite)
 
 	// Last, because the trial plan charges the table.
 	planner := placement.Planner{Table: state.table, Random: newRandom()}

@@ -107,6 +107,21 @@ type observation struct {
 	idleTime time.Duration
 }
 
+func (o observation) getVersion() uint32 { return version.Decode(o.directory.GetFederationVersion()) }
+
+func (o observation) listNextHolders(keyID uint64, excludedSites []string) []string {
+	return keyepoch.ListNextHolders(keyepoch.ListKeys(o.state), keyID, o.directory, excludedSites, o.getVersion())
+}
+
+func (o observation) listAbsentSites(sites []string) (absentSites []string) {
+	for _, site := range sites {
+		if _, hasAnswered := o.evidence[site]; !hasAnswered {
+			absentSites = append(absentSites, site)
+		}
+	}
+	return absentSites
+}
+
 // task is an attempt that is needed and can finish now.
 type task struct {
 	// keyID is that of the next epoch if isNewKey is set.
@@ -120,18 +135,22 @@ type task struct {
 // planTask returns the task of the key with keyID, or false. It waits for a holder that does not
 // answer, until that holder is silent; a version 1 log cannot express that, or another source.
 func (o observation) planTask(keyID uint64) (task, bool) {
-	keys, sites := keyepoch.ListKeys(o.state), keyepoch.GetEligibleSites(o.directory)
-	current, isHashed := keys.Find(keyID), version.Decode(o.directory.GetFederationVersion()) >= version.Hashed
+	keys, eligibleSites := keyepoch.ListKeys(o.state), keyepoch.GetEligibleSites(o.directory)
+	current, isHashed := keys.Find(keyID), o.getVersion() >= version.Hashed
 	planned := task{keyID: keyID, isNewKey: current == nil}
-	var absentSites []string
-	for _, site := range sites {
-		if _, hasAnswered := o.evidence[site]; hasAnswered {
-			continue
+	leavingSites := keyepoch.ListLeavingSites(o.directory)
+	absentSites := o.listAbsentSites(eligibleSites)
+	hasShare := func(site string) bool { return keyepoch.HasShare(current, site) }
+	if keyepoch.NeedsLeavingSites(keys, keyID, keyepoch.RemoveSites(eligibleSites, absentSites)) {
+		if o.getVersion() < version.Fenced && slices.ContainsFunc(leavingSites, hasShare) {
+			return task{}, false // The log would drop those holders.
 		}
-		if keyepoch.HasShare(current, site) && (!isHashed || !slices.Contains(o.silentSites, site)) {
+		absentSites = append(absentSites, o.listAbsentSites(leavingSites)...)
+	}
+	for _, site := range absentSites {
+		if hasShare(site) && (!isHashed || !slices.Contains(o.silentSites, site)) {
 			return task{}, false
 		}
-		absentSites = append(absentSites, site)
 	}
 	source := current
 	if isHashed {
@@ -140,7 +159,7 @@ func (o observation) planTask(keyID uint64) (task, bool) {
 	if source != current {
 		planned.source = source
 	}
-	sites = keyepoch.RemoveSites(sites, absentSites)
+	sites := o.listNextHolders(keyID, absentSites)
 	holders := o.evidence.ListHolders(source)
 	dealerCount := len(holders) - len(keyepoch.RemoveSites(holders, sites))
 	isNeeded := keyepoch.IsAttemptNeeded(keys, keyID, sites, o.now.UnixNano())
@@ -184,6 +203,9 @@ func chooseCommand(o observation) *pb.KeyCommand {
 	}
 	abandon := &pb.KeyCommand{Epoch: attempt.GetEpoch(), Step: &pb.KeyCommand_Abandon{Abandon: new(pb.Empty)}}
 	if attempt.GetPhase() != pb.KeyPhase_KEY_PHASE_JOIN {
+		if o.getVersion() >= version.Fenced {
+			eligibleSites = append(eligibleSites, keyepoch.ListLeavingSites(o.directory)...)
+		}
 		isLost := func(participant *pb.KeyParticipant) bool {
 			return !slices.Contains(eligibleSites, participant.GetSite())
 		}
@@ -200,8 +222,9 @@ func chooseCommand(o observation) *pb.KeyCommand {
 		return abandon
 	}
 	excludedSites := tasks[index].excludedSites
-	plan, err := keyepoch.PlanDealing(o.state, keyepoch.RemoveSites(eligibleSites, excludedSites), o.now.UnixNano())
-	if err != nil || len(plan.GetParticipants()) < len(eligibleSites) && o.idleTime < joinGracePeriod {
+	plan, err := keyepoch.PlanDealing(o.state, o.listNextHolders(attempt.GetKeyId(), excludedSites), o.now.UnixNano())
+	isIncomplete := len(plan.GetParticipants()) < len(o.listNextHolders(attempt.GetKeyId(), nil))
+	if err != nil || isIncomplete && o.idleTime < joinGracePeriod {
 		return nil
 	}
 	return &pb.KeyCommand{

@@ -110,7 +110,8 @@ func openAttempt(state *pb.KeyState, command *pb.KeyCommand) error {
 }
 
 func startDealing(state *pb.KeyState, directory *pb.Directory, excludedSites []string, entry kv.LogEntry) error {
-	plan, err := PlanDealing(state, RemoveSites(GetEligibleSites(directory), excludedSites), entry.TimeNanos)
+	sites := ListNextHolders(ListKeys(state), state.GetAttempt().GetKeyId(), directory, excludedSites, entry.Version)
+	plan, err := PlanDealing(state, sites, entry.TimeNanos)
 	if err != nil {
 		return err
 	}

@@ -60,9 +60,9 @@ func ListRemainingHolders(epoch *pb.KeyEpoch, directory *pb.Directory) (sites []
 	return sites
 }
 
-// PermitsErasure reports whether the earlier shares of the key of current may be erased: a threshold of
-// its holders, and all that are not lost, have proved their shares.
+// PermitsErasure reports whether the earlier shares of the key of current may be erased: two more than a
+// threshold of its holders, and all that are not lost, have proved their shares.
 func (e Evidence) PermitsErasure(current *pb.KeyEpoch, directory *pb.Directory) bool {
-	return e.GetMargin(current) >= 0 &&
+	return e.GetMargin(current) >= ToleratedLossCount &&
 		len(RemoveSites(ListRemainingHolders(current, directory), e.ListHolders(current))) == 0
 }

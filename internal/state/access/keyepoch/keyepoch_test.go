@@ -249,16 +249,18 @@ func TestRisenThresholdNeedsNewKeyAfterUpgrade(t *testing.T) {
 	require.EqualValues(t, 3, keyepoch.GetLowestThreshold(keys[1]))
 }
 
-func TestErasureNeedsEveryRemainingHolderAndAThreshold(t *testing.T) {
+func TestErasureNeedsEveryRemainingHolderAndAMarginOfTwo(t *testing.T) {
 	current := &pb.KeyEpoch{Epoch: 2, Threshold: 2, Commitments: [][]byte{getPoint("key"), getPoint("a")}}
 	directory := new(pb.Directory)
-	for _, site := range getSites(1, 3) {
+	for _, site := range getSites(1, 5) {
 		current.Holders = append(current.Holders, &pb.KeyHolderInfo{Site: site})
 		directory.Sites = append(directory.Sites, &pb.Site{Name: site})
 	}
 	otherPolynomial := proto.CloneOf(current)
 	otherPolynomial.Commitments[1] = getPoint("b")
-	evidence := keyepoch.Evidence{"site01": {current}, "site02": {current}, "site03": {otherPolynomial}}
+	evidence := keyepoch.Evidence{
+		"site01": {current}, "site02": {current}, "site03": {otherPolynomial}, "site04": {current}, "site05": {current},
+	}
 	require.False(t, evidence.PermitsErasure(current, directory))
 	directory.Sites[2].State = pb.SiteState_SITE_STATE_LOST
 	require.True(t, evidence.PermitsErasure(current, directory))

@@ -36,6 +36,38 @@ func GetEligibleSites(directory *pb.Directory) (sites []string) {
 	return sites
 }
 
+// ListLeavingSites returns the sites that are leaving of their own accord, and are not lost.
+func ListLeavingSites(directory *pb.Directory) (sites []string) {
+	for _, site := range directory.GetSites() {
+		if site.GetLeaving() && membership.CanApprove(site) {
+			sites = append(sites, site.GetName())
+		}
+	}
+	return sites
+}
+
+// NeedsLeavingSites reports whether eligibleSites alone cannot deal an epoch of the key with keyID that
+// survives two site losses.
+func NeedsLeavingSites(keys Keys, keyID uint64, eligibleSites []string) bool {
+	current := keys.Find(keyID)
+	threshold := int(cmp.Or(current, keys.GetWriteKey()).GetThreshold())
+	dealers := slices.DeleteFunc(slices.Clone(eligibleSites), func(site string) bool { return !HasShare(current, site) })
+	return len(eligibleSites) < threshold+ToleratedLossCount && len(keys) > 0 ||
+		len(dealers) < int(current.GetThreshold())
+}
+
+// ListNextHolders returns the sites that should hold the next epoch of the key with keyID, without excludedSites.
+// From version.Fenced on, that includes the leaving sites while the key needs them.
+func ListNextHolders(
+	keys Keys, keyID uint64, directory *pb.Directory, excludedSites []string, activeVersion uint32,
+) []string {
+	sites := RemoveSites(GetEligibleSites(directory), excludedSites)
+	if activeVersion >= version.Fenced && NeedsLeavingSites(keys, keyID, sites) {
+		sites = append(sites, RemoveSites(ListLeavingSites(directory), excludedSites)...)
+	}
+	return sites
+}
+
 // RemoveSites returns a copy of sites without excludedSites.
 func RemoveSites(sites, excludedSites []string) []string {
 	return slices.DeleteFunc(slices.Clone(sites),
@@ -114,7 +146,7 @@ func IsAttemptNeeded(keys Keys, keyID uint64, sites []string, nowNanos int64) bo
 	}
 	return len(sites) >= int(current.GetThreshold())+ToleratedLossCount &&
 		(len(sites) != len(current.GetHolders()) || time.Duration(nowNanos-current.GetActivatedNs()) >= RefreshInterval ||
-			kv.IsFutureTime(current.GetActivatedNs(), nowNanos))
+			kv.IsFutureTime(current.GetActivatedNs(), nowNanos) || current.GetIsExposed())
 }
 
 // PlanDealing returns the open attempt in the deal phase, with the eligible sites that have joined

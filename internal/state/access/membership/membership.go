@@ -126,6 +126,7 @@ func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Mes
 	if err := principal.VerifyNotRevoked(FindSite(t.directory, t.actorSite), actor); err != nil {
 		return nil, err
 	}
+	checkedVersion := command.GetCheckedDirectoryVersion()
 	switch command := command.GetCommand().(type) {
 	case *pb.MembershipCommand_ClaimEpoch:
 		return t.claimEpoch(actor, command.ClaimEpoch)
@@ -148,7 +149,7 @@ func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Mes
 	case *pb.MembershipCommand_DeclareSiteLost:
 		return t.declareSiteLost(command.DeclareSiteLost.GetSite())
 	case *pb.MembershipCommand_CompleteLeave:
-		return t.completeLeave(command.CompleteLeave.GetSite())
+		return t.completeLeave(command.CompleteLeave.GetSite(), checkedVersion)
 	case *pb.MembershipCommand_SetSiteState:
 		return t.setSiteState(command.SetSiteState)
 	case *pb.MembershipCommand_SetVoters:

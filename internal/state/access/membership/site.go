@@ -177,10 +177,12 @@ func (t *transaction) resumeSite(name string) (*pb.Directory, error) {
 	}
 	// Ending an absence does not also cancel a request to leave. A site whose expulsion waits for its
 	// fragments returns only to drain.
-	if site.AwayEndNs <= t.entry.TimeNanos && site.ExpulsionIndex == 0 {
-		site.Leaving = false
+	isWindowLater := t.entry.Version >= version.Fenced && site.AwayStartNs > t.entry.TimeNanos
+	cancelsLeave := site.Leaving && site.ExpulsionIndex == 0 && (site.AwayEndNs <= t.entry.TimeNanos || isWindowLater)
+	if !cancelsLeave || !isWindowLater {
+		site.AwayStartNs, site.AwayEndNs = 0, 0
 	}
-	site.AwayStartNs, site.AwayEndNs, site.Retired = 0, 0, false
+	site.Leaving, site.Retired = site.Leaving && !cancelsLeave, false
 	if !isMember(site) {
 		// It counts as present only once the failure detector has heard from it, and has a whole grace period for that.
 		site.State, site.StateSinceNs, site.Outages = pb.SiteState_SITE_STATE_UNREACHABLE, t.entry.TimeNanos, nil
@@ -193,6 +195,10 @@ func (t *transaction) leaveSite(name string) (*pb.Directory, error) {
 	site, err := t.getOwnSite(name)
 	if err != nil {
 		return nil, err
+	}
+	if !isMember(site) && t.entry.Version >= version.Fenced {
+		site.Leaving = true // Until completeLeave, it can return with its fragments and key shares.
+		return t.saveDirectory()
 	}
 	if !isMember(site) {
 		site.Retired, site.Leaving = true, site.Leaving || t.entry.Version >= version.Hashed
@@ -243,13 +249,20 @@ func CheckRemainingSites(directory *pb.Directory, leavingSite string) error {
 		leavingSite, remainingCount, placement.MinSiteCount, remedy)
 }
 
-func (t *transaction) completeLeave(name string) (*pb.Directory, error) {
+func (t *transaction) completeLeave(name string, checkedVersion uint64) (*pb.Directory, error) {
 	site, err := t.getSite(name)
 	if err != nil {
 		return nil, err
 	}
 	if !site.Leaving {
 		return nil, errcode.New(errcode.Conflict, "site %s is not leaving", name)
+	}
+	if checkedVersion != 0 && checkedVersion != t.directory.Version {
+		return nil, errcode.New(errcode.Conflict, "the departure of site %s was checked at directory version %d, not %d",
+			name, checkedVersion, t.directory.Version)
+	}
+	if t.entry.Version >= version.Fenced && slices.Contains(t.directory.Voters, name) {
+		return nil, errcode.New(errcode.Conflict, "site %s is still a voter", name)
 	}
 	if site.ExpulsionIndex != 0 {
 		site.Retired, site.Expelled = true, true

@@ -1,0 +1,114 @@
+package durabilityservice
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/durability"
+)
+
+// completeLeaves retires a leaving site that holds no fragment, vote or key share. The table
+// shows it as draining or lost, so no later entry places a group there.
+func (c *controller) completeLeaves(ctx context.Context, state snapshot) error {
+	directory := c.trust.GetDirectory()
+	for _, site := range directory.GetSites() {
+		// checkLeave is last because it calls other cores. `status` gives its error to the site's administrator.
+		if site.Leaving && !site.Retired && isDrained(state.table.GetSite(site.Name)) &&
+			c.checkKeyHolders(directory, site.Name) == nil && c.checkLeave(ctx, state, site.Name) == nil {
+			return c.completeLeave(ctx, state, site.Name) // state is outdated for any other site.
+		}
+	}
+	return nil
+}
+
+func isDrained(site *pb.StorageSite) bool {
+	return site.GetUsedBytes() == 0 &&
+		(site.GetState() == pb.SiteState_SITE_STATE_DRAINING || site.GetState() == pb.SiteState_SITE_STATE_LOST)
+}
+
+// completeLeave has no effect if the directory has changed since state. It waits for the local replica, so that
+// the next pass sees the site as lost.
+func (c *controller) completeLeave(ctx context.Context, state snapshot, site string) error {
+	header, err := durability.GetHeader(state)
+	if err != nil {
+		return err
+	}
+	command := &pb.MembershipCommand{
+		ActorSite: c.site, Command: &pb.MembershipCommand_CompleteLeave{CompleteLeave: &pb.SiteRequest{Site: site}},
+	}
+	if c.replica.GetVersion(raftgroup.Access) >= version.Fenced {
+		command.CheckedDirectoryVersion = header.DirectoryVersion
+	}
+	proposal := consensus.Proposal{Group: raftgroup.Access, Message: membership.WrapCommand(command)}
+	outcome, err := c.replica.Propose(ctx, proposal)
+	if err != nil {
+		return err
+	}
+	return c.replica.WaitApplied(ctx, raftgroup.Access, outcome.Index)
+}
+
+// checkLeave returns an error while the disks of leavingSite, which is drained, must be kept.
+func (s *service) checkLeave(ctx context.Context, state snapshot, leavingSite string) error {
+	directory, err := membership.GetDirectory(s.replica.GetReader(raftgroup.Access))
+	if err != nil {
+		return err
+	}
+	keys, evidence, err := s.keyMonitor.GetKeys()
+	err = cmp.Or(err, membership.CheckRemainingSites(directory, leavingSite), durability.CheckRestoreReleased(state))
+	if err != nil {
+		return err
+	}
+	emptyDuration := s.prober.getEmptyDuration(leavingSite)
+	err = cmp.Or(checkStoresWereRead(state.table, s.collectProbeResults(ctx, state.table), emptyDuration),
+		s.checkVoteHandedOver(leavingSite), s.checkKeyHolders(directory, leavingSite))
+	for _, key := range keys {
+		if err == nil && !evidence.PermitsErasure(key, directory) {
+			err = errcode.New(errcode.Unavailable, "only %q of the holders of federation key %d prove their shares",
+				evidence.ListHolders(key), key.KeyId)
+		}
+	}
+	return err
+}
+
+// checkKeyHolders returns the error with which the access group would reject the departure of site.
+func (s *service) checkKeyHolders(directory *pb.Directory, site string) error {
+	view := s.replica.OpenView(raftgroup.Access)
+	defer view.Close()
+	keyState, err := keyepoch.GetState(view)
+	if err != nil {
+		return err
+	}
+	return keyepoch.CheckDeparture(keyState, directory, site)
+}
+
+// checkVoteHandedOver fails while site may be a voter of any group. A restarted voter could wait for its answer.
+func (s *service) checkVoteHandedOver(site string) error {
+	for _, group := range s.getGroupStatuses() {
+		if group.IsChanging || slices.Contains(group.Voters, site) {
+			return errcode.New(errcode.Unavailable, "%s is handing over its vote", site)
+		}
+	}
+	return nil
+}
+
+// getLeaveBlocker returns pb.FederationStatus.LeaveBlocker for an administrator of siteName.
+func (s *service) getLeaveBlocker(ctx context.Context, state snapshot, siteName string) string {
+	if !isDrained(state.table.GetSite(siteName)) && s.trust.GetSite(siteName).GetState() != pb.SiteState_SITE_STATE_LOST {
+		return ""
+	}
+	if err := s.checkLeave(ctx, state, siteName); err != nil {
+		return err.Error()
+	}
+	if !s.trust.GetSite(siteName).GetRetired() {
+		return "the departure of " + siteName + " is not recorded yet"
+	}
+	return ""
+}

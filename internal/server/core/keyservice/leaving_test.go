@@ -1,0 +1,45 @@
+package keyservice
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
+)
+
+func TestLeavingSitesStayHoldersWhileTheKeyNeedsThem(t *testing.T) {
+	current := newEpoch(2, 5, "abcdefg")
+	current.LowestThreshold = 5
+	for name, scenario := range map[string]struct {
+		sites, leaving, expectedHolders string
+		activeVersion                   uint32
+	}{
+		"no replacement":             {"abcdefg", "fg", "", version.Fenced},
+		"one replacement":            {"abcdefgh", "fg", "abcdefgh", version.Fenced},
+		"one replacement, version 2": {"abcdefgh", "fg", "", version.Hashed},
+		"two replacements":           {"abcdefghi", "fg", "abcdehi", version.Fenced},
+		"too few other dealers":      {"abcdefghij", "efg", "abcdefghij", version.Fenced},
+	} {
+		attempt := &pb.KeyAttempt{Epoch: 3}
+		o := observation{
+			state:     &pb.KeyState{Current: current, LastEpoch: 3, Attempt: attempt},
+			directory: &pb.Directory{FederationVersion: scenario.activeVersion}, evidence: keyepoch.Evidence{}, now: testTime,
+		}
+		for site := range strings.SplitSeq(scenario.sites, "") {
+			listed := &pb.Site{Name: site, Leaving: strings.Contains(scenario.leaving, site)}
+			o.directory.Sites, o.evidence[site] = append(o.directory.Sites, listed), []*pb.KeyEpoch{current}
+			attempt.Participants = append(attempt.Participants, &pb.KeyParticipant{Site: site, Dealer: site < "h"})
+		}
+		command := chooseCommand(o)
+		if scenario.expectedHolders == "" {
+			require.Equal(t, "abandon", describeCommand(command), name)
+			continue
+		}
+		require.Equal(t, "start_dealing", describeCommand(command), name)
+		require.ElementsMatch(t, strings.Split(scenario.expectedHolders, ""), o.listNextHolders(0, nil), name)
+	}
+}

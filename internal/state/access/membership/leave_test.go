@@ -1,0 +1,63 @@
+package membership_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+)
+
+func (f *approvalFixture) requestLeave(site string) {
+	leave := &pb.MembershipCommand_LeaveSite{LeaveSite: &pb.SiteRequest{Site: site}}
+	require.Zero(f.t, f.applyCommand(site, &pb.MembershipCommand{Command: leave}))
+}
+
+func (f *approvalFixture) completeLeave(site string, checkedVersion uint64) errcode.Code {
+	completion := &pb.MembershipCommand_CompleteLeave{CompleteLeave: &pb.SiteRequest{Site: site}}
+	return f.applyCommand("b", &pb.MembershipCommand{Command: completion, CheckedDirectoryVersion: checkedVersion})
+}
+
+func TestResumeCancelsALeaveAndKeepsALaterWindow(t *testing.T) {
+	f := newApprovalFixture(t)
+	f.entry.Version = version.Fenced
+	require.Zero(t, f.applyCommand("g", &pb.MembershipCommand{Command: &pb.MembershipCommand_BookAbsence{
+		BookAbsence: &pb.BookAbsenceRequest{Site: "g", StartNs: hourNanos, DurationNs: hourNanos},
+	}}))
+	f.requestLeave("g")
+	require.Zero(t, f.resumeSite("g"))
+	require.Equal(t, up, f.getSite("g").State)
+	require.Equal(t, hourNanos, f.getSite("g").AwayStartNs)
+	require.Zero(t, f.resumeSite("g"))
+	require.Zero(t, f.getSite("g").AwayStartNs)
+}
+
+func TestLostSiteThatLeavesCanReturnUntilItsLeaveIsComplete(t *testing.T) {
+	f := newApprovalFixture(t)
+	f.entry.Version = version.Fenced
+	setState := func(state pb.SiteState) {
+		site := f.getSite("g")
+		require.Zero(t, f.applyCommand("a", &pb.MembershipCommand{Command: &pb.MembershipCommand_SetSiteState{
+			SetSiteState: &pb.SetSiteStateCommand{
+				Site: "g", ExpectedState: site.State, ExpectedSinceNs: site.StateSinceNs, State: state,
+			},
+		}}))
+	}
+	setState(unreachable)
+	setState(lost)
+	f.requestLeave("g")
+	checkedVersion := f.entry.Index
+	setState(up)
+	require.Equal(t, draining, f.getSite("g").State)
+	require.Equal(t, errcode.Conflict, f.completeLeave("g", checkedVersion))
+	require.Zero(t, f.completeLeave("g", checkedVersion+1))
+}
+
+func TestVoterIsNotExpelled(t *testing.T) {
+	f := newApprovalFixture(t)
+	f.entry.Version = version.Fenced
+	require.Zero(t, f.approveRequest("a-expel", "b", "c", "d"))
+	require.Equal(t, errcode.Conflict, f.completeLeave("a", 0))
+}
