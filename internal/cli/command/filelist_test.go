@@ -57,7 +57,7 @@ func TestFileListsOfOtherSystems(t *testing.T) {
 
 func TestWideTextWithoutAByteOrderMarkIsRefused(t *testing.T) {
 	for _, list := range []string{
-		"a\x00/\x00b\x00", "\x00a\x00.\x00c", "first\n.\x00a\x00", "a\x00\x00\x00\n\x00\x00\x00",
+		"a\x00/\x00b\x00", "\x00a\x00.\x00c", "first\na\x00.\x00c\x00", "a\x00\x00\x00\n\x00\x00\x00",
 		"\xff\xfe\x00\x00a\x00\x00\x00/\x00\x00\x00",
 	} {
 		_, err := appendListEntries(nil, []byte(list))
