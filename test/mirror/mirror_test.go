@@ -195,7 +195,8 @@ func testLinks(t *testing.T, federation *simtest.Federation) {
 	s.createLink("sub/two", "../"+second)
 	s.runCommand(1, "update", "--dry-run")
 	s.runCommand(1, "update")
-	s.requireCounts(itemCounts{AddedCount: 1}, "update", "--links", "keep")
+	s.requireCounts(itemCounts{AddedCount: 1, UnresolvedLinkCount: 1}, "update", "--links", "keep")
+	require.Contains(t, string(s.requireCounts(itemCounts{UnresolvedLinkCount: 1}, "update").Stderr), "sub/two")
 	expected["sub/two"] = "no content"
 	s.requireTree(expected)
 
@@ -204,7 +205,12 @@ func testLinks(t *testing.T, federation *simtest.Federation) {
 	s.createLink("shared/two", "../sub/two")
 	s.requireCounts(itemCounts{AddedCount: 4, UnresolvedLinkCount: 1}, "update", "--links", "content")
 	s.writeFiles(map[string]string{"shared/y": "e"})
-	s.requireCounts(itemCounts{AddedCount: 1}, "update")
+	s.requireCounts(itemCounts{AddedCount: 1, UnresolvedLinkCount: 1}, "update")
+
+	// The link is unchanged, but the update drops its target.
+	require.NoError(t, os.Remove(filepath.Join(s.root, "sub/plain")))
+	result = s.requireCounts(itemCounts{RemovedCount: 1, UnresolvedLinkCount: 2}, "update")
+	require.Contains(t, string(result.Stderr), "sub/inside")
 
 	s.runCommand(0, "remove", s.collection+"/"+first)
 	require.Contains(t, string(s.runCommand(1, "update", "--links", "content").Stderr), "was removed")

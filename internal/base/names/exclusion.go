@@ -1,6 +1,14 @@
 package names
 
-import "slices"
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/bmatcuk/doublestar/v4"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+)
 
 // NoExclusion is a pattern that matches nothing. It stands for an empty list, which in a request means
 // that the remembered patterns stay.
@@ -18,4 +26,50 @@ func MergeExclusions(remembered, added, removed []string) []string {
 		return []string{NoExclusion}
 	}
 	return merged
+}
+
+// Exclusion is a compiled exclusion pattern.
+type Exclusion struct {
+	// globs are the meanings of its text.
+	globs                        []string
+	matchesPath, onlyDirectories bool
+}
+
+// ParseExclusion compiles a pattern of the directory root. A pattern with a slash before its end matches the path
+// from the root, or the absolute path, and any other matches a name at any depth. A trailing slash matches only
+// directories. A pattern also matches its own text.
+func ParseExclusion(root, text string) (Exclusion, error) {
+	glob, onlyDirectories := strings.CutSuffix(text, "/")
+	if glob == "" || !doublestar.ValidatePattern(glob) {
+		return Exclusion{}, errcode.New(errcode.Invalid, "exclusion pattern %q is not a valid glob", text)
+	}
+	globs := []string{strings.TrimPrefix(path.Clean(glob), "/")}
+	if relativeGlob, isBeneath := strings.CutPrefix(path.Clean(glob), strings.TrimSuffix(root, "/")+"/"); isBeneath {
+		globs = append(globs, relativeGlob)
+	}
+	return Exclusion{globs: globs, matchesPath: strings.Contains(glob, "/"), onlyDirectories: onlyDirectories}, nil
+}
+
+// MatchesEntry reports whether the pattern excludes the entry at entryPath, regardless of its ancestors.
+func (e Exclusion) MatchesEntry(entryPath string, isDirectory bool) bool {
+	if entryPath == "" || e.onlyDirectories && !isDirectory {
+		return false
+	}
+	subject := entryPath
+	if !e.matchesPath {
+		_, subject = path.Split(entryPath)
+	}
+	return slices.ContainsFunc(e.globs, func(glob string) bool {
+		return glob == subject || doublestar.MatchUnvalidated(glob, subject)
+	})
+}
+
+// CoversEntry reports whether the pattern excludes the entry at entryPath or one of its ancestors.
+func (e Exclusion) CoversEntry(entryPath []byte, isDirectory bool) bool {
+	for ancestor := range WalkAncestors(entryPath) {
+		if e.MatchesEntry(string(ancestor), isDirectory || len(ancestor) < len(entryPath)) {
+			return true
+		}
+	}
+	return false
 }

@@ -1,14 +1,9 @@
 package dataset
 
 import (
-	"path"
 	"slices"
-	"strings"
 	"sync/atomic"
 
-	"github.com/bmatcuk/doublestar/v4"
-
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 )
 
@@ -27,33 +22,21 @@ type Filter struct {
 }
 
 type pattern struct {
-	text string
-	// globs are the meanings of text.
-	globs           []string
-	matchesPath     bool
-	onlyDirectories bool
-	hasMatched      atomic.Bool
+	names.Exclusion
+	text       string
+	hasMatched atomic.Bool
 }
 
-// NewFilter compiles the exclusion patterns of the directory root. A pattern with a slash before its end
-// matches the path from the root, or the absolute path, and any other matches a name at any depth. A
-// trailing slash matches only directories. A pattern also matches its own text. privatePaths are left out
-// literally.
+// NewFilter compiles the exclusion patterns of the directory root. privatePaths are left out literally.
 func NewFilter(root string, excludes, privatePaths []string) (*Filter, error) {
 	filter := &Filter{privatePaths: privatePaths}
 	for _, exclude := range excludes {
-		glob, onlyDirectories := strings.CutSuffix(exclude, "/")
-		if glob == "" || !doublestar.ValidatePattern(glob) {
-			return nil, errcode.New(errcode.Invalid, "exclusion pattern %q is not a valid glob", exclude)
-		}
-		globs := []string{strings.TrimPrefix(path.Clean(glob), "/")}
-		if relativeGlob, isBeneath := GetRelativePath(root, path.Clean(glob)); isBeneath {
-			globs = append(globs, relativeGlob)
+		exclusion, err := names.ParseExclusion(root, exclude)
+		if err != nil {
+			return nil, err
 		}
 		if exclude != names.NoExclusion {
-			filter.patterns = append(filter.patterns, &pattern{
-				text: exclude, globs: globs, matchesPath: strings.Contains(glob, "/"), onlyDirectories: onlyDirectories,
-			})
+			filter.patterns = append(filter.patterns, &pattern{Exclusion: exclusion, text: exclude})
 		}
 	}
 	return filter, nil
@@ -67,11 +50,7 @@ func (f *Filter) IsExcluded(path string, isDirectory bool) bool {
 	_, name := SplitPath(path)
 	isExcluded := isDirectory && IsSnapshotDirectory(name) || slices.Contains(f.privatePaths, path)
 	for _, pattern := range f.patterns {
-		subject := name
-		if pattern.matchesPath {
-			subject = path
-		}
-		if (isDirectory || !pattern.onlyDirectories) && pattern.matchesSubject(subject) {
+		if pattern.MatchesEntry(path, isDirectory) {
 			isExcluded = true
 			if !pattern.hasMatched.Load() {
 				pattern.hasMatched.Store(true)
@@ -79,12 +58,6 @@ func (f *Filter) IsExcluded(path string, isDirectory bool) bool {
 		}
 	}
 	return isExcluded
-}
-
-func (p *pattern) matchesSubject(subject string) bool {
-	return slices.ContainsFunc(p.globs, func(glob string) bool {
-		return glob == subject || doublestar.MatchUnvalidated(glob, subject)
-	})
 }
 
 // ListUnmatchedPatterns returns the patterns that have matched no argument of IsExcluded.

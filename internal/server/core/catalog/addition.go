@@ -66,7 +66,6 @@ func (c *itemChange) stageAdditions(ctx context.Context, collections map[string]
 	if err != nil {
 		return err
 	}
-	c.checksAllLinks = true
 	for _, selected := range selectors {
 		source, err := c.openSource(ctx, collections[selected.collectionName])
 		if err != nil {
@@ -79,7 +78,7 @@ func (c *itemChange) stageAdditions(ctx context.Context, collections map[string]
 			c.selectors = append(c.selectors, selected)
 		}
 	}
-	_, c.failures = summarizeSelectors(selectors, "%q has no published file and no durable copy")
+	_, c.failures = summarizeSelectors(selectors, "%q has no published file and no durable copy, or is excluded")
 	if len(c.selectors) == 0 {
 		return errcode.FromFailure(c.failures[0].Failure)
 	}

@@ -41,8 +41,6 @@ type itemChange struct {
 	visibility index.Visibility
 	stage      *stager
 	mirroring  *pb.StageMirroring
-	// checksAllLinks extends the check of links to those that were pinned before.
-	checksAllLinks bool
 
 	// sources is by collection name.
 	sources map[string]*itemSource

@@ -45,7 +45,9 @@ func (c *itemChange) checkLinks(ctx context.Context) error {
 	if c.needsLinkCheck() {
 		c.visibility = stagedVisibility{c.visibility, c.stage.staged.Id}
 		for _, name := range slices.Sorted(maps.Keys(c.sources)) {
-			checker := linkChecker{itemSource: c.sources[name], completeDirectories: subtrees{}}
+			checker := linkChecker{
+				itemSource: c.sources[name], completeDirectories: subtrees{}, acceptedLinks: map[*pb.FileVersion]bool{},
+			}
 			if err := checker.checkCollection(ctx); err != nil {
 				return err
 			}
@@ -65,6 +67,9 @@ type linkChecker struct {
 	// batch holds the links to resolve next.
 	batch      []*pb.FileVersion
 	batchBytes int
+	// acceptedLinks are those of batch that an update leaves as they are. They get a warning instead of a refusal,
+	// since they may have been pinned without their targets on purpose.
+	acceptedLinks map[*pb.FileVersion]bool
 	// completeDirectories holds the targets whose entries the project has.
 	completeDirectories subtrees
 }
@@ -129,6 +134,9 @@ func (l *linkChecker) listLinks(ctx context.Context, root []byte) (err error) {
 			items.GetVersion() != stagedVersion && !l.rechecksLink(item) {
 			continue
 		}
+		if items.GetVersion() != stagedVersion && l.acceptsUnchangedLinks() {
+			l.acceptedLinks[item] = true
+		}
 		l.batch, l.batchBytes = append(l.batch, item), l.batchBytes+len(path)
 		if len(l.batch) == maxLinkBatchCount || l.batchBytes >= maxScanPathBytes {
 			if err := l.checkBatch(ctx); err != nil {
@@ -139,12 +147,20 @@ func (l *linkChecker) listLinks(ctx context.Context, root []byte) (err error) {
 	return nil
 }
 
+func (c *itemChange) acceptsUnchangedLinks() bool {
+	return c.mirroring.IsUpdate && c.message.Mirroring.GetLinkPolicy() != pb.LinkPolicy_LINK_POLICY_PIN_CONTENT
+}
+
 // rechecksLink reports whether a link that an earlier version pinned is checked too. It must still be current.
 func (l *linkChecker) rechecksLink(link *pb.FileVersion) bool {
+	// A warning must not depend on an agent that the request did not need for a scan.
+	if l.acceptsUnchangedLinks() && !l.needsScan(l.collection, l.message.Mirroring) {
+		return false
+	}
 	kind, _, _ := l.pathRules.GetRule(link.Path)
 	currentHash, _ := l.entries.FindHash(link.Path) // Close reports a failed read.
 	isSelected := kind != pb.PathRuleKind_PATH_RULE_KIND_FIXED || selectsDurableVersions(l.message)
-	return l.checksAllLinks && isSelected && bytes.Equal(currentHash, link.Hash)
+	return isSelected && bytes.Equal(currentHash, link.Hash)
 }
 
 // resolveLinks returns one result for each of links, or none if the policy allows that.
@@ -177,6 +193,7 @@ func (l *linkChecker) checkBatch(ctx context.Context) (err error) {
 		return nil
 	}
 	l.batch, l.batchBytes = nil, 0
+	defer clear(l.acceptedLinks)
 	results, err := l.resolveLinks(ctx, links)
 	if err != nil {
 		return err
@@ -199,6 +216,14 @@ func (l *linkChecker) reportUnresolved(path []byte, reason string) {
 	l.progress.addWarning(l.getProjectPath(path), "only the symbolic link is shared, because %s", reason)
 }
 
+func (l *linkChecker) refuseLink(link *pb.FileVersion, reasonFormat string, arguments ...any) error {
+	if !l.acceptedLinks[link] {
+		return l.addRefusal(link.Path, errcode.Other, "nothing was changed, because "+reasonFormat, arguments...)
+	}
+	l.progress.addWarning(l.getProjectPath(link.Path), reasonFormat, arguments...)
+	return nil
+}
+
 func (l *linkChecker) checkLink(
 	ctx context.Context, link *pb.FileVersion, resolved *pb.ResolvedLink, linksByTarget map[string][]byte,
 ) error {
@@ -211,8 +236,8 @@ func (l *linkChecker) checkLink(
 		return nil
 	}
 	if !isCurrent {
-		return l.addRefusal(link.Path, errcode.Other,
-			"nothing was changed, because this version of the symbolic link is "+
+		return l.refuseLink(link,
+			"this version of the symbolic link is "+
 				"no longer at its origin, so its target is unknown: --links keep pins links unchecked")
 	}
 	for _, target := range resolved.Targets {
@@ -226,20 +251,20 @@ func (l *linkChecker) checkLink(
 			return err
 		case state == targetComplete:
 		case state == targetFixed:
-			return l.addRefusal(link.Path, errcode.Other,
-				"nothing was changed, because this symbolic link leads to %q, which the project has as of a "+
+			return l.refuseLink(link,
+				"this symbolic link leads to %q, which the project has as of a "+
 					"snapshot that lacks it or has another version: add that by its own name, or pass --links keep",
 				l.getProjectPath(target))
 		case kind == pb.PathRuleKind_PATH_RULE_KIND_REMOVED:
-			return l.addRefusal(link.Path, errcode.Other,
-				"nothing was changed, because this symbolic link leads to %q, which "+
+			return l.refuseLink(link,
+				"this symbolic link leads to %q, which "+
 					"was removed from the project: add that by its own name, or pass --links keep",
 				l.getProjectPath(target))
 		case policy == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT:
 			linksByTarget[string(target)] = link.Path
 		default:
-			return l.addRefusal(link.Path, errcode.Other,
-				"nothing was changed, because this symbolic link leads to %q, which "+
+			return l.refuseLink(link,
+				"this symbolic link leads to %q, which "+
 					"is not in the project: --links content adds the targets, and --links keep only the links",
 				l.getProjectPath(target))
 		}
@@ -279,4 +304,10 @@ func (l *linkChecker) pinTargets(ctx context.Context, linksByTarget map[string][
 		return nil
 	}
 	return l.auditLog.Append(record)
+}
+
+// needsScan reports whether a change calls the agent of collection before it reads the index.
+func (r *request) needsScan(collection *pb.Collection, options *pb.MirroringOptions) bool {
+	return r.progress != nil && !options.GetSkipsScan() && r.isIndexedByAgent(collection) &&
+		!slices.Contains(options.GetPublishedCollectionIds(), collection.Id)
 }

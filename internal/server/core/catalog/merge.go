@@ -249,7 +249,7 @@ func (m *itemMerge) pinVersion(ctx context.Context, file *pb.FileVersion, old le
 	}
 	m.appendLeaf(leaf{file: file})
 	isNew = old.file == nil || !isSameVersion(file, old.file)
-	if file.Type == pb.EntryType_ENTRY_TYPE_SYMLINK && (isNew || m.checksAllLinks) {
+	if file.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
 		m.selected.markLink()
 	}
 	if isNew {

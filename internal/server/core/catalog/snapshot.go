@@ -177,7 +177,8 @@ func (j *joinCursor) appendSnapshotEntry(entries []*pb.Entry, currentHash []byte
 	return entries, nil
 }
 
-// scanDurableVersions visits the subtree at path in the snapshot of the request, or else in the last that has it.
+// scanDurableVersions visits the subtree at path in the snapshot of the request, or else what the collection does
+// not exclude of it in the last snapshot that has it.
 func (s *itemSource) scanDurableVersions(ctx context.Context, path []byte, visit func(*pb.FileVersion) error) error {
 	r, message := s.request, s.message
 	source, err := r.resolveName(ctx, s.collection.Name)
@@ -191,7 +192,15 @@ func (s *itemSource) scanDurableVersions(ctx context.Context, path []byte, visit
 		path: path, recursive: true, includeParents: true,
 		atNanos: message.AtNs, snapshotID: message.SnapshotId, version: &pb.ListingVersion{},
 	}
+	var exclusions []names.Exclusion
 	if !versions.selectsSnapshot() {
+		for _, text := range source.Collection.Excludes {
+			exclusion, err := names.ParseExclusion(string(source.Collection.Root), text)
+			if err != nil {
+				return err
+			}
+			exclusions = append(exclusions, exclusion)
+		}
 		last, err := r.findLastSnapshot(source.Collection, path)
 		if err != nil {
 			return err
@@ -207,6 +216,11 @@ func (s *itemSource) scanDurableVersions(ctx context.Context, path []byte, visit
 			return err
 		}
 		for _, entry := range result.entries {
+			if slices.ContainsFunc(exclusions, func(exclusion names.Exclusion) bool {
+				return exclusion.CoversEntry(entry.Path, entry.File.Type.IsDirectory())
+			}) {
+				continue
+			}
 			if entry.Failure != nil {
 				return fmt.Errorf("%q: %w", source.Name+":"+string(entry.Path), errcode.FromFailure(entry.Failure))
 			}

@@ -48,7 +48,6 @@ func (r *request) updateItems(ctx context.Context, message *pb.ProjectRequest) (
 	}
 	return r.runItemChange(ctx, message, func(c *itemChange) error {
 		c.mirroring.IsUpdate = true
-		c.checksAllLinks = message.Mirroring.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT
 		return c.visitUpdatedSources(ctx, func(source *itemSource) error { return source.stageUpdate(ctx) })
 	})
 }
