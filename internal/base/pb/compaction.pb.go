@@ -152,8 +152,14 @@ type ReplacedStripe struct {
 	// GarbageMark.since_ns, or 0.
 	GarbageSinceNs int64  `protobuf:"varint,2,opt,name=garbage_since_ns,json=garbageSinceNs,proto3" json:"garbage_since_ns,omitempty"`
 	CollectionId   uint64 `protobuf:"varint,3,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The next two are set from federation version 3 on. The stripes that now have its content.
+	TargetStripeIds []uint64 `protobuf:"varint,4,rep,packed,name=target_stripe_ids,json=targetStripeIds,proto3" json:"target_stripe_ids,omitempty"`
+	// A protect has replaced it because it lacks margin, so backups are requested without a delay.
+	IsUrgent bool `protobuf:"varint,5,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// From the key; not stored.
+	StripeId      uint64 `protobuf:"varint,6,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplacedStripe) Reset() {
@@ -207,6 +213,99 @@ func (x *ReplacedStripe) GetCollectionId() uint64 {
 	return 0
 }
 
+func (x *ReplacedStripe) GetTargetStripeIds() []uint64 {
+	if x != nil {
+		return x.TargetStripeIds
+	}
+	return nil
+}
+
+func (x *ReplacedStripe) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
+}
+
+func (x *ReplacedStripe) GetStripeId() uint64 {
+	if x != nil {
+		return x.StripeId
+	}
+	return 0
+}
+
+// ExportedBackup describes the last `core backup`.
+type ExportedBackup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A durability log index that it includes.
+	LogIndex     uint64 `protobuf:"varint,1,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	LastStripeId uint64 `protobuf:"varint,2,opt,name=last_stripe_id,json=lastStripeId,proto3" json:"last_stripe_id,omitempty"`
+	// How long replaced stripes stay for it.
+	LifetimeNs int64 `protobuf:"varint,3,opt,name=lifetime_ns,json=lifetimeNs,proto3" json:"lifetime_ns,omitempty"`
+	// Set when it is stored.
+	TimeNs        int64 `protobuf:"varint,4,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportedBackup) Reset() {
+	*x = ExportedBackup{}
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportedBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportedBackup) ProtoMessage() {}
+
+func (x *ExportedBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportedBackup.ProtoReflect.Descriptor instead.
+func (*ExportedBackup) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ExportedBackup) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *ExportedBackup) GetLastStripeId() uint64 {
+	if x != nil {
+		return x.LastStripeId
+	}
+	return 0
+}
+
+func (x *ExportedBackup) GetLifetimeNs() int64 {
+	if x != nil {
+		return x.LifetimeNs
+	}
+	return 0
+}
+
+func (x *ExportedBackup) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
 // SwitchStripesCommand moves every reference from the sources to the targets, which its session has committed.
 type SwitchStripesCommand struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -218,7 +317,7 @@ type SwitchStripesCommand struct {
 
 func (x *SwitchStripesCommand) Reset() {
 	*x = SwitchStripesCommand{}
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[3]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +329,7 @@ func (x *SwitchStripesCommand) String() string {
 func (*SwitchStripesCommand) ProtoMessage() {}
 
 func (x *SwitchStripesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[3]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +342,7 @@ func (x *SwitchStripesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchStripesCommand.ProtoReflect.Descriptor instead.
 func (*SwitchStripesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SwitchStripesCommand) GetSourceStripeIds() []uint64 {
@@ -272,7 +371,7 @@ type ClearGarbageMarksCommand struct {
 
 func (x *ClearGarbageMarksCommand) Reset() {
 	*x = ClearGarbageMarksCommand{}
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[4]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +383,7 @@ func (x *ClearGarbageMarksCommand) String() string {
 func (*ClearGarbageMarksCommand) ProtoMessage() {}
 
 func (x *ClearGarbageMarksCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[4]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +396,7 @@ func (x *ClearGarbageMarksCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearGarbageMarksCommand.ProtoReflect.Descriptor instead.
 func (*ClearGarbageMarksCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClearGarbageMarksCommand) GetCollectionId() uint64 {
@@ -326,13 +425,15 @@ type DeleteReplacedStripesCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By site: a durability log index that its newest backup includes.
 	BackupLogIndexes map[string]uint64 `protobuf:"bytes,1,rep,name=backup_log_indexes,json=backupLogIndexes,proto3" json:"backup_log_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If set, the command only records it.
+	ExportedBackup *ExportedBackup `protobuf:"bytes,2,opt,name=exported_backup,json=exportedBackup,proto3" json:"exported_backup,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeleteReplacedStripesCommand) Reset() {
 	*x = DeleteReplacedStripesCommand{}
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[5]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +445,7 @@ func (x *DeleteReplacedStripesCommand) String() string {
 func (*DeleteReplacedStripesCommand) ProtoMessage() {}
 
 func (x *DeleteReplacedStripesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[5]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,12 +458,19 @@ func (x *DeleteReplacedStripesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteReplacedStripesCommand.ProtoReflect.Descriptor instead.
 func (*DeleteReplacedStripesCommand) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeleteReplacedStripesCommand) GetBackupLogIndexes() map[string]uint64 {
 	if x != nil {
 		return x.BackupLogIndexes
+	}
+	return nil
+}
+
+func (x *DeleteReplacedStripesCommand) GetExportedBackup() *ExportedBackup {
+	if x != nil {
+		return x.ExportedBackup
 	}
 	return nil
 }
@@ -381,7 +489,7 @@ type CompactedRecord struct {
 
 func (x *CompactedRecord) Reset() {
 	*x = CompactedRecord{}
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[6]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +501,7 @@ func (x *CompactedRecord) String() string {
 func (*CompactedRecord) ProtoMessage() {}
 
 func (x *CompactedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[6]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +514,7 @@ func (x *CompactedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactedRecord.ProtoReflect.Descriptor instead.
 func (*CompactedRecord) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CompactedRecord) GetItem() *PackItem {
@@ -442,7 +550,7 @@ type CompactionTarget struct {
 
 func (x *CompactionTarget) Reset() {
 	*x = CompactionTarget{}
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[7]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +562,7 @@ func (x *CompactionTarget) String() string {
 func (*CompactionTarget) ProtoMessage() {}
 
 func (x *CompactionTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[7]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +575,7 @@ func (x *CompactionTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionTarget.ProtoReflect.Descriptor instead.
 func (*CompactionTarget) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CompactionTarget) GetRegion() string {
@@ -504,7 +612,7 @@ type CompactionPlan struct {
 
 func (x *CompactionPlan) Reset() {
 	*x = CompactionPlan{}
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[8]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +624,7 @@ func (x *CompactionPlan) String() string {
 func (*CompactionPlan) ProtoMessage() {}
 
 func (x *CompactionPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[8]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +637,7 @@ func (x *CompactionPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionPlan.ProtoReflect.Descriptor instead.
 func (*CompactionPlan) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CompactionPlan) GetSources() []*Stripe {
@@ -570,7 +678,7 @@ type PlanCompactionRequest struct {
 
 func (x *PlanCompactionRequest) Reset() {
 	*x = PlanCompactionRequest{}
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[9]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +690,7 @@ func (x *PlanCompactionRequest) String() string {
 func (*PlanCompactionRequest) ProtoMessage() {}
 
 func (x *PlanCompactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[9]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +703,7 @@ func (x *PlanCompactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCompactionRequest.ProtoReflect.Descriptor instead.
 func (*PlanCompactionRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PlanCompactionRequest) GetCollectionId() uint64 {
@@ -650,7 +758,7 @@ type PlanCompactionResponse struct {
 
 func (x *PlanCompactionResponse) Reset() {
 	*x = PlanCompactionResponse{}
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[10]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +770,7 @@ func (x *PlanCompactionResponse) String() string {
 func (*PlanCompactionResponse) ProtoMessage() {}
 
 func (x *PlanCompactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[10]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +783,7 @@ func (x *PlanCompactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCompactionResponse.ProtoReflect.Descriptor instead.
 func (*PlanCompactionResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PlanCompactionResponse) GetPlan() *CompactionPlan {
@@ -723,7 +831,7 @@ type SwitchStripesRequest struct {
 
 func (x *SwitchStripesRequest) Reset() {
 	*x = SwitchStripesRequest{}
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[11]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +843,7 @@ func (x *SwitchStripesRequest) String() string {
 func (*SwitchStripesRequest) ProtoMessage() {}
 
 func (x *SwitchStripesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[11]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +856,7 @@ func (x *SwitchStripesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchStripesRequest.ProtoReflect.Descriptor instead.
 func (*SwitchStripesRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SwitchStripesRequest) GetSessionId() uint64 {
@@ -774,7 +882,7 @@ type FinishCompactionRequest struct {
 
 func (x *FinishCompactionRequest) Reset() {
 	*x = FinishCompactionRequest{}
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[12]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +894,7 @@ func (x *FinishCompactionRequest) String() string {
 func (*FinishCompactionRequest) ProtoMessage() {}
 
 func (x *FinishCompactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[12]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +907,7 @@ func (x *FinishCompactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCompactionRequest.ProtoReflect.Descriptor instead.
 func (*FinishCompactionRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FinishCompactionRequest) GetCollectionId() uint64 {
@@ -817,13 +925,15 @@ type FinishCompactionResponse struct {
 	UnconfirmedSites   []string `protobuf:"bytes,2,rep,name=unconfirmed_sites,json=unconfirmedSites,proto3" json:"unconfirmed_sites,omitempty"`
 	// It falls while the stores make progress.
 	UnconfirmedGroupCount uint64 `protobuf:"varint,3,opt,name=unconfirmed_group_count,json=unconfirmedGroupCount,proto3" json:"unconfirmed_group_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Why a stripe stays, whichever backups the cores hold.
+	RetentionReason string `protobuf:"bytes,4,opt,name=retention_reason,json=retentionReason,proto3" json:"retention_reason,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FinishCompactionResponse) Reset() {
 	*x = FinishCompactionResponse{}
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[13]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +945,7 @@ func (x *FinishCompactionResponse) String() string {
 func (*FinishCompactionResponse) ProtoMessage() {}
 
 func (x *FinishCompactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[13]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +958,7 @@ func (x *FinishCompactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCompactionResponse.ProtoReflect.Descriptor instead.
 func (*FinishCompactionResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinishCompactionResponse) GetSitesWithoutBackup() []string {
@@ -872,6 +982,13 @@ func (x *FinishCompactionResponse) GetUnconfirmedGroupCount() uint64 {
 	return 0
 }
 
+func (x *FinishCompactionResponse) GetRetentionReason() string {
+	if x != nil {
+		return x.RetentionReason
+	}
+	return ""
+}
+
 // BackupPosition is a durability log index that a backup includes.
 type BackupPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -882,7 +999,7 @@ type BackupPosition struct {
 
 func (x *BackupPosition) Reset() {
 	*x = BackupPosition{}
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[14]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1011,7 @@ func (x *BackupPosition) String() string {
 func (*BackupPosition) ProtoMessage() {}
 
 func (x *BackupPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[14]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1024,7 @@ func (x *BackupPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPosition.ProtoReflect.Descriptor instead.
 func (*BackupPosition) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackupPosition) GetLogIndex() uint64 {
@@ -926,7 +1043,7 @@ type CompactRequest struct {
 
 func (x *CompactRequest) Reset() {
 	*x = CompactRequest{}
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[15]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1055,7 @@ func (x *CompactRequest) String() string {
 func (*CompactRequest) ProtoMessage() {}
 
 func (x *CompactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[15]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1068,7 @@ func (x *CompactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactRequest.ProtoReflect.Descriptor instead.
 func (*CompactRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CompactRequest) GetCollectionId() uint64 {
@@ -978,7 +1095,7 @@ type CompactProgress struct {
 
 func (x *CompactProgress) Reset() {
 	*x = CompactProgress{}
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[16]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1107,7 @@ func (x *CompactProgress) String() string {
 func (*CompactProgress) ProtoMessage() {}
 
 func (x *CompactProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[16]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1120,7 @@ func (x *CompactProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactProgress.ProtoReflect.Descriptor instead.
 func (*CompactProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CompactProgress) GetReplacedStripeCount() uint64 {
@@ -1065,7 +1182,7 @@ type CompactionStatus struct {
 
 func (x *CompactionStatus) Reset() {
 	*x = CompactionStatus{}
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[17]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1194,7 @@ func (x *CompactionStatus) String() string {
 func (*CompactionStatus) ProtoMessage() {}
 
 func (x *CompactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_compaction_proto_msgTypes[17]
+	mi := &file_fedstore_v1_compaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1207,7 @@ func (x *CompactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionStatus.ProtoReflect.Descriptor instead.
 func (*CompactionStatus) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_compaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CompactionStatus) GetPendingStripeCount() uint64 {
@@ -1132,7 +1249,7 @@ var File_fedstore_v1_compaction_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_compaction_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/compaction.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x18fedstore/v1/region.proto\"\x91\x01\n" +
+	"\x1cfedstore/v1/compaction.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/options.proto\x1a\x18fedstore/v1/region.proto\"\x91\x01\n" +
 	"\vStripeShape\x12!\n" +
 	"\fpayload_size\x18\x01 \x01(\x04R\vpayloadSize\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x12\x15\n" +
@@ -1140,12 +1257,21 @@ const file_fedstore_v1_compaction_proto_rawDesc = "" +
 	"\fcommitted_ns\x18\x04 \x01(\x03R\vcommittedNs\"E\n" +
 	"\vGarbageMark\x12\x19\n" +
 	"\bsince_ns\x18\x01 \x01(\x03R\asinceNs\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\x80\x01\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\xe6\x01\n" +
 	"\x0eReplacedStripe\x12\x1f\n" +
 	"\vreplaced_ns\x18\x01 \x01(\x03R\n" +
 	"replacedNs\x12(\n" +
 	"\x10garbage_since_ns\x18\x02 \x01(\x03R\x0egarbageSinceNs\x12#\n" +
-	"\rcollection_id\x18\x03 \x01(\x04R\fcollectionId\"n\n" +
+	"\rcollection_id\x18\x03 \x01(\x04R\fcollectionId\x12*\n" +
+	"\x11target_stripe_ids\x18\x04 \x03(\x04R\x0ftargetStripeIds\x12\x1b\n" +
+	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\x12\x1b\n" +
+	"\tstripe_id\x18\x06 \x01(\x04R\bstripeId\"\x8d\x01\n" +
+	"\x0eExportedBackup\x12\x1b\n" +
+	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12$\n" +
+	"\x0elast_stripe_id\x18\x02 \x01(\x04R\flastStripeId\x12\x1f\n" +
+	"\vlifetime_ns\x18\x03 \x01(\x03R\n" +
+	"lifetimeNs\x12\x17\n" +
+	"\atime_ns\x18\x04 \x01(\x03R\x06timeNs\"n\n" +
 	"\x14SwitchStripesCommand\x12*\n" +
 	"\x11source_stripe_ids\x18\x01 \x03(\x04R\x0fsourceStripeIds\x12*\n" +
 	"\x11target_stripe_ids\x18\x02 \x03(\x04R\x0ftargetStripeIds\"{\n" +
@@ -1153,9 +1279,10 @@ const file_fedstore_v1_compaction_proto_rawDesc = "" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x1d\n" +
 	"\n" +
 	"stripe_ids\x18\x02 \x03(\x04R\tstripeIds\x12\x1b\n" +
-	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\"\xd2\x01\n" +
+	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\"\x9e\x02\n" +
 	"\x1cDeleteReplacedStripesCommand\x12m\n" +
-	"\x12backup_log_indexes\x18\x01 \x03(\v2?.fedstore.v1.DeleteReplacedStripesCommand.BackupLogIndexesEntryR\x10backupLogIndexes\x1aC\n" +
+	"\x12backup_log_indexes\x18\x01 \x03(\v2?.fedstore.v1.DeleteReplacedStripesCommand.BackupLogIndexesEntryR\x10backupLogIndexes\x12J\n" +
+	"\x0fexported_backup\x18\x02 \x01(\v2\x1b.fedstore.v1.ExportedBackupB\x04\x88\xb5\x18\x03R\x0eexportedBackup\x1aC\n" +
 	"\x15BackupLogIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa3\x01\n" +
@@ -1188,11 +1315,12 @@ const file_fedstore_v1_compaction_proto_rawDesc = "" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12;\n" +
 	"\acommand\x18\x02 \x01(\v2!.fedstore.v1.SwitchStripesCommandR\acommand\">\n" +
 	"\x17FinishCompactionRequest\x12#\n" +
-	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\"\xb1\x01\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\"\xdc\x01\n" +
 	"\x18FinishCompactionResponse\x120\n" +
 	"\x14sites_without_backup\x18\x01 \x03(\tR\x12sitesWithoutBackup\x12+\n" +
 	"\x11unconfirmed_sites\x18\x02 \x03(\tR\x10unconfirmedSites\x126\n" +
-	"\x17unconfirmed_group_count\x18\x03 \x01(\x04R\x15unconfirmedGroupCount\"-\n" +
+	"\x17unconfirmed_group_count\x18\x03 \x01(\x04R\x15unconfirmedGroupCount\x12)\n" +
+	"\x10retention_reason\x18\x04 \x01(\tR\x0fretentionReason\"-\n" +
 	"\x0eBackupPosition\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\"5\n" +
 	"\x0eCompactRequest\x12#\n" +
@@ -1230,57 +1358,59 @@ func file_fedstore_v1_compaction_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_compaction_proto_rawDescData
 }
 
-var file_fedstore_v1_compaction_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_fedstore_v1_compaction_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_fedstore_v1_compaction_proto_goTypes = []any{
 	(*StripeShape)(nil),                  // 0: fedstore.v1.StripeShape
 	(*GarbageMark)(nil),                  // 1: fedstore.v1.GarbageMark
 	(*ReplacedStripe)(nil),               // 2: fedstore.v1.ReplacedStripe
-	(*SwitchStripesCommand)(nil),         // 3: fedstore.v1.SwitchStripesCommand
-	(*ClearGarbageMarksCommand)(nil),     // 4: fedstore.v1.ClearGarbageMarksCommand
-	(*DeleteReplacedStripesCommand)(nil), // 5: fedstore.v1.DeleteReplacedStripesCommand
-	(*CompactedRecord)(nil),              // 6: fedstore.v1.CompactedRecord
-	(*CompactionTarget)(nil),             // 7: fedstore.v1.CompactionTarget
-	(*CompactionPlan)(nil),               // 8: fedstore.v1.CompactionPlan
-	(*PlanCompactionRequest)(nil),        // 9: fedstore.v1.PlanCompactionRequest
-	(*PlanCompactionResponse)(nil),       // 10: fedstore.v1.PlanCompactionResponse
-	(*SwitchStripesRequest)(nil),         // 11: fedstore.v1.SwitchStripesRequest
-	(*FinishCompactionRequest)(nil),      // 12: fedstore.v1.FinishCompactionRequest
-	(*FinishCompactionResponse)(nil),     // 13: fedstore.v1.FinishCompactionResponse
-	(*BackupPosition)(nil),               // 14: fedstore.v1.BackupPosition
-	(*CompactRequest)(nil),               // 15: fedstore.v1.CompactRequest
-	(*CompactProgress)(nil),              // 16: fedstore.v1.CompactProgress
-	(*CompactionStatus)(nil),             // 17: fedstore.v1.CompactionStatus
-	nil,                                  // 18: fedstore.v1.DeleteReplacedStripesCommand.BackupLogIndexesEntry
-	(*PackItem)(nil),                     // 19: fedstore.v1.PackItem
-	(*ByteRange)(nil),                    // 20: fedstore.v1.ByteRange
-	(*Stripe)(nil),                       // 21: fedstore.v1.Stripe
-	(*NarrowRegionRequest)(nil),          // 22: fedstore.v1.NarrowRegionRequest
-	(*Position)(nil),                     // 23: fedstore.v1.Position
+	(*ExportedBackup)(nil),               // 3: fedstore.v1.ExportedBackup
+	(*SwitchStripesCommand)(nil),         // 4: fedstore.v1.SwitchStripesCommand
+	(*ClearGarbageMarksCommand)(nil),     // 5: fedstore.v1.ClearGarbageMarksCommand
+	(*DeleteReplacedStripesCommand)(nil), // 6: fedstore.v1.DeleteReplacedStripesCommand
+	(*CompactedRecord)(nil),              // 7: fedstore.v1.CompactedRecord
+	(*CompactionTarget)(nil),             // 8: fedstore.v1.CompactionTarget
+	(*CompactionPlan)(nil),               // 9: fedstore.v1.CompactionPlan
+	(*PlanCompactionRequest)(nil),        // 10: fedstore.v1.PlanCompactionRequest
+	(*PlanCompactionResponse)(nil),       // 11: fedstore.v1.PlanCompactionResponse
+	(*SwitchStripesRequest)(nil),         // 12: fedstore.v1.SwitchStripesRequest
+	(*FinishCompactionRequest)(nil),      // 13: fedstore.v1.FinishCompactionRequest
+	(*FinishCompactionResponse)(nil),     // 14: fedstore.v1.FinishCompactionResponse
+	(*BackupPosition)(nil),               // 15: fedstore.v1.BackupPosition
+	(*CompactRequest)(nil),               // 16: fedstore.v1.CompactRequest
+	(*CompactProgress)(nil),              // 17: fedstore.v1.CompactProgress
+	(*CompactionStatus)(nil),             // 18: fedstore.v1.CompactionStatus
+	nil,                                  // 19: fedstore.v1.DeleteReplacedStripesCommand.BackupLogIndexesEntry
+	(*PackItem)(nil),                     // 20: fedstore.v1.PackItem
+	(*ByteRange)(nil),                    // 21: fedstore.v1.ByteRange
+	(*Stripe)(nil),                       // 22: fedstore.v1.Stripe
+	(*NarrowRegionRequest)(nil),          // 23: fedstore.v1.NarrowRegionRequest
+	(*Position)(nil),                     // 24: fedstore.v1.Position
 }
 var file_fedstore_v1_compaction_proto_depIdxs = []int32{
-	18, // 0: fedstore.v1.DeleteReplacedStripesCommand.backup_log_indexes:type_name -> fedstore.v1.DeleteReplacedStripesCommand.BackupLogIndexesEntry
-	19, // 1: fedstore.v1.CompactedRecord.item:type_name -> fedstore.v1.PackItem
-	20, // 2: fedstore.v1.CompactedRecord.source_ranges:type_name -> fedstore.v1.ByteRange
-	6,  // 3: fedstore.v1.CompactionTarget.records:type_name -> fedstore.v1.CompactedRecord
-	21, // 4: fedstore.v1.CompactionPlan.sources:type_name -> fedstore.v1.Stripe
-	7,  // 5: fedstore.v1.CompactionPlan.targets:type_name -> fedstore.v1.CompactionTarget
-	22, // 6: fedstore.v1.PlanCompactionRequest.narrowing:type_name -> fedstore.v1.NarrowRegionRequest
-	8,  // 7: fedstore.v1.PlanCompactionResponse.plan:type_name -> fedstore.v1.CompactionPlan
-	3,  // 8: fedstore.v1.SwitchStripesRequest.command:type_name -> fedstore.v1.SwitchStripesCommand
-	23, // 9: fedstore.v1.CompactProgress.position:type_name -> fedstore.v1.Position
-	9,  // 10: fedstore.v1.Compactions.PlanCompaction:input_type -> fedstore.v1.PlanCompactionRequest
-	11, // 11: fedstore.v1.Compactions.SwitchStripes:input_type -> fedstore.v1.SwitchStripesRequest
-	12, // 12: fedstore.v1.Compactions.FinishCompaction:input_type -> fedstore.v1.FinishCompactionRequest
-	14, // 13: fedstore.v1.Backups.RequestBackup:input_type -> fedstore.v1.BackupPosition
-	10, // 14: fedstore.v1.Compactions.PlanCompaction:output_type -> fedstore.v1.PlanCompactionResponse
-	23, // 15: fedstore.v1.Compactions.SwitchStripes:output_type -> fedstore.v1.Position
-	13, // 16: fedstore.v1.Compactions.FinishCompaction:output_type -> fedstore.v1.FinishCompactionResponse
-	14, // 17: fedstore.v1.Backups.RequestBackup:output_type -> fedstore.v1.BackupPosition
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	19, // 0: fedstore.v1.DeleteReplacedStripesCommand.backup_log_indexes:type_name -> fedstore.v1.DeleteReplacedStripesCommand.BackupLogIndexesEntry
+	3,  // 1: fedstore.v1.DeleteReplacedStripesCommand.exported_backup:type_name -> fedstore.v1.ExportedBackup
+	20, // 2: fedstore.v1.CompactedRecord.item:type_name -> fedstore.v1.PackItem
+	21, // 3: fedstore.v1.CompactedRecord.source_ranges:type_name -> fedstore.v1.ByteRange
+	7,  // 4: fedstore.v1.CompactionTarget.records:type_name -> fedstore.v1.CompactedRecord
+	22, // 5: fedstore.v1.CompactionPlan.sources:type_name -> fedstore.v1.Stripe
+	8,  // 6: fedstore.v1.CompactionPlan.targets:type_name -> fedstore.v1.CompactionTarget
+	23, // 7: fedstore.v1.PlanCompactionRequest.narrowing:type_name -> fedstore.v1.NarrowRegionRequest
+	9,  // 8: fedstore.v1.PlanCompactionResponse.plan:type_name -> fedstore.v1.CompactionPlan
+	4,  // 9: fedstore.v1.SwitchStripesRequest.command:type_name -> fedstore.v1.SwitchStripesCommand
+	24, // 10: fedstore.v1.CompactProgress.position:type_name -> fedstore.v1.Position
+	10, // 11: fedstore.v1.Compactions.PlanCompaction:input_type -> fedstore.v1.PlanCompactionRequest
+	12, // 12: fedstore.v1.Compactions.SwitchStripes:input_type -> fedstore.v1.SwitchStripesRequest
+	13, // 13: fedstore.v1.Compactions.FinishCompaction:input_type -> fedstore.v1.FinishCompactionRequest
+	15, // 14: fedstore.v1.Backups.RequestBackup:input_type -> fedstore.v1.BackupPosition
+	11, // 15: fedstore.v1.Compactions.PlanCompaction:output_type -> fedstore.v1.PlanCompactionResponse
+	24, // 16: fedstore.v1.Compactions.SwitchStripes:output_type -> fedstore.v1.Position
+	14, // 17: fedstore.v1.Compactions.FinishCompaction:output_type -> fedstore.v1.FinishCompactionResponse
+	15, // 18: fedstore.v1.Backups.RequestBackup:output_type -> fedstore.v1.BackupPosition
+	15, // [15:19] is the sub-list for method output_type
+	11, // [11:15] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_compaction_proto_init() }
@@ -1290,6 +1420,7 @@ func file_fedstore_v1_compaction_proto_init() {
 	}
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_manifest_proto_init()
+	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_region_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1297,7 +1428,7 @@ func file_fedstore_v1_compaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_compaction_proto_rawDesc), len(file_fedstore_v1_compaction_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

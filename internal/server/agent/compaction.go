@@ -153,7 +153,7 @@ func (a *agent) waitUntilReplacedDeleted(ctx context.Context, collection *pb.Col
 	for range timing.Repeat(ctx, deletionPollInterval, timing.FixedDelay, timing.Immediately) {
 		response, err := deletions.pollDeletions(ctx)
 		if err != nil || len(response.SitesWithoutBackup)+len(response.UnconfirmedSites) == 0 {
-			return err
+			return cmp.Or(err, getRetentionError(response))
 		}
 		if deletions.hasStalled() && len(response.SitesWithoutBackup) == 0 {
 			return errcode.New(errcode.Unavailable, "sites %q have not confirmed the deletion of the replaced stripes",
@@ -161,6 +161,13 @@ func (a *agent) waitUntilReplacedDeleted(ctx context.Context, collection *pb.Col
 		}
 	}
 	return context.Cause(ctx)
+}
+
+func getRetentionError(response *pb.FinishCompactionResponse) error {
+	if response.GetRetentionReason() == "" {
+		return nil
+	}
+	return errcode.New(errcode.Unavailable, "%s", response.RetentionReason)
 }
 
 // deletionWaiter follows the deletion of the replaced stripes of one collection.

@@ -249,7 +249,11 @@ func (p *regionPolicy) waitForStep(ctx context.Context, request *pb.NarrowRegion
 					request.Region)
 			}
 		case response.NeedsBackups || len(response.UnconfirmedSites) > 0:
-			_, err = deletions.pollDeletions(ctx)
+			var pending *pb.FinishCompactionResponse
+			pending, err = deletions.pollDeletions(ctx)
+			if err == nil && deletions.hasStalled() && response.NeedsBackups {
+				err = getRetentionError(pending)
+			}
 			if err == nil && deletions.hasStalled() && !response.NeedsBackups {
 				err = errcode.New(errcode.Unavailable, "sites %q have not confirmed the deletion of stripes that were "+
 					"not restricted to region %q", response.UnconfirmedSites, request.Region)

@@ -61,6 +61,9 @@ func (t *transaction) linkCopies(caller sessionCaller, command *pb.LinkCopiesCom
 			return err
 		}
 	}
+	if err := t.markSuperseded(w.blobs.references); err != nil {
+		return err
+	}
 	return errors.Join(w.blobs.finishBlobs(), w.saveActivity(), t.saveSession(caller, session))
 }
 

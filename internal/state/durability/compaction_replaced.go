@@ -6,6 +6,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -23,7 +24,10 @@ const (
 // kv.ErrStopScan.
 func ScanReplacedStripes(reader kv.Reader, visit func(switchIndex uint64, replaced *pb.ReplacedStripe) error) error {
 	return scanMessages(reader, []byte{prefixReplaced}, []byte{prefixReplaced + 1},
-		func(key []byte, replaced *pb.ReplacedStripe) error { return visit(decodeNumber(key, 0), replaced) })
+		func(key []byte, replaced *pb.ReplacedStripe) error {
+			replaced.StripeId = decodeNumber(key, 1)
+			return visit(decodeNumber(key, 0), replaced)
+		})
 }
 
 // GetBackedUpIndex returns the highest log index that the backups of enough sites include, or 0.
@@ -36,24 +40,38 @@ func GetBackedUpIndex(indexBySite map[string]uint64) uint64 {
 }
 
 func (t *transaction) deleteReplacedStripes(command *pb.DeleteReplacedStripesCommand) error {
+	if command.ExportedBackup != nil {
+		return t.recordExport(command.ExportedBackup)
+	}
 	return t.deleteReplacedUpTo(GetBackedUpIndex(command.BackupLogIndexes), maxDeletedReplacedCount)
 }
 
 // deleteReplacedUpTo deletes at most maxCount stripes that were replaced by logIndex, and counts them in the result.
 func (t *transaction) deleteReplacedUpTo(logIndex uint64, maxCount uint32) error {
-	return kv.ScanPrefix(t.tx, encodeKey(prefixReplaced), func(key, _ []byte) error {
-		if decodeNumber(key, 0) > logIndex || t.result.AcceptedCount == maxCount {
+	return ScanReplacedStripes(t.tx, func(switchIndex uint64, replaced *pb.ReplacedStripe) error {
+		if switchIndex > logIndex || t.result.AcceptedCount == maxCount {
 			return kv.ErrStopScan
 		}
+		if !t.keepsFragments {
+			err := CheckReplacedDeletion(t.tx, t.table, switchIndex, replaced, t.entry.TimeNanos)
+			if IsRetention(err) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+		}
 		t.result.AcceptedCount++
-		stripe, _, err := loadCommittedStripe(t.tx, decodeNumber(key, 1))
+		stripe, _, err := loadCommittedStripe(t.tx, replaced.StripeId)
+		if err == nil && t.entry.Version >= version.Fenced {
+			err = t.deleteKey(encodeKey(prefixSuperseded, stripe.Id))
+		}
 		if err != nil {
 			return err
 		}
 		if err := t.deleteStripe(stripe); err != nil {
 			return err
 		}
-		return t.deleteKey(key)
+		return t.deleteKey(encodeKey(prefixReplaced, switchIndex, stripe.Id))
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/blob"
 )
 
@@ -48,6 +49,9 @@ func (t *transaction) switchStripes(caller sessionCaller, command *pb.SwitchStri
 		return nil // an earlier attempt has switched them
 	}
 	if s.sources, err = t.loadSources(command.SourceStripeIds, s.targets); err != nil {
+		return err
+	}
+	if err := s.checkTargetMargins(); err != nil {
 		return err
 	}
 	if s.locations, err = t.loadTargetTable(s.targets); err != nil {
@@ -161,6 +165,16 @@ func (s *stripeSwitch) saveSwitch() error {
 		replacements[i] = &pb.ReplacedStripe{
 			ReplacedNs: s.entry.TimeNanos, GarbageSinceNs: mark.SinceNs, CollectionId: source.CollectionId,
 		}
+		for _, target := range s.targets {
+			if s.entry.Version >= version.Fenced {
+				replacements[i].TargetStripeIds = append(replacements[i].TargetStripeIds, target.Id)
+			}
+			if target.Region != source.Region {
+				if err := s.recordErasure(source.CollectionId); err != nil {
+					return err
+				}
+			}
+		}
 	}
 	if err := errors.Join(s.saveMovedCopies(), s.saveMovedBlobs()); err != nil {
 		return err
@@ -169,10 +183,7 @@ func (s *stripeSwitch) saveSwitch() error {
 		if remaining := source.ReferenceCount + uint64(s.references[source.Id]); remaining != 0 {
 			return fmt.Errorf("stripe %d has %d references after its replacement", source.Id, remaining)
 		}
-		source.ReferenceCount, source.ReplacedLogIndex = 0, s.entry.Index
-		err := errors.Join(s.unindexForCompaction(source), s.saveStripe(source),
-			s.setMessage(encodeKey(prefixReplaced, s.entry.Index, source.Id), replacements[i]))
-		if err != nil {
+		if err := s.saveReplacedStripe(source, replacements[i]); err != nil {
 			return err
 		}
 	}

@@ -25,7 +25,7 @@ func (r referenceChanges) addExtents(extents []*pb.Extent, change int64) {
 	}
 }
 
-// applyReferenceChanges updates the stripes, and deletes those that have no reference.
+// applyReferenceChanges updates the stripes, and retires those that have no reference.
 func (t *transaction) applyReferenceChanges(references referenceChanges) error {
 	for _, stripeID := range slices.Sorted(maps.Keys(references)) {
 		stripe, err := GetStripeWithoutHashes(t.tx, stripeID)
@@ -35,8 +35,13 @@ func (t *transaction) applyReferenceChanges(references referenceChanges) error {
 		if stripe == nil {
 			return fmt.Errorf("stripe %d is referenced but absent", stripeID)
 		}
+		if stripe.IsCompacted && references[stripeID] < 0 {
+			if err := t.recordErasure(stripe.CollectionId); err != nil {
+				return err
+			}
+		}
 		if stripe.ReferenceCount += uint64(references[stripeID]); stripe.ReferenceCount == 0 {
-			err = t.deleteStripe(stripe)
+			err = t.retireStripe(stripe)
 		} else if references[stripeID] < 0 && stripe.FormatVersion != blob.FormatVersion {
 			err = errors.Join(t.markGarbage(stripe.CollectionId, stripeID), t.saveStripe(stripe))
 		} else if references[stripeID] != 0 {
@@ -78,7 +83,7 @@ func (w *copyWriter) saveItems(stripe *pb.Stripe, items []*pb.PackItem, plans []
 	}
 	delete(references, stripe.Id)
 	maps.DeleteFunc(references, func(_ uint64, change int64) bool { return change == 0 })
-	return t.applyReferenceChanges(references)
+	return errors.Join(t.markSuperseded(references, stripe.Id), t.applyReferenceChanges(references))
 }
 
 func (w *copyWriter) saveExtent(stripe *pb.Stripe, item *pb.PackItem, isNew bool) (err error) {

@@ -23,6 +23,7 @@ func TestNothingExpiresAfterARestoreUntilTheHoldsAreComplete(t *testing.T) {
 		return durability.Apply(f.state, entry)
 	}
 
+	f.updateCopies(pb.CopyAction_COPY_ACTION_RELEASE, file) // The restore has cancelled the first release.
 	f.updateCopies(pb.CopyAction_COPY_ACTION_DELETE, file)
 	require.NotNil(t, f.getCopy(file))
 	confirmation := &pb.HoldCommand{Command: &pb.HoldCommand_ConfirmComplete{ConfirmComplete: &pb.Empty{}}}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
@@ -59,4 +60,28 @@ func TestRegionThatMayHaveBeenWiderWaitsForPreservedFragments(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRestoreKeepsPrunedSnapshotsAndSkipsLostIDs(t *testing.T) {
+	f := blobFixture{newRegionFixture(t, version.Fenced)}
+	commitSnapshot := func(path string) uint64 {
+		file := newFile(path, 10)
+		f.saveBlobs(wideRegion, file)
+		require.Empty(t, f.stageFiles(file))
+		state, err := durability.GetSnapshotState(f.state, collectionID)
+		require.NoError(t, err)
+		commit := &pb.SnapshotCommand{Command: &pb.SnapshotCommand_CommitStage{CommitStage: state.OpenStage.Id}}
+		return f.applySnapshotCommand(commit).Snapshots[0].Id
+	}
+	require.Equal(t, []uint64{1, 2}, []uint64{commitSnapshot("a"), commitSnapshot("b")})
+	prune := &pb.PruneSnapshotsCommand{RetentionPeriodNs: 1, Rules: &pb.PruneRules{KeepLastCount: 1}}
+	pruned := f.applySnapshotCommand(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_PruneSnapshots{PruneSnapshots: prune}})
+	require.Len(t, pruned.Snapshots, 1)
+
+	f.restoreState()
+	firstIndex := f.entry.Index
+	first, err := durability.GetSnapshot(f.state, collectionID, 1)
+	require.NoError(t, err)
+	require.Zero(t, first.DeleteAfterNs)
+	require.Equal(t, []uint64{firstIndex + 1, firstIndex + 2}, []uint64{commitSnapshot("c"), commitSnapshot("d")})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
@@ -273,7 +274,7 @@ func (u *collectionUpdate) commitStage(stageID uint64) error {
 				}
 			}
 			snapshot = &pb.Snapshot{
-				Id: u.state.LastSnapshotId + 1, StageId: stage.Id, Path: stage.Path, Counts: stage.Counts, TimeNs: timeNanos,
+				Id: u.getNextSnapshotID(), StageId: stage.Id, Path: stage.Path, Counts: stage.Counts, TimeNs: timeNanos,
 			}
 		}
 		snapshot.RetainUntilNs = max(snapshot.RetainUntilNs, stage.RetainUntilNs)
@@ -284,4 +285,12 @@ func (u *collectionUpdate) commitStage(stageID uint64) error {
 	}
 	u.result.Snapshot.Snapshots = []*pb.Snapshot{snapshot}
 	return nil
+}
+
+// getNextSnapshotID skips the IDs that the entries which a restore has lost may have given out.
+func (u *collectionUpdate) getNextSnapshotID() uint64 {
+	if u.entry.Version < version.Fenced {
+		return u.state.LastSnapshotId + 1
+	}
+	return max(u.state.LastSnapshotId, GetRestoreLogIndex(u.header.Restores)) + 1
 }

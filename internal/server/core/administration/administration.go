@@ -9,10 +9,12 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/backup"
 	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/state/durability"
 )
 
 type service struct {
@@ -80,5 +82,25 @@ func (s *service) BackUp(request *pb.BackUpRequest, stream pb.ReplicaAdministrat
 		}
 	}
 	s.runtime.Logger.Info("backing up the metadata", "administrator", caller.GetAddress())
-	return s.replica.BackUp(stream.Send)
+	logIndex := s.replica.GetAppliedIndex(raftgroup.Durability)
+	if err := s.replica.BackUp(stream.Send); err != nil || request.GetAllowStale() {
+		return err
+	}
+	return s.recordExport(stream.Context(), logIndex)
+}
+
+// recordExport makes compactions keep the stripes of a backup that includes logIndex.
+func (s *service) recordExport(ctx context.Context, logIndex uint64) error {
+	activeVersion := s.replica.GetVersion(raftgroup.Durability)
+	if activeVersion < version.Fenced {
+		return nil
+	}
+	command, err := durability.NewExportCommand(s.replica.GetReader(raftgroup.Durability), logIndex,
+		s.runtime.Trust.GetDirectory().GetRetentionPeriodNs())
+	if err != nil {
+		return err
+	}
+	command.FormatVersion = durability.GetFormatVersion(activeVersion)
+	_, err = s.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Message: command})
+	return err
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/compactiontime"
 	"github.com/fedstore/fedstore/internal/base/errcode"
-	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
@@ -28,14 +27,9 @@ func (s *service) runReplacedDeletions(ctx context.Context) {
 			continue
 		}
 		dueNanos := s.replica.GetUnixNanos() - int64(compactiontime.GetBackupDelay(s.trust.GetDirectory()))
-		var switchIndex uint64
-		err := durability.ScanReplacedStripes(s.replica.GetReader(raftgroup.Durability),
-			func(logIndex uint64, oldest *pb.ReplacedStripe) error {
-				if oldest.ReplacedNs <= dueNanos {
-					switchIndex = logIndex
-				}
-				return kv.ErrStopScan
-			})
+		switchIndex, _, err := s.findDeletableSwitch(func(replaced *pb.ReplacedStripe) bool {
+			return replaced.IsUrgent || replaced.ReplacedNs <= dueNanos
+		})
 		if err == nil && switchIndex != 0 {
 			_, err = s.deleteReplacedStripes(ctx, switchIndex)
 		}
@@ -43,6 +37,31 @@ func (s *service) runReplacedDeletions(ctx context.Context) {
 			s.logger.Warn("deleting replaced stripes failed", "error", err)
 		}
 	}
+}
+
+// findDeletableSwitch returns the last switch among the selected stripes that only await backups, or 0, and
+// the reason why another of them must stay.
+func (s *service) findDeletableSwitch(
+	isSelected func(*pb.ReplacedStripe) bool,
+) (lastSwitchIndex uint64, retention, _ error) {
+	state, err := s.openSnapshot()
+	if err != nil {
+		return 0, nil, err
+	}
+	defer state.Close()
+	err = durability.ScanReplacedStripes(state, func(switchIndex uint64, replaced *pb.ReplacedStripe) error {
+		if !isSelected(replaced) {
+			return nil
+		}
+		err := durability.CheckReplacedDeletion(state, state.table, switchIndex, replaced, s.replica.GetUnixNanos())
+		if durability.IsRetention(err) {
+			retention = err
+			return nil
+		}
+		lastSwitchIndex = switchIndex
+		return err
+	})
+	return lastSwitchIndex, retention, err
 }
 
 // deleteReplacedStripes requests backups that include switchIndex, and deletes every stripe whose switch enough
@@ -120,17 +139,15 @@ func (s *service) FinishCompaction(
 	if err := s.replica.WaitLinearizable(ctx, raftgroup.Durability); err != nil {
 		return nil, err
 	}
-	var lastSwitchIndex uint64
-	err = durability.ScanReplacedStripes(s.replica.GetReader(raftgroup.Durability),
-		func(logIndex uint64, replaced *pb.ReplacedStripe) error {
-			if replaced.CollectionId == collection.Id {
-				lastSwitchIndex = logIndex
-			}
-			return nil
-		})
+	lastSwitchIndex, retention, err := s.findDeletableSwitch(func(replaced *pb.ReplacedStripe) bool {
+		return replaced.CollectionId == collection.Id
+	})
 	response := &pb.FinishCompactionResponse{}
 	if err == nil && lastSwitchIndex != 0 {
 		response.SitesWithoutBackup, err = s.deleteReplacedStripes(ctx, lastSwitchIndex)
+	}
+	if retention != nil {
+		response.RetentionReason = retention.Error()
 	}
 	if err != nil {
 		return nil, err

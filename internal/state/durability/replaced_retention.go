@@ -1,0 +1,151 @@
+package durability
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/placement"
+)
+
+// From version.Fenced on, a stripe whose content a protect has saved again is replaced too, and a replaced
+// stripe also stays for the last exported backup, and while its successor has no margin.
+
+// markSuperseded records the stripes that lose references because their content is now in targetIDs. Earlier
+// backups need such a stripe even if a release takes its last reference.
+func (t *transaction) markSuperseded(references referenceChanges, targetIDs ...uint64) (err error) {
+	for _, stripeID := range slices.Sorted(maps.Keys(references)) {
+		if references[stripeID] < 0 && t.entry.Version >= version.Fenced {
+			err = errors.Join(err, t.setValue(encodeKey(prefixSuperseded, stripeID), appendNumbers(nil, targetIDs...)))
+		}
+	}
+	return err
+}
+
+// retireStripe deletes a stripe that has lost its last reference, or records it as replaced if it is superseded.
+func (t *transaction) retireStripe(stripe *pb.Stripe) error {
+	key := encodeKey(prefixSuperseded, stripe.Id)
+	targetIDs, isSuperseded, err := t.tx.Get(key)
+	if err != nil {
+		return err
+	}
+	if !isSuperseded {
+		return t.deleteStripe(stripe)
+	}
+	mark := &pb.GarbageMark{SinceNs: t.entry.TimeNanos}
+	if _, err := kv.GetMessage(t.tx, encodeKey(prefixGarbage, stripe.CollectionId, stripe.Id), mark); err != nil {
+		return err
+	}
+	return t.saveReplacedStripe(stripe, &pb.ReplacedStripe{
+		ReplacedNs: t.entry.TimeNanos, GarbageSinceNs: mark.SinceNs, CollectionId: stripe.CollectionId,
+		TargetStripeIds: decodeNumbers(targetIDs), IsUrgent: getSiteMargin(t.table, stripe) < placement.ParityGroupCount,
+	})
+}
+
+func (t *transaction) saveReplacedStripe(stripe *pb.Stripe, replaced *pb.ReplacedStripe) error {
+	stripe.ReferenceCount, stripe.ReplacedLogIndex = 0, t.entry.Index
+	return errors.Join(t.unindexForCompaction(stripe), t.saveStripe(stripe),
+		t.setMessage(encodeKey(prefixReplaced, t.entry.Index, stripe.Id), replaced))
+}
+
+// getSiteMargin returns how many further site losses stripe survives. It is negative if stripe is unreadable.
+func getSiteMargin(table *SiteTable, stripe *pb.Stripe) int {
+	margin := placement.ParityGroupCount
+	for _, group := range stripe.GetGroups() {
+		if !table.IsReadable(group) || !table.IsConfirmed(group, stripe.Id) {
+			margin--
+		}
+	}
+	return margin
+}
+
+// checkTargetMargins refuses a switch to a target that has lost more sites since its commit than a source has.
+func (s *stripeSwitch) checkTargetMargins() error {
+	for _, target := range s.targets {
+		margin := getSiteMargin(s.table, target)
+		isBetter := func(source *pb.Stripe) bool { return getSiteMargin(s.table, source) > margin }
+		if s.entry.Version >= version.Fenced && slices.ContainsFunc(s.sources, isBetter) {
+			return errcode.New(errcode.Conflict, "stripe %d has margin %d, less than a stripe that it would replace",
+				target.Id, margin)
+		}
+	}
+	return nil
+}
+
+// recordErasure states that the collection's replaced stripes may hold bytes that must now leave their sites.
+func (t *transaction) recordErasure(collectionID uint64) error {
+	if t.entry.Version < version.Fenced {
+		return nil
+	}
+	return t.setValue(encodeKey(prefixExport, collectionID), appendNumbers(nil, t.entry.Index))
+}
+
+// NewExportCommand returns the command that follows the export of a backup of state, which is at logIndex.
+func NewExportCommand(state kv.Reader, logIndex uint64, retentionPeriodNanos int64) (*pb.DurabilityCommand, error) {
+	header, err := GetHeader(state)
+	exported := &pb.ExportedBackup{
+		LogIndex: logIndex, LastStripeId: header.GetLastStripeId(),
+		LifetimeNs: min(retentionPeriodNanos, int64(CompactionDeadline)),
+	}
+	return &pb.DurabilityCommand{Command: &pb.DurabilityCommand_DeleteReplacedStripes{
+		DeleteReplacedStripes: &pb.DeleteReplacedStripesCommand{ExportedBackup: exported},
+	}}, err
+}
+
+func (t *transaction) recordExport(exported *pb.ExportedBackup) error {
+	last := &pb.ExportedBackup{}
+	if _, err := kv.GetMessage(t.tx, encodeKey(prefixExport), last); err != nil || last.LogIndex > exported.LogIndex {
+		return err
+	}
+	exported.TimeNs = t.entry.TimeNanos
+	return t.setMessage(encodeKey(prefixExport), exported)
+}
+
+// CheckReplacedDeletion returns errcode.Unavailable if a stripe that was replaced at switchIndex must stay at
+// nowNanos, whichever backups the cores hold.
+func CheckReplacedDeletion(
+	reader kv.Reader, table *SiteTable, switchIndex uint64, replaced *pb.ReplacedStripe, nowNanos int64,
+) error {
+	for _, targetID := range replaced.TargetStripeIds {
+		target, err := GetStripeWithoutHashes(reader, targetID)
+		if err != nil {
+			return err
+		}
+		if getSiteMargin(table, target) > 0 || target.ReplacedLogIndex != 0 {
+			continue
+		}
+		source, err := GetStripeWithoutHashes(reader, replaced.StripeId)
+		if err != nil {
+			return err
+		}
+		if getSiteMargin(table, source) > max(-1, getSiteMargin(table, target)) {
+			return errcode.New(errcode.Unavailable, "replaced stripe %d stays while its successor %d has no margin",
+				replaced.StripeId, targetID)
+		}
+	}
+	exported := &pb.ExportedBackup{}
+	_, err := kv.GetMessage(reader, encodeKey(prefixExport), exported)
+	isNeeded := replaced.StripeId <= exported.LastStripeId && switchIndex > exported.LogIndex &&
+		nowNanos-exported.TimeNs < exported.LifetimeNs && !kv.IsFutureTime(exported.TimeNs, nowNanos)
+	if err != nil || !isNeeded || replaced.GarbageSinceNs != 0 {
+		return err
+	}
+	erasureIndex, hasErasure, err := reader.Get(encodeKey(prefixExport, replaced.CollectionId))
+	if err != nil || hasErasure && decodeNumbers(erasureIndex)[0] >= switchIndex {
+		return err
+	}
+	return errcode.New(errcode.Unavailable, "the last 'fedstore core backup' needs the replaced stripes, so they stay "+
+		"until an administrator takes another, or until %s",
+		time.Unix(0, exported.TimeNs+exported.LifetimeNs).UTC().Format(time.RFC3339))
+}
+
+// IsRetention reports whether err, from CheckReplacedDeletion, is a reason to keep the stripe and no storage failure.
+func IsRetention(err error) bool {
+	_, isRetention := errors.AsType[*errcode.Error](err)
+	return isRetention
+}
