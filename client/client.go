@@ -78,9 +78,11 @@ func NewFromProfile(user *profile.Profile, options Options) *Client {
 	if options.ReadAheadMemory != nil {
 		engine.SetReadAheadMemory(options.ReadAheadMemory)
 	}
+	positions := newPositionStore(user.Directory)
+	user.Core.DeclareWrites(positions.getAccessIndex)
 	return &Client{
 		profile: user, options: options, catalog: catalog, lookups: statclient.New(user.Core),
-		engine: engine, positions: newPositionStore(user.Directory),
+		engine: engine, positions: positions,
 	}
 }
 

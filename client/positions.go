@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/network/profile"
 )
 
@@ -86,6 +87,12 @@ func (s *positionStore) recordPositions(positions []*pb.Position) error {
 	}
 	s.mergeFiles()
 	return nil
+}
+
+func (s *positionStore) getAccessIndex() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.indexes[raftgroup.Access]
 }
 
 func (s *positionStore) getConsistency() *pb.Consistency {

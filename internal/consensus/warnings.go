@@ -27,6 +27,7 @@ func (n *Node) ListReplicationWarnings() (warnings []*pb.Warning) {
 			time.Duration(voterTime.Upper-voterTime.Lower).Round(time.Second)))
 	}
 	var silentSites, aheadSites []string
+	isBehindWitness := false
 	for _, g := range n.groups {
 		status, state := g.getStatus(), g.publishedState.Load()
 		if status.Conflict != (protocol.Conflict{}) {
@@ -40,14 +41,15 @@ func (n *Node) ListReplicationWarnings() (warnings []*pb.Warning) {
 		// A replica that has a leader only has to catch up.
 		if status.Recovery != nil && status.LeaderID == 0 && time.Since(n.startedAt) >= recoveryWarningDelay {
 			silentSites = n.mergeSiteNames(silentSites, status.Recovery.SilentSiteIDs)
+			isBehindWitness = isBehindWitness || status.Recovery.IsBehindWitness
 			aheadSites = n.mergeSiteNames(aheadSites, status.Recovery.AheadSiteIDs)
 		}
 	}
 	// core_waiting advises `core recover`, which TrustDisk refuses while histories differ.
 	if message := n.describeOtherHistories(); message != "" {
 		addWarning("histories_differ", true, message)
-	} else if len(silentSites)+len(aheadSites) > 0 {
-		addWarning("core_waiting", true, describeRecovery(silentSites, aheadSites))
+	} else if len(silentSites)+len(aheadSites) > 0 || isBehindWitness {
+		addWarning("core_waiting", true, describeRecovery(silentSites, aheadSites, isBehindWitness))
 	}
 	return warnings
 }
@@ -88,7 +90,7 @@ func (n *Node) mergeSiteNames(names []string, siteIDs []uint32) []string {
 	return slices.Compact(names)
 }
 
-func describeRecovery(silentSites, aheadSites []string) string {
+func describeRecovery(silentSites, aheadSites []string, isBehindWitness bool) string {
 	message := "the core has restarted and does not vote yet"
 	if len(silentSites) > 0 {
 		message += "; it waits for " + strings.Join(silentSites, ", ")
@@ -96,6 +98,9 @@ func describeRecovery(silentSites, aheadSites []string) string {
 	if len(aheadSites) > 0 {
 		return message + "; it lacks committed entries that " + strings.Join(aheadSites, ", ") +
 			" hold, which 'fedstore core recover' can undo and a restore of their backup keeps"
+	}
+	if isBehindWitness {
+		return message + "; it lacks entries that a store or gateway saw committed, which 'fedstore core recover' can undo"
 	}
 	return message + "; if they are gone for good and its disks are current, run 'fedstore core recover' at its site"
 }

@@ -115,6 +115,8 @@ type Status struct {
 type RecoveryStatus struct {
 	// SilentSiteIDs do not answer. AheadSiteIDs have committed entries that the replica lacks.
 	SilentSiteIDs, AheadSiteIDs []uint32
+	// IsBehindWitness states that a store or gateway has seen a committed entry that the replica lacks.
+	IsBehindWitness bool
 }
 
 // PeerStatus describes the link to a site's core. HeardAt is 0 if it has not been heard.

@@ -41,8 +41,10 @@ type recovery struct {
 	hasFloors bool
 	termFloor uint64
 	logFloor  position
-	// committed is the last entry that any answerer has committed.
+	// committed is the last entry that any answerer has committed, or a witness has seen committed.
 	committed position
+	// isBehindWitness states that ReportCommitted has named an entry after the end of the log.
+	isBehindWitness bool
 	// sufficientAt is when the voters' answers first sufficed, or 0.
 	sufficientAt time.Duration
 	// hasWaited states that the wait for other sites has ended, so that every answer counts.
@@ -213,7 +215,7 @@ func (g *group) describeRecovery() *RecoveryStatus {
 	if !g.recovery.isActive {
 		return nil
 	}
-	status := &RecoveryStatus{}
+	status := &RecoveryStatus{IsBehindWitness: g.recovery.isBehindWitness}
 	for _, p := range g.replica.peers {
 		answer := g.recovery.answers[p.boot.GetRaftId()]
 		if answer.GetCommit() > g.log.lastIndex {

@@ -37,6 +37,8 @@ type Connection struct {
 	lane   string
 	// waitForEpoch is nil unless RequireEpoch was called.
 	waitForEpoch func(context.Context) (uint64, error)
+	// getAcknowledgedIndex is nil unless DeclareWrites was called.
+	getAcknowledgedIndex atomic.Pointer[func() uint64]
 
 	routes     atomic.Pointer[routeTable]
 	routeMutex sync.Mutex                     // serializes replacements of routes
@@ -66,6 +68,9 @@ func (c *Connection) WithLane(lane string) *Connection {
 func (c *Connection) RequireEpoch(waitForEpoch func(context.Context) (uint64, error)) {
 	c.waitForEpoch = waitForEpoch
 }
+
+// DeclareWrites makes each call declare the index of the caller's last write in the access group.
+func (c *Connection) DeclareWrites(getIndex func() uint64) { c.getAcknowledgedIndex.Store(&getIndex) }
 
 // getEndpoints orders the cores: the own site, then the sites that are up, then the rest. Each
 // site starts after its own position, which spreads the clients of failed sites.

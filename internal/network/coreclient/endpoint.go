@@ -113,6 +113,9 @@ func (f *failover) beginAttempt(ctx context.Context, options []grpc.CallOption) 
 		}
 		ctx = transport.WithInstanceEpoch(ctx, epoch)
 	}
+	if getIndex := f.connection.getAcknowledgedIndex.Load(); getIndex != nil {
+		ctx = transport.WithAcknowledgedIndex(ctx, (*getIndex)())
+	}
 	selected, err := f.selectEndpoint(ctx)
 	if err != nil {
 		return nil, err

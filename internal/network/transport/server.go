@@ -141,8 +141,16 @@ func (s *Server) SetServingCheck(check func(fullMethodName string) error) { s.ch
 // CallerCheck returns the error with which a gRPC call of an authenticated caller fails, or nil.
 type CallerCheck func(ctx context.Context, caller principal.Principal, fullMethodName string) error
 
-// SetCallerCheck applies check to every gRPC method that is not public.
-func (s *Server) SetCallerCheck(check CallerCheck) { s.checkCaller = check }
+// SetCallerCheck applies check to every gRPC method that is not public, after the earlier checks.
+func (s *Server) SetCallerCheck(check CallerCheck) {
+	earlier := s.checkCaller
+	s.checkCaller = func(ctx context.Context, caller principal.Principal, fullMethodName string) error {
+		if err := earlier(ctx, caller, fullMethodName); err != nil {
+			return err
+		}
+		return check(ctx, caller, fullMethodName)
+	}
+}
 
 // SetRelay makes the server a gateway to the agents of its site.
 func (s *Server) SetRelay(relay Relay) { s.relay = relay }

@@ -25,6 +25,8 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice"
 	"github.com/fedstore/fedstore/internal/server/core/federation"
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
+	"github.com/fedstore/fedstore/internal/server/core/logwitness"
+	"github.com/fedstore/fedstore/internal/server/core/ordering"
 	"github.com/fedstore/fedstore/internal/server/node"
 	"github.com/fedstore/fedstore/internal/state/access"
 	"github.com/fedstore/fedstore/internal/state/durability"
@@ -59,6 +61,8 @@ func New(runtime *node.Runtime) (node.Service, error) {
 		return nil, err
 	}
 	replica.Register(runtime.Server)
+	ordering.Register(runtime.Server, replica)
+	logwitness.Register(runtime.Server, replica)
 	runtime.AddWarnings(replica.ListDiskWarnings)
 	runtime.ServeReports(func() (staleness time.Duration) {
 		for group := range config.Machines {

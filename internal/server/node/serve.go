@@ -76,6 +76,9 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) error {
 	if !r.waitForAdmission(ctx) {
 		return nil
 	}
+	if r.Principal.Role == principal.RoleStore || r.Principal.Role == principal.RoleGateway {
+		background.Go(func() { r.witnessLog(ctx, core.WithLane("")) })
+	}
 	if r.Principal.Role == principal.RoleCore {
 		stopWatching()
 	} else {

@@ -56,7 +56,7 @@ func (s *server) PublishChanges(stream grpc.BidiStreamingServer[pb.ChangeBatch, 
 	window, pending := s.windows.getWindow(publisher.Id), make(chan pendingBatch, maxPendingBatchCount)
 	var receiveErr error
 	go func() {
-		receiveErr = r.proposeBatches(ctx, stream.Recv, window, pending)
+		receiveErr = r.proposeBatches(ctx, s.confirmBatches(ctx, stream.Recv), window, pending)
 		close(pending)
 		// Recv blocks until the handler returns, so this goroutine releases what the handler leaves.
 		<-ctx.Done()
@@ -87,8 +87,7 @@ func (r *request) proposeBatches(ctx context.Context, receive func() (*pb.Change
 		if err != nil {
 			return err
 		}
-		// A stream is long-lived, so each batch is a request of its own.
-		r.confirmedGroups = nil
+		r.confirmedGroups = []raftgroup.ID{raftgroup.Access} // by receive
 		proposal, err := r.prepareBatch(ctx, message)
 		if err != nil {
 			return err

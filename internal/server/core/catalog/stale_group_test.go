@@ -46,3 +46,21 @@ func TestStaleAccessListsNoVersionWhoseItemsArePruned(t *testing.T) {
 	l.waitUntilStale(raftgroup.Access)
 	l.requireListing(bob, &pb.ListRequest{Name: "study", Recursive: true}, "data/a=2", "data/b=1")
 }
+
+func TestStaleAccessAuthorizesNoBatch(t *testing.T) {
+	t.Parallel()
+	l := newLearnerFixture(t)
+	id := l.voter.registerCollection("data")
+	l.waitUntilCurrent()
+	l.pauseGroups(t, raftgroup.Access)
+	transfer := &pb.ChangeNameRequest{Name: "data", NewOwner: bob.GetAddress()}
+	_, err := l.voter.connectClients(alice).TransferName(l.ctx, transfer)
+	require.NoError(t, err)
+	stream, err := l.connectClients(aliceAgent).PublishChanges(l.ctx)
+	require.NoError(t, err)
+	batch := &pb.ChangeBatch{Epoch: l.epoch, Sequence: 1, CollectionId: id, Files: []*pb.FileVersion{newFile(0, "a", 1)}}
+	require.NoError(t, stream.Send(batch))
+	_, err = stream.Recv()
+	requireCode(t, errcode.Unavailable, err)
+	require.NoError(t, l.ctx.Err(), "the core answers before the caller's deadline")
+}

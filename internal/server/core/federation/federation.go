@@ -16,7 +16,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/transport"
-	"github.com/fedstore/fedstore/internal/server/core/ordering"
 	"github.com/fedstore/fedstore/internal/server/node"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
@@ -53,7 +52,6 @@ func New(runtime *node.Runtime, replica *consensus.Node, getBackupTime func() ti
 	runtime.Server.SetPublic(pb.Reachability_ExchangeAddresses_FullMethodName)
 	runtime.AddWarnings(s.listAddressWarnings)
 	runtime.Server.SetPublic(pb.Membership_GetDirectory_FullMethodName, pb.Membership_JoinSite_FullMethodName, pb.Membership_ReturnSite_FullMethodName)
-	ordering.Register(runtime.Server, replica)
 	registerInstanceService(s)
 	runtime.AddCollector(s.collectMetrics)
 	runtime.AddHealthCheck(s.checkHealth)

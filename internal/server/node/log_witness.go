@@ -1,0 +1,49 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/network/transport"
+)
+
+const (
+	// witnessInterval separates two replies, and witnessRetryDelay follows a failure.
+	witnessInterval   = 20 * time.Millisecond
+	witnessRetryDelay = 200 * time.Millisecond
+	// ownCoreWatchTimeout exceeds the core's poll timeout.
+	ownCoreWatchTimeout = 8 * time.Second
+	// otherCoreWatchTimeout lets the node reach its own restarted core within the 2 s for which that waits.
+	otherCoreWatchTimeout = 400 * time.Millisecond
+)
+
+// witnessLog remembers the last committed entries, and repeats them to the cores until ctx ends.
+func (r *Runtime) witnessLog(ctx context.Context, anyCore grpc.ClientConnInterface) {
+	known := &pb.CommittedEntries{}
+	watchCore := func(core grpc.ClientConnInterface, timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		reply, err := pb.NewLogWitnessClient(core).WatchLog(ctx, known)
+		if err == nil {
+			known = reply
+		}
+		return err
+	}
+	for range timing.Repeat(ctx, witnessInterval, timing.Immediately, timing.FixedDelay) {
+		start := time.Now()
+		ownCore, err := r.Dialer.GetConnection(transport.GetCoreTarget(r.Trust.GetSite(r.Principal.Site)), "")
+		if err == nil {
+			err = watchCore(ownCore, ownCoreWatchTimeout)
+		}
+		if errcode.IsUnimplemented(err) {
+			_ = timing.Sleep(ctx, ownCoreWatchTimeout)
+		} else if err != nil && watchCore(anyCore, otherCoreWatchTimeout) != nil {
+			_ = timing.Sleep(ctx, witnessRetryDelay-time.Since(start))
+		}
+	}
+}
