@@ -35,6 +35,8 @@ type agentCall[Progress any] struct {
 	visit func(*Progress) (work uint64, err error)
 	// getDurableWork returns a measure of the work that a new attempt will not repeat.
 	getDurableWork func() uint64
+	// getStallReason, if set, returns what the agent last said that it waits for.
+	getStallReason func() string
 }
 
 func (a agentCall[Progress]) runCall(ctx context.Context, c *Client) error {
@@ -49,7 +51,8 @@ func (a agentCall[Progress]) runCall(ctx context.Context, c *Client) error {
 }
 
 // repeatLongCall repeats attempt while subject is unavailable. An attempt times out when it stops reporting
-// progress. The repetition times out when no attempt gets further than the earlier ones.
+// progress. The repetition times out when no attempt gets further than the earlier ones, so the times for which
+// such attempts were stalled add up.
 func (c *Client) repeatLongCall(
 	ctx context.Context, subject string,
 	attempt func(ctx context.Context, failureCount int, clock *watchdog.Clock) error, getDurableWork func() uint64,
@@ -61,13 +64,29 @@ func (c *Client) repeatLongCall(
 	defer stop()
 	var lastErr error
 	var durableWork uint64
+	var stalledTime time.Duration
 	for failureCount := range retry.Default.IterateAttempts(ctx) {
-		err := attempt(ctx, failureCount, &clock)
-		if err == nil || ctx.Err() == nil && errcode.Get(err) != errcode.Unavailable {
+		startTime := time.Now()
+		attemptContext, stopAttempt := clock.Watch(ctx, max(c.options.Timeout-stalledTime, c.options.Timeout/4))
+		err := attempt(attemptContext, failureCount, &clock)
+		hasTimedOut := attemptContext.Err() != nil
+		stopAttempt()
+		if err == nil || !hasTimedOut && errcode.Get(err) != errcode.Unavailable {
 			return err
 		}
-		if ctx.Err() == nil {
+		if !hasTimedOut {
 			lastErr = err
+		}
+		// activeTime is negative if the attempt reported no progress.
+		idleTime := clock.GetIdleTime()
+		activeTime := time.Since(startTime) - idleTime
+		if getDurableWork() > durableWork || activeTime > c.options.Timeout {
+			stalledTime = 0
+		} else if hasTimedOut && ctx.Err() == nil && stalledTime > 0 && lastErr != nil {
+			return lastErr
+		}
+		if activeTime >= 0 {
+			stalledTime += idleTime
 		}
 		if work := getDurableWork(); failureCount == 0 || work > durableWork {
 			durableWork = work
@@ -82,8 +101,11 @@ func (c *Client) repeatLongCall(
 	return fmt.Errorf("%s: %w", subject, watchdog.AddDetail(context.Cause(ctx), lastErr))
 }
 
-// findBlockedRead returns nil unless the agent answers that it waits for its file system.
+// findBlockedRead returns nil unless the agent says that it waits for a core or for its file system.
 func (a agentCall[Progress]) findBlockedRead(ctx context.Context, c *Client) error {
+	if a.getStallReason != nil && a.getStallReason() != "" {
+		return errcode.New(errcode.Unavailable, "%s", names.EscapeText(a.getStallReason()))
+	}
 	ctx, cancel := context.WithTimeout(ctx, min(blockedReadTimeout, c.options.Timeout))
 	defer cancel()
 	var blocked *pb.BlockedRead

@@ -30,11 +30,14 @@ func (c *Client) setExclusions(ctx context.Context, request *pb.PublishRequest, 
 		if err != nil {
 			return err
 		}
+		if literal := getLiteralPattern(string(request.Root), pattern); literal != "" && hasEntry("", expandHome(pattern)) {
+			patterns[len(patterns)-1] = literal
+		}
 		added = append(added, patterns...)
 	}
 	for _, pattern := range options.RemovedExcludes {
 		patterns, _ := resolveExclusion(string(request.Root), pattern)
-		patterns = append(patterns, pattern)
+		patterns = append(patterns, pattern, globEscaper.Replace(pattern), getLiteralPattern(string(request.Root), pattern))
 		patterns = slices.DeleteFunc(patterns, func(p string) bool { return !slices.Contains(remembered, p) })
 		if len(patterns) == 0 {
 			remembered = slices.DeleteFunc(remembered, func(p string) bool { return p == names.NoExclusion })
@@ -57,9 +60,7 @@ func resolveExclusion(root, pattern string) ([]string, error) {
 	if !strings.Contains(text, "/") && text != ".." {
 		return []string{pattern}, nil
 	}
-	if home, err := os.UserHomeDir(); err == nil && strings.HasPrefix(text, "~/") {
-		text = home + text[1:]
-	}
+	text = expandHome(text)
 	components := strings.Split(strings.TrimPrefix(filepath.ToSlash(filepath.Clean(text)), "/"), "/")
 	relativePath, isBeneath := findPathBeneath(root, text)
 	switch {
@@ -84,6 +85,27 @@ func resolveExclusion(root, pattern string) ([]string, error) {
 		return []string{pattern, resolved}, nil
 	}
 	return []string{resolved}, nil
+}
+
+func expandHome(path string) string {
+	if home, err := os.UserHomeDir(); err == nil && strings.HasPrefix(path, "~/") {
+		return home + path[1:]
+	}
+	return path
+}
+
+var globEscaper = strings.NewReplacer(`\`, `\\`, "?", `\?`, "[", `\[`, "]", `\]`, "{", `\{`, "}", `\}`)
+
+// getLiteralPattern returns the pattern that matches only path, if that is beneath root on this machine and would
+// otherwise be read as a glob. A path with an asterisk is always a glob.
+func getLiteralPattern(root, path string) string {
+	text := strings.TrimSuffix(path, "/")
+	relativePath, _ := findPathBeneath(root, expandHome(text))
+	escaped := globEscaper.Replace(relativePath)
+	if escaped == relativePath || !strings.Contains(text, "/") || strings.Contains(relativePath, "*") {
+		return ""
+	}
+	return "./" + escaped + path[len(text):]
 }
 
 func hasEntry(directory, name string) bool {

@@ -22,6 +22,8 @@ type itemChange struct {
 	project  string
 	options  ItemOptions
 	isDryRun bool
+	// mayScan is false for a removal.
+	mayScan bool
 
 	result   ItemResult
 	failures *failureSummary
@@ -52,9 +54,15 @@ func (i *itemChange) sendRequest(ctx context.Context, call projectCall, paths []
 		return errcode.New(errcode.Invalid, "link policy %q is not %q, %q or %q",
 			i.options.Links, LinksRefuse, LinksContent, LinksKeep)
 	}
+	callerRoots, err := i.listCallerRoots(ctx, paths)
+	if err != nil {
+		return err
+	}
 	reply, err := i.client.callProject(ctx, call, &pb.ProjectRequest{
 		Project: i.project, Paths: paths, AtNs: toNanos(i.options.At), SnapshotId: toSnapshotID(i.options.SnapshotID),
-		Mirroring: &pb.MirroringOptions{DryRun: i.isDryRun, SkipsScan: i.options.SkipScan, LinkPolicy: linkPolicy},
+		Mirroring: &pb.MirroringOptions{
+			DryRun: i.isDryRun, SkipsScan: i.options.SkipScan, LinkPolicy: linkPolicy, CallerRoots: callerRoots,
+		},
 	})
 	for _, failure := range reply.GetFailures() {
 		i.failures.addFailure(failure.GetPath(), errcode.FromFailure(failure.GetFailure()))

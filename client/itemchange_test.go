@@ -65,7 +65,7 @@ func (c slowCatalog) StreamUpdateItems(
 
 func TestTimeoutOfItemChangesBoundsOnlyTheTimeWithoutProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &Client{options: Options{Timeout: time.Minute}, positions: &positionStore{}}
+		c := &Client{options: Options{Timeout: time.Minute}, positions: newPositionStore("")}
 		for _, changeItems := range []func() (uint64, error){
 			func() (uint64, error) {
 				return c.AddFiles(t.Context(), "study", []Target{{Name: "data"}}, ItemOptions{})

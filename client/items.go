@@ -92,6 +92,7 @@ func (c *Client) AddItems(
 		}
 	}
 	change := c.newItemChange(project, options)
+	change.mayScan = true
 	call := change.newCall(c.catalog.StreamAddItems, c.catalog.AddItems)
 	return change.sendPaths(ctx, c.guardCall(ctx, project, call), paths)
 }
@@ -129,7 +130,7 @@ func (c *Client) RemoveFiles(
 // version of each file that was added by name. All of it takes effect at once, after the agents have scanned.
 func (c *Client) UpdateItems(ctx context.Context, project string, options UpdateOptions) (ItemResult, error) {
 	change := c.newItemChange(project, options.ItemOptions)
-	change.isDryRun = options.DryRun
+	change.isDryRun, change.mayScan = options.DryRun, true
 	call := change.newCall(c.catalog.StreamUpdateItems, c.catalog.UpdateItems)
 	err := change.sendRequest(ctx, c.guardCall(ctx, project, call), nil)
 	return change.result, change.failures.getError(err)

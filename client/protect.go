@@ -203,9 +203,16 @@ func (r *protectRun) reportWarning(warning *pb.FileFailure) {
 
 func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection) error {
 	request := &pb.ProtectRequest{Name: r.target.Name, Path: []byte(r.target.Path), Region: r.options.Region, RetainUntilNs: toNanos(r.options.RetainUntil)}
+	if collection.GetName() == r.target.Name {
+		var err error
+		if request.CallerRoot, err = r.client.getCallerRoot(collection); err != nil {
+			return err
+		}
+	}
 	earlierFailures := &failureSummary{count: r.failures.count, first: r.failures.first, code: r.failures.code}
 	var earlier ProtectResult
 	var warningCount uint64
+	var stallReason string
 	return agentCall[pb.ProtectProgress]{
 		site: collection.GetAgentSite(), name: collection.GetAgentName(), target: collection.GetName(),
 		open: func(ctx context.Context, agent pb.AgentClient) (pb.Agent_ProtectClient, error) {
@@ -222,6 +229,10 @@ func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection) e
 			for _, warning := range slices.Concat(progress.GetWarnings(), progress.GetOmissions()) {
 				r.reportWarning(warning)
 			}
+			stallReason = progress.GetStallReason()
+			// A call reuses what earlier calls saved, whether or not their counts arrived.
+			earlier.FileCount = max(earlier.FileCount, progress.GetReusedFileCount())
+			earlier.TotalBytes = max(earlier.TotalBytes, progress.GetReusedBytes())
 			r.result = ProtectResult{
 				FileCount: earlier.FileCount + progress.GetFileCount(), TotalBytes: earlier.TotalBytes + progress.GetTotalBytes(),
 				StripeCount: earlier.StripeCount + progress.GetStripeCount(), StoredBytes: earlier.StoredBytes + progress.GetStoredBytes(),
@@ -236,5 +247,6 @@ func (r *protectRun) callAgent(ctx context.Context, collection *pb.Collection) e
 			return work, r.client.positions.recordPositions(progress.GetPositions())
 		},
 		getDurableWork: func() uint64 { return r.result.FileCount },
+		getStallReason: func() string { return stallReason },
 	}.runCall(ctx, r.client)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 
+	"github.com/fedstore/fedstore/internal/base/directoryid"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -69,6 +70,9 @@ func (c *Client) Publish(ctx context.Context, directory, collection string, opti
 	request := &pb.PublishRequest{
 		Name: collection, Root: []byte(root), Region: options.Region,
 		DryRun: options.DryRun, ConfirmDeletions: options.ConfirmDeletions, ExpectedPublicKey: agentKey,
+	}
+	if len(agentKey) > 0 {
+		request.CallerRoot = directoryid.GetIdentity(root)
 	}
 	if err := c.setExclusions(ctx, request, options); err != nil {
 		return PublishResult{}, err

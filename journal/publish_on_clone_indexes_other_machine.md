@@ -1,23 +1,18 @@
-# On a cloned machine, `publish` and `protect` exit 0 for the other machine's files
+# On a cloned machine, commands exited 0 for the other machine's files
 
-**Found by** an independent test of the documented limits (a model).
+**Found by.** An independent test of the documented limits (a model).
 
-**Trigger.** ordinary fault. Clone an agent's machine, with another host name. The clone's agent is refused. On the
-clone, create a file, `publish`, `protect`.
+**How it showed.** The clone's agent was refused, so its `publish` and `protect` reached the original's agent, and
+omitted the clone's new file.
 
-**Expected.** the file is saved, or an error.
+**Cause.** The client identified its agent by the public key, which both copies have.
 
-**Got.** "Published survey" and "Saved 1 new file", both exit 0. The clone's file is neither indexed nor saved. Only
-the agent's log says that it is refused.
+**Fix.** A profile that enrolled the agent sends the boot ID, device and inode of the root, with `publish`, `protect`,
+`project add` and `project update`. The agent refuses if both sides have that path on a local file system and the
+identities differ. Comparing host names was rejected, since a login node rightly publishes a shared directory through
+another node. Comparing inode and ctime was rejected, since a cloned disk has the same. `agent use` ends the check. A
+clone of a running kernel has the same boot ID.
 
-**Runs.** 2 of 2; 1 of 1 controls passed.
+**Cost.** One `stat` at each side, and a lookup of each name for a project.
 
-**Probable cause.** client/publish.go:71 identifies the agent by its public key, which both copies have. Inferred.
-
-**Same mistake elsewhere.** client/protect.go:185 sends no identity.
-
-**Status: open.** No fix has been tried yet. Suggested: possible. Send the caller's host name and machine ID, and
-refuse a caller whose host is that of a refused copy. Alternatively send the directory's inode and ctime for
-comparison.
-
-**Test.** `test/reproductions/loss/publish_on_clone_indexes_other_machine.py`, an expected failure.
+**Test.** `TestLinksAndDuplicates/cloned`.

@@ -3,6 +3,7 @@ package snapshots
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -14,7 +15,9 @@ import (
 
 func TestLinksAndDuplicates(t *testing.T) {
 	federation := simtest.Start(t, sim.NewTopology(5))
-	for name, run := range map[string]func(*collection){"traversed": testTraversedDirectory} {
+	for name, run := range map[string]func(*collection){
+		"traversed": testTraversedDirectory, "duplicated": testDuplicateIsCounted, "cloned": testClonedDirectory,
+	} {
 		t.Run(name, func(t *testing.T) { run(&collection{Federation: federation, t: t, name: name}) })
 	}
 }
@@ -34,4 +37,33 @@ func testTraversedDirectory(c *collection) {
 	requireResolved("x/deep/")
 	c.protectPath(0, "x/deep/other")
 	requireResolved("x/deep/other")
+}
+
+func testDuplicateIsCounted(c *collection) {
+	c.publishFiles("original")
+	c.protectPath(0, "")
+	require.NoError(c.t, os.WriteFile(c.getPath("duplicate"), []byte("original"), 0o644))
+	require.Equal(c.t, protectResult{FileCount: 1, SnapshotID: 2}, c.protectPath(0, ""))
+	require.Equal(c.t, protectResult{SnapshotID: 2}, c.protectPath(0, ""))
+	c.requireSnapshot(2, readTree(c.t, c.directory))
+}
+
+// testClonedDirectory runs commands in a mount namespace that has another directory at the collection's root.
+func testClonedDirectory(c *collection) {
+	if output, err := exec.Command("unshare", "-Urm", "true").CombinedOutput(); err != nil {
+		c.t.Skipf("mount namespaces are unavailable: %v: %s", err, output)
+	}
+	c.publishFiles("a")
+	c.runCommand(0, "project", "create", "study")
+	c.runCommand(0, "project", "add", "study", c.name+":")
+	for _, arguments := range [][]string{
+		{"publish", c.directory, "--name", c.name}, {"protect", c.name + ":"},
+		{"project", "add", "study", c.name + ":"}, {"project", "update", "study"},
+	} {
+		prefix := []string{"-Urm", "sh", "-c", `mount --bind "$0" "$1" && shift && exec "$@"`, c.t.TempDir(), c.directory,
+			c.Executable, "--profile", c.GetUserProfile(ownerSite)}
+		output, err := exec.Command("unshare", append(prefix, arguments...)...).CombinedOutput()
+		require.Error(c.t, err, arguments)
+		require.Contains(c.t, string(output), "is another directory than on this machine", arguments)
+	}
 }

@@ -36,8 +36,10 @@ type PublishRequest struct {
 	ConfirmDeletions bool `protobuf:"varint,6,opt,name=confirm_deletions,json=confirmDeletions,proto3" json:"confirm_deletions,omitempty"`
 	// If set, an agent with another key refuses: root is a path on the machine of that enrolment.
 	ExpectedPublicKey []byte `protobuf:"bytes,40,opt,name=expected_public_key,json=expectedPublicKey,proto3" json:"expected_public_key,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The directory that the root's path names on the caller's machine. An agent that has another there refuses.
+	CallerRoot    *DirectoryIdentity `protobuf:"bytes,41,opt,name=caller_root,json=callerRoot,proto3" json:"caller_root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PublishRequest) Reset() {
@@ -122,6 +124,13 @@ func (x *PublishRequest) GetConfirmDeletions() bool {
 func (x *PublishRequest) GetExpectedPublicKey() []byte {
 	if x != nil {
 		return x.ExpectedPublicKey
+	}
+	return nil
+}
+
+func (x *PublishRequest) GetCallerRoot() *DirectoryIdentity {
+	if x != nil {
+		return x.CallerRoot
 	}
 	return nil
 }
@@ -263,6 +272,8 @@ type ProtectRequest struct {
 	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	Region        string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
 	RetainUntilNs int64                  `protobuf:"varint,4,opt,name=retain_until_ns,json=retainUntilNs,proto3" json:"retain_until_ns,omitempty"`
+	// As in PublishRequest, if name is a collection.
+	CallerRoot    *DirectoryIdentity `protobuf:"bytes,41,opt,name=caller_root,json=callerRoot,proto3" json:"caller_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +336,13 @@ func (x *ProtectRequest) GetRetainUntilNs() int64 {
 	return 0
 }
 
+func (x *ProtectRequest) GetCallerRoot() *DirectoryIdentity {
+	if x != nil {
+		return x.CallerRoot
+	}
+	return nil
+}
+
 // ProtectProgress has cumulative counts of newly saved data. failures and positions are new
 // since the last message.
 type ProtectProgress struct {
@@ -344,7 +362,12 @@ type ProtectProgress struct {
 	// Symbolic links whose targets are not saved with them; new since the last message.
 	Warnings []*FileFailure `protobuf:"bytes,52,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Entries whose content the scan leaves out in whole or in part; new since the last message.
-	Omissions     []*FileFailure `protobuf:"bytes,60,rep,name=omissions,proto3" json:"omissions,omitempty"`
+	Omissions []*FileFailure `protobuf:"bytes,60,rep,name=omissions,proto3" json:"omissions,omitempty"`
+	// As in StageScanProgress, without what file_count and total_bytes cover. An earlier call may have counted them.
+	ReusedFileCount uint64 `protobuf:"varint,61,opt,name=reused_file_count,json=reusedFileCount,proto3" json:"reused_file_count,omitempty"`
+	ReusedBytes     uint64 `protobuf:"varint,62,opt,name=reused_bytes,json=reusedBytes,proto3" json:"reused_bytes,omitempty"`
+	// The error of a call to a core that the agent is repeating.
+	StallReason   string `protobuf:"bytes,63,opt,name=stall_reason,json=stallReason,proto3" json:"stall_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +484,27 @@ func (x *ProtectProgress) GetOmissions() []*FileFailure {
 		return x.Omissions
 	}
 	return nil
+}
+
+func (x *ProtectProgress) GetReusedFileCount() uint64 {
+	if x != nil {
+		return x.ReusedFileCount
+	}
+	return 0
+}
+
+func (x *ProtectProgress) GetReusedBytes() uint64 {
+	if x != nil {
+		return x.ReusedBytes
+	}
+	return 0
+}
+
+func (x *ProtectProgress) GetStallReason() string {
+	if x != nil {
+		return x.StallReason
+	}
+	return ""
 }
 
 // BlockRun selects consecutive blocks of a file version.
@@ -680,7 +724,7 @@ var File_fedstore_v1_agent_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/agent.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\"\x8d\x02\n" +
+	"\x17fedstore/v1/agent.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1cfedstore/v1/compaction.proto\x1a\x1afedstore/v1/scanning.proto\"\xce\x02\n" +
 	"\x0ePublishRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1a\n" +
@@ -689,7 +733,9 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12+\n" +
 	"\x11confirm_deletions\x18\x06 \x01(\bR\x10confirmDeletions\x12.\n" +
-	"\x13expected_public_key\x18( \x01(\fR\x11expectedPublicKey\"\xb6\x04\n" +
+	"\x13expected_public_key\x18( \x01(\fR\x11expectedPublicKey\x12?\n" +
+	"\vcaller_root\x18) \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\n" +
+	"callerRoot\"\xb6\x04\n" +
 	"\x0fPublishProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
@@ -708,12 +754,14 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\x0fomission_counts\x18< \x03(\v20.fedstore.v1.PublishProgress.OmissionCountsEntryR\x0eomissionCounts\x1aA\n" +
 	"\x13OmissionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"x\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb9\x01\n" +
 	"\x0eProtectRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12&\n" +
-	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\"\xf4\x03\n" +
+	"\x0fretain_until_ns\x18\x04 \x01(\x03R\rretainUntilNs\x12?\n" +
+	"\vcaller_root\x18) \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\n" +
+	"callerRoot\"\xe6\x04\n" +
 	"\x0fProtectProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
@@ -731,7 +779,10 @@ const file_fedstore_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"work_count\x183 \x01(\x04R\tworkCount\x124\n" +
 	"\bwarnings\x184 \x03(\v2\x18.fedstore.v1.FileFailureR\bwarnings\x126\n" +
-	"\tomissions\x18< \x03(\v2\x18.fedstore.v1.FileFailureR\tomissions\"z\n" +
+	"\tomissions\x18< \x03(\v2\x18.fedstore.v1.FileFailureR\tomissions\x12*\n" +
+	"\x11reused_file_count\x18= \x01(\x04R\x0freusedFileCount\x12!\n" +
+	"\freused_bytes\x18> \x01(\x04R\vreusedBytes\x12!\n" +
+	"\fstall_reason\x18? \x01(\tR\vstallReason\"z\n" +
 	"\bBlockRun\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.fedstore.v1.FileVersionR\x04file\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
@@ -775,36 +826,39 @@ var file_fedstore_v1_agent_proto_goTypes = []any{
 	(*BlockedReadRequest)(nil), // 6: fedstore.v1.BlockedReadRequest
 	(*BlockedRead)(nil),        // 7: fedstore.v1.BlockedRead
 	nil,                        // 8: fedstore.v1.PublishProgress.OmissionCountsEntry
-	(*FileFailure)(nil),        // 9: fedstore.v1.FileFailure
-	(*Position)(nil),           // 10: fedstore.v1.Position
-	(*FileVersion)(nil),        // 11: fedstore.v1.FileVersion
-	(*CompactRequest)(nil),     // 12: fedstore.v1.CompactRequest
-	(*CompactProgress)(nil),    // 13: fedstore.v1.CompactProgress
+	(*DirectoryIdentity)(nil),  // 9: fedstore.v1.DirectoryIdentity
+	(*FileFailure)(nil),        // 10: fedstore.v1.FileFailure
+	(*Position)(nil),           // 11: fedstore.v1.Position
+	(*FileVersion)(nil),        // 12: fedstore.v1.FileVersion
+	(*CompactRequest)(nil),     // 13: fedstore.v1.CompactRequest
+	(*CompactProgress)(nil),    // 14: fedstore.v1.CompactProgress
 }
 var file_fedstore_v1_agent_proto_depIdxs = []int32{
-	9,  // 0: fedstore.v1.PublishProgress.failures:type_name -> fedstore.v1.FileFailure
-	10, // 1: fedstore.v1.PublishProgress.positions:type_name -> fedstore.v1.Position
-	9,  // 2: fedstore.v1.PublishProgress.warnings:type_name -> fedstore.v1.FileFailure
-	8,  // 3: fedstore.v1.PublishProgress.omission_counts:type_name -> fedstore.v1.PublishProgress.OmissionCountsEntry
-	9,  // 4: fedstore.v1.ProtectProgress.failures:type_name -> fedstore.v1.FileFailure
-	10, // 5: fedstore.v1.ProtectProgress.positions:type_name -> fedstore.v1.Position
-	9,  // 6: fedstore.v1.ProtectProgress.warnings:type_name -> fedstore.v1.FileFailure
-	9,  // 7: fedstore.v1.ProtectProgress.omissions:type_name -> fedstore.v1.FileFailure
-	11, // 8: fedstore.v1.BlockRun.file:type_name -> fedstore.v1.FileVersion
-	4,  // 9: fedstore.v1.ReadOriginRequest.runs:type_name -> fedstore.v1.BlockRun
-	0,  // 10: fedstore.v1.Agent.Publish:input_type -> fedstore.v1.PublishRequest
-	2,  // 11: fedstore.v1.Agent.Protect:input_type -> fedstore.v1.ProtectRequest
-	12, // 12: fedstore.v1.Agent.Compact:input_type -> fedstore.v1.CompactRequest
-	6,  // 13: fedstore.v1.Agent.GetBlockedRead:input_type -> fedstore.v1.BlockedReadRequest
-	1,  // 14: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
-	3,  // 15: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
-	13, // 16: fedstore.v1.Agent.Compact:output_type -> fedstore.v1.CompactProgress
-	7,  // 17: fedstore.v1.Agent.GetBlockedRead:output_type -> fedstore.v1.BlockedRead
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 0: fedstore.v1.PublishRequest.caller_root:type_name -> fedstore.v1.DirectoryIdentity
+	10, // 1: fedstore.v1.PublishProgress.failures:type_name -> fedstore.v1.FileFailure
+	11, // 2: fedstore.v1.PublishProgress.positions:type_name -> fedstore.v1.Position
+	10, // 3: fedstore.v1.PublishProgress.warnings:type_name -> fedstore.v1.FileFailure
+	8,  // 4: fedstore.v1.PublishProgress.omission_counts:type_name -> fedstore.v1.PublishProgress.OmissionCountsEntry
+	9,  // 5: fedstore.v1.ProtectRequest.caller_root:type_name -> fedstore.v1.DirectoryIdentity
+	10, // 6: fedstore.v1.ProtectProgress.failures:type_name -> fedstore.v1.FileFailure
+	11, // 7: fedstore.v1.ProtectProgress.positions:type_name -> fedstore.v1.Position
+	10, // 8: fedstore.v1.ProtectProgress.warnings:type_name -> fedstore.v1.FileFailure
+	10, // 9: fedstore.v1.ProtectProgress.omissions:type_name -> fedstore.v1.FileFailure
+	12, // 10: fedstore.v1.BlockRun.file:type_name -> fedstore.v1.FileVersion
+	4,  // 11: fedstore.v1.ReadOriginRequest.runs:type_name -> fedstore.v1.BlockRun
+	0,  // 12: fedstore.v1.Agent.Publish:input_type -> fedstore.v1.PublishRequest
+	2,  // 13: fedstore.v1.Agent.Protect:input_type -> fedstore.v1.ProtectRequest
+	13, // 14: fedstore.v1.Agent.Compact:input_type -> fedstore.v1.CompactRequest
+	6,  // 15: fedstore.v1.Agent.GetBlockedRead:input_type -> fedstore.v1.BlockedReadRequest
+	1,  // 16: fedstore.v1.Agent.Publish:output_type -> fedstore.v1.PublishProgress
+	3,  // 17: fedstore.v1.Agent.Protect:output_type -> fedstore.v1.ProtectProgress
+	14, // 18: fedstore.v1.Agent.Compact:output_type -> fedstore.v1.CompactProgress
+	7,  // 19: fedstore.v1.Agent.GetBlockedRead:output_type -> fedstore.v1.BlockedRead
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_agent_proto_init() }
@@ -814,6 +868,7 @@ func file_fedstore_v1_agent_proto_init() {
 	}
 	file_fedstore_v1_common_proto_init()
 	file_fedstore_v1_compaction_proto_init()
+	file_fedstore_v1_scanning_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

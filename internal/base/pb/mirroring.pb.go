@@ -348,8 +348,10 @@ type MirroringOptions struct {
 	LinkPolicy LinkPolicy `protobuf:"varint,3,opt,name=link_policy,json=linkPolicy,proto3,enum=fedstore.v1.LinkPolicy" json:"link_policy,omitempty"`
 	// The client has just published these collections.
 	PublishedCollectionIds []uint64 `protobuf:"varint,4,rep,packed,name=published_collection_ids,json=publishedCollectionIds,proto3" json:"published_collection_ids,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// ScanRequest.caller_root, by collection ID.
+	CallerRoots   map[uint64]*DirectoryIdentity `protobuf:"bytes,5,rep,name=caller_roots,json=callerRoots,proto3" json:"caller_roots,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MirroringOptions) Reset() {
@@ -410,11 +412,18 @@ func (x *MirroringOptions) GetPublishedCollectionIds() []uint64 {
 	return nil
 }
 
+func (x *MirroringOptions) GetCallerRoots() map[uint64]*DirectoryIdentity {
+	if x != nil {
+		return x.CallerRoots
+	}
+	return nil
+}
+
 var File_fedstore_v1_mirroring_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_mirroring_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedstore/v1/mirroring.proto\x12\vfedstore.v1\"\x8c\x01\n" +
+	"\x1bfedstore/v1/mirroring.proto\x12\vfedstore.v1\x1a\x1afedstore/v1/scanning.proto\"\x8c\x01\n" +
 	"\bPathRule\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12-\n" +
@@ -431,14 +440,18 @@ const file_fedstore_v1_mirroring_proto_rawDesc = "" +
 	"\x11base_item_version\x18\x01 \x01(\x04R\x0fbaseItemVersion\x12+\n" +
 	"\x05rules\x18\x02 \x03(\v2\x15.fedstore.v1.PathRuleR\x05rules\x12/\n" +
 	"\x06counts\x18\x03 \x01(\v2\x17.fedstore.v1.ItemCountsR\x06counts\x12\x1b\n" +
-	"\tis_update\x18\x04 \x01(\bR\bisUpdate\"\xbe\x01\n" +
+	"\tis_update\x18\x04 \x01(\bR\bisUpdate\"\xf1\x02\n" +
 	"\x10MirroringOptions\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
 	"skips_scan\x18\x02 \x01(\bR\tskipsScan\x128\n" +
 	"\vlink_policy\x18\x03 \x01(\x0e2\x17.fedstore.v1.LinkPolicyR\n" +
 	"linkPolicy\x128\n" +
-	"\x18published_collection_ids\x18\x04 \x03(\x04R\x16publishedCollectionIds*\x96\x01\n" +
+	"\x18published_collection_ids\x18\x04 \x03(\x04R\x16publishedCollectionIds\x12Q\n" +
+	"\fcaller_roots\x18\x05 \x03(\v2..fedstore.v1.MirroringOptions.CallerRootsEntryR\vcallerRoots\x1a^\n" +
+	"\x10CallerRootsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x124\n" +
+	"\x05value\x18\x02 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\x05value:\x028\x01*\x96\x01\n" +
 	"\fPathRuleKind\x12\x18\n" +
 	"\x14PATH_RULE_KIND_NAMED\x10\x00\x12\x1b\n" +
 	"\x17PATH_RULE_KIND_MIRRORED\x10\x01\x12\x18\n" +
@@ -464,25 +477,29 @@ func file_fedstore_v1_mirroring_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_mirroring_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_mirroring_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_fedstore_v1_mirroring_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_fedstore_v1_mirroring_proto_goTypes = []any{
-	(PathRuleKind)(0),        // 0: fedstore.v1.PathRuleKind
-	(LinkPolicy)(0),          // 1: fedstore.v1.LinkPolicy
-	(*PathRule)(nil),         // 2: fedstore.v1.PathRule
-	(*ItemCounts)(nil),       // 3: fedstore.v1.ItemCounts
-	(*StageMirroring)(nil),   // 4: fedstore.v1.StageMirroring
-	(*MirroringOptions)(nil), // 5: fedstore.v1.MirroringOptions
+	(PathRuleKind)(0),         // 0: fedstore.v1.PathRuleKind
+	(LinkPolicy)(0),           // 1: fedstore.v1.LinkPolicy
+	(*PathRule)(nil),          // 2: fedstore.v1.PathRule
+	(*ItemCounts)(nil),        // 3: fedstore.v1.ItemCounts
+	(*StageMirroring)(nil),    // 4: fedstore.v1.StageMirroring
+	(*MirroringOptions)(nil),  // 5: fedstore.v1.MirroringOptions
+	nil,                       // 6: fedstore.v1.MirroringOptions.CallerRootsEntry
+	(*DirectoryIdentity)(nil), // 7: fedstore.v1.DirectoryIdentity
 }
 var file_fedstore_v1_mirroring_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.PathRule.kind:type_name -> fedstore.v1.PathRuleKind
 	2, // 1: fedstore.v1.StageMirroring.rules:type_name -> fedstore.v1.PathRule
 	3, // 2: fedstore.v1.StageMirroring.counts:type_name -> fedstore.v1.ItemCounts
 	1, // 3: fedstore.v1.MirroringOptions.link_policy:type_name -> fedstore.v1.LinkPolicy
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: fedstore.v1.MirroringOptions.caller_roots:type_name -> fedstore.v1.MirroringOptions.CallerRootsEntry
+	7, // 5: fedstore.v1.MirroringOptions.CallerRootsEntry.value:type_name -> fedstore.v1.DirectoryIdentity
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_mirroring_proto_init() }
@@ -490,13 +507,14 @@ func file_fedstore_v1_mirroring_proto_init() {
 	if File_fedstore_v1_mirroring_proto != nil {
 		return
 	}
+	file_fedstore_v1_scanning_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_mirroring_proto_rawDesc), len(file_fedstore_v1_mirroring_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,20 +21,83 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// DirectoryIdentity identifies a directory on a file system that only one running kernel has.
+type DirectoryIdentity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BootId        string                 `protobuf:"bytes,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Device        uint64                 `protobuf:"varint,2,opt,name=device,proto3" json:"device,omitempty"`
+	Inode         uint64                 `protobuf:"varint,3,opt,name=inode,proto3" json:"inode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryIdentity) Reset() {
+	*x = DirectoryIdentity{}
+	mi := &file_fedstore_v1_scanning_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryIdentity) ProtoMessage() {}
+
+func (x *DirectoryIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_scanning_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryIdentity.ProtoReflect.Descriptor instead.
+func (*DirectoryIdentity) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_scanning_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *DirectoryIdentity) GetBootId() string {
+	if x != nil {
+		return x.BootId
+	}
+	return ""
+}
+
+func (x *DirectoryIdentity) GetDevice() uint64 {
+	if x != nil {
+		return x.Device
+	}
+	return 0
+}
+
+func (x *DirectoryIdentity) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
 // ScanRequest names files and subtrees of a collection.
 type ScanRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
 	Paths        [][]byte               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
 	// For ScanPaths: also scans what the symbolic links within paths lead to.
-	FollowsLinks  bool `protobuf:"varint,3,opt,name=follows_links,json=followsLinks,proto3" json:"follows_links,omitempty"`
+	FollowsLinks bool `protobuf:"varint,3,opt,name=follows_links,json=followsLinks,proto3" json:"follows_links,omitempty"`
+	// As in PublishRequest.
+	CallerRoot    *DirectoryIdentity `protobuf:"bytes,4,opt,name=caller_root,json=callerRoot,proto3" json:"caller_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_fedstore_v1_scanning_proto_msgTypes[0]
+	mi := &file_fedstore_v1_scanning_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +109,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_scanning_proto_msgTypes[0]
+	mi := &file_fedstore_v1_scanning_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +122,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_scanning_proto_rawDescGZIP(), []int{0}
+	return file_fedstore_v1_scanning_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ScanRequest) GetCollectionId() uint64 {
@@ -83,6 +146,13 @@ func (x *ScanRequest) GetFollowsLinks() bool {
 	return false
 }
 
+func (x *ScanRequest) GetCallerRoot() *DirectoryIdentity {
+	if x != nil {
+		return x.CallerRoot
+	}
+	return nil
+}
+
 // ResolvedLink is what a symbolic link needs from its collection.
 type ResolvedLink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -99,7 +169,7 @@ type ResolvedLink struct {
 
 func (x *ResolvedLink) Reset() {
 	*x = ResolvedLink{}
-	mi := &file_fedstore_v1_scanning_proto_msgTypes[1]
+	mi := &file_fedstore_v1_scanning_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +181,7 @@ func (x *ResolvedLink) String() string {
 func (*ResolvedLink) ProtoMessage() {}
 
 func (x *ResolvedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_scanning_proto_msgTypes[1]
+	mi := &file_fedstore_v1_scanning_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,7 +194,7 @@ func (x *ResolvedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolvedLink.ProtoReflect.Descriptor instead.
 func (*ResolvedLink) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_scanning_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_scanning_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ResolvedLink) GetPath() []byte {
@@ -169,7 +239,7 @@ type ScanProgress struct {
 
 func (x *ScanProgress) Reset() {
 	*x = ScanProgress{}
-	mi := &file_fedstore_v1_scanning_proto_msgTypes[2]
+	mi := &file_fedstore_v1_scanning_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +251,7 @@ func (x *ScanProgress) String() string {
 func (*ScanProgress) ProtoMessage() {}
 
 func (x *ScanProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_scanning_proto_msgTypes[2]
+	mi := &file_fedstore_v1_scanning_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +264,7 @@ func (x *ScanProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanProgress.ProtoReflect.Descriptor instead.
 func (*ScanProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_scanning_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_scanning_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ScanProgress) GetWorkCount() uint64 {
@@ -222,11 +292,17 @@ var File_fedstore_v1_scanning_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_scanning_proto_rawDesc = "" +
 	"\n" +
-	"\x1afedstore/v1/scanning.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"m\n" +
+	"\x1afedstore/v1/scanning.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"Z\n" +
+	"\x11DirectoryIdentity\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12\x16\n" +
+	"\x06device\x18\x02 \x01(\x04R\x06device\x12\x14\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\"\xae\x01\n" +
 	"\vScanRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12#\n" +
-	"\rfollows_links\x18\x03 \x01(\bR\ffollowsLinks\"}\n" +
+	"\rfollows_links\x18\x03 \x01(\bR\ffollowsLinks\x12?\n" +
+	"\vcaller_root\x18\x04 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\n" +
+	"callerRoot\"}\n" +
 	"\fResolvedLink\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x18\n" +
@@ -253,25 +329,27 @@ func file_fedstore_v1_scanning_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_scanning_proto_rawDescData
 }
 
-var file_fedstore_v1_scanning_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_fedstore_v1_scanning_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_fedstore_v1_scanning_proto_goTypes = []any{
-	(*ScanRequest)(nil),  // 0: fedstore.v1.ScanRequest
-	(*ResolvedLink)(nil), // 1: fedstore.v1.ResolvedLink
-	(*ScanProgress)(nil), // 2: fedstore.v1.ScanProgress
-	(*Position)(nil),     // 3: fedstore.v1.Position
+	(*DirectoryIdentity)(nil), // 0: fedstore.v1.DirectoryIdentity
+	(*ScanRequest)(nil),       // 1: fedstore.v1.ScanRequest
+	(*ResolvedLink)(nil),      // 2: fedstore.v1.ResolvedLink
+	(*ScanProgress)(nil),      // 3: fedstore.v1.ScanProgress
+	(*Position)(nil),          // 4: fedstore.v1.Position
 }
 var file_fedstore_v1_scanning_proto_depIdxs = []int32{
-	3, // 0: fedstore.v1.ScanProgress.position:type_name -> fedstore.v1.Position
-	1, // 1: fedstore.v1.ScanProgress.link:type_name -> fedstore.v1.ResolvedLink
-	0, // 2: fedstore.v1.Scanning.ScanPaths:input_type -> fedstore.v1.ScanRequest
-	0, // 3: fedstore.v1.Scanning.ResolveLinks:input_type -> fedstore.v1.ScanRequest
-	2, // 4: fedstore.v1.Scanning.ScanPaths:output_type -> fedstore.v1.ScanProgress
-	2, // 5: fedstore.v1.Scanning.ResolveLinks:output_type -> fedstore.v1.ScanProgress
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 0: fedstore.v1.ScanRequest.caller_root:type_name -> fedstore.v1.DirectoryIdentity
+	4, // 1: fedstore.v1.ScanProgress.position:type_name -> fedstore.v1.Position
+	2, // 2: fedstore.v1.ScanProgress.link:type_name -> fedstore.v1.ResolvedLink
+	1, // 3: fedstore.v1.Scanning.ScanPaths:input_type -> fedstore.v1.ScanRequest
+	1, // 4: fedstore.v1.Scanning.ResolveLinks:input_type -> fedstore.v1.ScanRequest
+	3, // 5: fedstore.v1.Scanning.ScanPaths:output_type -> fedstore.v1.ScanProgress
+	3, // 6: fedstore.v1.Scanning.ResolveLinks:output_type -> fedstore.v1.ScanProgress
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_scanning_proto_init() }
@@ -286,7 +364,7 @@ func file_fedstore_v1_scanning_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_scanning_proto_rawDesc), len(file_fedstore_v1_scanning_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

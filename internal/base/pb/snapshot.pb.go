@@ -1455,9 +1455,13 @@ type StageScanProgress struct {
 	OfflinePath    []byte   `protobuf:"bytes,3,opt,name=offline_path,json=offlinePath,proto3" json:"offline_path,omitempty"`
 	DifferingPaths [][]byte `protobuf:"bytes,4,rep,name=differing_paths,json=differingPaths,proto3" json:"differing_paths,omitempty"`
 	// Every path has been compared. Later messages list only files whose copies have gone since.
-	IsCompared    bool `protobuf:"varint,190,opt,name=is_compared,json=isCompared,proto3" json:"is_compared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCompared bool `protobuf:"varint,190,opt,name=is_compared,json=isCompared,proto3" json:"is_compared,omitempty"`
+	// Files that this message's entries make durable without an upload: duplicates, and the copies of an interrupted
+	// protect.
+	ReusedFileCount uint64 `protobuf:"varint,191,opt,name=reused_file_count,json=reusedFileCount,proto3" json:"reused_file_count,omitempty"`
+	ReusedBytes     uint64 `protobuf:"varint,192,opt,name=reused_bytes,json=reusedBytes,proto3" json:"reused_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StageScanProgress) Reset() {
@@ -1523,6 +1527,20 @@ func (x *StageScanProgress) GetIsCompared() bool {
 		return x.IsCompared
 	}
 	return false
+}
+
+func (x *StageScanProgress) GetReusedFileCount() uint64 {
+	if x != nil {
+		return x.ReusedFileCount
+	}
+	return 0
+}
+
+func (x *StageScanProgress) GetReusedBytes() uint64 {
+	if x != nil {
+		return x.ReusedBytes
+	}
+	return 0
 }
 
 type CommitSnapshotRequest struct {
@@ -1924,7 +1942,7 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"candidates\x123\n" +
 	"\x15traversed_directories\x18\v \x03(\fR\x14traversedDirectories\" \n" +
 	"\bPathList\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\fR\x05paths\"\xdf\x01\n" +
+	"\x05paths\x18\x01 \x03(\fR\x05paths\"\xb0\x02\n" +
 	"\x11StageScanProgress\x12=\n" +
 	"\runsaved_files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\funsavedFiles\x12\x1d\n" +
 	"\n" +
@@ -1932,7 +1950,9 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\foffline_path\x18\x03 \x01(\fR\vofflinePath\x12'\n" +
 	"\x0fdiffering_paths\x18\x04 \x03(\fR\x0edifferingPaths\x12 \n" +
 	"\vis_compared\x18\xbe\x01 \x01(\bR\n" +
-	"isCompared\"W\n" +
+	"isCompared\x12+\n" +
+	"\x11reused_file_count\x18\xbf\x01 \x01(\x04R\x0freusedFileCount\x12\"\n" +
+	"\freused_bytes\x18\xc0\x01 \x01(\x04R\vreusedBytes\"W\n" +
 	"\x15CommitSnapshotRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\x04R\astageId\"\xc2\x01\n" +

@@ -37,6 +37,9 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 	if err != nil {
 		return err
 	}
+	if err := a.checkCallerRoot(string(targets[0].collection.Root), request.CallerRoot); err != nil {
+		return err
+	}
 	job := &protectJob{agent: a, request: request, source: a.newSource(), reporter: newProtectReporter(stream)}
 	defer job.source.closeRoots()
 	for _, target := range targets {
@@ -50,6 +53,7 @@ func (a *agent) Protect(request *pb.ProtectRequest, stream pb.Agent_ProtectServe
 func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	ctx = protect.WithAttemptObserver(ctx, j.reporter.recordAttempt)
 	isProject := j.request.Name != target.collection.Name
 	defer j.reporter.beginCollection(j.getUpdater(target.collection.Name), isProject)()
 	regions, err := j.beginRegionPolicy(ctx, j.request, target.collection, target.path)

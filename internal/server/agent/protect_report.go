@@ -4,14 +4,19 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
 )
@@ -24,6 +29,8 @@ const maxHeldFindingCount = 1 << 14
 type protectReporter struct {
 	stream    pb.Agent_ProtectServer
 	workCount atomic.Uint64
+	// stallReason holds the string for pb.ProtectProgress.
+	stallReason atomic.Value
 
 	mutex sync.Mutex
 	// updater is that of the current collection. pathPrefix precedes its paths in a project.
@@ -36,6 +43,8 @@ type protectReporter struct {
 	failedPaths  map[string]bool
 	failureCount int
 	lastMessage  *pb.ProtectProgress
+	// reusedFileCount and reusedBytes are for pb.ProtectProgress.
+	reusedFileCount, reusedBytes uint64
 }
 
 func newProtectReporter(stream pb.Agent_ProtectServer) *protectReporter {
@@ -52,15 +61,10 @@ func (r *protectReporter) beginCollection(u *updater, isProject bool) (end func(
 	if r.updater, r.pathPrefix = u, ""; isProject {
 		r.pathPrefix = u.name + "/"
 	}
-	send := func(isLast bool) {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.sendLocked(isLast)
-	}
-	stopReports := timing.RepeatInBackground(progressInterval, func() { send(false) })
+	stopReports := timing.RepeatInBackground(progressInterval, func() { r.sendProgress(false) })
 	return func() {
 		stopReports()
-		send(true)
+		r.sendProgress(true)
 	}
 }
 
@@ -79,6 +83,30 @@ func (r *protectReporter) beginUploads() func(*pb.ProtectProgress) {
 		r.updater.workCount.Add(1)
 		progress.Failures, progress.Positions = nil, append(r.totals.Positions, progress.Positions...)
 		r.totals = protect.AddCounts(progress, earlier)
+	}
+}
+
+// beginStage returns the function that counts what the next stage reuses, beyond the uploads of earlier stages.
+func (r *protectReporter) beginStage() func(*pb.StageScanProgress) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	earlier := r.totals
+	var fileCount, byteCount uint64
+	return func(progress *pb.StageScanProgress) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		fileCount, byteCount = fileCount+progress.ReusedFileCount, byteCount+progress.ReusedBytes
+		r.reusedFileCount = max(r.reusedFileCount, fileCount-min(fileCount, earlier.FileCount))
+		r.reusedBytes = max(r.reusedBytes, byteCount-min(byteCount, earlier.TotalBytes))
+	}
+}
+
+// recordAttempt takes the result of one attempt of a call to a core.
+func (r *protectReporter) recordAttempt(err error) {
+	if err == nil {
+		r.stallReason.Store("")
+	} else if status.Code(err) == codes.Unavailable {
+		r.stallReason.Store(strings.ToValidUTF8(transport.GetRPCMessage(err), "?"))
 	}
 }
 
@@ -145,8 +173,16 @@ func (r *protectReporter) addCommit(progress *pb.CommitSnapshotProgress) {
 	}
 }
 
+func (r *protectReporter) sendProgress(sendsFindings bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.sendLocked(sendsFindings)
+}
+
 // sendLocked sends a message if anything has changed.
 func (r *protectReporter) sendLocked(sendsFindings bool) {
+	r.totals.ReusedFileCount, r.totals.ReusedBytes = r.reusedFileCount, r.reusedBytes
+	r.totals.StallReason, _ = r.stallReason.Load().(string)
 	for {
 		message := proto.CloneOf(r.totals)
 		message.WorkCount = r.workCount.Load() + r.updater.workCount.Load()

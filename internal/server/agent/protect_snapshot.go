@@ -134,6 +134,7 @@ func (w *snapshotWriter) writeStage(
 	for _, queue := range queues {
 		defer queue.discardFile()
 	}
+	countReused := w.reporter.beginStage()
 	uploads, uploadContext := errgroup.WithContext(ctx)
 	uploads.Go(func() error {
 		for _, queue := range queues {
@@ -163,6 +164,7 @@ func (w *snapshotWriter) writeStage(
 		request.StageId, request.OmittedPaths, request.RetainUntilNs = stage.StageId, stage.ReleasedPaths, w.request.RetainUntilNs
 		return w.stageScan(ctx, request, func(progress *pb.StageScanProgress) error {
 			checkProgress(progress)
+			countReused(progress)
 			if progress.IsCompared {
 				queues[0].closeQueue(nil)
 				unsaved = queues[1]
@@ -194,6 +196,8 @@ func (w *snapshotWriter) writeStage(
 				"left out, because unprotect released it during this protect; run protect again to save it"))
 		}
 	}
+	// After the commit, a repeated call would find nothing to count.
+	w.reporter.sendProgress(false)
 	return w.commitStage(ctx, stage.StageId)
 }
 
@@ -288,7 +292,10 @@ func (w *snapshotWriter) narrowLinkTargets(ctx context.Context, paths [][]byte) 
 func (w *snapshotWriter) commitStage(ctx context.Context, stageID uint64) error {
 	// The option also sees the attempts that the connection repeats by itself.
 	var isInterrupted atomic.Bool
-	observeAttempt := grpc.OnFinish(func(err error) { isInterrupted.CompareAndSwap(false, err != nil) })
+	observeAttempt := grpc.OnFinish(func(err error) {
+		isInterrupted.CompareAndSwap(false, err != nil)
+		w.reporter.recordAttempt(err)
+	})
 	request := &pb.CommitSnapshotRequest{CollectionId: w.target.collection.Id, StageId: stageID}
 	open := func(ctx context.Context) (pb.Snapshots_CommitSnapshotClient, error) {
 		return w.snapshots.CommitSnapshot(ctx, request, observeAttempt)

@@ -53,6 +53,9 @@ func (a *agent) Publish(request *pb.PublishRequest, stream pb.Agent_PublishServe
 	if err != nil {
 		return err
 	}
+	if err := a.checkCallerRoot(root, request.CallerRoot); err != nil {
+		return err
+	}
 	privatePaths, err := a.findPrivatePaths(root)
 	if err != nil {
 		return err

@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/directoryid"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -119,4 +123,18 @@ func (u *updater) checkRootAlias(root string) error {
 			u.name, alias, resolved, root)
 	}
 	return nil
+}
+
+// checkCallerRoot fails if root is another directory for the caller than for the agent. callerRoot may be nil.
+func (a *agent) checkCallerRoot(root string, callerRoot *pb.DirectoryIdentity) error {
+	if callerRoot == nil {
+		return nil
+	}
+	if identity := directoryid.GetIdentity(root); identity == nil || proto.Equal(identity, callerRoot) {
+		return nil
+	}
+	host, _ := os.Hostname()
+	return errcode.New(errcode.Conflict, "agent %s runs on host %q, where %q is another directory than on this machine, "+
+		"which may be a clone; enrol an agent here with another --name, or run 'fedstore agent use %[1]s' to use that "+
+		"host's files", a.runtime.Principal.Name, host, root)
 }

@@ -49,6 +49,9 @@ func (s scanningServer) runRequest(
 		return errcode.New(errcode.NotFound, "agent %q does not publish collection %d",
 			a.runtime.Principal.GetAddress(), request.CollectionId)
 	}
+	if err := a.checkCallerRoot(string(collection.Root), request.CallerRoot); err != nil {
+		return err
+	}
 	u := a.getUpdater(collection.Name)
 	if refusal := u.registrationError.Load(); refusal != nil {
 		return *refusal

@@ -57,7 +57,17 @@ func newSession(durability pb.DurabilityClient, job Job) *session {
 func CallCore[Request, Response any](ctx context.Context, call func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
 	defer cancel()
+	if observeAttempt, isSet := ctx.Value(attemptObserverKey{}).(func(error)); isSet {
+		return call(ctx, request, grpc.OnFinish(observeAttempt))
+	}
 	return call(ctx, request)
+}
+
+type attemptObserverKey struct{}
+
+// WithAttemptObserver makes CallCore pass the result of each attempt to observeAttempt, which must not block.
+func WithAttemptObserver(ctx context.Context, observeAttempt func(error)) context.Context {
+	return context.WithValue(ctx, attemptObserverKey{}, observeAttempt)
 }
 
 func (s *session) reserveStripe(ctx context.Context, plan *stripePlan, regionVersion uint64) (*pb.ReserveStripesResponse, error) {

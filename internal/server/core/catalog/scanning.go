@@ -116,7 +116,7 @@ func (r *request) scanPaths(
 	ctx context.Context, scan *plannedScan, options *pb.MirroringOptions,
 ) (*pb.Position, error) {
 	message := &pb.ScanRequest{
-		CollectionId: scan.collection.Id, Paths: scan.paths,
+		CollectionId: scan.collection.Id, Paths: scan.paths, CallerRoot: options.GetCallerRoots()[scan.collection.Id],
 		FollowsLinks: options.GetLinkPolicy() == pb.LinkPolicy_LINK_POLICY_PIN_CONTENT,
 	}
 	results, err := r.callAgent(ctx, scan.collection, pb.ScanningClient.ScanPaths, message,

@@ -198,6 +198,12 @@ func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) error {
 			progress.UnsavedFiles = append(progress.UnsavedFiles, file)
 		}
 		delete(page.linkedPaths, entryIndex)
+		delete(page.reusedFiles, entryIndex)
+	}
+	for _, file := range page.reusedFiles {
+		if !result.IsAborted && !file.Type.IsDirectory() {
+			progress.ReusedFileCount, progress.ReusedBytes = progress.ReusedFileCount+1, progress.ReusedBytes+file.Size
+		}
 	}
 	if len(page.linkedPaths) > 0 && !result.IsAborted {
 		paths := slices.SortedFunc(maps.Values(page.linkedPaths), bytes.Compare)
@@ -224,6 +230,8 @@ type diffPage struct {
 	// savedFiles are the entries of batch that had a copy or a blob, by index, and linkedPaths the latter.
 	savedFiles  map[uint32]*pb.FileVersion
 	linkedPaths map[uint32][]byte
+	// reusedFiles are those of savedFiles that are not durable yet.
+	reusedFiles map[uint32]*pb.FileVersion
 	// visitedCount and pathBytes bound the page.
 	visitedCount, pathBytes int
 	path                    []byte
@@ -234,6 +242,7 @@ func (d *scanDiff) openPage() (_ *diffPage, err error) {
 	p := &diffPage{scanDiff: d, progress: &pb.StageScanProgress{}, savedFiles: map[uint32]*pb.FileVersion{}}
 	reader := d.replica.GetReader(raftgroup.Durability)
 	p.blobs, p.linkedPaths = durability.NewBlobCursor(reader), map[uint32][]byte{}
+	p.reusedFiles = map[uint32]*pb.FileVersion{}
 	table, err := d.loadSiteTable()
 	if err != nil {
 		return nil, err
@@ -434,6 +443,7 @@ func (p *diffPage) checkCopy(path []byte, isChanged bool) (needsClaim bool, _ er
 		var blob *durability.Blob
 		if blob, err = p.blobs.GetBlob(file.CollectionId, file.Hash); blob != nil {
 			p.savedFiles[uint32(p.batch.Count)], p.linkedPaths[uint32(p.batch.Count)] = file, file.Path
+			p.reusedFiles[uint32(p.batch.Count)] = file
 			return true, nil
 		}
 	}
@@ -454,6 +464,10 @@ func (p *diffPage) checkCopy(path []byte, isChanged bool) (needsClaim bool, _ er
 	needsClaim = !durability.IsKept(p.tree.State, durableCopy) || durableCopy.RetainUntilNs < p.request.RetainUntilNs
 	if isChanged || needsClaim {
 		p.savedFiles[uint32(p.batch.Count)] = file
+	}
+	// In a retry, the copy may be an upload of this stage, which the agent has counted.
+	if isChanged && !p.request.IsRetry && durableCopy.DeleteAfterNs == 0 && !durability.IsKept(p.tree.State, durableCopy) {
+		p.reusedFiles[uint32(p.batch.Count)] = file
 	}
 	return needsClaim, nil
 }
