@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
+	"strings"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -103,6 +104,8 @@ type ListOptions struct {
 	Versions bool
 	// StartAfter omits the entries up to and including this path.
 	StartAfter string
+	// KeyOrder orders the entries, and applies StartAfter, by Entry.GetKey, as S3 does.
+	KeyOrder bool
 	// Linearizable makes the listing reflect every change that was committed before the call.
 	Linearizable bool
 	// At and SnapshotID select a snapshot, as for Fetch.
@@ -115,6 +118,22 @@ var errStopped = errors.New("the caller stopped the iteration")
 // List yields the entries of target in byte order of their paths, in bounded memory. An error is
 // the last value. It has KindCorrupt if a project changes before its last entry has been read.
 func (c *Client) List(ctx context.Context, target Target, options ListOptions) iter.Seq2[Entry, error] {
+	if options.Recursive || options.KeyOrder {
+		return c.listInKeyOrder(ctx, target, options)
+	}
+	return func(yield func(Entry, error) bool) {
+		version := cmp.Or(options.Version, &ProjectVersion{})
+		sorter := &pathSorter{resolvedPath: strings.TrimSuffix(options.StartAfter, "/")}
+		sorter.listKeys = func(startAfter string) iter.Seq2[Entry, error] {
+			keyOptions := options
+			keyOptions.StartAfter, keyOptions.Version = startAfter, version
+			return c.listInKeyOrder(ctx, target, keyOptions)
+		}
+		sorter.yieldEntries(yield)
+	}
+}
+
+func (c *Client) listInKeyOrder(ctx context.Context, target Target, options ListOptions) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		startAfter, consistency := []byte(options.StartAfter), c.positions.getConsistency()
 		isSnapshot := !options.At.IsZero() || options.SnapshotID != 0

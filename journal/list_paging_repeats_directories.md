@@ -12,13 +12,17 @@ and including this path".
 
 **Runs.** 2 of 2; 1 control passed.
 
-**Probable cause.** internal/server/core/catalog/page.go:73,143 positions a directory at `run/`, but
+**Cause.** internal/server/core/catalog/page.go:73,143 positions a directory at `run/`, but
 client/lookup.go:115 yields it as `run` and passes `StartAfter` unchanged. Inferred from the code. The console and
 S3 compensate with the internal `web.GetSortKey`.
 
 **Same mistake elsewhere.** `ls` without `-r` uses the same order.
 
-**Status: open.** No fix has been tried yet. Suggested: order and resume by the yielded path, or document the slash
-and export the entry's position. The script accepts either order, but expects `StartAfter: entry.Path` to work.
+**Fix.** `List` sorts a directory's children into the byte order of their paths. It holds back at most 1,024
+entries, and beyond that asks the core whether the one directory that could precede them exists. That works with
+cores of every release. S3 and the console need the old order, and ask for it with `KeyOrder`. Documenting the old
+order was rejected, because the promise is byte order; sorting at the core would cost a seek for each dot in each
+name.
 
-**Test.** `test/reproductions/wrong/list_paging_repeats_directories.py`, an expected failure.
+**Test.** `TestChildrenAreListedInPathOrderFromAnyStart`, which fails without the fix, and
+`test/reproductions/wrong/list_paging_repeats_directories.py`.

@@ -50,11 +50,12 @@ func (c *Console) showDirectory(response http.ResponseWriter, request *http.Requ
 	ctx, after := request.Context(), request.URL.Query().Get("after")
 	view := directoryView{Target: getTarget(request)}
 	lastKey := after
-	for entry, err := range viewer.List(ctx, view.Target, client.ListOptions{StartAfter: after, Linearizable: true}) {
+	options := client.ListOptions{StartAfter: after, KeyOrder: true, Linearizable: true}
+	for entry, err := range viewer.List(ctx, view.Target, options) {
 		if err != nil {
 			return err
 		}
-		key := web.GetSortKey(&entry)
+		key := entry.GetKey()
 		if key <= after || entry.Path == view.Path && entry.Type == client.TypeDirectory {
 			continue
 		}

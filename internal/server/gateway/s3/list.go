@@ -153,7 +153,9 @@ func (c *call) readPage(query listQuery) (page listPage, _ error) {
 	// subtree. An earlier start only repeats entries that are filtered below.
 	start, _, _ := strings.Cut(max(query.after, getPredecessor(query.prefix)), "\x00")
 	start = strings.TrimRight(start[:min(len(start), names.MaxPathSize)], "/")
-	options := client.ListOptions{Recursive: query.delimiter != "/", StartAfter: start, Linearizable: true, Version: &page.version}
+	options := client.ListOptions{
+		Recursive: query.delimiter != "/", StartAfter: start, KeyOrder: true, Linearizable: true, Version: &page.version,
+	}
 	page.lastItem, page.version = query.after, query.version
 	for entry, err := range c.user.List(ctx, directory, options) {
 		if err != nil {
@@ -162,7 +164,7 @@ func (c *call) readPage(query listQuery) (page listPage, _ error) {
 			}
 			break
 		}
-		item := web.GetSortKey(&entry)
+		item := entry.GetKey()
 		isCommonPrefix := strings.HasSuffix(item, "/")
 		rest, hasPrefix := strings.CutPrefix(item, query.prefix)
 		if !hasPrefix && item > query.prefix {

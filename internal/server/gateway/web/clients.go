@@ -169,12 +169,3 @@ func isAbsence(err error) bool {
 	kind := client.GetErrorKind(err)
 	return kind == client.KindNotFound || kind == client.KindInvalid
 }
-
-// GetSortKey returns what orders entry in a listing: its path, with a slash if it is a directory
-// that has entries.
-func GetSortKey(entry *client.Entry) string {
-	if entry.HasEntries {
-		return entry.Path + "/"
-	}
-	return entry.Path
-}
