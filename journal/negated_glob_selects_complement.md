@@ -12,12 +12,14 @@ negate (one run). The manual calls both arguments GLOB, and defines no syntax fo
 
 **Runs.** 2 of 2; 1 control passed.
 
-**Probable cause.** inferred. internal/cli/researcher/list.go:224 uses Go's `path.Match`, in which `!` is a literal
+**Cause.** inferred. internal/cli/researcher/list.go:224 uses Go's `path.Match`, in which `!` is a literal
 and `**` equals `*`.
 
 **Same mistake elsewhere.** the guide pipes `find --name` into `project add`, which would share the excluded files
 (not run).
 
-**Status: open.** No fix has been tried yet. Suggested: use the matcher of `--exclude`, or refuse `[!` and `**`.
+**Fix.** `--name` uses the library of `--exclude`. Braces thereby become alternatives, so a pattern also matches the
+name that equals it.
 
-**Test.** `test/reproductions/wrong/negated_glob_selects_complement.py`, an expected failure.
+**Test.** `TestNamePatternHasTheSyntaxOfAnExclusion`, which fails without the fix, and
+`test/reproductions/wrong/negated_glob_selects_complement.py`.

@@ -4,12 +4,12 @@ import (
 	"bufio"
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"path"
 	"strings"
 	"time"
 
+	"github.com/bmatcuk/doublestar/v4"
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/client"
@@ -206,7 +206,7 @@ type filter struct {
 }
 
 func (f *filter) validateConditions() error {
-	if _, err := path.Match(f.namePattern, ""); errors.Is(err, path.ErrBadPattern) {
+	if !doublestar.ValidatePattern(f.namePattern) {
 		return errcode.New(errcode.Invalid, "--name %q is not a valid pattern", f.namePattern)
 	}
 	if decoded, err := hex.DecodeString(f.hash); f.hash != "" && (err != nil || len(decoded) != content.HashSize) {
@@ -221,7 +221,7 @@ func (f *filter) matchesEntry(entry client.Entry) bool {
 		if !strings.Contains(f.namePattern, "/") {
 			subject = path.Base(subject)
 		}
-		if isMatch, _ := path.Match(f.namePattern, subject); !isMatch {
+		if subject != f.namePattern && !doublestar.MatchUnvalidated(f.namePattern, subject) {
 			return false
 		}
 	}

@@ -1,0 +1,23 @@
+package researcher
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/client"
+)
+
+func TestNamePatternHasTheSyntaxOfAnExclusion(t *testing.T) {
+	paths := []string{"_draft.csv", "a.csv", "runs/1/log", "runs/2/retry/log", "{x}"}
+	for pattern, expected := range map[string][]string{
+		"[!_]*.csv": paths[1:2], "[^_]*.csv": paths[1:2], "runs/**/log": paths[2:4], "runs/*/log": paths[2:3],
+		"{x}": paths[4:],
+	} {
+		conditions := &filter{namePattern: pattern}
+		require.NoError(t, conditions.validateConditions())
+		isOmitted := func(path string) bool { return !conditions.matchesEntry(client.Entry{Path: path}) }
+		require.Equal(t, expected, slices.DeleteFunc(slices.Clone(paths), isOmitted), pattern)
+	}
+}
