@@ -176,7 +176,11 @@ func (c *Client) PlanFetch(
 	listOptions := ListOptions{Recursive: true, Linearizable: true, At: options.At, SnapshotID: options.SnapshotID}
 	for entry, err := range c.List(ctx, target, listOptions) {
 		isDirectory := entry.Type == TypeDirectory
-		if err == nil && filter.SelectPath([]byte(entry.Path), isDirectory) && !isDirectory {
+		listed := fetch.ListedPath{
+			Path: []byte(entry.Path), IsDirectory: isDirectory, IsMissing: entry.Missing,
+			HasAttributes: entry.Mode != 0 || toNanos(entry.ModificationTime) != 0,
+		}
+		if err == nil && filter.SelectPath(listed) && (!isDirectory || entry.Missing) {
 			if entry.Missing || entry.Withdrawn {
 				failures.addFailure([]byte(entry.Path),
 					errcode.New(errcode.NotFound, "its content is missing or withdrawn"))

@@ -12,13 +12,15 @@ added file is a leftover.
 
 **Runs.** 3 of 3; 2 controls passed.
 
-**Probable cause.** inferred. internal/fetch/destination/partial.go:131 replaces whatever has the name, by a
+**Cause.** inferred. internal/fetch/destination/partial.go:131 replaces whatever has the name, by a
 decision from before the transfer. internal/fetch/directory.go:155 checks the version again only after a failure.
 The lock is named by the job's first path (internal/fetch/output.go:44), so the two jobs take different locks.
 
 **Same mistake elsewhere.** without `flock`, no new first path should be needed (not run).
 
-**Status: open.** No fix has been tried yet. Suggested: always check the project's version after the last rename,
-and recheck the files if it differs; treat a changed inode at the final name as contention.
+**Fix.** Every fetch of a project looks up the version after its last rename, and checks all files again if that has
+changed. If no core answers, the fetch fails unless it was alone in a directory that it found empty. The cost is one
+round trip, and that a fetch which no update disturbed now also moves to the new version.
 
-**Test.** `test/reproductions/wrong/concurrent_fetches_mix_project_versions.py`, an expected failure.
+**Test.** `TestUpdateAfterTheListingIsNoticedWithoutAFailure`, which fails without the fix, and
+`test/reproductions/wrong/concurrent_fetches_mix_project_versions.py`.

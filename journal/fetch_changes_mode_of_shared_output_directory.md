@@ -12,13 +12,15 @@ accessible.
 
 **Runs.** 2 of 2, both directions; 1 control passed.
 
-**Probable cause.** inferred. internal/fetch/destination/tree.go:135 treats a nonempty directory as dedicated if its
+**Cause.** inferred. internal/fetch/destination/tree.go:135 treats a nonempty directory as dedicated if its
 group and other bits equal the root's. internal/fetch/destination/directory.go:255 then applies the root's owner
 bits.
 
 **Same mistake elsewhere.** the same branch sets the mtime of such a directory to the root's (not run).
 
-**Status: open.** No fix has been tried yet. Suggested: change neither the owner bits nor the mtime of an output
-directory that holds unlisted entries.
+**Fix.** The decision moves to the end of the fetch: an output directory that was not empty and has unlisted entries
+keeps its mode and is not given the root's mtime. Deciding at the start was rejected, because a resumed fetch looks
+the same then.
 
-**Test.** `test/reproductions/wrong/fetch_changes_mode_of_shared_output_directory.py`, an expected failure.
+**Test.** `TestOutputDirectoryWithOtherEntriesKeepsItsOwnerBits`, which fails without the fix, and
+`test/reproductions/wrong/fetch_changes_mode_of_shared_output_directory.py`.

@@ -12,12 +12,13 @@ owner edits one file, replaces `batch-old.csv` with `batch-new.csv`, and runs `p
 
 **Runs.** 2 of 2, each with both flags; 2 controls passed.
 
-**Probable cause.** inferred. internal/fetch/destination/sweep.go:86 makes `isComplete` false for every filtered
+**Cause.** inferred. internal/fetch/destination/sweep.go:86 makes `isComplete` false for every filtered
 listing, which skips `removeOwnEntry`, although the write log identifies this fetch's own files.
 
 **Same mistake elsewhere.** `client.Fetch` with `Paths` or `MatchesPath` is the same code.
 
-**Status: open.** No fix has been tried yet. Suggested: in a recheck, remove unlisted entries of the write log
-regardless of the filter. Only the report of other files needs a complete listing.
+**Fix.** A recheck removes the unlisted entries of the write log whatever the filter. Only the report of other files
+still needs a complete listing.
 
-**Test.** `test/reproductions/wrong/filtered_fetch_mixes_project_versions.py`, an expected failure.
+**Test.** `TestFilteredRecheckRemovesOwnEntriesOfTheOldVersion`, which fails without the fix, and
+`test/reproductions/wrong/filtered_fetch_mixes_project_versions.py`.

@@ -11,12 +11,14 @@ The snapshot recorded 0600. Run `fetch --snapshot ID --overwrite`.
 
 **Runs.** 2 of 2; 1 control passed.
 
-**Probable cause.** inferred. internal/fetch/destination/prepare.go:123 skips the correction for a hard-linked file,
+**Cause.** inferred. internal/fetch/destination/prepare.go:123 skips the correction for a hard-linked file,
 to protect its other name, but still marks the file as present.
 
 **Same mistake elsewhere.** `finishDirectory` in internal/fetch/destination/directory.go ignores a permission error
 from `setAttributes` (not run).
 
-**Status: open.** No fix has been tried yet. Suggested: replace such a file with a new inode, or fail it by name.
+**Fix.** Such a file is fetched again into a new inode, so its other names keep their attributes. A directory of
+another user still keeps its attributes silently: jobs of several users may share an output directory.
 
-**Test.** `test/reproductions/wrong/overwrite_keeps_mode_of_hard_linked_file.py`, an expected failure.
+**Test.** `TestOverwriteCorrectsAHardLinkedFileAndNotItsOtherName`, which fails without the fix, and
+`test/reproductions/wrong/overwrite_keeps_mode_of_hard_linked_file.py`.

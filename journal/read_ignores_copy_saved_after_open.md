@@ -12,13 +12,15 @@ succeeds.
 
 **Runs.** 2 of 2; 1 control passed.
 
-**Probable cause.** internal/fetch/file.go:91 sets `errNoDurableCopy` at the opening. internal/fetch/job.go:133
+**Cause.** internal/fetch/file.go:91 sets `errNoDurableCopy` at the opening. internal/fetch/job.go:133
 excludes that error from a refresh, and job.go:216 never clears it. Inferred from the code.
 
 **Same mistake elsewhere.** the same jobs serve `fetch`, S3 and the console. An open `client.File` should fail for
 ever. Not run.
 
-**Status: open.** No fix has been tried yet. Suggested: when the origin fails and the entry has no copy, refresh the
-listing; clear `durableErr` if the entry now has extents.
+**Fix.** When the origin of a file without a copy fails, the job asks for that version's copy. Refreshing the
+listing was rejected: a deleted path would turn exit code 5 into 3, and the listing lacks an owner's replaced
+version. For an offline origin, one file is asked for in each pass.
 
-**Test.** `test/reproductions/wrong/read_ignores_copy_saved_after_open.py`, an expected failure.
+**Test.** `TestReadUsesACopyThatWasSavedAfterItsVersionWasResolved`, which fails without the fix, and
+`test/reproductions/wrong/read_ignores_copy_saved_after_open.py`.

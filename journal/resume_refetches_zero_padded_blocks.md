@@ -12,12 +12,14 @@ and traffic.
 
 **Runs.** 2 of 2; 1 control (padding of 0xff) passed.
 
-**Probable cause.** inferred. internal/fetch/destination/prepare.go:173 counts a block as present only if its last
+**Cause.** inferred. internal/fetch/destination/prepare.go:173 counts a block as present only if its last
 512 bytes are not zero. The comment there accepts that; the manual and P56 state no such limit.
 
 **Same mistake elsewhere.** blocks that became holes should be requested again too (not run).
 
-**Status: open.** No fix has been tried yet. Suggested: record the written blocks in a bitmap beside the partial
-file, or verify doubtful blocks against the hash tree.
+**Fix.** A marker file beside the partial file has one byte for each complete block that ends in zeros, holes
+included. A trailer inside the partial file was rejected: without locks, another process could write it after the
+file has got its final name.
 
-**Test.** `test/reproductions/other/resume_refetches_zero_padded_blocks.py`, an expected failure.
+**Test.** `TestBlocksThatEndInZerosAreResumed`, which fails without the fix, and
+`test/reproductions/other/resume_refetches_zero_padded_blocks.py`.

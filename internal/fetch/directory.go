@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
@@ -63,10 +62,8 @@ type directoryFetch struct {
 	tree      *destination.Tree
 	filter    *SubsetFilter
 	isAborted func() bool
-	// suspectsUpdate is set after a failure that a project update may have caused.
-	suspectsUpdate atomic.Bool
-	active         *semaphore.Weighted
-	running        sync.WaitGroup
+	active    *semaphore.Weighted
+	running   sync.WaitGroup
 	// next is the job that is being filled, and nextWeight the weight of its files.
 	next       *job
 	nextWeight int64
@@ -152,10 +149,13 @@ func (d *directoryFetch) fetchVersion(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	if err == nil && d.pin.IsProject() && d.suspectsUpdate.Load() {
-		if err := d.markOvertaken(d.pin.checkCurrentVersion(ctx, d.getIdleTimeout())); isOvertaken(err) {
-			return err
-		}
+	if err != nil || !d.pin.IsProject() {
+		return err
+	}
+	// An update explains failed files, and another job may have written the new version to the same directory.
+	err = d.markOvertaken(d.pin.checkCurrentVersion(ctx, d.getIdleTimeout()))
+	if !isOvertaken(err) && (d.tree.IsExclusive() || d.counters.FailedCount.Load() > 0) {
+		return nil
 	}
 	return err
 }

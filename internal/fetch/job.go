@@ -62,6 +62,7 @@ func (j *job) fetchFiles(ctx context.Context) {
 		} else if slices.ContainsFunc(j.files, (*file).needsRefresh) {
 			j.refreshListing()
 		}
+		j.findLaterCopies()
 		j.removeFinishedFiles()
 		if len(j.files) == 0 {
 			return

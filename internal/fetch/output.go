@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/fetch/destination"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
@@ -132,9 +131,6 @@ func (d *directoryFetch) reportFailure(f *file, err error) {
 func (d *directoryFetch) reportPathFailure(path []byte, err error) {
 	if destination.IsFatal(err) {
 		d.abort(err)
-	}
-	if errcode.IsRefusal(err) || errcode.Get(err) == errcode.Corrupt {
-		d.suspectsUpdate.Store(true)
 	}
 	if !d.isAborted() {
 		d.counters.FailedCount.Add(1)

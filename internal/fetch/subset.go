@@ -57,8 +57,18 @@ func (s Subset) NewFilter() *SubsetFilter {
 	return filter
 }
 
-// SelectPath reports whether the subset has the listed entry at path.
-func (f *SubsetFilter) SelectPath(path []byte, isDirectory bool) bool {
+// ListedPath is what a SubsetFilter needs of an entry.
+type ListedPath struct {
+	Path                   []byte
+	IsDirectory, IsMissing bool
+	// HasAttributes is false if the entry has neither a mode nor an mtime, because its scan failed.
+	HasAttributes bool
+}
+
+// SelectPath reports whether the subset has the listed entry. Every pattern selects a missing entry that may be
+// a directory, since files beneath it may match.
+func (f *SubsetFilter) SelectPath(listed ListedPath) bool {
+	path := listed.Path
 	if f.Selection != nil {
 		indexes := f.Selection.FindIndexes(path)
 		for _, i := range indexes {
@@ -68,7 +78,8 @@ func (f *SubsetFilter) SelectPath(path []byte, isDirectory bool) bool {
 			return false
 		}
 	}
-	isSelected := f.MatchesPath == nil || !isDirectory && f.MatchesPath(string(path))
+	isSelected := f.MatchesPath == nil || listed.IsMissing && (listed.IsDirectory || !listed.HasAttributes) ||
+		!listed.IsDirectory && f.MatchesPath(string(path))
 	f.hasMatch = f.hasMatch || isSelected
 	return isSelected
 }
@@ -83,7 +94,10 @@ func (f *SubsetFilter) selectEntries(entries []*pb.Entry) (selected []*pb.Entry)
 		f.directories = slices.DeleteFunc(f.directories, func(directory *pb.Entry) bool {
 			return len(directory.Path) > 0 && bytes.Compare(path, names.AppendSubtreeEnd(nil, directory.Path)) >= 0
 		})
-		if !f.SelectPath(path, isDirectory) {
+		if !f.SelectPath(ListedPath{
+			Path: path, IsDirectory: isDirectory, IsMissing: errcode.Code(entry.GetFailure().GetCode()) == errcode.Corrupt,
+			HasAttributes: entry.GetFile().GetMode() != 0 || entry.GetFile().GetMtimeNs() != 0,
+		}) {
 			if isDirectory {
 				f.directories = append(f.directories, entry)
 			}

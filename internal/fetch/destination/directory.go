@@ -37,6 +37,8 @@ type Directory struct {
 	listedNames []listedName
 	hasFiles    bool
 	storedNames storedNames
+	// An output directory with both of these keeps its attributes. The sweep sets the second.
+	mayHaveOtherUses, hasUnlistedEntries bool
 
 	mutex sync.Mutex
 	// isRestricted is set once the mode gives other users no more access than version does.
@@ -196,22 +198,24 @@ func (d *Directory) Release() {
 			d.tree.treeOptions.ReportFailure([]byte(d.path), err)
 		}
 		if err != nil && d.parent != nil {
-			d.parent.recordFailure("")
+			d.parent.recordFailure()
 		}
 		d.listedNames = nil
 		d.storedNames.clearNames()
 	}
 }
 
-// recordFailure records that an entry of d has failed, and keeps partialName unless it is empty.
-func (d *Directory) recordFailure(partialName string) {
+// recordFailure records that an entry of d has failed, and keeps partialNames.
+func (d *Directory) recordFailure(partialNames ...string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.hasFailure = true
 	if d.resumablePartials == nil {
 		d.resumablePartials = map[string]bool{}
 	}
-	d.resumablePartials[partialName] = true
+	for _, name := range partialNames {
+		d.resumablePartials[name] = true
+	}
 }
 
 func (d *Directory) finishDirectory(open *openDirectory) error {
@@ -241,6 +245,9 @@ func (d *Directory) finishDirectory(open *openDirectory) error {
 // setAttributes sets the final mtime and mode. Only Overwrite gives other users more access to a
 // directory that existed, and never to the output directory.
 func (d *Directory) setAttributes(open *openDirectory) error {
+	if d.mayHaveOtherUses && d.hasUnlistedEntries {
+		return open.changeMode(func(current fs.FileMode) fs.FileMode { return current & open.info.Mode().Perm() })
+	}
 	info, err := open.handle.Stat()
 	if err != nil {
 		return err

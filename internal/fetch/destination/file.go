@@ -60,6 +60,9 @@ type File struct {
 	preallocatedRegions map[uint64]bool
 	// hasHoles is set once a block has been left unwritten, and isExtended once partial has its final size.
 	hasHoles, isExtended bool
+	// markers is the open marker file, which may exist if hasMarkers is set.
+	markers    *os.File
+	hasMarkers bool
 }
 
 func (f *File) getName() string                { return path.Base(f.path) }
@@ -91,10 +94,16 @@ func (f *File) WriteBlock(blockIndex uint64, data []byte) error {
 	case entryType != pb.EntryType_ENTRY_TYPE_FILE:
 		return errcode.New(errcode.Other, "entry type %d is unknown to this program; upgrade fedstore", entryType)
 	}
+	var partial *os.File
+	var err error
 	if f.hasManyBlocks() && blob.IsZero(data) {
-		return f.classifyError(f.writeHole(blockIndex))
+		err = f.writeHole(blockIndex)
+	} else {
+		partial, err = f.writeToPartial(blockIndex, data)
 	}
-	partial, err := f.writeToPartial(blockIndex, data)
+	if err == nil {
+		f.markZeroTail(blockIndex, data)
+	}
 	if partial != nil {
 		startWriteback(partial)
 	}
@@ -214,6 +223,7 @@ func (f *File) Commit(ctx context.Context) error {
 		f.Discard()
 		return err
 	}
+	f.removeMarkers()
 	partial, name := f.partial, f.partialName
 	f.partial, f.partialName, f.isResumed = nil, "", false
 	f.syncs.Add(1)

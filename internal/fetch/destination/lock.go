@@ -74,7 +74,8 @@ func (t *Tree) LockFiles(ctx context.Context, firstPath []byte) (unlock func()) 
 	})
 	return func() {
 		stopHeartbeat()
-		_ = t.top.root.Remove(name) // The next fetch removes a file that remains.
+		// Another fetch may have made the directory read-only. The next fetch removes a file that remains.
+		_ = t.topNode.withOpen(openExisting, func(top *openDirectory) error { return top.root.Remove(name) })
 		_ = file.Close()
 	}
 }

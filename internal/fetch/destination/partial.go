@@ -139,6 +139,7 @@ func (f *File) renameToFinalName(parent *openDirectory, name string) error {
 
 // Suspend closes the partial file and keeps it, for a later WriteBlock or a later fetch.
 func (f *File) Suspend() {
+	f.closeMarkers()
 	if f.partial != nil {
 		_ = f.partial.Close() // Commit hashes what the disk has of a resumed file, which detects a lost write.
 		f.partial, f.isResumed, f.isExtended = nil, f.partialName != "", false
@@ -149,6 +150,7 @@ func (f *File) Suspend() {
 func (f *File) Discard() {
 	f.Suspend()
 	f.removePartial(f.partialName)
+	f.removeMarkers()
 	f.partialName, f.isResumed, f.preallocatedRegions, f.hasHoles = "", false, nil, false
 }
 
@@ -163,11 +165,11 @@ func (f *File) Abandon() {
 // RecordFailure records that the fetch gives up entryPath, a child of d, whose partial file is
 // therefore not stale.
 func (d *Directory) RecordFailure(entryPath []byte, version *pb.FileVersion) {
-	partialName := ""
+	var partialNames []string
 	if f := (&File{path: string(entryPath), version: version}); f.hasManyBlocks() {
-		partialName = f.getSharedName()
+		partialNames = []string{f.getSharedName(), f.getMarkerName()}
 	}
-	d.recordFailure(partialName)
+	d.recordFailure(partialNames...)
 }
 
 // removePartial ignores errors: a partial file that remains is verified before it is ever used.

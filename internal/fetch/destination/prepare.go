@@ -120,8 +120,10 @@ func (f *File) inspectContent(ctx context.Context, parent *openDirectory, info f
 	}
 	isCorrect, err := f.matchesStoredHash(ctx, existing)
 	hasAttributes := info.Mode().Perm() == f.getMode() && info.ModTime().Equal(f.getModificationTime())
-	if isCorrect && !hasAttributes && f.correctsAttributes() && !isHardLinked(info) {
-		if err = f.parent.checkStoredName(parent, f.getName()); err == nil {
+	if isCorrect && !hasAttributes && f.correctsAttributes() {
+		if isHardLinked(info) {
+			isCorrect = false // A new inode replaces it, so that its other names keep their attributes.
+		} else if err = f.parent.checkStoredName(parent, f.getName()); err == nil {
 			err = f.setAttributes(existing, parent, f.getName())
 		}
 	}
@@ -153,9 +155,7 @@ func (f *File) matchesHash(ctx context.Context, file *os.File) (bool, error) {
 	return err == nil && bytes.Equal(hash[:], f.version.GetHash()), err
 }
 
-// findPresentBlocks scans the partial file of an interrupted fetch. A block is written front to
-// back into a hole, so it is complete if its tail is not zero. The guess is safe because Commit
-// hashes a resumed file; a block that really ends in zeros is fetched again.
+// findPresentBlocks scans the partial file of an interrupted fetch.
 func (f *File) findPresentBlocks(ctx context.Context, parent *openDirectory, reportPresent func(blockIndex uint64)) {
 	partial, err := parent.openName(f.getSharedName(), os.O_RDWR)
 	if err != nil {
@@ -163,14 +163,15 @@ func (f *File) findPresentBlocks(ctx context.Context, parent *openDirectory, rep
 	}
 	defer partial.Close()
 	f.partialName, f.isResumed = f.getSharedName(), true
-	var tail, zeros [512]byte
+	var tail, zeros [tailSize]byte
+	markers := f.readMarkers(parent)
 	// The last block is always fetched, so that every file is completed by a write.
 	for blockIndex := range content.GetBlockCount(f.version.GetSize()) - 1 {
 		if _, err := partial.ReadAt(tail[:], int64(blockIndex+1)*content.BlockSize-int64(len(tail))); err != nil || ctx.Err() != nil {
 			return
 		}
 		f.tree.options.Progress.ReportProgress()
-		if tail != zeros {
+		if tail != zeros || markers[blockIndex] != 0 {
 			reportPresent(blockIndex)
 		}
 	}

@@ -83,8 +83,13 @@ func (l *writeLog) hasFile(entryPath string, info fs.FileInfo) bool {
 // longer listed, and reports the other unlisted entries.
 func (d *Directory) sweepDirectory(open *openDirectory) error {
 	options, isTop := d.tree.treeOptions, d.parent == nil
-	isComplete := !options.IsFiltered && names.IsWithin([]byte(d.path), options.Path)
-	if d.tree.isExclusive.Load() || !isComplete && !d.hasFiles && !isTop {
+	isInScope := names.IsWithin([]byte(d.path), options.Path)
+	isComplete := isInScope && !options.IsFiltered
+	removesOwnEntries := isComplete || isInScope && d.tree.writeLog.hasEarlierEntries()
+	if !isComplete {
+		options.ReportLeftover = nil
+	}
+	if d.tree.isExclusive.Load() || !removesOwnEntries && !d.hasFiles && !isTop {
 		return nil
 	}
 	slices.SortFunc(d.listedNames, func(a, b listedName) int { return cmp.Compare(a.hash, b.hash) })
@@ -101,12 +106,15 @@ func (d *Directory) sweepDirectory(open *openDirectory) error {
 		if nameHash, isTemporary := parseTemporaryName(name); isTemporary {
 			isObsolete := isListed(nameHash) || path.Ext(name) == lockSuffix
 			if isObsolete || isComplete {
-				return open.removeStaleFile(name, isObsolete)
+				// A directory that cannot be made writable is another user's.
+				remove := func(open *openDirectory) error { return open.removeStaleFile(name, isObsolete) }
+				return ignoreError(d.withOpen(openExisting, remove), fs.ErrPermission)
 			}
 			return nil
 		}
 		entryPath := path.Join(d.path, name)
-		if !isComplete || isTop && !d.tree.writeLog.hasEntry(openedDirectory, entryPath, 0, time.Time{}) {
+		d.hasUnlistedEntries = true
+		if !removesOwnEntries || isTop && !d.tree.writeLog.hasEntry(openedDirectory, entryPath, 0, time.Time{}) {
 			return nil
 		}
 		_, err := d.tree.removeOwnEntry(open, entryPath, options.ReportLeftover)
@@ -125,8 +133,7 @@ func (d *openDirectory) removeStaleFile(name string, isObsolete bool) error {
 	if state := tryLock(file, sharedLock); state == lockBusy || state == lockUnsupported && !isObsolete {
 		return nil
 	}
-	// A stale file in a read-only directory is another user's, since its fetch would have finished it.
-	return ignoreError(d.root.Remove(name), fs.ErrNotExist, fs.ErrPermission)
+	return ignoreError(d.root.Remove(name), fs.ErrNotExist)
 }
 
 // removal selects the entries that removeEntry removes.

@@ -133,6 +133,7 @@ func (t *Tree) adoptTop(version *pb.FileVersion) {
 	top.version = version
 	isReplaced := t.options.Overwrite && len(t.treeOptions.Path) == 0 && !t.treeOptions.IsFiltered
 	isDedicated := t.wasEmpty || isReplaced || addOwnerBits(current.Perm()) == addOwnerBits(top.getIndexedMode())
+	top.mayHaveOtherUses = !t.wasEmpty && !isReplaced
 	if isDedicated && current&fs.ModeSticky == 0 && top.restrictMode(t.top) == nil {
 		return
 	}
@@ -143,6 +144,9 @@ func (t *Tree) adoptTop(version *pb.FileVersion) {
 		}
 	}
 }
+
+// IsExclusive reports whether the output directory was empty, and no other fetch has been noticed in it.
+func (t *Tree) IsExclusive() bool { return t.isExclusive.Load() }
 
 // EndListing records that the listing is complete.
 func (t *Tree) EndListing() {

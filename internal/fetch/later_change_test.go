@@ -1,0 +1,66 @@
+package fetch
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+func TestUpdateAfterTheListingIsNoticedWithoutAFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, directory := newFakeFederation(), t.TempDir()
+		versions := newProjectVersions(f, 2)
+		f.setProjectVersion(versions, 0)
+		f.authorize = func(call string, _ *pb.FileVersion) error {
+			if call == "origin" {
+				f.setProjectVersion(versions, 1)
+			}
+			return nil
+		}
+		require.NoError(t, NewEngine(f, testTimeout).FetchDirectory(t.Context(), DirectoryRequest{
+			Query: &pb.ResolveFetchRequest{Name: "study"}, OutputDirectory: directory, Counters: &Counters{},
+			ReportFailure: func(path []byte, err error) { t.Errorf("%s: %v", path, err) },
+		}))
+		actual, err := os.ReadFile(filepath.Join(directory, "c/z"))
+		require.NoError(t, err)
+		require.Equal(t, f.data["changed1"], actual)
+	})
+}
+
+func TestReadUsesACopyThatWasSavedAfterItsVersionWasResolved(t *testing.T) {
+	for _, fault := range []string{"dead", "wrong bytes"} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFakeFederation()
+			entry := f.addFile(1, "file", 1000)
+			engine := NewEngine(f, testTimeout)
+			version, err := engine.Resolve(t.Context(), &pb.ResolveFetchRequest{Name: "data", Path: entry.Path})
+			require.NoError(t, err)
+			f.entries[0] = proto.CloneOf(entry)
+			f.protectBlobs(1 << 20)
+			f.wrapOrigin = originFaults[fault]
+			var output bytes.Buffer
+			_, err = engine.ReadRange(t.Context(), version, SourceAuto, 0, 1000, &output)
+			require.NoError(t, err, fault)
+			require.Equal(t, f.data["file"], output.Bytes())
+		})
+	}
+}
+
+func TestPatternSelectsMissingEntriesThatMayBeDirectories(t *testing.T) {
+	failure := errcode.ToFailure(errcode.New(errcode.Corrupt, "missing"))
+	entries := []*pb.Entry{
+		{Path: []byte("a"), Failure: failure, File: &pb.FileVersion{Type: pb.EntryType_ENTRY_TYPE_DIRECTORY, Mode: 0o700}},
+		{Path: []byte("b"), Failure: failure, File: &pb.FileVersion{}},
+		{Path: []byte("c"), Failure: failure, File: &pb.FileVersion{MtimeNs: 1}},
+	}
+	filter := Subset{MatchesPath: func(string) bool { return false }}.NewFilter()
+	require.Equal(t, entries[:2], filter.selectEntries(entries))
+}
