@@ -231,7 +231,17 @@ func (a *agent) getOwner(ctx context.Context) (string, error) {
 	return a.owner, err
 }
 
+// requireOwner requires that the caller is the agent's owner, and that a majority confirms the owner as enabled.
 func (a *agent) requireOwner(ctx context.Context) error {
+	if err := a.requireUnconfirmedOwner(ctx); err != nil {
+		return err
+	}
+	_, err := a.catalog.ListNames(ctx, &pb.Consistency{Linearizable: true})
+	return err
+}
+
+// requireUnconfirmedOwner accepts a disabled owner, and needs no majority.
+func (a *agent) requireUnconfirmedOwner(ctx context.Context) error {
 	peer, err := transport.RequirePeer(ctx, principal.RoleUser)
 	if err != nil {
 		return err

@@ -13,7 +13,7 @@ const overdueDelay = time.Second
 
 // GetBlockedRead implements pb.AgentServer.
 func (a *agent) GetBlockedRead(ctx context.Context, request *pb.BlockedReadRequest) (*pb.BlockedRead, error) {
-	if err := a.requireOwner(ctx); err != nil {
+	if err := a.requireUnconfirmedOwner(ctx); err != nil {
 		return nil, err
 	}
 	a.mutex.Lock()
