@@ -47,7 +47,7 @@ func (e *enrollment) EnrollUser(ctx context.Context, request *pb.EnrollUserReque
 		return nil, err
 	}
 	user.Generation = record.Version
-	return e.issueCertificate(user, redemption.PublicKey)
+	return e.issueCertificate(ctx, user, redemption.PublicKey)
 }
 
 // enrollingRoles maps the role of a new node to the role that may enrol it.
@@ -81,10 +81,7 @@ func (e *enrollment) EnrollNode(ctx context.Context, request *pb.EnrollNodeReque
 	if enrolled.Generation, err = e.registerNode(ctx, caller, request); err != nil {
 		return nil, err
 	}
-	response, err := e.issueCertificate(enrolled, request.PublicKey)
-	if err == nil && enrolled.Role == principal.RoleAgent {
-		response.Directory = transport.AdaptDirectory(response.Directory, transport.GetCallerVersion(ctx))
-	}
+	response, err := e.issueCertificate(ctx, enrolled, request.PublicKey)
 	if err == nil && enrolled.Role == principal.RoleGateway {
 		response.AuthoritySeed = e.authority.GetSeed()
 	}
@@ -143,7 +140,7 @@ func (e *enrollment) RenewCertificate(ctx context.Context, _ *pb.Empty) (*pb.Enr
 			return nil, err
 		}
 	}
-	return e.issueSessionCertificate(certificate.Principal, certificate.Key, refreshToken)
+	return e.issueSessionCertificate(ctx, certificate.Principal, certificate.Key, refreshToken)
 }
 
 func (e *enrollment) verifyKeyProof(principal principal.Principal, key ed25519.PublicKey, signature []byte) error {
@@ -154,15 +151,23 @@ func (e *enrollment) verifyKeyProof(principal principal.Principal, key ed25519.P
 	return nil
 }
 
-func (e *enrollment) issueCertificate(principal principal.Principal, key ed25519.PublicKey) (*pb.EnrollmentResponse, error) {
-	return e.issueSessionCertificate(principal, key, "")
+func (e *enrollment) issueCertificate(
+	ctx context.Context, principal principal.Principal, key ed25519.PublicKey,
+) (*pb.EnrollmentResponse, error) {
+	return e.issueSessionCertificate(ctx, principal, key, "")
 }
 
-func (e *enrollment) issueSessionCertificate(principal principal.Principal, key ed25519.PublicKey, refreshToken string) (*pb.EnrollmentResponse, error) {
-	certificate, err := e.authority.WithSession(key, refreshToken).Issue(principal, key, identity.CertificateLifetime)
+func (e *enrollment) issueSessionCertificate(
+	ctx context.Context, subject principal.Principal, key ed25519.PublicKey, refreshToken string,
+) (*pb.EnrollmentResponse, error) {
+	certificate, err := e.authority.WithSession(key, refreshToken).Issue(subject, key, identity.CertificateLifetime)
 	if err != nil {
 		return nil, err
 	}
-	e.runtime.Logger.Info("certificate issued", "principal", principal.String())
-	return &pb.EnrollmentResponse{Certificate: certificate, Directory: e.runtime.Trust.GetDirectory()}, nil
+	e.runtime.Logger.Info("certificate issued", "principal", subject.String())
+	directory := e.runtime.Trust.GetDirectory()
+	if subject.Role == principal.RoleAgent {
+		directory = transport.AdaptDirectory(directory, transport.GetCallerVersion(ctx))
+	}
+	return &pb.EnrollmentResponse{Certificate: certificate, Directory: directory}, nil
 }

@@ -83,7 +83,7 @@ func (e *enrollment) SignIn(request *pb.SignInRequest, stream grpc.ServerStreami
 		return err
 	}
 	user.Generation = record.Version
-	response, err := e.issueSessionCertificate(user, request.PublicKey, authenticated.refreshToken)
+	response, err := e.issueSessionCertificate(ctx, user, request.PublicKey, authenticated.refreshToken)
 	if err != nil {
 		return err
 	}
