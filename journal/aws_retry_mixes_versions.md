@@ -12,14 +12,19 @@ with `multipart_threshold = 64MB`).
 
 **Runs.** 2 of 2 in both cases; 1 control passed.
 
-**Probable cause.** internal/server/gateway/s3/object.go:56 never refuses a whole GET, and web/download.go:152
+**Cause.** internal/server/gateway/s3/object.go:56 never refuses a whole GET, and web/download.go:152
 assumes that a closed connection fails the download. s3transfer 0.17 (`GetObjectTask`) repeats the GET up to five
 times, without `If-Match` and without truncating. Confirmed by its source and the bytes.
 
 **Same mistake elsewhere.** `aws s3 cp KEY -` exited 0 with 7,524,288 bytes of a 7,000,000-byte object (2 of 2).
 Probably boto3's `download_file` too.
 
-**Status: open.** No fix has been tried yet. Suggested: record a download until its last byte is sent; answer 412 to
-that key's unvalidated GET of another version meanwhile.
+**Fix.** These clients precede every new download with a HEAD or a listing, and only the repetition lacks one. So
+their GET without a validator gets 412 if the key was sent another version and has never been shown this one.
+Recording the start and end of each download was rejected: a download of a few MB has ended for the gateway while it
+is still in socket buffers. Other clients are not refused, because they do not overlay replies. What remains is a
+second job that lists the object with the same key between the break and the repetition; the gateway cannot tell the
+two jobs apart.
 
-**Test.** `test/reproductions/wrong/aws_retry_mixes_versions.py`, an expected failure.
+**Test.** `TestS3RefusesToContinueWithAnotherVersion`, which fails without the fix, and
+`test/reproductions/wrong/aws_retry_mixes_versions.py`.

@@ -21,4 +21,7 @@ disk. Not run.
 **Status: open.** No fix has been tried yet. Suggested: record each key's issue in the version log, and require a
 validator from keys without that record or older than a detected rollback.
 
+That suggestion would pass the script, but not a key that was issued before the image. For such a key, the gateway's
+disks are the same whether or not the download happened, so a fix needs a witness at another node.
+
 **Test.** `test/reproductions/wrong/gateway_image_mixes_ranges.py`, an expected failure.

@@ -11,12 +11,13 @@ as `cp -p` or `rsync -a` can, and publishes. The client sends that date in `If-U
 
 **Runs.** 2 of 2; 1 control passed.
 
-**Probable cause.** internal/server/gateway/web/download.go:55 compares with the original's mtime. Inferred from the
+**Cause.** internal/server/gateway/web/download.go:55 compares with the original's mtime. Inferred from the
 code. Three lines later, `If-Modified-Since` is ignored because "content can change while its mtime does not".
 
 **Same mistake elsewhere.** K11 is probably the listing's form of it. Ranges are protected by the version log.
 
-**Status: open.** No fix has been tried yet. Suggested: fail unless the date equals the mtime and the key has no
-other version; or refuse the header.
+**Fix.** A request with that header and no entity tag gets 412 once its key has been sent two versions of the
+object.
 
-**Test.** `test/reproductions/wrong/if_unmodified_since_accepts_replaced_object.py`, an expected failure.
+**Test.** `TestS3RefusesToContinueWithAnotherVersion`, which fails without the fix, and
+`test/reproductions/wrong/if_unmodified_since_accepts_replaced_object.py`.

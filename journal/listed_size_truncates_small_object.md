@@ -11,7 +11,7 @@ MB before rclone reaches it.
 
 **Runs.** 2 of 2; 1 control passed.
 
-**Probable cause.** internal/server/gateway/s3/list.go:20,80 records listed versions only from 4 MiB, because "no
+**Cause.** internal/server/gateway/s3/list.go:20,80 records listed versions only from 4 MiB, because "no
 common client splits a smaller download". Clients also bound a single range by the listed size. Confirmed by the
 control. docs/s3.md names the threshold, but not this consequence; P123 has no such limit.
 
@@ -19,7 +19,9 @@ control. docs/s3.md names the threshold, but not this consequence; P123 has no s
 listed size (`ObjectInputFile::Init` in s3fs.cc). A CSV dataset should be truncated likewise. Read in its source,
 not run.
 
-**Status: open.** No fix has been tried yet. Suggested: record every listed object, or record the listed project
-version or index position per key and bucket.
+**Fix.** Listings record small objects too, in files of their own key, because a search reads a whole shard and a
+huge listing would slow every user. Those files stop growing at about a million objects; a range of an unrecorded
+object is then refused once. A page of a listing costs up to 64 more syncs on each disk.
 
-**Test.** `test/reproductions/wrong/listed_size_truncates_small_object.py`, an expected failure.
+**Test.** `TestS3RefusesToContinueWithAnotherVersion`, which fails without the fix, and
+`test/reproductions/wrong/listed_size_truncates_small_object.py`.

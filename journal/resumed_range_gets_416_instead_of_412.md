@@ -13,13 +13,13 @@ version.
 
 **Runs.** 4 of 4; 3 controls passed.
 
-**Probable cause.** internal/server/gateway/s3/object.go:48-51 returns `ErrInvalidRange` from `PlanReply` before it
+**Cause.** internal/server/gateway/s3/object.go:48-51 returns `ErrInvalidRange` from `PlanReply` before it
 consults the version log. Inferred from the code.
 
 **Same mistake elsewhere.** the 416 reply reveals the new size and ETag without recording that version. The
 console's downloads use `PlanReply` without any version log. Neither was run.
 
-**Status: open.** No fix has been tried yet. Suggested: on `ErrInvalidRange` without a validator, call
-`recordVersions`, and return 412 if the key has another version.
+**Fix.** An unsatisfiable range is recorded and checked like any other range.
 
-**Test.** `test/reproductions/wrong/resumed_range_gets_416_instead_of_412.py`, an expected failure.
+**Test.** `TestS3RefusesToContinueWithAnotherVersion`, which fails without the fix, and
+`test/reproductions/wrong/resumed_range_gets_416_instead_of_412.py`.

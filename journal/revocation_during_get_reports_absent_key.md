@@ -12,14 +12,15 @@ substitute fill values (not run).
 
 **Runs.** 2 of 2; 1 control passed.
 
-**Probable cause.** internal/server/gateway/s3/object.go:38 returns the error of `SendFile` without `CheckAbsence`,
+**Cause.** internal/server/gateway/s3/object.go:38 returns the error of `SendFile` without `CheckAbsence`,
 so the `NotFound` of a hidden name becomes 404. Inferred from the code and the message.
 
 **Same mistake elsewhere.** an agent's "does not publish collection" (internal/server/agent/source.go:94) takes the
 same path; not run. In a load test, 3 of 72 reads of a `client.File` after a revocation gave `KindCorrupt`, because
 internal/fetch/file.go:191 ranks `NotFound` below `Corrupt`.
 
-**Status: open.** No fix has been tried yet. Suggested: after a successful `OpenFile`, map `NotFound` to 403 if
-`CheckName` refuses, and otherwise to 409 or 503.
+**Fix.** After the object has been opened, an absence or a change at the source is checked against the name: 403 if
+that is refused, and otherwise 409.
 
-**Test.** `test/reproductions/wrong/revocation_during_get_reports_absent_key.py`, an expected failure.
+**Test.** `TestS3RevocationDuringAGetIsNotAnAbsentKey`, which fails without the fix, and
+`test/reproductions/wrong/revocation_during_get_reports_absent_key.py`.

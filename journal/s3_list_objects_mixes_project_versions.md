@@ -10,12 +10,14 @@
 
 **Runs.** 2 of 2; 1 of 1 controls passed.
 
-**Probable cause.** internal/server/gateway/s3/list.go:110 and :97; the marker carries no version. Inferred.
+**Cause.** internal/server/gateway/s3/list.go:110 and :97; the marker carries no version. Inferred.
 
 **Same mistake elsewhere.** ListObjectsV2 with `start-after` (list.go:127; not run).
 
-**Status: open.** No fix has been tried yet. Suggested: possible, with state. Clients may send the last key as the
-marker, so it cannot carry the version. Record the version of each truncated page by access key, bucket and last
-key, as the version log does for ranges, and answer 409 if a recorded version differs.
+**Fix.** A truncated page of a project records its version under its prefix, delimiter and last item. A page after
+that marker gets 409 unless some page of the current version has ended there too. Refusing for as long as two
+versions are recorded was rejected: it would break every later `rclone sync` with the same key. Two concurrent
+listings with one key can therefore still hide a change from each other.
 
-**Test.** `test/reproductions/wrong/s3_list_objects_mixes_project_versions.py`, an expected failure.
+**Test.** `TestS3RefusesToContinueWithAnotherVersion`, which fails without the fix, and
+`test/reproductions/wrong/s3_list_objects_mixes_project_versions.py`.

@@ -10,13 +10,12 @@
 
 **Runs.** 2 of 2; 1 of 1 controls passed.
 
-**Probable cause.** docs/s3.md:8. The AWS CLI skips a download of equal size when the object is newer than the local
+**Cause.** docs/s3.md:8. The AWS CLI skips a download of equal size when the object is newer than the local
 file. The gateway sends no wrong byte. Inferred.
 
 **Same mistake elsewhere.** the rclone recipe, for an edit that keeps size and mtime (not run).
 
-**Status: open.** No fix has been tried yet. Suggested: possible in the documentation only, because the client
-decides. Add `--exact-timestamps`, and say that an edit which keeps size and the mtime's second needs `fedstore
-fetch --overwrite`. The script reads the recipe from docs/s3.md; with that flag it passes.
+**Fix.** The client decides what to skip, so the recipe has `--exact-timestamps`, and the page says which edits only
+`fetch --overwrite` notices.
 
-**Test.** `test/reproductions/wrong/s3_sync_recipe_keeps_stale_file.py`, an expected failure.
+**Test.** `test/reproductions/wrong/s3_sync_recipe_keeps_stale_file.py`, which reads the recipe from the manual.

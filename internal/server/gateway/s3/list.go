@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -17,7 +16,7 @@ import (
 const (
 	// maxKeyCount is the largest page of a listing, as in Amazon S3.
 	maxKeyCount = 1000
-	// minSplitSize is in bytes. No common client splits a smaller download into ranges.
+	// minSplitSize is in bytes. Smaller listed objects can be very many, so their records are kept apart.
 	minSplitSize = 4 << 20
 )
 
@@ -76,9 +75,10 @@ func (c *call) listObjects() error {
 	if err != nil {
 		return err
 	}
-	// A client may plan its ranges from a listed size.
-	largeFiles := slices.DeleteFunc(slices.Clone(page.files), func(file client.Entry) bool { return file.Size < minSplitSize })
-	if _, err := c.versions.recordVersions(c.key, c.target.Name, largeFiles...); err != nil {
+	if err := c.checkMarker(query, page); err != nil {
+		return err
+	}
+	if err := c.recordPage(query, page); err != nil {
 		return err
 	}
 	result := listResult{
@@ -104,6 +104,46 @@ func (c *call) listObjects() error {
 	}
 	writeXML(c.response, http.StatusOK, "ListBucketResult", result)
 	return nil
+}
+
+// newMarkerEntry stands for the version of a listing at marker. No object has its path.
+func newMarkerEntry(query listQuery, marker string, version client.ProjectVersion) client.Entry {
+	return client.Entry{
+		Path: fmt.Sprintf("\x00%q%q%q", query.prefix, query.delimiter, marker), Hash: formatToken("", version),
+	}
+}
+
+// checkMarker fails if a marker, which carries no version, has ended only pages of other project versions.
+func (c *call) checkMarker(query listQuery, page listPage) error {
+	if query.after == "" || query.version != (client.ProjectVersion{}) {
+		return nil
+	}
+	marker := newMarkerEntry(query, query.after, page.version)
+	history, err := c.versions.findVersion(getDayPrefix(c.key), c.key, c.target.Name, marker)
+	if history.isUnannouncedChange() {
+		return newError(http.StatusConflict, "ContentChanged",
+			"project %q has changed since the page that ended at %q; list it from the start", c.target.Name, query.after)
+	}
+	return err
+}
+
+// recordPage records the version of each file, from whose size a client may plan its ranges, and of the marker.
+func (c *call) recordPage(query listQuery, page listPage) error {
+	var smallFiles, entries []client.Entry
+	for _, file := range page.files {
+		if file.Size < minSplitSize {
+			smallFiles = append(smallFiles, file)
+		} else {
+			entries = append(entries, file)
+		}
+	}
+	if page.isTruncated && page.version.ProjectID != 0 {
+		entries = append(entries, newMarkerEntry(query, page.lastItem, page.version))
+	}
+	if _, err := c.versions.recordVersions(c.key, c.target.Name, entries...); err != nil {
+		return err
+	}
+	return c.versions.recordSmallListedFiles(c.key, c.target.Name, smallFiles...)
 }
 
 func (c *call) parseListQuery(isVersion2 bool) (listQuery, error) {

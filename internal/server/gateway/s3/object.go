@@ -2,8 +2,10 @@ package s3
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
@@ -35,7 +37,15 @@ func (c *call) getObject() error {
 	if err != nil {
 		return err
 	}
-	return c.user.SendFile(ctx, c.response, file, reply)
+	err = c.user.SendFile(ctx, c.response, file, reply)
+	if kind := client.GetErrorKind(err); kind != client.KindNotFound && kind != client.KindCorrupt {
+		return err
+	}
+	// The object was listed, so it is not absent. A source also answers so after a revocation.
+	if nameErr := c.user.CheckName(ctx, c.target.Name); client.GetErrorKind(nameErr) == client.KindDenied {
+		return nameErr
+	}
+	return newError(http.StatusConflict, "ContentChanged", "%v", err)
 }
 
 // planReply records the version of every reply, because a client may resume a whole download with a
@@ -45,7 +55,12 @@ func (c *call) planReply(entry *client.Entry) (web.Reply, error) {
 	if nanos := entry.ModificationTime.UnixNano(); nanos >= 0 {
 		c.response.Header()["x-amz-meta-mtime"] = []string{fmt.Sprintf("%d.%09d", nanos/1e9, nanos%1e9)}
 	}
-	reply, err := web.PlanReply(c.response.Header(), c.request, entry)
+	reply, planErr := web.PlanReply(c.response.Header(), c.request, entry)
+	// A client takes an unsatisfiable range for the end of the version that it was reading.
+	if planErr != nil && !errors.Is(planErr, web.ErrInvalidRange) {
+		return web.Reply{}, planErr
+	}
+	mayMix, err := c.mayContinueOtherVersion(entry, reply)
 	if err != nil {
 		return web.Reply{}, err
 	}
@@ -53,9 +68,36 @@ func (c *call) planReply(entry *client.Entry) (web.Reply, error) {
 	if err != nil {
 		return web.Reply{}, err
 	}
-	if hasOtherVersion && reply.IsPartial && !reply.IsValidated {
+	if mayMix || hasOtherVersion && (reply.IsPartial || reply.HasDateCondition) && !reply.IsValidated {
+		c.response.Header().Del("Content-Range")
 		return web.Reply{}, newError(http.StatusPreconditionFailed, "PreconditionFailed",
-			"%q has changed since these keys first read it, so a range needs If-Match; download it in one request, or run `fedstore s3 credentials` for new keys", entry.Path)
+			"%q may have changed since these keys first read it, so this request needs If-Match; download it again "+
+				"in one request, or run `fedstore s3 credentials` for new keys", entry.Path)
 	}
-	return reply, nil
+	return reply, planErr
+}
+
+// mayContinueOtherVersion covers the requests for which the result of recordVersions does not suffice.
+func (c *call) mayContinueOtherVersion(entry *client.Entry, reply web.Reply) (bool, error) {
+	findVersion := func(filePrefix string) (versionHistory, error) {
+		return c.versions.findVersion(filePrefix, c.key, c.target.Name, *entry)
+	}
+	switch {
+	case reply.IsValidated:
+	case reply.IsPartial:
+		listed, err := findVersion(getListingPrefix(c.key))
+		if err != nil || listed != (versionHistory{}) || !c.versions.isListingLogFull(c.key) {
+			return listed.hasOtherVersion, err
+		}
+		sent, err := findVersion(getDayPrefix(c.key))
+		return !sent.hasVersion, err
+	case c.request.Method == http.MethodGet && strings.Contains(strings.ToLower(c.request.UserAgent()), "botocore"),
+		c.request.Method == http.MethodGet && strings.HasPrefix(c.request.UserAgent(), "aws-cli/"):
+		// These clients repeat a GET whose connection has closed, and write the reply over the first one without
+		// truncating it. They precede a new download with a HEAD or a listing.
+		sent, sentErr := findVersion(getDayPrefix(c.key))
+		listed, listedErr := findVersion(getListingPrefix(c.key))
+		return sent.isUnannouncedChange() && !listed.hasVersion, cmp.Or(sentErr, listedErr)
+	}
+	return false, nil
 }

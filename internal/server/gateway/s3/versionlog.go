@@ -56,25 +56,48 @@ func NewVersionLog(stateDirectories []string, clock *identity.Clock) *VersionLog
 // recordVersions records files of bucket for key, and reports whether any of them also has another
 // version. It fails if no disk works.
 func (l *VersionLog) recordVersions(key accessKey, bucket string, files ...client.Entry) (hasOtherVersion bool, _ error) {
+	return l.addVersions(getDayPrefix(key), key, bucket, files)
+}
+
+func getDayPrefix(key accessKey) string { return key.expiry.UTC().Format(dayLayout) }
+
+func getShardPath(pathPrefix string, shardIndex byte) string {
+	return fmt.Sprintf("%s.%02d", pathPrefix, shardIndex)
+}
+
+func newVersionRecord(key accessKey, bucket string, file client.Entry) versionRecord {
+	object, version := sha256.Sum256([]byte(key.id+"/"+bucket+"/"+file.Path)), sha256.Sum256([]byte(file.Hash))
+	return versionRecord(slices.Concat(object[:digestSize], version[:digestSize]))
+}
+
+func (r versionRecord) getShardIndex() byte { return r[0] % shardCount }
+
+// addVersions is recordVersions for the files with filePrefix.
+func (l *VersionLog) addVersions(
+	filePrefix string, key accessKey, bucket string, files []client.Entry,
+) (hasOtherVersion bool, _ error) {
 	if len(files) == 0 {
 		return false, nil
 	}
 	l.removeExpiredFiles(l.clock.GetTime())
-	day, recordsByShard := key.expiry.UTC().Format(dayLayout), map[byte][]versionRecord{}
+	recordsByShard := map[byte][]versionRecord{}
 	for _, file := range files {
-		object, version := sha256.Sum256([]byte(key.id+"/"+bucket+"/"+file.Path)), sha256.Sum256([]byte(file.Hash))
-		shardIndex := object[0] % shardCount
-		recordsByShard[shardIndex] = append(recordsByShard[shardIndex], versionRecord(slices.Concat(object[:digestSize], version[:digestSize])))
+		record := newVersionRecord(key, bucket, file)
+		recordsByShard[record.getShardIndex()] = append(recordsByShard[record.getShardIndex()], record)
 	}
 	var isOtherFound atomic.Bool
 	copyCount, err := l.mirror.ApplyToDisks(func(diskIndex int, directory string) error {
-		return l.shards[diskIndex].addRecords(filepath.Join(directory, day), recordsByShard, &isOtherFound)
+		return l.shards[diskIndex].addRecords(filepath.Join(directory, filePrefix), recordsByShard, &isOtherFound)
 	})
+	return isOtherFound.Load(), requireCopy(copyCount, err)
+}
+
+// requireCopy takes the results of ApplyToDisks.
+func requireCopy(copyCount int, err error) error {
 	if copyCount == 0 {
-		return false, errcode.New(errcode.Unavailable,
-			"no metadata disk of the gateway accepts the version log: %v", err)
+		return errcode.New(errcode.Unavailable, "no metadata disk of the gateway accepts the version log: %v", err)
 	}
-	return isOtherFound.Load(), nil
+	return nil
 }
 
 // addRecords makes the records of each shard durable in the file pathPrefix.SHARD.
@@ -84,7 +107,7 @@ func (d *diskShards) addRecords(
 	var group errgroup.Group
 	for shardIndex, records := range recordsByShard {
 		group.Go(func() error {
-			hasOtherVersion, err := d[shardIndex].addRecords(fmt.Sprintf("%s.%02d", pathPrefix, shardIndex), records)
+			hasOtherVersion, err := d[shardIndex].addRecords(getShardPath(pathPrefix, shardIndex), records)
 			if hasOtherVersion {
 				isOtherFound.Store(true)
 			}

@@ -34,16 +34,18 @@ var (
 type Reply struct {
 	Offset, Length uint64
 	IsPartial      bool
-	// IsValidated says that the request for a range named this version, by If-Match or If-Range.
+	// IsValidated says that the request named this version, by If-Match or If-Range.
 	IsValidated bool
-	entry       *client.Entry
+	// HasDateCondition says that the request had If-Unmodified-Since, which an mtime can satisfy by mistake.
+	HasDateCondition bool
+	entry            *client.Entry
 }
 
 // GetETag returns the entity tag of a file. It cannot be mistaken for an MD5 hash, of one part or many.
 func GetETag(entry *client.Entry) string { return `"blake3-` + entry.Hash + `"` }
 
 // PlanReply applies the conditions and the range of request to entry, as RFC 9110 orders them, and
-// sets the validators in header.
+// sets the validators in header. With ErrInvalidRange it returns an empty, partial reply.
 func PlanReply(header http.Header, request *http.Request, entry *client.Entry) (Reply, error) {
 	etag, modificationTime := GetETag(entry), entry.ModificationTime.Truncate(time.Second)
 	header["ETag"] = []string{etag}
@@ -59,7 +61,8 @@ func PlanReply(header http.Header, request *http.Request, entry *client.Entry) (
 	if containsETag(request.Header.Get("If-None-Match"), etag) {
 		return Reply{}, ErrNotModified
 	}
-	whole := Reply{Length: entry.Size, entry: entry}
+	whole := Reply{Length: entry.Size, HasDateCondition: request.Header.Get("If-Unmodified-Since") != "", entry: entry}
+	whole.IsValidated = request.Header.Get("If-Range") == etag || isSameETag(request.Header.Get("If-Match"), etag)
 	if validator := request.Header.Get("If-Range"); validator != "" && validator != etag {
 		return whole, nil
 	}
@@ -67,12 +70,13 @@ func PlanReply(header http.Header, request *http.Request, entry *client.Entry) (
 	if !isValid {
 		return whole, nil
 	}
+	partial := whole
+	partial.Offset, partial.Length, partial.IsPartial = offset, length, true
 	if length == 0 {
 		header.Set("Content-Range", fmt.Sprintf("bytes */%d", entry.Size))
-		return Reply{}, ErrInvalidRange
+		return partial, ErrInvalidRange
 	}
-	isValidated := request.Header.Get("If-Range") == etag || isSameETag(request.Header.Get("If-Match"), etag)
-	return Reply{Offset: offset, Length: length, IsPartial: true, IsValidated: isValidated, entry: entry}, nil
+	return partial, nil
 }
 
 // isSameETag also accepts a tag without quotes, as S3 does.

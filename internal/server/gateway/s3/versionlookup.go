@@ -1,0 +1,66 @@
+package s3
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/bufferpool"
+)
+
+// maxListingShardSize bounds the records of one key's listings to about a million small objects, or 32 MiB.
+const maxListingShardSize = 512 << 10
+
+// getListingPrefix names the files for the small objects in the listings of key. They are the key's own, so that a
+// huge listing slows no other key's requests.
+func getListingPrefix(key accessKey) string {
+	return fmt.Sprintf("%s.%.8x", getDayPrefix(key), sha256.Sum256([]byte(key.id)))
+}
+
+// recordSmallListedFiles records files unless the listing files of key are full.
+func (l *VersionLog) recordSmallListedFiles(key accessKey, bucket string, files ...client.Entry) error {
+	if len(files) == 0 || l.isListingLogFull(key) {
+		return nil
+	}
+	_, err := l.addVersions(getListingPrefix(key), key, bucket, files)
+	return err
+}
+
+// isListingLogFull takes the size of the first shard for that of all.
+func (l *VersionLog) isListingLogFull(key accessKey) bool {
+	var isFull atomic.Bool
+	_, _ = l.mirror.ApplyToDisks(func(_ int, directory string) error {
+		info, err := os.Stat(getShardPath(filepath.Join(directory, getListingPrefix(key)), 0))
+		if err == nil && info.Size() >= maxListingShardSize {
+			isFull.Store(true)
+		}
+		return nil
+	})
+	return isFull.Load()
+}
+
+// versionHistory is what the log says about one version of an object.
+type versionHistory struct{ hasVersion, hasOtherVersion bool }
+
+// isUnannouncedChange reports whether the key has been sent only other versions.
+func (h versionHistory) isUnannouncedChange() bool { return h.hasOtherVersion && !h.hasVersion }
+
+// findVersion searches the files with filePrefix, and records nothing. It fails if no disk works.
+func (l *VersionLog) findVersion(
+	filePrefix string, key accessKey, bucket string, file client.Entry,
+) (versionHistory, error) {
+	record := newVersionRecord(key, bucket, file)
+	var hasVersion, hasOtherVersion atomic.Bool
+	copyCount, err := l.mirror.ApplyToDisks(func(_ int, directory string) error {
+		content, err := readPooledFile(getShardPath(filepath.Join(directory, filePrefix), record.getShardIndex()))
+		defer bufferpool.Put(content)
+		isPresent, isOtherFound := searchRecord(content, record)
+		hasVersion.CompareAndSwap(false, isPresent)
+		hasOtherVersion.CompareAndSwap(false, isOtherFound)
+		return err
+	})
+	return versionHistory{hasVersion.Load(), hasOtherVersion.Load()}, requireCopy(copyCount, err)
+}

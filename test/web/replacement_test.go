@@ -1,0 +1,80 @@
+package web
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+)
+
+func TestS3RefusesToContinueWithAnotherVersion(t *testing.T) {
+	t.Parallel()
+	files, replacements := map[string][]byte{}, map[string][]byte{}
+	for _, name := range []string{"dated", "listed", "relisted", "resumed", "retried"} {
+		files[name], replacements[name] = []byte("first version"), []byte("second")
+	}
+	federation := startFederation(t, 2, files)
+	reader, lister := newS3Client(t, federation, readerSite), newS3Client(t, federation, readerSite)
+	checkStatus := func(client *s3Client, expected int, target string, headers ...string) {
+		if actual := client.sendRequest(t, http.MethodGet, "/study"+target, headers...); actual.status != expected {
+			t.Errorf("GET %s with %q has status %d, expected %d: %s", target, headers, actual.status, expected, actual.body)
+		}
+	}
+	userAgent := []string{"User-Agent", "Boto3/1.40.0 Botocore/1.40.0"}
+	dateCondition := []string{"If-Unmodified-Since", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)}
+	checkStatus(reader, http.StatusOK, "/data/dated", dateCondition...)
+	checkStatus(reader, http.StatusRequestedRangeNotSatisfiable, "/data/resumed", "Range", "bytes=100-")
+	checkStatus(reader, http.StatusOK, "/data/retried", userAgent...)
+	checkStatus(reader, http.StatusOK, "/data/relisted", userAgent...)
+	checkStatus(lister, http.StatusOK, "?max-keys=2")
+	federation.WriteFiles(t, "data", replacements)
+	federation.RunAsUser(t, ownerSite, "project", "update", "study")
+
+	checkStatus(reader, http.StatusPreconditionFailed, "/data/dated", dateCondition...)
+	checkStatus(reader, http.StatusPreconditionFailed, "/data/resumed", "Range", "bytes=10-")
+	checkStatus(reader, http.StatusPreconditionFailed, "/data/retried", userAgent...)
+	checkStatus(reader, http.StatusOK, "/data/retried", userAgent...)
+	checkStatus(reader, http.StatusOK, "")
+	checkStatus(reader, http.StatusOK, "/data/relisted", userAgent...)
+
+	checkStatus(lister, http.StatusPreconditionFailed, "/data/listed", "Range", "bytes=0-3")
+	laterPages := []string{"?marker=data%2Flisted", "?list-type=2&start-after=data%2Flisted"}
+	for _, query := range laterPages {
+		checkStatus(lister, http.StatusConflict, query)
+	}
+	for _, query := range append([]string{"?max-keys=2"}, laterPages...) {
+		checkStatus(lister, http.StatusOK, query)
+	}
+}
+
+func TestS3RevocationDuringAGetIsNotAnAbsentKey(t *testing.T) {
+	t.Parallel()
+	federation := startFederation(t, 2, map[string][]byte{"file": []byte("content")})
+	reader := newS3Client(t, federation, readerSite)
+	require.NoError(t, federation.KillTarget(t.Context(), ownerSite+"-agent"))
+	request, statuses := reader.signRequest(t, http.MethodGet, "/study/data/file"), make(chan int, 1)
+	go func() {
+		defer close(statuses)
+		if response, err := reader.http.Do(request); err == nil {
+			statuses <- response.StatusCode
+			_ = response.Body.Close()
+		}
+	}()
+	// The gateway records the version once it has opened the object.
+	pattern := filepath.Join(federation.Directory, "sites", readerSite, "*", "gateway", "s3-versions", "*")
+	simtest.WaitUntil(t, func() error {
+		if paths, _ := filepath.Glob(pattern); len(paths) == 0 {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	federation.RunAsUser(t, ownerSite, "revoke", "study", sim.GetUser(readerSite))
+	require.NoError(t, federation.StartTarget(t.Context(), ownerSite+"-agent"))
+	require.Equal(t, http.StatusForbidden, <-statuses)
+}
